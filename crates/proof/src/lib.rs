@@ -1,0 +1,1 @@
+//! Readings, rosters, seals and receipts: all that a verifier needs.
