@@ -1,1 +1,33 @@
-//! Readings, rosters, seals and receipts: all that a verifier needs.
+//! All that a verifier of a Tidewatch log needs, and nothing that talks to a network.
+//!
+//! A sensor signs a [`Payload`] into an [`Entry`]. Entries are the leaves of a [`merkle`] tree. A
+//! quorum of the [`Roster`]'s nodes signs the tree's [`Head`] into a [`Seal`], and a [`Receipt`] ties
+//! one entry to one seal. `docs/formats.md` gives every byte.
+
+mod bls;
+mod charter;
+mod ed25519;
+mod entry;
+mod error;
+mod ids;
+mod keys;
+mod measurement;
+pub mod merkle;
+mod roster;
+mod roster_file;
+mod seal;
+mod signers;
+mod valley;
+
+pub use bls::VoteSignature;
+pub use charter::Charter;
+pub use entry::{Entry, Gap, Payload, Reading};
+pub use error::{Error, Result};
+pub use ids::{Hash, NodeId, Round, SensorId};
+pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret};
+pub use measurement::{Kind, Measurement};
+pub use roster::Roster;
+pub use roster_file::{NodeRecord, RosterFile, SensorRecord};
+pub use seal::{Head, Receipt, Seal, hex_list};
+pub use signers::Signers;
+pub use valley::Valley;

@@ -1,0 +1,98 @@
+//! Votes: BLS12-381 with 48-byte signatures, in the IETF's proof-of-possession scheme.
+
+use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
+use blst::{BLST_ERROR, MultiPoint};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Signers};
+
+const VOTE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// One node's vote, or the sum of many on one message.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct VoteSignature(#[serde(with = "hex")] pub [u8; 48]);
+
+impl VoteSignature {
+    /// Adds up votes. `None` if there are none, or one is not a point of the curve. Whether a point is
+    /// in the right subgroup is asked once, of the sum, when that is checked.
+    pub fn sum(parts: &[Self]) -> Option<Self> {
+        let points: Vec<_> =
+            parts.iter().map(|part| Signature::uncompress(&part.0).ok()).collect::<Option<_>>()?;
+        (!points.is_empty()).then(|| Self(points.add().to_signature().compress()))
+    }
+}
+
+/// The secret behind a node's votes.
+#[derive(Clone)]
+pub(crate) struct Secret(SecretKey);
+
+impl Secret {
+    pub(crate) fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(SecretKey::key_gen(seed, &[]).expect("32 bytes are enough key material"))
+    }
+
+    /// The public key, and the proof that its maker knows the secret.
+    pub(crate) fn public(&self) -> ([u8; 96], [u8; 48]) {
+        let key = self.0.sk_to_pk().compress();
+        (key, self.0.sign(&key, POSSESSION_SUITE, &[]).compress())
+    }
+
+    pub(crate) fn sign(&self, message: &[u8]) -> VoteSignature {
+        VoteSignature(self.0.sign(message, VOTE_SUITE, &[]).compress())
+    }
+}
+
+/// Whether a key is a proper point whose maker knows its secret. Without that proof, one node could
+/// choose a key that cancels all the others and sign for the whole valley.
+pub(crate) fn is_possessed(key: &[u8; 96], proof: &[u8; 48]) -> bool {
+    let (Ok(point), Ok(proof)) = (PublicKey::uncompress(key), Signature::uncompress(proof)) else {
+        return false;
+    };
+    proof.verify(true, key, POSSESSION_SUITE, &[], &point, true) == BLST_ERROR::BLST_SUCCESS
+}
+
+/// The vote keys of all nodes, each already known to be possessed.
+#[derive(Clone)]
+pub(crate) struct Voters {
+    keys: Vec<PublicKey>,
+    total: AggregatePublicKey,
+}
+
+impl Voters {
+    pub(crate) fn decode<'a>(keys: impl Iterator<Item = &'a [u8; 96]>) -> Option<Self> {
+        let keys: Vec<_> = keys.map(|key| PublicKey::uncompress(key).ok()).collect::<Option<_>>()?;
+        (!keys.is_empty()).then(|| Self { total: keys.add(), keys })
+    }
+
+    pub(crate) fn check(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        let (Some(key), Ok(signature)) = (self.key_of(signers), Signature::uncompress(&signature.0)) else {
+            return false;
+        };
+        signature.verify(true, message, VOTE_SUITE, &[], &key, false) == BLST_ERROR::BLST_SUCCESS
+    }
+
+    /// The sum of the signers' keys. A quorum is most of the valley, so it is quicker to take the
+    /// absent away from the total.
+    fn key_of(&self, signers: &Signers) -> Option<PublicKey> {
+        let count = signers.count();
+        if count == 0 || !signers.fits(self.keys.len()) {
+            return None;
+        }
+        if 2 * count <= self.keys.len() {
+            let present: Vec<_> = signers.iter().map(|node| self.keys[node.index()]).collect();
+            return Some(present.add().to_public_key());
+        }
+        let keys = self.keys.iter().zip(0..);
+        let absent: Vec<_> =
+            keys.filter(|&(_, id)| !signers.contains(NodeId(id))).map(|(key, _)| *key).collect();
+        let mut sum = self.total;
+        if !absent.is_empty() {
+            sum.sub_aggregate(&absent.add());
+        }
+        Some(sum.to_public_key())
+    }
+}

@@ -1,0 +1,65 @@
+//! The few numbers that all of a valley's nodes must agree on.
+
+use crate::Hash;
+
+/// A valley's identity, size and pace: what the protocol needs of a roster, without the keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Charter {
+    /// A hash of the roster's name, lanes, pace and keys. Every signature covers it.
+    pub network: Hash,
+    /// The roster's edition. Nodes' signatures cover it; sensors' do not.
+    pub epoch: u32,
+    /// How many nodes vote.
+    pub nodes: usize,
+    /// How many sensors may write.
+    pub sensors: usize,
+    /// How many authors write in each round.
+    pub lanes: u8,
+    /// The least time between the starts of two rounds.
+    pub pace_ms: u32,
+}
+
+impl Charter {
+    /// The lanes of a valley that asks for no other number.
+    pub const DEFAULT_LANES: u8 = 3;
+    /// The most lanes that a round may have.
+    pub const LANES_MAX: u8 = 16;
+    /// The fewest nodes that can bear one liar.
+    pub const NODES_MIN: usize = 4;
+    /// The most nodes: their bitmap then fills 512 bytes of a datagram.
+    pub const NODES_MAX: usize = 4096;
+    /// The most sensors. Every node keeps each one's key and last number in memory.
+    pub const SENSORS_MAX: usize = 1 << 20;
+
+    /// The pace of a valley that asks for no other. A round costs less in a small one.
+    pub fn default_pace_ms(nodes: usize) -> u32 {
+        // The floor of 25 times the cube root, in integers, so that every machine agrees.
+        (1..=250u32).take_while(|&pace| pace.pow(3) as usize <= nodes.saturating_mul(25 * 25 * 25)).count()
+            as u32
+    }
+
+    /// How many nodes may lie: f.
+    pub fn faults(&self) -> usize {
+        self.nodes.saturating_sub(1) / 3
+    }
+
+    /// The fewest nodes such that any two such sets share a correct one. It is 2f+1 of 3f+1.
+    pub fn quorum(&self) -> usize {
+        (self.nodes + self.faults()) / 2 + 1
+    }
+
+    /// What a node signs to say `body`, so that it means nothing under another tag, network or epoch.
+    pub fn message(&self, tag: &str, body: &[u8]) -> Vec<u8> {
+        tagged(tag, &[&self.network, &self.epoch.to_le_bytes(), body])
+    }
+}
+
+/// The tag, after its length, and then the parts. All that is ever signed starts this way.
+pub(crate) fn tagged(tag: &str, parts: &[&[u8]]) -> Vec<u8> {
+    let length = u8::try_from(tag.len()).expect("tags are short constants");
+    let mut message = Vec::with_capacity(1 + tag.len() + parts.iter().map(|part| part.len()).sum::<usize>());
+    message.push(length);
+    message.extend_from_slice(tag.as_bytes());
+    parts.iter().for_each(|part| message.extend_from_slice(part));
+    message
+}

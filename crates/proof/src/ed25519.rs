@@ -1,0 +1,96 @@
+//! Ed25519 checks by the rules of ZIP-215, singly and in batches.
+//!
+//! The equation is multiplied by the cofactor and any encoding of a point is taken, so a batch is
+//! accepted exactly when each of its signatures is. Under other rules a sensor could craft a
+//! signature that only some correct nodes accept.
+
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+use curve25519_dalek::scalar::Scalar;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use sha2::{Digest, Sha512};
+
+/// A public key, kept decompressed since that costs a third of a batched check.
+#[derive(Clone)]
+pub(crate) struct Key {
+    bytes: [u8; 32],
+    point: EdwardsPoint,
+}
+
+impl Key {
+    pub(crate) fn decode(bytes: &[u8; 32]) -> Option<Self> {
+        Some(Self { bytes: *bytes, point: CompressedEdwardsY(*bytes).decompress()? })
+    }
+
+    /// Whether it has prime order and its one proper encoding, so that no other bytes are the same key.
+    pub(crate) fn is_sound(&self) -> bool {
+        !self.point.is_small_order() && self.point.is_torsion_free() && self.point.compress().0 == self.bytes
+    }
+
+    /// X25519 between this key and a secret scalar, computed on the faster Edwards form.
+    pub(crate) fn agree(&self, secret: [u8; 32]) -> [u8; 32] {
+        self.point.mul_clamped(secret).to_montgomery().0
+    }
+}
+
+/// The equation `[8]([s]B - R - [k]A) = 0` that a signature claims.
+pub(crate) struct Claim<'a> {
+    key: &'a Key,
+    r: EdwardsPoint,
+    s: Scalar,
+    k: Scalar,
+}
+
+impl<'a> Claim<'a> {
+    /// `None` if the signature does not decode.
+    pub(crate) fn new(key: &'a Key, message: &[u8], signature: &[u8; 64]) -> Option<Self> {
+        let (r, s) = (signature.first_chunk()?, signature.last_chunk()?);
+        let challenge =
+            Sha512::new().chain_update(r).chain_update(key.bytes).chain_update(message).finalize();
+        Some(Self {
+            key,
+            r: CompressedEdwardsY(*r).decompress()?,
+            s: Scalar::from_canonical_bytes(*s).into_option()?,
+            k: Scalar::from_bytes_mod_order_wide(&challenge.into()),
+        })
+    }
+
+    pub(crate) fn holds(&self) -> bool {
+        let r = EdwardsPoint::vartime_double_scalar_mul_basepoint(&self.k, &-self.key.point, &self.s);
+        (r - self.r).is_small_order()
+    }
+}
+
+/// Whether every claim holds, by one sum in which each has a 128-bit weight.
+///
+/// The weights are hashed from the whole batch, so a forger cannot choose errors that cancel, and
+/// the check needs no randomness. Claims under one key share a term.
+pub(crate) fn all_hold(mut claims: Vec<Claim>) -> bool {
+    if let [claim] = &claims[..] {
+        return claim.holds();
+    }
+    claims.sort_by_key(|claim| &claim.key.bytes);
+    let mut transcript = blake3::Hasher::new_derive_key("tidewatch/1/batch");
+    for claim in &claims {
+        // `k` is itself a hash of R, the key and the message.
+        transcript.update(claim.k.as_bytes()).update(claim.s.as_bytes());
+    }
+    let mut weights = vec![[0; 16]; claims.len()];
+    transcript.finalize_xof().fill(weights.as_flattened_mut());
+    let mut weights = weights.into_iter().map(|weight| Scalar::from(u128::from_le_bytes(weight)));
+
+    let mut terms = Vec::with_capacity(2 * claims.len() + 1);
+    let mut base_weight = Scalar::ZERO;
+    for run in claims.chunk_by(|a, b| a.key.bytes == b.key.bytes) {
+        let mut key_weight = Scalar::ZERO;
+        for (claim, weight) in run.iter().zip(&mut weights) {
+            base_weight -= weight * claim.s;
+            key_weight += weight * claim.k;
+            terms.push((weight, &claim.r));
+        }
+        terms.push((key_weight, &run[0].key.point));
+    }
+    terms.push((base_weight, &ED25519_BASEPOINT_POINT));
+    EdwardsPoint::vartime_multiscalar_mul(terms.iter().map(|term| term.0), terms.iter().map(|term| term.1))
+        .is_small_order()
+}

@@ -1,0 +1,272 @@
+//! What a sensor signs, and the bytes that the log keeps of it.
+//!
+//! ```text
+//! reading  1 | sensor u32 | number u64 | time_ms u64 | count u8 | count × (kind u8, exponent i8, value i32)
+//! gap      2 | sensor u32 | from u64   | to u64
+//! ```
+//!
+//! Integers are little-endian. An entry is one of these, followed by a 64-byte signature.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Error, Hash, Kind, Measurement, Result, SensorId, charter::tagged, merkle};
+
+const READING: u8 = 1;
+const GAP: u8 = 2;
+const SENSOR_AT: usize = 1;
+/// A reading's number, or a gap's `from`.
+const FIRST_AT: usize = 5;
+/// A reading's time, or a gap's `to`.
+const SECOND_AT: usize = 13;
+/// A reading's count, or the end of a gap.
+const COUNT_AT: usize = 21;
+const HEADER_BYTES: usize = COUNT_AT + 1;
+const MEASUREMENT_BYTES: usize = 6;
+const SIGNATURE_BYTES: usize = 64;
+const CUT_SHORT: Error = Error::Entry("it is cut short");
+const BAD_COUNT: Error = Error::Entry("a reading holds 1 to 16 measurements");
+
+/// What a sensor measured at one moment.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Reading {
+    /// Who measured.
+    pub sensor: SensorId,
+    /// Its place in the sensor's own order, from 1.
+    pub number: u64,
+    /// Milliseconds since 1970 by the sensor's clock, which nobody checks.
+    pub time_ms: u64,
+    /// From 1 to [`Reading::MEASUREMENTS_MAX`] quantities.
+    pub measurements: Vec<Measurement>,
+}
+
+impl Reading {
+    /// The most measurements in one reading.
+    pub const MEASUREMENTS_MAX: usize = 16;
+}
+
+/// A sensor's word that some of its numbers are lost for good, so that the log may go on past them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Gap {
+    /// Whose numbers.
+    pub sensor: SensorId,
+    /// The first lost number.
+    pub from: u64,
+    /// The last lost number.
+    pub to: u64,
+}
+
+impl Gap {
+    /// The most numbers that one gap gives up, so that no mistake can use up a sensor's numbers.
+    pub const LENGTH_MAX: u64 = 1 << 20;
+}
+
+/// All that a sensor can sign.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Payload {
+    /// Measurements.
+    Reading(Reading),
+    /// Lost numbers.
+    Gap(Gap),
+}
+
+impl Payload {
+    /// The signed layout. [`Entry::parse`] judges its limits.
+    pub(crate) fn encode(&self) -> Result<Vec<u8>> {
+        let start = |tag: u8, sensor: SensorId, first: u64, second: u64| {
+            [&[tag][..], &sensor.0.to_le_bytes(), &first.to_le_bytes(), &second.to_le_bytes()].concat()
+        };
+        match self {
+            Self::Gap(gap) => Ok(start(GAP, gap.sensor, gap.from, gap.to)),
+            Self::Reading(reading) => {
+                let mut bytes = start(READING, reading.sensor, reading.number, reading.time_ms);
+                bytes.push(u8::try_from(reading.measurements.len()).map_err(|_| BAD_COUNT)?);
+                for measurement in &reading.measurements {
+                    bytes.extend([measurement.kind.0, measurement.exponent.cast_unsigned()]);
+                    bytes.extend(measurement.value.to_le_bytes());
+                }
+                Ok(bytes)
+            }
+        }
+    }
+}
+
+/// A well-formed payload and a signature, which may yet be false. Cheap to clone; hex in JSON.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Entry(Arc<[u8]>);
+
+impl Entry {
+    /// The length of the longest entry.
+    pub const BYTES_MAX: usize =
+        HEADER_BYTES + Reading::MEASUREMENTS_MAX * MEASUREMENT_BYTES + SIGNATURE_BYTES;
+    /// The length of the shortest entry, which is a gap.
+    pub const BYTES_MIN: usize = COUNT_AT + SIGNATURE_BYTES;
+    /// The highest number, which fits the signed integers of any language or database.
+    pub const NUMBER_MAX: u64 = i64::MAX as u64;
+
+    /// Joins a payload to a signature, without checking the signature.
+    pub fn new(payload: &Payload, signature: [u8; 64]) -> Result<Self> {
+        Self::parse(&[&payload.encode()?[..], &signature].concat())
+    }
+
+    /// Reads exactly one entry.
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        match Self::parse_first(bytes)? {
+            (entry, []) => Ok(entry),
+            _ => Err(Error::Entry("bytes follow its signature")),
+        }
+    }
+
+    /// Reads entries laid end to end.
+    pub fn parse_run(mut bytes: &[u8]) -> Result<Vec<Self>> {
+        let mut entries = Vec::new();
+        while !bytes.is_empty() {
+            let (entry, rest) = Self::parse_first(bytes)?;
+            entries.push(entry);
+            bytes = rest;
+        }
+        Ok(entries)
+    }
+
+    /// Reads the entry at the start of `bytes`, and returns what follows it too.
+    pub fn parse_first(bytes: &[u8]) -> Result<(Self, &[u8])> {
+        let length = length(bytes.first_chunk().ok_or(CUT_SHORT)?)?;
+        let (own, rest) = bytes.split_at_checked(length).ok_or(CUT_SHORT)?;
+        let entry = Self(own.into());
+        let (first, last) = (entry.first_number(), entry.number());
+        if first == 0 || last > Self::NUMBER_MAX {
+            return Err(Error::Entry("numbers run from 1 to 2^63 - 1"));
+        }
+        if first > last || last - first >= Gap::LENGTH_MAX {
+            return Err(Error::Entry("a gap covers 1 to 2^20 numbers"));
+        }
+        Ok((entry, rest))
+    }
+
+    /// The payload and the signature.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// The payload alone. Two entries say the same thing exactly when these are equal.
+    pub fn payload_bytes(&self) -> &[u8] {
+        &self.0[..self.0.len() - SIGNATURE_BYTES]
+    }
+
+    /// The signature alone.
+    pub fn signature(&self) -> [u8; 64] {
+        self.field(self.0.len() - SIGNATURE_BYTES)
+    }
+
+    /// The payload, decoded.
+    pub fn payload(&self) -> Payload {
+        let sensor = self.sensor();
+        let (first, second) = (self.first_number(), u64::from_le_bytes(self.field(SECOND_AT)));
+        if self.is_gap() {
+            return Payload::Gap(Gap { sensor, from: first, to: second });
+        }
+        let (chunks, _) = self.payload_bytes()[HEADER_BYTES..].as_chunks::<MEASUREMENT_BYTES>();
+        let measurements = chunks.iter().map(|&[kind, exponent, value @ ..]| Measurement {
+            kind: Kind(kind),
+            exponent: exponent.cast_signed(),
+            value: i32::from_le_bytes(value),
+        });
+        Payload::Reading(Reading {
+            sensor,
+            number: first,
+            time_ms: second,
+            measurements: measurements.collect(),
+        })
+    }
+
+    /// The sensor that it claims to come from.
+    pub fn sensor(&self) -> SensorId {
+        SensorId(u32::from_le_bytes(self.field(SENSOR_AT)))
+    }
+
+    /// Whether it is a gap and not a reading.
+    pub fn is_gap(&self) -> bool {
+        self.0[0] == GAP
+    }
+
+    /// A reading's number, or a gap's `from`.
+    pub fn first_number(&self) -> u64 {
+        u64::from_le_bytes(self.field(FIRST_AT))
+    }
+
+    /// A reading's number, or a gap's `to`: the sensor's last number once this is logged.
+    pub fn number(&self) -> u64 {
+        u64::from_le_bytes(self.field(if self.is_gap() { SECOND_AT } else { FIRST_AT }))
+    }
+
+    /// Whether it may be appended when its sensor's last number is `last`.
+    pub fn follows(&self, last: u64) -> bool {
+        (self.first_number() - 1..self.number()).contains(&last)
+    }
+
+    /// Its hash as a leaf of the log.
+    pub fn leaf(&self) -> Hash {
+        merkle::leaf_hash(&self.0)
+    }
+
+    fn field<const N: usize>(&self, at: usize) -> [u8; N] {
+        *self.0[at..].first_chunk().expect("an entry's length is checked when it is made")
+    }
+}
+
+/// What a sensor's signature covers.
+pub(crate) fn message(network: &Hash, payload: &[u8]) -> Vec<u8> {
+    tagged("tidewatch/1/entry", &[network, payload])
+}
+
+/// The length of the entry that starts with these bytes.
+fn length(header: &[u8; HEADER_BYTES]) -> Result<usize> {
+    match (header[0], usize::from(header[COUNT_AT])) {
+        (GAP, _) => Ok(Entry::BYTES_MIN),
+        (READING, count @ 1..=Reading::MEASUREMENTS_MAX) => {
+            Ok(HEADER_BYTES + count * MEASUREMENT_BYTES + SIGNATURE_BYTES)
+        }
+        (READING, _) => Err(BAD_COUNT),
+        _ => Err(Error::Entry("it is neither a reading nor a gap")),
+    }
+}
+
+impl fmt::Debug for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Entry({:?}, {}..)", self.payload(), hex::encode(&self.signature()[..4]))
+    }
+}
+
+impl BorshSerialize for Entry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
+impl BorshDeserialize for Entry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let invalid = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let header = <[u8; HEADER_BYTES]>::deserialize_reader(reader)?;
+        let mut buffer = [0; Self::BYTES_MAX];
+        let bytes = &mut buffer[..length(&header).map_err(invalid)?];
+        bytes[..HEADER_BYTES].copy_from_slice(&header);
+        reader.read_exact(&mut bytes[HEADER_BYTES..])?;
+        Self::parse(bytes).map_err(invalid)
+    }
+}
+
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(self.bytes(), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Entry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::parse(&hex::deserialize::<D, Vec<u8>>(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,38 @@
+//! Why something was not believed.
+
+/// The result of parsing or verifying.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What is wrong with an entry, a roster, a seal or a receipt.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The bytes are not an entry, or its fields break a limit.
+    #[error("malformed entry: {0}")]
+    Entry(&'static str),
+    /// The text is not a measurement.
+    #[error("bad measurement: {0}")]
+    Measurement(String),
+    /// The roster cannot be read, or is not safe to use.
+    #[error("unsound roster: {0}")]
+    Roster(String),
+    /// The seal's bitmap was not made for a roster of this size.
+    #[error("the seal's list of signers does not fit this roster")]
+    ForeignSigners,
+    /// Too few nodes signed the seal.
+    #[error("the seal has {signers} signers and needs {quorum}")]
+    NoQuorum {
+        /// How many it names.
+        signers: usize,
+        /// How many it needs.
+        quorum: usize,
+    },
+    /// The seal's signature is false, or was made in another network.
+    #[error("the seal was not signed by the nodes that it names")]
+    ForgedSeal,
+    /// The Merkle path does not lead from the entry to the seal's root.
+    #[error("the sealed log does not hold this entry at this index")]
+    NotIncluded,
+    /// The entry's signature is false, or its sensor is unknown.
+    #[error("the entry was not signed by a sensor of this roster")]
+    ForgedEntry,
+}

@@ -1,0 +1,153 @@
+//! A roster as it is written down, and what makes one sound.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::charter::tagged;
+use crate::{Charter, Error, NodePublic, Result, SensorPublic, bls, ed25519};
+
+const NAME_BYTES_MAX: usize = 255;
+const PACE_MS_MAX: u32 = 10_000;
+
+/// The contents of a roster's TOML file, not yet checked. [`Roster::new`](crate::Roster::new) checks them.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RosterFile {
+    /// The valley's name.
+    pub name: String,
+    /// The roster's edition.
+    pub epoch: u32,
+    /// How many authors write in each round.
+    pub lanes: u8,
+    /// The least time between the starts of two rounds.
+    pub pace_ms: u32,
+    /// The nodes. Each one's id is its place here.
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeRecord>,
+    /// The sensors. Each one's id is its place here.
+    #[serde(rename = "sensor", default)]
+    pub sensors: Vec<SensorRecord>,
+}
+
+/// What everyone knows of a node.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// Its public keys.
+    #[serde(flatten)]
+    pub keys: NodePublic,
+    /// Where its peers reach it.
+    pub udp: SocketAddr,
+    /// Where clients reach it, such as `http://10.0.0.7:8700`.
+    pub http: String,
+    /// How far down the river it stands.
+    #[serde(default)]
+    pub km: f64,
+}
+
+/// What everyone knows of a sensor.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SensorRecord {
+    /// Its public key.
+    pub key: SensorPublic,
+    /// What people call it.
+    pub name: String,
+    /// How far down the river it stands.
+    #[serde(default)]
+    pub km: f64,
+}
+
+impl RosterFile {
+    /// A first edition, with the default lanes and pace.
+    pub fn new(name: &str, nodes: Vec<NodeRecord>, sensors: Vec<SensorRecord>) -> Self {
+        let pace_ms = Charter::default_pace_ms(nodes.len());
+        Self { name: name.into(), epoch: 1, lanes: Charter::DEFAULT_LANES, pace_ms, nodes, sensors }
+    }
+
+    /// Reads the TOML, and checks nothing more.
+    pub fn from_toml(text: &str) -> Result<Self> {
+        toml::from_str(text).map_err(|error| Error::Roster(error.to_string()))
+    }
+
+    /// Writes the TOML.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a form in TOML")
+    }
+
+    /// Makes the cheap checks, and derives the charter.
+    pub(crate) fn charter(&self) -> Result<Charter> {
+        let Self { epoch, lanes, pace_ms, .. } = *self;
+        let (nodes, sensors) = (self.nodes.len(), self.sensors.len());
+        within("bytes in its name", self.name.len(), 1, NAME_BYTES_MAX)?;
+        Self::check_size(nodes, sensors)?;
+        within("lanes", lanes.into(), 1, Charter::LANES_MAX.into())?;
+        within("milliseconds between rounds", pace_ms as usize, 1, PACE_MS_MAX as usize)?;
+        self.check_distinct()?;
+        let mut places =
+            self.nodes.iter().map(|node| node.km).chain(self.sensors.iter().map(|sensor| sensor.km));
+        if !places.all(f64::is_finite) {
+            return Err(Error::Roster("every km must be a finite number".into()));
+        }
+
+        let mut hasher = Sha256::new_with_prefix(tagged("tidewatch/1/network", &[]));
+        hasher.update(tagged(&self.name, &[&[lanes], &pace_ms.to_le_bytes()]));
+        hasher.update((nodes as u32).to_le_bytes());
+        hasher.update((sensors as u32).to_le_bytes());
+        for node in &self.nodes {
+            hasher.update(node.keys.key);
+            hasher.update(node.keys.vote_key);
+        }
+        self.sensors.iter().for_each(|sensor| hasher.update(sensor.key.0));
+        Ok(Charter { network: hasher.finalize().into(), epoch, nodes, sensors, lanes, pace_ms })
+    }
+
+    pub(crate) fn check_size(nodes: usize, sensors: usize) -> Result<()> {
+        within("nodes", nodes, Charter::NODES_MIN, Charter::NODES_MAX)?;
+        within("sensors", sensors, 0, Charter::SENSORS_MAX)
+    }
+
+    /// Makes the dear checks: a pairing for each node, and a subgroup check for each key.
+    pub(crate) fn check_keys(&self) -> Result<()> {
+        let is_sound = |key| ed25519::Key::decode(key).is_some_and(|key| key.is_sound());
+        let weak = "is not an Ed25519 key of prime order";
+        for (id, NodeRecord { keys, .. }) in self.nodes.iter().enumerate() {
+            if !is_sound(&keys.key) {
+                return Err(Error::Roster(format!("the key of node {id} {weak}")));
+            }
+            if !bls::is_possessed(&keys.vote_key, &keys.possession) {
+                return Err(Error::Roster(format!("node {id} does not prove possession of its vote key")));
+            }
+        }
+        match self.sensors.iter().position(|sensor| !is_sound(&sensor.key.0)) {
+            Some(id) => Err(Error::Roster(format!("the key of sensor {id} {weak}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// One device under two ids would count twice, in a quorum or among gauges that agree.
+    fn check_distinct(&self) -> Result<()> {
+        let nodes = self.nodes.iter().enumerate().flat_map(|(id, node)| {
+            [(&node.keys.key[..], ("node", id)), (&node.keys.vote_key[..], ("node", id))]
+        });
+        let sensors = self.sensors.iter().enumerate().map(|(id, sensor)| (&sensor.key.0[..], ("sensor", id)));
+        let mut owners = HashMap::new();
+        for (key, (role, id)) in nodes.chain(sensors) {
+            if let Some((first_role, first_id)) = owners.insert(key, (role, id)) {
+                return Err(Error::Roster(format!(
+                    "{role} {id} has the same key as {first_role} {first_id}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn within(what: &str, count: usize, min: usize, max: usize) -> Result<()> {
+    if (min..=max).contains(&count) {
+        return Ok(());
+    }
+    Err(Error::Roster(format!("it has {count} {what}, and needs {min} to {max}")))
+}

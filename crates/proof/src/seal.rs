@@ -1,0 +1,118 @@
+//! A quorum's word for the log, and one entry's proof of being in it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Charter, Entry, Error, Hash, Result, Roster, Round, Signers, VoteSignature, merkle};
+
+/// The log as it stood after a round.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Head {
+    /// The last round that it takes in.
+    pub round: Round,
+    /// How many entries it has.
+    pub size: u64,
+    /// Its Merkle root.
+    #[serde(with = "hex")]
+    pub root: Hash,
+}
+
+impl Head {
+    /// What a vote for this head signs.
+    pub fn message(&self, charter: &Charter) -> Vec<u8> {
+        let body = [&self.round.to_le_bytes()[..], &self.size.to_le_bytes(), &self.root].concat();
+        charter.message("tidewatch/1/seal", &body)
+    }
+}
+
+/// A quorum's votes for one head. Every entry under it is saved. It says nothing of being the newest.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Seal {
+    /// What they voted for.
+    pub head: Head,
+    /// Who voted.
+    pub signers: Signers,
+    /// The sum of their votes.
+    pub signature: VoteSignature,
+}
+
+impl Seal {
+    /// Checks that a quorum of this roster's nodes signed the head.
+    pub fn verify(&self, roster: &Roster) -> Result<()> {
+        let charter = roster.charter();
+        if !self.signers.fits(charter.nodes) {
+            return Err(Error::ForeignSigners);
+        }
+        let (signers, quorum) = (self.signers.count(), charter.quorum());
+        if signers < quorum {
+            return Err(Error::NoQuorum { signers, quorum });
+        }
+        let signed = roster.check_votes(&self.signers, &self.head.message(&charter), &self.signature);
+        signed.then_some(()).ok_or(Error::ForgedSeal)
+    }
+}
+
+/// Proof that an entry is saved, which can be checked offline from the roster alone.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Receipt {
+    /// What is saved.
+    pub entry: Entry,
+    /// Its place in the log, from 0.
+    pub index: u64,
+    /// Its audit path to the seal's root.
+    #[serde(with = "hex_list")]
+    pub path: Vec<Hash>,
+    /// A seal of a log that holds it.
+    pub seal: Seal,
+}
+
+impl Receipt {
+    /// Checks the path, the sensor's signature and the seal.
+    pub fn verify(&self, roster: &Roster) -> Result<()> {
+        self.verify_path()?;
+        if !roster.check_entries(std::slice::from_ref(&self.entry)) {
+            return Err(Error::ForgedEntry);
+        }
+        self.seal.verify(roster)
+    }
+
+    /// Checks the path alone, for a caller that has checked this seal and this entry before.
+    pub fn verify_path(&self) -> Result<()> {
+        let Head { size, root, .. } = self.seal.head;
+        let included = merkle::verify_inclusion(self.index, &self.entry.leaf(), &self.path, size, &root);
+        included.then_some(()).ok_or(Error::NotIncluded)
+    }
+}
+
+/// Writes a list of hashes as hex strings: `#[serde(with = "tidewatch_proof::hex_list")]`.
+pub mod hex_list {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Hash;
+
+    #[derive(Serialize, Deserialize)]
+    struct Hex(#[serde(with = "hex")] Hash);
+
+    /// Writes the list.
+    pub fn serialize<S: Serializer>(hashes: &[Hash], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(hashes.iter().copied().map(Hex))
+    }
+
+    /// Reads the list.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Hash>, D::Error> {
+        Ok(Vec::<Hex>::deserialize(deserializer)?.into_iter().map(|hash| hash.0).collect())
+    }
+}
