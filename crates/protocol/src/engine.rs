@@ -1,0 +1,209 @@
+//! How a host drives the protocol, and what it can learn of it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::{Charter, Entry, NodeId, Round, SensorId};
+
+use crate::Keys;
+
+/// Time since a moment of the host's choosing. It never runs backwards, and is never wall time.
+pub type Time = Duration;
+
+/// The most that a payload may hold, so that with its link header it fits 1,200 bytes.
+pub const PAYLOAD_BYTES_MAX: usize = 1200 - crate::link::OVERHEAD_BYTES;
+
+/// All that a node is given at its start, apart from its disk.
+#[derive(Clone)]
+pub struct Setup {
+    /// The valley's size, identity and pace.
+    pub charter: Charter,
+    /// Which node this is.
+    pub me: NodeId,
+    /// Its keys.
+    pub keys: Arc<dyn Keys>,
+    /// Secret randomness, different at every start.
+    pub entropy: [u8; 32],
+    /// The operator's order to treat a lost journal as sound, at the risk of a fork.
+    pub trust_lost_journal: bool,
+}
+
+/// A node as its host sees it. Hand it all the input that is waiting, then call [`Engine::step`];
+/// step again at [`Engine::deadline`] if nothing arrives before.
+pub trait Engine: Send {
+    /// Takes the payload of a datagram that is known to come from `from`.
+    fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected>;
+
+    /// Takes an entry from a client, and checks its signature. `Ok` means only that it is waiting:
+    /// its fate shows in the log. Handing in the same entry again is harmless.
+    fn submit(&mut self, now: Time, entry: Entry) -> Result<(), Refusal>;
+
+    /// Does all that is due: writes, syncs, and hands payloads to `wire`. After an error the node must stop.
+    fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()>;
+
+    /// When to step next if there is no input.
+    fn deadline(&self) -> Time;
+
+    /// Where the node stands. Cheap enough to ask after every step.
+    fn phase(&self) -> Phase;
+
+    /// A picture of the node for people and metrics. It costs time in proportion to the valley's size.
+    fn status(&self, now: Time) -> Status;
+}
+
+/// Where payloads go.
+pub trait Wire {
+    /// Queues a payload for a peer, never for the node itself.
+    fn send(&mut self, to: NodeId, payload: &[u8]);
+    /// Sends what is queued now, because the node is about to wait for its disk.
+    fn flush(&mut self) {}
+}
+
+impl Wire for Vec<(NodeId, Vec<u8>)> {
+    fn send(&mut self, to: NodeId, payload: &[u8]) {
+        self.push((to, payload.to_vec()));
+    }
+}
+
+/// Why a datagram was dropped. Hosts count these, and do not log them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+pub enum Rejected {
+    /// It does not decode, or breaks a limit.
+    #[error("malformed")]
+    Malformed,
+    /// Its link tag is wrong.
+    #[error("unauthentic")]
+    Unauthentic,
+    /// A signature or proof in it is false. Its sender is ignored for a while.
+    #[error("forged")]
+    Forged,
+    /// Its sender was caught forging.
+    #[error("banned")]
+    Banned,
+    /// It asks for more than its sender's share.
+    #[error("over_budget")]
+    OverBudget,
+}
+
+/// Why an entry was not taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Never retry.
+    #[error("the roster has no such sensor")]
+    UnknownSensor,
+    /// Never retry.
+    #[error("the signature is not the sensor's")]
+    BadSignature,
+    /// The log holds this number already: look there to see whether it is this payload.
+    #[error("the log already holds this number")]
+    AlreadyLogged,
+    /// Retry once the earlier numbers are saved.
+    #[error("the number is too far ahead: the sensor's next is {next}")]
+    TooFarAhead {
+        /// The number that the log needs next.
+        next: u64,
+    },
+    /// Retry shortly.
+    #[error("too many readings are waiting")]
+    Overloaded,
+    /// Retry shortly, or at another node.
+    #[error("the node is starting or catching up")]
+    NotReady,
+}
+
+/// How far a node has come since its start. It answers clients only while [`Phase::Serving`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Waiting for a quorum to say how far the valley has come.
+    Asking,
+    /// Fetching the log up to the seal that they showed.
+    CatchingUp,
+    /// Waiting for a seal that covers all that could have been saved before its start.
+    Rejoining,
+    /// Level with the valley, at least once since its start.
+    Serving,
+}
+
+/// A picture of a node.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// How far it has come since its start.
+    pub phase: Phase,
+    /// Whether its journal is lost, so that it counts toward f.
+    pub journal_lost: bool,
+    /// While asking: the answers that count so far.
+    pub answers: usize,
+    /// While asking: the answers that it needs.
+    pub answers_needed: usize,
+    /// While asking: peers that answered that their own journal is lost.
+    pub peers_lost: usize,
+    /// The round up to which it casts no new vote, if that is still ahead.
+    pub fence: Option<Round>,
+    /// The highest round entered.
+    pub round: Round,
+    /// The round of the newest seal that it knows.
+    pub sealed_round: Round,
+    /// The size of that seal: where catch-up is heading.
+    pub sealed_size: u64,
+    /// The entries in its own log.
+    pub log_size: u64,
+    /// Time since it last learned of a newer seal, or since its start.
+    pub seal_age_ms: u64,
+    /// Entries that wait here.
+    pub waiting: usize,
+    /// Each lane's present author.
+    pub authors: Vec<NodeId>,
+    /// Each lane's present term.
+    pub terms: Vec<u32>,
+    /// Nodes that lately signed a certificate or sent this node a datagram, itself included.
+    pub live: Vec<NodeId>,
+    /// Peers caught forging.
+    pub banned: Vec<NodeId>,
+    /// Sensors seen signing two payloads for one number.
+    pub equivocating_sensors: Vec<SensorId>,
+    /// The median round trip to peers.
+    pub round_trip_ms: f64,
+    /// The share of pushed shards that arrive.
+    pub shard_yield: f64,
+    /// The newest rounds, oldest first.
+    pub dag: Vec<RoundStatus>,
+}
+
+/// One round of the DAG, as a node sees it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RoundStatus {
+    /// Its number.
+    pub round: Round,
+    /// Its slots, by lane.
+    pub slots: Vec<SlotStatus>,
+}
+
+/// One slot of the DAG, as a node sees it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SlotStatus {
+    /// The strongest thing known of it.
+    pub state: SlotState,
+    /// The author of its vertex, if one is held.
+    pub author: Option<NodeId>,
+    /// The entries in that vertex.
+    pub entries: usize,
+}
+
+/// The strongest certificate that a slot holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SlotState {
+    /// None yet.
+    Open,
+    /// A quorum echoed its vertex.
+    Certified,
+    /// A quorum readied its vertex.
+    Committed,
+    /// A quorum echoed nil.
+    Empty,
+    /// A quorum readied nil.
+    Passed,
+}

@@ -1,0 +1,63 @@
+//! The signatures that the protocol makes and checks.
+
+use std::sync::Arc;
+
+use tidewatch_proof::{Entry, NodeId, NodeSecret, NodeSignature, Roster, Signers, VoteSignature};
+
+/// One node's means to sign and to check. A real node always uses [`RosterKeys`]; the trait lets a
+/// simulator of thousands of nodes put something cheaper in its place.
+///
+/// Messages are complete: they already hold their tag and the network's identity.
+pub trait Keys: Send + Sync {
+    /// Signs a vote, which can be summed with others on the same message.
+    fn sign_vote(&self, message: &[u8]) -> VoteSignature;
+    /// Adds up signatures on one message. `None` if one of them is not a point of the curve.
+    fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature>;
+    /// Whether this is the sum of exactly these signers' votes, however few they are.
+    fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool;
+    /// Signs a vertex's header.
+    fn sign_header(&self, message: &[u8]) -> NodeSignature;
+    /// Whether `author` signed this header.
+    fn check_header(&self, author: NodeId, message: &[u8], signature: &NodeSignature) -> bool;
+    /// Whether every entry comes from a known sensor and bears its signature.
+    fn check_entries(&self, entries: &[Entry]) -> bool;
+}
+
+/// BLS votes and Ed25519 headers and entries, under the keys of a roster.
+pub struct RosterKeys {
+    roster: Arc<Roster>,
+    secret: NodeSecret,
+}
+
+impl RosterKeys {
+    /// The keys of the node that holds `secret`.
+    pub fn new(roster: Arc<Roster>, secret: NodeSecret) -> Self {
+        Self { roster, secret }
+    }
+}
+
+impl Keys for RosterKeys {
+    fn sign_vote(&self, message: &[u8]) -> VoteSignature {
+        self.secret.sign_vote(message)
+    }
+
+    fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
+        VoteSignature::sum(parts)
+    }
+
+    fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        self.roster.check_votes(signers, message, signature)
+    }
+
+    fn sign_header(&self, message: &[u8]) -> NodeSignature {
+        self.secret.sign(message)
+    }
+
+    fn check_header(&self, author: NodeId, message: &[u8], signature: &NodeSignature) -> bool {
+        self.roster.check_node(author, message, signature)
+    }
+
+    fn check_entries(&self, entries: &[Entry]) -> bool {
+        self.roster.check_entries(entries)
+    }
+}

@@ -1,0 +1,111 @@
+//! Who sent a datagram: `sender (u16) | tag (16 bytes) | payload`.
+//!
+//! The tag is a keyed BLAKE3 hash of the payload. Each pair of nodes derives one key for each
+//! direction from the roster, so there is no handshake, and a datagram cannot be reflected, passed
+//! to a third node or carried into another network. It can be replayed: payloads must bear that.
+
+use std::sync::Arc;
+
+use tidewatch_proof::{NodeId, NodeSecret, Roster};
+
+use crate::Rejected;
+
+/// What a datagram holds beyond its payload.
+pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
+
+const TAG_BYTES: usize = 16;
+
+/// One node's keys to all its peers. Each is derived when it is first needed.
+pub struct Links {
+    roster: Arc<Roster>,
+    me: NodeId,
+    secret: NodeSecret,
+    keys: Vec<Option<LinkKeys>>,
+}
+
+#[derive(Clone, Copy)]
+struct LinkKeys {
+    outward: [u8; 32],
+    inward: [u8; 32],
+}
+
+impl Links {
+    /// The links of node `me`, which holds `secret`.
+    pub fn new(roster: Arc<Roster>, me: NodeId, secret: NodeSecret) -> Self {
+        let keys = vec![None; roster.charter().nodes];
+        Self { roster, me, secret, keys }
+    }
+
+    /// Appends the datagram that carries `payload` to `to`, which must be in the roster.
+    pub fn wrap(&mut self, to: NodeId, payload: &[u8], datagram: &mut Vec<u8>) {
+        datagram.extend_from_slice(&self.me.0.to_le_bytes());
+        datagram.extend_from_slice(&tag(&self.keys(to).outward, payload).to_le_bytes());
+        datagram.extend_from_slice(payload);
+    }
+
+    /// The sender and payload of a datagram, if a peer made it for this node.
+    pub fn unwrap<'a>(&mut self, datagram: &'a [u8]) -> Result<(NodeId, &'a [u8]), Rejected> {
+        let (from, rest) = datagram.split_first_chunk().ok_or(Rejected::Malformed)?;
+        let (claimed, payload) = rest.split_first_chunk().ok_or(Rejected::Malformed)?;
+        let from = NodeId(u16::from_le_bytes(*from));
+        if payload.len() > crate::PAYLOAD_BYTES_MAX {
+            return Err(Rejected::Malformed);
+        }
+        if from == self.me || from.index() >= self.keys.len() {
+            return Err(Rejected::Unauthentic);
+        }
+        // Compared as one integer, so that timing does not tell how many bytes were right.
+        if tag(&self.keys(from).inward, payload) != u128::from_le_bytes(*claimed) {
+            return Err(Rejected::Unauthentic);
+        }
+        Ok((from, payload))
+    }
+
+    fn keys(&mut self, peer: NodeId) -> &LinkKeys {
+        self.keys[peer.index()].get_or_insert_with(|| {
+            let shared = self.secret.shared_secret(&self.roster, peer);
+            let network = self.roster.charter().network;
+            let key = |from: NodeId, to: NodeId| {
+                let material = [&shared[..], &network, &from.0.to_le_bytes(), &to.0.to_le_bytes()].concat();
+                blake3::derive_key("tidewatch/1/link", &material)
+            };
+            LinkKeys { outward: key(self.me, peer), inward: key(peer, self.me) }
+        })
+    }
+}
+
+fn tag(key: &[u8; 32], payload: &[u8]) -> u128 {
+    let mut tag = [0; TAG_BYTES];
+    tag.copy_from_slice(&blake3::keyed_hash(key, payload).as_bytes()[..TAG_BYTES]);
+    u128::from_le_bytes(tag)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::Valley;
+
+    use super::*;
+
+    fn links(name: &str, me: u16) -> Links {
+        let valley = Valley::with([1; 32], 4, 1, |file| file.name = name.into()).unwrap();
+        Links::new(Arc::new(valley.roster), NodeId(me), valley.nodes[usize::from(me)].clone())
+    }
+
+    #[test]
+    fn a_datagram_opens_only_unchanged_and_where_it_was_sent() {
+        let mut datagram = Vec::new();
+        links("here", 0).wrap(NodeId(1), b"hello", &mut datagram);
+        let mut receiver = links("here", 1);
+        assert_eq!(receiver.unwrap(&datagram), Ok((NodeId(0), &b"hello"[..])));
+        assert_eq!(links("here", 2).unwrap(&datagram), Err(Rejected::Unauthentic));
+        assert_eq!(links("there", 1).unwrap(&datagram), Err(Rejected::Unauthentic));
+        for at in 0..datagram.len() {
+            let mut changed = datagram.clone();
+            changed[at] ^= 2;
+            assert!(receiver.unwrap(&changed).is_err());
+            assert!(receiver.unwrap(&datagram[..at]).is_err());
+        }
+        let reflected = [&[1, 0], &datagram[2..]].concat();
+        assert_eq!(links("here", 0).unwrap(&reflected), Err(Rejected::Unauthentic));
+    }
+}

@@ -1,0 +1,69 @@
+//! What the protocol needs from a disk: a journal of its promises, and the sealed log.
+
+use std::io;
+use std::ops::Range;
+
+use tidewatch_proof::{Entry, Hash, Round, Seal, SensorId, merkle::Frontier};
+
+/// History is fetched, checked and mended in pieces of this many entries, aligned to their size.
+pub const PIECE_ENTRIES: u64 = 512;
+
+/// A node's durable state. Any error from a write is fatal: the node stops.
+pub trait Storage: Journal + Log {}
+
+impl<T: Journal + Log> Storage for T {}
+
+/// Votes, vertices and certificates of recent rounds, as opaque records.
+pub trait Journal {
+    /// Adds a record that must be kept until `round` is pruned. It is not durable until [`Journal::sync`].
+    fn record(&mut self, round: Round, record: &[u8]) -> io::Result<()>;
+
+    /// Returns once every record so far would survive a power cut.
+    fn sync(&mut self) -> io::Result<()>;
+
+    /// Allows records of `round` and before to be forgotten. They may linger, and be recovered again.
+    fn prune(&mut self, round: Round) -> io::Result<()>;
+}
+
+/// What was found of the journal at start-up.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Recovered {
+    /// Every synced record that was not pruned, in the order written. Empty on a first boot.
+    Sound(Vec<Vec<u8>>),
+    /// The journal was missing, or damaged before its last sync. It is reported as lost at every
+    /// start until a new record has been synced, so that the protocol can write the loss down first.
+    Lost,
+}
+
+/// The sealed log. It only grows, and only by entries that a seal vouches for.
+pub trait Log {
+    /// The Merkle frontier of all entries appended, which also gives their number. During catch-up
+    /// it runs ahead of [`Log::seal`].
+    fn frontier(&self) -> &Frontier;
+
+    /// The newest seal given to [`Log::publish`]. Readers see entries up to its size only.
+    fn seal(&self) -> Option<&Seal>;
+
+    /// The number of the sensor's last appended entry, or 0.
+    fn last_number(&self, sensor: SensorId) -> u64;
+
+    /// Appends entries, with their leaf hashes. They are not durable until [`Log::checkpoint`].
+    fn append(&mut self, entries: &[Entry], leaves: &[Hash]) -> io::Result<()>;
+
+    /// Shows readers all that was appended. The seal's size and root are those of the frontier.
+    fn publish(&mut self, seal: Seal) -> io::Result<()>;
+
+    /// Makes the entries, the frontier, the sensors' numbers and the seal durable together. A
+    /// restart finds the log as it was at its last checkpoint.
+    fn checkpoint(&mut self) -> io::Result<()>;
+
+    /// The entries of a range within one piece, and their range proof in the tree of `size` entries.
+    /// `None` if they are not all here, or are damaged.
+    fn piece(&mut self, range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)>;
+
+    /// A range within one piece that was found damaged and has not been mended.
+    fn damage(&self) -> Option<Range<u64>>;
+
+    /// Rewrites the range that [`Log::damage`] gave, with entries checked against a seal.
+    fn mend(&mut self, start: u64, entries: &[Entry]) -> io::Result<()>;
+}
