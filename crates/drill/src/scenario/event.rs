@@ -1,0 +1,194 @@
+//! What can go wrong: events that befall nodes, and the acts of those that lie.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Choice, ScenarioError, WeatherChange};
+
+/// A fault to inject, once or again and again.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// When it first fires, in seconds of load.
+    pub at: f64,
+    /// Whom it hits, chosen afresh each time.
+    pub nodes: Choice,
+    /// What it does.
+    #[serde(flatten)]
+    pub effect: Effect,
+    /// The seconds until it is undone. Without this it lasts as long as the load.
+    #[serde(rename = "for")]
+    pub lasts: Option<f64>,
+    /// The seconds between two firings.
+    pub every: Option<f64>,
+    /// How often it fires in all.
+    pub times: Option<u32>,
+}
+
+/// What an event does to its nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "kebab-case")]
+pub enum Effect {
+    /// They die, and return on the same disk.
+    Kill,
+    /// They die, and what they had not synced is lost or torn.
+    PowerCut,
+    /// They die, and return with an empty disk.
+    Wipe,
+    /// They die, and return with an older disk.
+    RollBack {
+        /// How much older, in seconds.
+        age: f64,
+    },
+    /// They die, and bytes of their files are flipped.
+    Rot,
+    /// They freeze.
+    Pause,
+    /// They reach each other and no one else.
+    Cut {
+        /// Whether they still hear the rest.
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// Some of their links carry nothing.
+    CutLinks {
+        /// The share of those links.
+        share: f64,
+    },
+    /// Their links get other weather.
+    Weather(WeatherChange),
+    /// Their sensors report more often.
+    Surge {
+        /// How many times as often.
+        factor: f64,
+    },
+    /// Their sensors sign, but cannot submit.
+    Hold,
+    /// Their writes fail for lack of room.
+    DiskFull,
+    /// Their syncs take longer.
+    SlowDisk {
+        /// How much longer.
+        sync_ms: f64,
+    },
+    /// Their wall clocks are wrong.
+    Clock {
+        /// How far ahead, or behind if negative.
+        skew_s: f64,
+    },
+}
+
+impl Effect {
+    /// Its word in files and reports.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::PowerCut => "power-cut",
+            Self::Wipe => "wipe",
+            Self::RollBack { .. } => "roll-back",
+            Self::Rot => "rot",
+            Self::Pause => "pause",
+            Self::Cut { .. } => "cut",
+            Self::CutLinks { .. } => "cut-links",
+            Self::Weather(_) => "weather",
+            Self::Surge { .. } => "surge",
+            Self::Hold => "hold",
+            Self::DiskFull => "disk-full",
+            Self::SlowDisk { .. } => "slow-disk",
+            Self::Clock { .. } => "clock",
+        }
+    }
+
+    /// Whether it kills the process.
+    pub fn stops(&self) -> bool {
+        matches!(self, Self::Kill | Self::PowerCut | Self::Wipe | Self::RollBack { .. } | Self::Rot)
+    }
+
+    /// Whether the valley must do without the node. A full disk counts, since the node stops itself.
+    pub fn makes_absent(&self) -> bool {
+        self.stops() || matches!(self, Self::Pause | Self::Cut { .. } | Self::DiskFull)
+    }
+}
+
+/// Nodes that lie. All groups collude.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LiarGroup {
+    /// Which nodes.
+    pub nodes: Choice,
+    /// Their acts, dealt out in turn.
+    pub act: Vec<Act>,
+    /// The second of load until which they behave well.
+    #[serde(default)]
+    pub from: f64,
+}
+
+/// What a liar does with its real keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Act {
+    /// Sends nothing.
+    Silent,
+    /// Signs conflicting things, and shows each to different peers.
+    Equivocate,
+    /// Runs twice under one identity, each copy facing part of the valley.
+    Twin,
+    /// Passes on readings that their sensors never signed.
+    Forge,
+    /// Drops readings that it should carry.
+    Censor,
+    /// Announces, then serves and relays nothing.
+    Withhold,
+    /// Holds its messages until others' deadlines.
+    Late,
+    /// Sends votes that do not verify.
+    BadVotes,
+    /// Fills its link with requests, replays and junk.
+    Flood,
+    /// Feeds false, stale or dripping history to nodes that catch up.
+    Spoof,
+}
+
+impl Act {
+    /// Every act.
+    pub const ALL: [Self; 10] = [
+        Self::Silent,
+        Self::Equivocate,
+        Self::Twin,
+        Self::Forge,
+        Self::Censor,
+        Self::Withhold,
+        Self::Late,
+        Self::BadVotes,
+        Self::Flood,
+        Self::Spoof,
+    ];
+
+    /// Its word in files and reports.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Silent => "silent",
+            Self::Equivocate => "equivocate",
+            Self::Twin => "twin",
+            Self::Forge => "forge",
+            Self::Censor => "censor",
+            Self::Withhold => "withhold",
+            Self::Late => "late",
+            Self::BadVotes => "bad-votes",
+            Self::Flood => "flood",
+            Self::Spoof => "spoof",
+        }
+    }
+}
+
+/// Serde cannot refuse unknown keys beside a flattened enum. So each event is written out again, and
+/// a key that did not survive the trip was not understood.
+pub(super) fn refuse_unknown_keys(file: &toml::Table, events: &[Event]) -> Result<(), ScenarioError> {
+    let tables = file.get("event").and_then(toml::Value::as_array).into_iter().flatten();
+    for (given, event) in tables.filter_map(toml::Value::as_table).zip(events) {
+        let understood = toml::Table::try_from(event)?;
+        if let Some(key) = given.keys().find(|key| !understood.contains_key(*key)) {
+            let (name, at) = (event.effect.name(), event.at);
+            return Err(ScenarioError::Invalid(format!("the `{name}` at {at} s has an unknown key `{key}`")));
+        }
+    }
+    Ok(())
+}

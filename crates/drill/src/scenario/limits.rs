@@ -1,0 +1,102 @@
+//! The values that a scenario may hold. Nothing later checks them again.
+
+use std::ops::RangeInclusive;
+
+use super::{Effect, Event, Scenario, ScenarioError, Weather};
+
+type Checked = Result<(), ScenarioError>;
+
+const SECONDS: RangeInclusive<f64> = 0.0..=1e6;
+const MILLISECONDS: RangeInclusive<f64> = 0.0..=1e9;
+const PERIOD_MS: RangeInclusive<f64> = 1.0..=1e9;
+const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+
+impl Scenario {
+    /// Refuses values that make no sense, and more than f liars.
+    pub fn validate(&self) -> Checked {
+        within("nodes", self.nodes as f64, 4.0..=4096.0)?;
+        within("seconds", self.seconds, 0.001..=*SECONDS.end())?;
+        self.validate_load()?;
+        self.validate_liars()?;
+        validate_weather(&self.network)?;
+        self.events.iter().try_for_each(|event| validate_event(event, &self.network))?;
+        let expect = &self.expect;
+        let limits =
+            [expect.p99_ms, expect.worst_p99_ms, expect.catch_up_s, expect.rss_mb, expect.sent_kb_per_s];
+        limits.into_iter().flatten().try_for_each(|limit| within("an expected limit", limit, 0.0..=1e12))?;
+        expect.excuse.iter().try_for_each(|&[from, to]| {
+            within("the start of an excuse", from, SECONDS)?;
+            within("the end of an excuse", to, from..=*SECONDS.end())
+        })
+    }
+
+    fn validate_load(&self) -> Checked {
+        let load = &self.load;
+        within("sensors", load.sensors as f64, 1.0..=1e6)?;
+        within("period_ms", load.period_ms as f64, PERIOD_MS)?;
+        within("values", load.values as f64, 1.0..=16.0)?;
+        within("lying_sensors", load.lying_sensors as f64, 0.0..=load.sensors as f64)?;
+        load.hot.map_or(Ok(()), |hot| {
+            within("hot.sensors", hot.sensors as f64, 0.0..=load.sensors as f64)?;
+            within("hot.period_ms", hot.period_ms as f64, PERIOD_MS)
+        })
+    }
+
+    fn validate_liars(&self) -> Checked {
+        let (nodes, f) = (self.nodes, self.faults());
+        let mut liars = 0usize;
+        for group in &self.liars {
+            within("from", group.from, SECONDS)?;
+            if group.act.is_empty() {
+                return Err(ScenarioError::Invalid("a group of liars needs at least one act".into()));
+            }
+            liars = liars.saturating_add(group.nodes.count(nodes, f.saturating_sub(liars)));
+        }
+        if liars > f {
+            return Err(ScenarioError::Invalid(format!("{liars} liars, but {nodes} nodes bear at most {f}")));
+        }
+        Ok(())
+    }
+}
+
+fn validate_weather(weather: &Weather) -> Checked {
+    let [near, far] = weather.delay_ms;
+    within("the first of delay_ms", near, MILLISECONDS)?;
+    within("the second of delay_ms", far, near..=*MILLISECONDS.end())?;
+    within("jitter_ms", weather.jitter_ms, MILLISECONDS)?;
+    within("loss", weather.loss, SHARE)?;
+    within("loss_burst", weather.loss_burst, 1.0..=1e6)?;
+    within("duplicate", weather.duplicate, SHARE)?;
+    within("corrupt", weather.corrupt, SHARE)?;
+    if weather.uplink_mbit == 0.0 { Ok(()) } else { within("uplink_mbit", weather.uplink_mbit, 1e-6..=1e6) }
+}
+
+fn validate_event(event: &Event, usual: &Weather) -> Checked {
+    within("at", event.at, SECONDS)?;
+    within("for", event.lasts.unwrap_or_default(), SECONDS)?;
+    within("every", event.every.unwrap_or_default(), SECONDS)?;
+    within("times", event.times.unwrap_or(1).into(), 1.0..=1e5)?;
+    match (event.every, event.times) {
+        (Some(_), None) | (None, Some(2..)) => {
+            let (name, at) = (event.effect.name(), event.at);
+            Err(ScenarioError::Invalid(format!("the `{name}` at {at} s needs both `every` and `times`")))
+        }
+        _ => match event.effect {
+            Effect::RollBack { age } => within("age", age, SECONDS),
+            Effect::CutLinks { share } => within("share", share, SHARE),
+            Effect::Weather(change) => validate_weather(&change.applied_to(usual)),
+            Effect::Surge { factor } => within("factor", factor, 0.001..=1000.0),
+            Effect::SlowDisk { sync_ms } => within("sync_ms", sync_ms, MILLISECONDS),
+            Effect::Clock { skew_s } => within("skew_s", skew_s, -1e10..=1e10),
+            _ => Ok(()),
+        },
+    }
+}
+
+fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Checked {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let (least, most) = range.into_inner();
+    Err(ScenarioError::Invalid(format!("{key} is {value}, but must be from {least} to {most}")))
+}

@@ -1,0 +1,223 @@
+//! The scenario file: a valley, its load, its faults and what is expected of it. `docs/drills.md`
+//! describes each key.
+
+mod choice;
+mod event;
+mod limits;
+#[cfg(test)]
+mod tests;
+mod weather;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+pub use choice::Choice;
+pub use event::{Act, Effect, Event, LiarGroup};
+pub use weather::{Weather, WeatherChange};
+
+/// One drill, as its file describes it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// What the report calls it.
+    pub name: String,
+    /// How many nodes lie along the valley.
+    pub nodes: usize,
+    /// How long the load lasts.
+    pub seconds: f64,
+    /// Fixes the keys, the load, the faults and every choice of nodes.
+    #[serde(default = "default::<_, 1>")]
+    pub seed: u64,
+    /// The roster's lanes, if not the default.
+    pub lanes: Option<u8>,
+    /// The roster's pace, if not the default.
+    pub pace_ms: Option<u32>,
+    /// The keys that the command line replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overridden: Vec<String>,
+    /// The sensors.
+    pub load: Load,
+    /// The usual weather on every link.
+    #[serde(default)]
+    pub network: Weather,
+    /// The nodes that lie.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub liars: Vec<LiarGroup>,
+    /// The faults.
+    #[serde(default, rename = "event", skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<Event>,
+    /// The limits that the run must keep, beside the promises.
+    #[serde(default)]
+    pub expect: Expect,
+}
+
+/// What the sensors do.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Load {
+    /// How many are spread along the valley, hot and lying ones included.
+    pub sensors: usize,
+    /// The time between two readings of one sensor.
+    #[serde(default = "default::<_, 2000>")]
+    pub period_ms: u64,
+    /// Where in the period each sensor signs.
+    #[serde(default)]
+    pub phase: Phase,
+    /// Measurements in a reading.
+    #[serde(default = "default::<_, 2>")]
+    pub values: usize,
+    /// A stretch of sensors that report faster.
+    pub hot: Option<Hot>,
+    /// How many have been tampered with.
+    #[serde(default)]
+    pub lying_sensors: usize,
+}
+
+/// Where in the period each sensor signs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// Each at its own moment.
+    #[default]
+    Spread,
+    /// All at once.
+    Aligned,
+}
+
+/// Neighbouring sensors that report faster than the rest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hot {
+    /// How many.
+    pub sensors: usize,
+    /// Their period.
+    pub period_ms: u64,
+}
+
+/// The limits of a run. One that is left out does not apply.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expect {
+    /// The 99th percentile of the wait until saved, and of the wait until seen.
+    pub p99_ms: Option<f64>,
+    /// The same for the worst 10 s, and for the worst twentieth of the valley.
+    pub worst_p99_ms: Option<f64>,
+    /// Spans of signing time, in seconds, whose readings may be late but must still be saved.
+    pub excuse: Vec<[f64; 2]>,
+    /// The time from a node's return until it is level.
+    pub catch_up_s: Option<f64>,
+    /// The memory of any correct node.
+    pub rss_mb: Option<f64>,
+    /// The mean send rate of the correct nodes.
+    pub sent_kb_per_s: Option<f64>,
+}
+
+/// Replacements for keys of the file. The report names those that were used.
+#[derive(Debug, Clone, Default, clap::Args)]
+pub struct Overrides {
+    /// Use this many nodes, whatever the file says
+    #[arg(long, value_name = "N")]
+    pub nodes: Option<usize>,
+    /// Use this many sensors
+    #[arg(long, value_name = "N")]
+    pub sensors: Option<usize>,
+    /// Use this seed
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// Give each round this many lanes
+    #[arg(long, value_name = "N")]
+    pub lanes: Option<u8>,
+    /// Start rounds at least this far apart
+    #[arg(long, value_name = "MS")]
+    pub pace_ms: Option<u32>,
+}
+
+/// Why a scenario cannot be run.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// The file could not be read.
+    #[error("cannot read {}", .0.display())]
+    Unreadable(PathBuf, #[source] std::io::Error),
+    /// It is not TOML, lacks a key, or has an unknown one.
+    #[error(transparent)]
+    Malformed(#[from] toml::de::Error),
+    /// It holds a value that TOML cannot.
+    #[error(transparent)]
+    Unwritable(#[from] toml::ser::Error),
+    /// A value makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Scenario {
+    /// Reads and checks a file.
+    pub fn read(path: &Path, overrides: &Overrides) -> Result<Self, ScenarioError> {
+        let text = std::fs::read_to_string(path).map_err(|e| ScenarioError::Unreadable(path.into(), e))?;
+        Self::parse(&text, overrides)
+    }
+
+    /// Parses and checks the text of a file.
+    pub fn parse(text: &str, overrides: &Overrides) -> Result<Self, ScenarioError> {
+        let mut scenario: Self = toml::from_str(text)?;
+        event::refuse_unknown_keys(&toml::from_str(text)?, &scenario.events)?;
+        let names = &mut scenario.overridden;
+        replace(&mut scenario.nodes, overrides.nodes, "nodes", names);
+        replace(&mut scenario.load.sensors, overrides.sensors, "sensors", names);
+        replace(&mut scenario.seed, overrides.seed, "seed", names);
+        replace(&mut scenario.lanes, overrides.lanes.map(Some), "lanes", names);
+        replace(&mut scenario.pace_ms, overrides.pace_ms.map(Some), "pace_ms", names);
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// A file that parses to this scenario.
+    pub fn to_toml(&self) -> Result<String, ScenarioError> {
+        Ok(toml::to_string(self)?)
+    }
+
+    /// f: the most nodes that may lie.
+    pub fn faults(&self) -> usize {
+        self.nodes.saturating_sub(1) / 3
+    }
+
+    /// How long the load lasts.
+    pub fn duration(&self) -> Duration {
+        Duration::from_secs_f64(self.seconds)
+    }
+
+    /// The node nearest to a sensor, which it is wired to.
+    pub fn home(&self, sensor: usize) -> usize {
+        (2 * sensor + 1) * self.nodes / (2 * self.load.sensors)
+    }
+
+    /// A stream of random numbers for one purpose. Streams are independent, so drawing more from one
+    /// changes nothing else in the run.
+    pub fn rng(&self, purpose: &str, index: u64) -> ChaCha8Rng {
+        ChaCha8Rng::from_seed(self.derive(purpose, index))
+    }
+
+    /// The seed of all the valley's keys.
+    pub fn key_seed(&self) -> [u8; 32] {
+        self.derive("keys", 0)
+    }
+
+    fn derive(&self, purpose: &str, index: u64) -> [u8; 32] {
+        let material = [&self.seed.to_le_bytes(), &index.to_le_bytes(), purpose.as_bytes()].concat();
+        blake3::derive_key("tidewatch drill seed", &material)
+    }
+}
+
+fn default<T: From<u16>, const VALUE: u16>() -> T {
+    VALUE.into()
+}
+
+fn replace<T>(value: &mut T, with: Option<T>, name: &str, names: &mut Vec<String>) {
+    if let Some(with) = with {
+        *value = with;
+        names.push(name.into());
+    }
+}

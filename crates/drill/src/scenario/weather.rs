@@ -1,0 +1,83 @@
+//! How bad the links are.
+
+use serde::{Deserialize, Serialize};
+
+/// The state of a link, in one direction.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Weather {
+    /// The one-way delay between neighbours, and between the valley's two ends.
+    pub delay_ms: [f64; 2],
+    /// The most that chance adds to the delay.
+    pub jitter_ms: f64,
+    /// The share of datagrams lost.
+    pub loss: f64,
+    /// The mean length of a run of losses.
+    pub loss_burst: f64,
+    /// The share that arrive twice.
+    pub duplicate: f64,
+    /// The share that arrive with a bit flipped.
+    pub corrupt: f64,
+    /// The sender's rate, or 0 for no cap.
+    pub uplink_mbit: f64,
+}
+
+impl Default for Weather {
+    fn default() -> Self {
+        Self {
+            delay_ms: [5.0, 25.0],
+            jitter_ms: 5.0,
+            loss: 0.0,
+            loss_burst: 1.0,
+            duplicate: 0.0,
+            corrupt: 0.0,
+            uplink_mbit: 0.0,
+        }
+    }
+}
+
+/// The keys of [`Weather`] that an event replaces.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is described in `Weather`")]
+pub struct WeatherChange {
+    pub delay_ms: Option<[f64; 2]>,
+    pub jitter_ms: Option<f64>,
+    pub loss: Option<f64>,
+    pub loss_burst: Option<f64>,
+    pub duplicate: Option<f64>,
+    pub corrupt: Option<f64>,
+    pub uplink_mbit: Option<f64>,
+}
+
+impl WeatherChange {
+    /// The usual weather, with these keys replaced.
+    pub fn applied_to(&self, usual: &Weather) -> Weather {
+        Weather {
+            delay_ms: self.delay_ms.unwrap_or(usual.delay_ms),
+            jitter_ms: self.jitter_ms.unwrap_or(usual.jitter_ms),
+            loss: self.loss.unwrap_or(usual.loss),
+            loss_burst: self.loss_burst.unwrap_or(usual.loss_burst),
+            duplicate: self.duplicate.unwrap_or(usual.duplicate),
+            corrupt: self.corrupt.unwrap_or(usual.corrupt),
+            uplink_mbit: self.uplink_mbit.unwrap_or(usual.uplink_mbit),
+        }
+    }
+
+    /// Both changes at once. Where both give a key, the worse value holds.
+    pub fn worse(&self, other: &Self) -> Self {
+        let tighter_cap = |a: f64, b: f64| if a == 0.0 || b == 0.0 { a.max(b) } else { a.min(b) };
+        Self {
+            delay_ms: merge(self.delay_ms, other.delay_ms, |a, b| [a[0].max(b[0]), a[1].max(b[1])]),
+            jitter_ms: merge(self.jitter_ms, other.jitter_ms, f64::max),
+            loss: merge(self.loss, other.loss, f64::max),
+            loss_burst: merge(self.loss_burst, other.loss_burst, f64::max),
+            duplicate: merge(self.duplicate, other.duplicate, f64::max),
+            corrupt: merge(self.corrupt, other.corrupt, f64::max),
+            uplink_mbit: merge(self.uplink_mbit, other.uplink_mbit, tighter_cap),
+        }
+    }
+}
+
+fn merge<T>(a: Option<T>, b: Option<T>, worse: impl FnMut(T, T) -> T) -> Option<T> {
+    a.into_iter().chain(b).reduce(worse)
+}
