@@ -4,4 +4,6 @@
 //! [`network`] decides the fate of each datagram. All three are pure, so that real processes and the
 //! simulator suffer the same things.
 
+pub mod network;
+pub mod plan;
 pub mod scenario;

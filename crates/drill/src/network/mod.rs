@@ -1,0 +1,187 @@
+//! The fate of each datagram: queued, lost, delayed, doubled or damaged.
+//!
+//! The sender decides it alone, from the [`Network`] that all share and an [`Uplink`] of its own. So
+//! real processes need no relay between them.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use tidewatch_proof::NodeId;
+
+use crate::plan::{Fault, Faults};
+use crate::scenario::{Effect, Scenario, Weather, WeatherChange};
+
+/// A datagram that would wait longer than this for its sender's uplink is dropped.
+pub const QUEUE_MAX: Duration = Duration::from_millis(250);
+
+/// The IPv4 and UDP headers, which take their share of an uplink too.
+pub const HEADER_BYTES: usize = 28;
+
+/// The state of every link.
+#[derive(Debug, Clone)]
+pub struct Network {
+    seed: u64,
+    usual: Weather,
+    /// For each node, what `weather` events have changed.
+    changes: Vec<WeatherChange>,
+    cuts: Vec<Fault>,
+}
+
+impl Network {
+    /// The scenario's usual weather, with no fault in force.
+    pub fn new(scenario: &Scenario) -> Self {
+        let changes = vec![WeatherChange::default(); scenario.nodes];
+        Self { seed: scenario.seed, usual: scenario.network, changes, cuts: Vec::new() }
+    }
+
+    /// Replaces the faults in force.
+    pub fn set_faults(&mut self, faults: &Faults) {
+        self.changes.fill(WeatherChange::default());
+        self.cuts.clear();
+        for fault in faults.iter() {
+            match &fault.effect {
+                Effect::Cut { .. } | Effect::CutLinks { .. } => self.cuts.push(fault.clone()),
+                Effect::Weather(change) => {
+                    for node in &fault.nodes {
+                        self.changes[node.index()] = self.changes[node.index()].worse(change);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The weather from one node to another: the worse of their two ends, on the sender's uplink.
+    pub fn link(&self, from: NodeId, to: NodeId) -> Weather {
+        let own = &self.changes[from.index()];
+        let change = WeatherChange { uplink_mbit: own.uplink_mbit, ..own.worse(&self.changes[to.index()]) };
+        change.applied_to(&self.usual)
+    }
+
+    /// Whether nothing passes from one node to another.
+    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.cuts.iter().any(|cut| match (cut.effect, cut.hits(from), cut.hits(to)) {
+            (_, false, false) => false,
+            (Effect::CutLinks { share }, ..) => self.lot(cut.id, from, to) < share,
+            (Effect::Cut { one_way: true }, inside, to_inside) => inside && !to_inside,
+            (_, inside, to_inside) => inside != to_inside,
+        })
+    }
+
+    /// The time that a sensor's request to `node` takes, or a reply from it. `None` if it is lost.
+    pub fn client_trip(&self, home: NodeId, node: NodeId, rng: &mut impl Rng) -> Option<Duration> {
+        if home == node {
+            return Some(Duration::ZERO);
+        }
+        let weather = self.link(home, node);
+        (!rng.random_bool(weather.loss)).then(|| self.delay(&weather, home, node, rng))
+    }
+
+    fn delay(&self, weather: &Weather, from: NodeId, to: NodeId, rng: &mut impl Rng) -> Duration {
+        let [near, far] = weather.delay_ms;
+        let distance = f64::from(from.0.abs_diff(to.0).saturating_sub(1)) / (self.changes.len() - 2) as f64;
+        let ms = near + (far - near) * distance + weather.jitter_ms * rng.random::<f64>();
+        Duration::from_nanos((ms * 1e6) as u64)
+    }
+
+    /// A number in 0..1 for a link under one fault, the same from either end.
+    fn lot(&self, fault: usize, a: NodeId, b: NodeId) -> f64 {
+        let words = [self.seed, fault as u64, a.min(b).0.into(), a.max(b).0.into()];
+        let [a, b, c, d, ..] = *blake3::hash(words.map(u64::to_le_bytes).as_flattened()).as_bytes();
+        f64::from(u32::from_le_bytes([a, b, c, d])) / 2f64.powi(32)
+    }
+}
+
+/// One node's way into the network.
+#[derive(Debug, Clone)]
+pub struct Uplink {
+    me: NodeId,
+    rng: ChaCha8Rng,
+    /// When all that is queued will have left.
+    free_at: Duration,
+    /// For each peer, whether the last datagram to it was lost.
+    lost_last: Vec<Option<bool>>,
+}
+
+/// One arrival of a datagram.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Delivery {
+    /// When it arrives.
+    pub at: Duration,
+    /// The bit that arrives flipped, if any.
+    pub flip_bit: Option<usize>,
+}
+
+impl Delivery {
+    /// Turns the datagram that was sent into the one that arrives.
+    pub fn damage(&self, datagram: &mut [u8]) {
+        if let Some(bit) = self.flip_bit
+            && let Some(byte) = datagram.get_mut(bit / 8)
+        {
+            *byte ^= 1 << (bit % 8);
+        }
+    }
+}
+
+impl Uplink {
+    /// An idle uplink. `start_count` gives each life of a node its own luck.
+    pub fn new(scenario: &Scenario, me: NodeId, start_count: u64) -> Self {
+        let rng = scenario.rng("uplink", start_count << 16 | u64::from(me.0));
+        Self { me, rng, free_at: Duration::ZERO, lost_last: vec![None; scenario.nodes] }
+    }
+
+    /// Sends a datagram, and gives its arrivals: none, one or two. One that is lost on the way has
+    /// still taken its turn on the uplink.
+    pub fn send(
+        &mut self,
+        network: &Network,
+        now: Duration,
+        to: NodeId,
+        bytes: usize,
+    ) -> impl Iterator<Item = Delivery> + use<> {
+        let weather = network.link(self.me, to);
+        let mut deliveries = [None; 2];
+        if let Some(left) = self.queue(now, bytes, weather.uplink_mbit)
+            && !network.is_cut(self.me, to)
+            && !self.loses(to, &weather)
+        {
+            let copies = 1 + usize::from(self.rng.random_bool(weather.duplicate));
+            deliveries[..copies].fill_with(|| {
+                let at = left + network.delay(&weather, self.me, to, &mut self.rng);
+                let damaged = bytes > 0 && self.rng.random_bool(weather.corrupt);
+                Some(Delivery { at, flip_bit: damaged.then(|| self.rng.random_range(0..bytes * 8)) })
+            });
+        }
+        deliveries.into_iter().flatten()
+    }
+
+    /// When the datagram's last bit leaves, or `None` if the queue is full.
+    fn queue(&mut self, now: Duration, bytes: usize, mbit: f64) -> Option<Duration> {
+        if mbit == 0.0 {
+            return Some(now);
+        }
+        if self.free_at > now + QUEUE_MAX {
+            return None;
+        }
+        let nanoseconds = (bytes + HEADER_BYTES) as f64 * 8e3 / mbit;
+        self.free_at = self.free_at.max(now) + Duration::from_nanos(nanoseconds.ceil() as u64);
+        Some(self.free_at)
+    }
+
+    /// Gilbert's two-state chain. Runs are never shorter than chance alone makes them, so a
+    /// `loss_burst` of 1 means independent losses, not that two in a row cannot happen.
+    fn loses(&mut self, to: NodeId, weather: &Weather) -> bool {
+        let loss = weather.loss;
+        let stay = loss.max(1.0 - 1.0 / weather.loss_burst);
+        let odds = match self.lost_last[to.index()] {
+            Some(true) if loss > 0.0 => stay,
+            Some(false) if loss < 1.0 => loss * (1.0 - stay) / (1.0 - loss),
+            _ => loss,
+        };
+        *self.lost_last[to.index()].insert(self.rng.random::<f64>() < odds)
+    }
+}

@@ -1,0 +1,196 @@
+//! Who lies, and whom each fault hits. The same scenario and the same key nodes give the same plan,
+//! which is how several machines inject one set of faults with none in charge.
+
+mod faults;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::NodeId;
+
+use crate::scenario::{Act, Choice, Effect, Scenario};
+pub use faults::{Fault, Faults};
+
+/// The faults of one run, handed out in the order of time.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    scenario: Scenario,
+    liars: Vec<Option<Liar>>,
+    firings: Vec<Firing>,
+    agenda: VecDeque<(Duration, Stage, usize)>,
+    faults: Faults,
+}
+
+/// What one node does wrong on purpose.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Liar {
+    /// How it lies.
+    pub act: Act,
+    /// When it starts to.
+    pub from: Duration,
+}
+
+/// The next thing for a runner to do.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Step {
+    /// Keep a copy of every node's disk, since whom a roll-back will hit is not known yet.
+    Snapshot {
+        /// The [`Fault::id`] of that roll-back.
+        id: usize,
+    },
+    /// A fault has come into force.
+    Begin(Fault),
+    /// A fault is over. Another may still hold some of its nodes.
+    End(Fault),
+}
+
+/// One firing of an event.
+#[derive(Debug, Clone)]
+struct Firing {
+    choice: Choice,
+    /// Without nodes until it has begun.
+    fault: Fault,
+}
+
+/// At one instant, old faults end before new ones choose their nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    End,
+    Snapshot,
+    Begin,
+}
+
+impl Plan {
+    /// Deals out the liars. Those chosen by `key:N` are the `first_authors`, then others at random.
+    pub fn new(scenario: &Scenario, first_authors: &[NodeId]) -> Self {
+        let firings = firings(scenario);
+        let mut plan = Self {
+            scenario: scenario.clone(),
+            liars: vec![None; scenario.nodes],
+            agenda: agenda(&firings, scenario.duration()),
+            firings,
+            faults: Faults::default(),
+        };
+        for (index, group) in scenario.liars.iter().enumerate() {
+            let from = Duration::from_secs_f64(group.from);
+            let nodes = plan.choose(group.nodes, first_authors, "liars", index);
+            for (node, &act) in nodes.into_iter().zip(group.act.iter().cycle()) {
+                plan.liars[node.index()] = Some(Liar { act, from });
+            }
+        }
+        plan
+    }
+
+    /// Each node's lie, if it has one.
+    pub fn liars(&self) -> &[Option<Liar>] {
+        &self.liars
+    }
+
+    /// The faults in force.
+    pub fn faults(&self) -> &Faults {
+        &self.faults
+    }
+
+    /// When the next step is due. None is due after the load's end.
+    pub fn next_at(&self) -> Option<Duration> {
+        self.agenda.front().map(|&(at, ..)| at)
+    }
+
+    /// Whether the next step chooses among the [`key_nodes`].
+    pub fn needs_key_nodes(&self) -> bool {
+        self.agenda.front().is_some_and(|&(_, stage, id)| {
+            stage == Stage::Begin && matches!(self.firings[id].choice, Choice::Key(_))
+        })
+    }
+
+    /// Takes the next step, whatever the time.
+    pub fn advance(&mut self, key_nodes: &[NodeId]) -> Option<Step> {
+        let (_, stage, id) = self.agenda.pop_front()?;
+        Some(match stage {
+            Stage::Snapshot => Step::Snapshot { id },
+            Stage::Begin => {
+                let mut nodes = self.choose(self.firings[id].choice, key_nodes, "event", id);
+                nodes.sort_unstable();
+                let fault = &mut self.firings[id].fault;
+                fault.nodes = nodes;
+                self.faults.begin(fault.clone());
+                Step::Begin(fault.clone())
+            }
+            Stage::End => {
+                self.faults.end(id);
+                Step::End(self.firings[id].fault.clone())
+            }
+        })
+    }
+
+    /// Describes each firing that has hit no node. At the end of a run, any of these fails it.
+    pub fn unfired(&self) -> Vec<String> {
+        let describe = |Firing { choice, fault }: &Firing| {
+            let (name, at) = (fault.effect.name(), fault.from.as_secs_f64());
+            format!("the `{name}` of {choice} nodes at {at} s never fired")
+        };
+        self.firings.iter().filter(|firing| firing.fault.nodes.is_empty()).map(describe).collect()
+    }
+
+    /// Takes the first fit nodes of a shuffled valley, so that one node's absence changes one choice.
+    fn choose(&self, choice: Choice, key_nodes: &[NodeId], purpose: &str, index: usize) -> Vec<NodeId> {
+        let nodes = self.scenario.nodes;
+        let mut order: Vec<_> = (0..nodes as u16).map(NodeId).collect();
+        if let Some(stretch) = choice.stretch(nodes) {
+            return order[stretch].to_vec();
+        }
+        order.shuffle(&mut self.scenario.rng(purpose, index as u64));
+        if matches!(choice, Choice::Key(_)) {
+            order.sort_by_cached_key(|node| {
+                key_nodes.iter().position(|key| key == node).unwrap_or(usize::MAX)
+            });
+        }
+        order.retain(|&node| self.liars[node.index()].is_none() && !self.faults.is_absent(node));
+        let spare = self.scenario.faults().saturating_sub(nodes - order.len());
+        order.truncate(choice.count(nodes, spare));
+        order
+    }
+}
+
+/// Ranks nodes by how much their loss would hurt: the authors, then the rest by the bytes that each
+/// sent in the last second.
+pub fn key_nodes(authors: &[NodeId], sent_bytes: &[u64]) -> Vec<NodeId> {
+    let mut busiest: Vec<_> = (0..sent_bytes.len() as u16).map(NodeId).collect();
+    busiest.sort_by_key(|node| Reverse(sent_bytes[node.index()]));
+    busiest.retain(|node| !authors.contains(node));
+    [authors, &busiest].concat()
+}
+
+fn firings(scenario: &Scenario) -> Vec<Firing> {
+    // Whole microseconds, so that an end and a beginning which are meant to coincide do.
+    let time = |seconds: f64| Duration::from_micros((seconds * 1e6).round() as u64);
+    let end = scenario.duration();
+    let mut firings = Vec::new();
+    for event in &scenario.events {
+        for repeat in 0..event.times.unwrap_or(1) {
+            let from = time(event.at) + time(event.every.unwrap_or_default()) * repeat;
+            let lasts = event.lasts.map(|lasts| time(lasts).max(Duration::from_micros(1)));
+            let until = lasts.map_or(end, |lasts| end.min(from + lasts));
+            let fault = Fault { id: firings.len(), effect: event.effect, nodes: Vec::new(), from, until };
+            firings.push(Firing { choice: event.nodes, fault });
+        }
+    }
+    firings
+}
+
+fn agenda(firings: &[Firing], end: Duration) -> VecDeque<(Duration, Stage, usize)> {
+    let mut agenda = Vec::new();
+    for Firing { fault, .. } in firings.iter().filter(|firing| firing.fault.from < end) {
+        agenda.extend([(fault.from, Stage::Begin, fault.id), (fault.until, Stage::End, fault.id)]);
+        if let Effect::RollBack { age } = fault.effect {
+            agenda.push((fault.from.saturating_sub(Duration::from_secs_f64(age)), Stage::Snapshot, fault.id));
+        }
+    }
+    agenda.sort_unstable();
+    agenda.into()
+}
