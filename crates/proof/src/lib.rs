@@ -16,6 +16,7 @@ pub mod merkle;
 mod roster;
 mod roster_file;
 mod seal;
+pub mod secret_file;
 mod signers;
 mod valley;
 

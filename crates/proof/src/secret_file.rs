@@ -1,0 +1,34 @@
+//! A device's seed on disk: 64 hex digits and a newline, in a file that only its owner can read.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+/// Reads a seed, and refuses one that other users could have read too. Errors name the file.
+pub fn read(path: &Path) -> io::Result<[u8; 32]> {
+    let read = || {
+        let file = File::open(path)?;
+        if file.metadata()?.permissions().mode() & 0o077 != 0 {
+            return Err(io::Error::other("other users can get at this secret: run `chmod 600` on it"));
+        }
+        let mut text = Vec::new();
+        file.take(1024).read_to_end(&mut text)?;
+        hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| io::Error::other("a secret is 64 hex digits"))
+    };
+    read().map_err(naming(path))
+}
+
+/// Writes a seed to a new file, and returns the file so that the caller may sync it. It never replaces one.
+pub fn create(path: &Path, seed: &[u8; 32]) -> io::Result<File> {
+    let create = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(format!("{}\n", hex::encode(seed)).as_bytes())?;
+        Ok(file)
+    };
+    create().map_err(naming(path))
+}
+
+fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
