@@ -1,0 +1,60 @@
+//! The HTTP API that every node serves: its paths, limits and JSON types.
+//!
+//! A node speaks HTTP/1.1, and HTTP/2 without an upgrade, so that one connection can carry many
+//! waiting requests. Bytes are hex strings. Any answer that is not 200 has a [`Problem`] as its body,
+//! except that a well-formed [`Submission`] always gets a [`Submitted`]. A node that is not yet
+//! serving answers 503 with `Retry-After` to all but [`path::STATUS`].
+//!
+//! Only what comes with a seal and a proof can be checked. The rest is one node's word, and says so.
+
+mod read;
+mod submit;
+
+pub use read::*;
+pub use submit::*;
+
+use serde::{Deserialize, Serialize};
+
+/// The paths, as a router wants them, with the types that go in and come out.
+pub mod path {
+    /// `POST` a [`Submission`](super::Submission) with a [`SubmitQuery`](super::SubmitQuery), for a
+    /// [`Submitted`](super::Submitted).
+    ///
+    /// With `Accept: application/x-ndjson` the answer is always 200, and comes as lines: one at once,
+    /// which tells a sensor that its request arrived, then one whenever more entries are settled. It ends
+    /// when none is waiting or the wait is over. Each line is a whole `Submitted`.
+    pub const SUBMIT: &str = "/v1/entries";
+    /// `GET` with a [`LogQuery`](super::LogQuery), for a [`Page`](super::Page).
+    pub const LOG: &str = "/v1/log";
+    /// `GET` with a [`FollowQuery`](super::FollowQuery), for an endless stream of [`Page`](super::Page)s,
+    /// one a line, each starting where the last ended. The first comes at once, and then one with every
+    /// new seal, even if it has no entries.
+    pub const FOLLOW: &str = "/v1/follow";
+    /// `GET` a [`Receipt`](tidewatch_proof::Receipt); 404 if the log is not that long.
+    pub const RECEIPT: &str = "/v1/receipts/{index}";
+    /// `GET` every sensor's newest reading, as [`Readings`](super::Readings).
+    pub const LATEST: &str = "/v1/sensors";
+    /// `GET` a [`SensorLast`](super::SensorLast); 404 if the roster has no such sensor.
+    pub const SENSOR: &str = "/v1/sensors/{sensor}";
+    /// `GET` with a [`RecentQuery`](super::RecentQuery), for [`Readings`](super::Readings), oldest first.
+    pub const RECENT: &str = "/v1/sensors/{sensor}/readings";
+    /// `GET` with a [`ConsistencyQuery`](super::ConsistencyQuery), for a [`Consistency`](super::Consistency).
+    pub const CONSISTENCY: &str = "/v1/consistency";
+    /// `GET` with a [`FreshQuery`](super::FreshQuery), for a [`Fresh`](super::Fresh).
+    pub const FRESH: &str = "/v1/fresh";
+    /// `GET` a [`Status`](super::Status), among the further fields that a node shows to its operator.
+    pub const STATUS: &str = "/v1/status";
+}
+
+/// The media type of an answer that comes as one JSON value a line.
+pub const LINES: &str = "application/x-ndjson";
+
+/// What went wrong with a request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Problem {
+    /// A sentence for people.
+    pub error: String,
+    /// Whether the same request may succeed later.
+    pub retry: bool,
+}

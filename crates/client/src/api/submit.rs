@@ -1,0 +1,165 @@
+//! Handing in entries, and what became of each.
+
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::{Entry, Hash, Receipt, Seal};
+
+/// The most entries in one submission.
+pub const RUN_ENTRIES_MAX: usize = 64;
+/// The largest request body: a full run in hex, with room for white space.
+pub const BODY_BYTES_MAX: usize = RUN_ENTRIES_MAX * (2 * Entry::BYTES_MAX + 64);
+/// How long a node waits for a seal unless it is told.
+pub const WAIT_MS_DEFAULT: u32 = 5_000;
+/// The longest that a node waits. Longer waits are cut to this.
+pub const WAIT_MS_MAX: u32 = 30_000;
+
+/// One entry, or a run of them in order. Handing in the same entries again is harmless.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Submission {
+    /// The signed entries.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>, min_items = 1, max_items = 64))]
+    pub entries: Vec<Entry>,
+}
+
+/// How long to wait for the receipts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+pub struct SubmitQuery {
+    /// Milliseconds: 5,000 if left out, 30,000 at most, and 0 for an answer at once.
+    pub wait_ms: Option<u32>,
+}
+
+/// What became of a submission.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Submitted {
+    /// One for each entry, in the submission's order.
+    pub outcomes: Vec<Outcome>,
+    /// The seal that every path in this answer leads to; null if there is no path.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<Object>))]
+    pub seal: Option<Seal>,
+    /// If any refusal may be retried: when. The `Retry-After` header has it in whole seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
+}
+
+/// What became of one entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum Outcome {
+    /// This payload is in the sealed log.
+    Saved(Inclusion),
+    /// The node has taken it, and it is not saved yet. That is no promise: keep it, and ask again.
+    Waiting,
+    /// The node has not taken it.
+    Refused {
+        /// Why not.
+        reason: Reason,
+        /// Whether the same entry may be taken later.
+        retry: bool,
+        /// The reason as a sentence for people.
+        message: String,
+        /// With `number_taken`: the other payload, or the gap, that holds the number.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        logged: Option<Inclusion>,
+    },
+}
+
+/// An entry's place in the log: a receipt, but for the seal.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Inclusion {
+    /// The entry as it was logged. A payload can have more than one valid signature.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub entry: Entry,
+    /// Its index, from 0.
+    pub index: u64,
+    /// Its Merkle path.
+    #[serde(with = "tidewatch_proof::hex_list")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub path: Vec<Hash>,
+}
+
+/// Why an entry was refused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// The roster has no such sensor.
+    #[error("the roster has no such sensor")]
+    UnknownSensor,
+    /// The signature is not the sensor's.
+    #[error("the signature is not the sensor's")]
+    BadSignature,
+    /// The log holds something else for this number.
+    #[error("the log holds something else for this number")]
+    NumberTaken,
+    /// Too many of the sensor's earlier numbers are not saved yet.
+    #[error("the number is too far ahead of the sensor's last")]
+    TooFarAhead,
+    /// Too many readings are waiting.
+    #[error("too many readings are waiting")]
+    Overloaded,
+    /// The node is starting or catching up.
+    #[error("the node is starting or catching up")]
+    NotReady,
+}
+
+impl Submitted {
+    /// The HTTP status of an answer that is not sent as lines, from its worst outcome: 422 for a refusal
+    /// that stands, 503 for one to retry, 202 for waiting, and 200 when all are saved.
+    pub fn status_code(&self) -> u16 {
+        let any = |test: fn(&Outcome) -> bool| self.outcomes.iter().any(test);
+        if any(|outcome| matches!(outcome, Outcome::Refused { retry: false, .. })) {
+            422
+        } else if any(|outcome| matches!(outcome, Outcome::Refused { .. })) {
+            503
+        } else if self.is_waiting() {
+            202
+        } else {
+            200
+        }
+    }
+
+    /// Whether the node still waits for any of the entries.
+    pub fn is_waiting(&self) -> bool {
+        self.outcomes.contains(&Outcome::Waiting)
+    }
+}
+
+impl Outcome {
+    /// A refusal with no proof.
+    pub fn refused(reason: Reason) -> Self {
+        Self::Refused { reason, retry: reason.may_retry(), message: reason.to_string(), logged: None }
+    }
+
+    /// The outcome for `submitted`, given what the log holds for its number.
+    pub fn from_log(submitted: &Entry, logged: Inclusion) -> Self {
+        if logged.entry.payload_bytes() == submitted.payload_bytes() {
+            return Self::Saved(logged);
+        }
+        let reason = Reason::NumberTaken;
+        Self::Refused { reason, retry: false, message: reason.to_string(), logged: Some(logged) }
+    }
+}
+
+impl Inclusion {
+    /// The receipt that this makes with its seal. Nothing is checked.
+    pub fn with_seal(self, seal: Seal) -> Receipt {
+        Receipt { entry: self.entry, index: self.index, path: self.path, seal }
+    }
+}
+
+impl From<Receipt> for Inclusion {
+    fn from(receipt: Receipt) -> Self {
+        Self { entry: receipt.entry, index: receipt.index, path: receipt.path }
+    }
+}
+
+impl Reason {
+    /// Whether the same entry may be taken later.
+    pub fn may_retry(self) -> bool {
+        matches!(self, Self::TooFarAhead | Self::Overloaded | Self::NotReady)
+    }
+}

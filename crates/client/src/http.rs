@@ -1,0 +1,244 @@
+//! Talking to nodes over HTTP/2. Nothing here checks what they say, beyond its size and shape.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, future};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::header::{ACCEPT, CONTENT_TYPE};
+use hyper::{Method, StatusCode};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::de::DeserializeOwned;
+use tidewatch_proof::{NodeId, Receipt, Roster, SensorId};
+use tokio::time::timeout;
+
+use crate::api::{self, path};
+use crate::{Answers, Request, Transport};
+
+/// The longest that a read may take, and a stream may take to begin.
+const READ_TIME_MAX: Duration = Duration::from_secs(10);
+/// The largest answer, or line of a stream, that is read.
+const ANSWER_BYTES_MAX: usize = 16 << 20;
+/// A connection that has been silent this long is pinged, and closed if as long again brings no reply.
+const PING_AFTER: Duration = Duration::from_secs(5);
+
+/// Connections to a valley's nodes: one to each, made when first needed. Clones share them.
+#[derive(Clone)]
+pub struct Http {
+    roster: Arc<Roster>,
+    client: Client<HttpConnector, Full<Bytes>>,
+}
+
+/// Why a node's answer could not be read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum HttpError {
+    /// The connection could not be made, or broke.
+    #[error("{0}")]
+    Connection(String),
+    /// The answer took too long.
+    #[error("no answer in time")]
+    TimedOut,
+    /// The node answered with an error.
+    #[error("HTTP {status}: {message}")]
+    Status {
+        /// The HTTP status.
+        status: u16,
+        /// The node's explanation.
+        message: String,
+    },
+    /// The answer is not what the API describes.
+    #[error("a malformed answer: {0}")]
+    Malformed(String),
+}
+
+impl Http {
+    /// Connects to nothing yet.
+    pub fn new(roster: Arc<Roster>) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(Duration::from_secs(3)));
+        let client = Client::builder(TokioExecutor::new())
+            .http2_only(true)
+            .timer(TokioTimer::new())
+            .pool_timer(TokioTimer::new())
+            .http2_keep_alive_interval(PING_AFTER)
+            .http2_keep_alive_timeout(PING_AFTER)
+            .build(connector);
+        Self { roster, client }
+    }
+
+    /// The node's status.
+    pub async fn status(&self, node: NodeId) -> Result<api::Status, HttpError> {
+        self.get(node, path::STATUS).await
+    }
+
+    /// At most `limit` entries, starting at index `from`.
+    pub async fn page(&self, node: NodeId, from: u64, limit: u32) -> Result<api::Page, HttpError> {
+        self.get(node, &format!("{}?from={from}&limit={limit}", path::LOG)).await
+    }
+
+    /// The receipt of the entry at `index`.
+    pub async fn receipt(&self, node: NodeId, index: u64) -> Result<Receipt, HttpError> {
+        self.get(node, &path::RECEIPT.replace("{index}", &index.to_string())).await
+    }
+
+    /// A sensor's last number.
+    pub async fn sensor(&self, node: NodeId, sensor: SensorId) -> Result<api::SensorLast, HttpError> {
+        self.get(node, &path::SENSOR.replace("{sensor}", &sensor.0.to_string())).await
+    }
+
+    /// Every sensor's newest reading.
+    pub async fn latest(&self, node: NodeId) -> Result<api::Readings, HttpError> {
+        self.get(node, path::LATEST).await
+    }
+
+    /// A sensor's newest readings.
+    pub async fn recent(
+        &self,
+        node: NodeId,
+        sensor: SensorId,
+        limit: u32,
+    ) -> Result<api::Readings, HttpError> {
+        let path = path::RECENT.replace("{sensor}", &sensor.0.to_string());
+        self.get(node, &format!("{path}?limit={limit}")).await
+    }
+
+    /// The proof that the log at size `from` is a prefix of the log at size `to`.
+    pub async fn consistency(&self, node: NodeId, from: u64, to: u64) -> Result<api::Consistency, HttpError> {
+        self.get(node, &format!("{}?from={from}&to={to}", path::CONSISTENCY)).await
+    }
+
+    /// The node's newest seal, signed together with `nonce`.
+    pub async fn fresh(&self, node: NodeId, nonce: &[u8; 32]) -> Result<api::Fresh, HttpError> {
+        self.get(node, &format!("{}?nonce={}", path::FRESH, hex::encode(nonce))).await
+    }
+
+    /// The log from index `from`, or from its present end, for as long as the node sends it.
+    pub fn follow(
+        &self,
+        node: NodeId,
+        from: Option<u64>,
+    ) -> BoxStream<'static, Result<api::Page, HttpError>> {
+        let query = from.map(|from| format!("?from={from}")).unwrap_or_default();
+        self.lines(Method::GET, node, format!("{}{query}", path::FOLLOW), Bytes::new())
+    }
+
+    /// The JSON at any path of a node.
+    pub async fn get<T: DeserializeOwned>(&self, node: NodeId, path: &str) -> Result<T, HttpError> {
+        let read = async {
+            let body = self.call(Method::GET, node, path, "application/json", Bytes::new()).await?;
+            decode(&collect(body).await?)
+        };
+        timeout(READ_TIME_MAX, read).await.map_err(|_| HttpError::TimedOut)?
+    }
+
+    fn lines<T>(
+        &self,
+        method: Method,
+        node: NodeId,
+        path: String,
+        body: Bytes,
+    ) -> BoxStream<'static, Result<T, HttpError>>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let http = self.clone();
+        let begin = async move {
+            let call = http.call(method, node, &path, api::LINES, body);
+            let body = timeout(READ_TIME_MAX, call).await.map_err(|_| HttpError::TimedOut)??;
+            Ok(stream::try_unfold(Lines { body, buffer: BytesMut::new() }, |mut lines| async move {
+                let Some(line) = lines.next().await? else { return Ok(None) };
+                Ok(Some((decode(&line)?, lines)))
+            }))
+        };
+        begin.try_flatten_stream().boxed()
+    }
+
+    async fn call(
+        &self,
+        method: Method,
+        node: NodeId,
+        path: &str,
+        accept: &str,
+        body: Bytes,
+    ) -> Result<Incoming, HttpError> {
+        let member = self.roster.node(node);
+        let member = member.ok_or_else(|| HttpError::Connection(format!("the roster has no node {node}")))?;
+        let request = hyper::Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", member.http.trim_end_matches('/')))
+            .header(ACCEPT, accept)
+            .header(CONTENT_TYPE, "application/json")
+            .body(Full::new(body))
+            .map_err(|error| broken(&error))?;
+        let response = self.client.request(request).await.map_err(|error| broken(&error))?;
+        let status = response.status();
+        if status == StatusCode::OK {
+            return Ok(response.into_body());
+        }
+        let problem = decode::<api::Problem>(&collect(response.into_body()).await?);
+        // A node's words end up on terminals.
+        let printable = |text: String| text.chars().filter(|c| !c.is_control()).take(200).collect();
+        let message = problem.map_or_else(|_| "no reason given".into(), |problem| printable(problem.error));
+        Err(HttpError::Status { status: status.as_u16(), message })
+    }
+}
+
+impl Transport for Http {
+    fn submit(&self, request: Request) -> Answers {
+        let path = format!("{}?wait_ms={}", path::SUBMIT, request.wait.as_millis());
+        let Ok(body) = serde_json::to_vec(&api::Submission { entries: request.entries }) else {
+            return stream::empty().boxed();
+        };
+        let lines = self.lines(Method::POST, request.to, path, body.into());
+        lines.into_stream().scan((), |(), line| future::ready(line.ok())).boxed()
+    }
+}
+
+/// A body, cut at its newlines.
+struct Lines {
+    body: Incoming,
+    buffer: BytesMut,
+}
+
+impl Lines {
+    async fn next(&mut self) -> Result<Option<BytesMut>, HttpError> {
+        let mut searched = 0;
+        loop {
+            if let Some(end) = self.buffer[searched..].iter().position(|byte| *byte == b'\n') {
+                return Ok(Some(self.buffer.split_to(searched + end + 1)));
+            }
+            searched = self.buffer.len();
+            if searched > ANSWER_BYTES_MAX {
+                return Err(HttpError::Malformed("a line is too long".into()));
+            }
+            let Some(frame) = self.body.frame().await else { return Ok(None) };
+            if let Some(data) = frame.map_err(|error| broken(&error))?.data_ref() {
+                self.buffer.extend_from_slice(data);
+            }
+        }
+    }
+}
+
+async fn collect(body: Incoming) -> Result<Bytes, HttpError> {
+    let collected = Limited::new(body, ANSWER_BYTES_MAX).collect().await;
+    Ok(collected.map_err(|error| broken(&*error))?.to_bytes())
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, HttpError> {
+    serde_json::from_slice(bytes).map_err(|error| HttpError::Malformed(error.to_string()))
+}
+
+/// The innermost cause, which is the one that tells people something.
+fn broken(mut error: &(dyn Error + 'static)) -> HttpError {
+    while let Some(cause) = error.source() {
+        error = cause;
+    }
+    HttpError::Connection(error.to_string())
+}

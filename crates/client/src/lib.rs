@@ -1,0 +1,21 @@
+//! The HTTP API's types, and clients that believe only what verifies.
+//!
+//! - To get entries saved, give a [`Submitter`] to a [`Client`]. The submitter is the whole policy, as a
+//!   pure state machine, so a simulator can run it too.
+//! - To hold the log, use a [`Follower`]; for single questions, a [`Reader`].
+//! - [`Http`] talks to one node at a time, and checks nothing.
+
+pub mod api;
+mod client;
+mod follower;
+mod http;
+mod policy;
+mod reader;
+mod verify;
+
+pub use client::{Answers, Client, Pending, State, Transport};
+pub use follower::{Event, FollowOptions, Follower, Stale};
+pub use http::{Http, HttpError};
+pub use policy::{Action, Full, Refused, Request, RequestId, Submitter, Trouble, UNSAVED_MAX};
+pub use reader::{ReadError, Reader};
+pub use verify::{SealCache, Verifier};

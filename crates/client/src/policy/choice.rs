@@ -1,0 +1,150 @@
+//! Which node a sensor relies on, which it tries next, and when it goes home.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidewatch_proof::NodeId;
+
+/// Failed nodes that are replaced without a pause. With a third gone, five in a row fail once in 243.
+const FAILURES_FREE: u32 = 5;
+/// Nodes lately tried, which are not drawn again while there are others.
+const TRIED_MAX: usize = 8;
+/// A late reading that another node cured adds this to the suspicion, and a timely one takes 1 off.
+const SUSPICION_STEP: u32 = 4;
+
+pub(super) struct Choice {
+    nodes: usize,
+    home: NodeId,
+    current: NodeId,
+    tried: VecDeque<NodeId>,
+    /// Failures since the last receipt.
+    failures: u32,
+    /// When a failed node is to be replaced.
+    vacant_until: Option<Duration>,
+    /// That the current node takes entries and drops them.
+    suspicion: u32,
+    probe_at: Duration,
+    probes: u32,
+    /// The home node seemed to censor, so its receipts do not win the sensor back before this.
+    barred_until: Duration,
+    bars: u32,
+    random: SmallRng,
+}
+
+impl Choice {
+    pub(super) fn new(nodes: usize, home: NodeId, seed: u64) -> Self {
+        Self {
+            nodes,
+            home,
+            current: home,
+            tried: VecDeque::new(),
+            failures: 0,
+            vacant_until: None,
+            suspicion: 0,
+            probe_at: Duration::ZERO,
+            probes: 0,
+            barred_until: Duration::ZERO,
+            bars: 0,
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub(super) fn home(&self) -> NodeId {
+        self.home
+    }
+
+    pub(super) fn current(&self) -> NodeId {
+        self.current
+    }
+
+    pub(super) fn vacant_until(&self) -> Option<Duration> {
+        self.vacant_until
+    }
+
+    /// Between three and five quarters of `span`, so that sensors do not move in step.
+    pub(super) fn jitter(&mut self, span: Duration) -> Duration {
+        span * self.random.random_range(768..1280) / 1024
+    }
+
+    /// Calls for another node: at once at first, and about once a second when all seem to be down.
+    pub(super) fn failed(&mut self, now: Duration, node: NodeId) {
+        self.remember(node);
+        self.failures = self.failures.saturating_add(1);
+        let pause = match self.failures.checked_sub(FAILURES_FREE + 1) {
+            None => Duration::ZERO,
+            Some(doublings) => self.jitter(Duration::from_millis(60) * (1 << doublings.min(4))),
+        };
+        self.vacant_until.get_or_insert(now + pause);
+    }
+
+    /// Another node. The first is a neighbour, for the short path. The rest come from the whole valley,
+    /// since a flood or a cut takes neighbours together.
+    pub(super) fn pick(&mut self, in_use: impl Fn(NodeId) -> bool) -> NodeId {
+        self.vacant_until = None;
+        let start = if self.failures == 1 {
+            let reach = (self.nodes / 16).max(2);
+            let home = self.home.index();
+            self.random.random_range(home.saturating_sub(reach)..self.nodes.min(home + reach + 1))
+        } else {
+            self.random.random_range(0..self.nodes)
+        };
+        let free = || (start..self.nodes).chain(0..start).map(|n| NodeId(n as u16)).filter(|n| !in_use(*n));
+        let untried = free().find(|node| !self.tried.contains(node));
+        let node = untried.or_else(|| self.tried.iter().copied().find(|node| !in_use(*node)));
+        let node = node.unwrap_or(self.home);
+        self.remember(node);
+        node
+    }
+
+    /// `node` was first with a receipt. `cure` is another node that seems to have got the entry saved
+    /// after the current one sat on it. Once may be a slow round; twice close together is a censor.
+    pub(super) fn served(&mut self, now: Duration, node: NodeId, cure: Option<NodeId>) {
+        (self.failures, self.vacant_until) = (0, None);
+        self.tried.clear();
+        let censors = cure.is_some() && self.suspicion > 0;
+        self.suspicion = if cure.is_some() { SUSPICION_STEP } else { self.suspicion.saturating_sub(1) };
+        if censors && self.current == self.home {
+            self.barred_until = now + Duration::from_secs(60) * (1 << self.bars.min(6));
+            self.bars += 1;
+        }
+        let barred = node == self.home && now < self.barred_until;
+        let next = cure.filter(|_| censors).or((!barred).then_some(node)).unwrap_or(self.current);
+        if self.current == self.home && next != self.home {
+            (self.probes, self.probe_at) = (0, now);
+        }
+        // Home keeps its record, since the sensor may be back there with the next answer.
+        if next != self.current && (censors || self.current != self.home && next != self.home) {
+            self.suspicion = 0;
+        }
+        self.current = next;
+    }
+
+    /// Whether it is time to send the home node a copy, to see if it is well.
+    pub(super) fn take_probe(&mut self, now: Duration) -> bool {
+        if self.current == self.home || now < self.probe_at.max(self.barred_until) {
+            return false;
+        }
+        self.probe_at = now + self.jitter(Duration::from_secs(2) * (1 << self.probes.min(3)));
+        self.probes = self.probes.saturating_add(1);
+        true
+    }
+
+    /// Whether a receipt from `node` would bring the sensor home.
+    pub(super) fn would_return_to(&self, now: Duration, node: NodeId) -> bool {
+        node == self.home && self.current != self.home && now >= self.barred_until
+    }
+
+    pub(super) fn return_home(&mut self) {
+        self.current = self.home;
+    }
+
+    fn remember(&mut self, node: NodeId) {
+        self.tried.retain(|tried| *tried != node);
+        if self.tried.len() == TRIED_MAX {
+            self.tried.pop_front();
+        }
+        self.tried.push_back(node);
+    }
+}

@@ -1,0 +1,401 @@
+//! When a sensor sends what, and to whom: a pure state machine, with time in and requests out.
+//!
+//! An entry leaves at once, without waiting for earlier receipts, and is kept until a receipt for that
+//! very payload verifies. Nothing else that a node says is final. Three signs bring in another node:
+//!
+//! - the node **fails**: the connection breaks, it is not ready, or it says what is provably false;
+//! - it is **silent**: three requests in a row get no answer, each within its round trip;
+//! - a receipt is **overdue**, by what this sensor has come to expect.
+//!
+//! A node that fails is dropped. In the other two cases it may only be slow, so it keeps its place
+//! beside the new one until a receipt shows which of them works.
+
+mod choice;
+mod estimate;
+mod judge;
+mod route;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidewatch_proof::{Charter, Entry, NodeId, Receipt};
+
+use self::choice::Choice;
+use self::estimate::Estimate;
+use self::judge::Verdict;
+use self::route::Route;
+use crate::Verifier;
+use crate::api::{RUN_ENTRIES_MAX, Reason, Submitted};
+
+/// The most entries that a submitter holds. More are refused with [`Full`].
+pub const UNSAVED_MAX: usize = 65_536;
+/// The most nodes in use at once. A further one replaces the oldest but the sensor's own.
+const ROUTES_MAX: usize = 3;
+/// The most requests left open. A further one cancels the oldest.
+const OPEN_MAX: usize = 2 * RUN_ENTRIES_MAX;
+/// How long a node is asked to wait for the seal.
+const WAIT: Duration = Duration::from_secs(10);
+/// How long a request stays open once it is needless. Most end by themselves, which is cheaper than
+/// cancelling, and a late receipt still shows that its node is well.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// Names a request, among those of one submitter.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// Entries to hand to a node.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Request {
+    /// What its answers must be reported under.
+    pub id: RequestId,
+    /// The node.
+    pub to: NodeId,
+    /// The entries, in the sensor's order.
+    pub entries: Vec<Entry>,
+    /// How long the node should wait for their seal.
+    pub wait: Duration,
+}
+
+/// What a submitter wants done.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Send this, and report each answer and the end.
+    Send(Request),
+    /// No more answers to this request are wanted.
+    Cancel(RequestId),
+    /// An entry's fate is known for good.
+    Settled {
+        /// The entry as it was pushed.
+        entry: Entry,
+        /// Its verified receipt, or why it will never have one.
+        result: Result<Receipt, Refused>,
+    },
+}
+
+/// Why an entry has no receipt. None of these rests on a node's word.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    /// The log holds another payload for the number, or a gap over it, as this receipt proves.
+    #[error("the log holds something else for this number, at index {}", .0.index)]
+    NumberTaken(Box<Receipt>),
+    /// The client's own check of the signature failed.
+    #[error("the entry is not signed with the key that the roster has for its sensor")]
+    Invalid,
+    /// The client did not take it.
+    #[error(transparent)]
+    Full(#[from] Full),
+    /// The client stopped first. The entry may still be saved.
+    #[error("the client stopped before it had a receipt")]
+    Stopped,
+}
+
+/// The submitter holds [`UNSAVED_MAX`] entries already.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("too many entries are waiting for their receipts")]
+pub struct Full;
+
+/// The last thing that held the sensor up, for people.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    /// The connection was refused or broke.
+    #[error("node {0} cannot be reached")]
+    Unreachable(NodeId),
+    /// Requests get no answer.
+    #[error("node {0} does not answer")]
+    Silent(NodeId),
+    /// The node took the entries, and no receipt has come.
+    #[error("node {0} has taken the entries, but the receipt is overdue")]
+    Overdue(NodeId),
+    /// The node refused for now.
+    #[error("node {0} says that {1}")]
+    Deferred(NodeId, Reason),
+    /// The node said something that is provably false.
+    #[error("node {0} gave an answer that does not verify")]
+    Lied(NodeId),
+}
+
+/// Gets one sensor's entries saved.
+///
+/// After every input, and at [`Submitter::deadline`], call [`Submitter::poll`] until it returns `None`.
+pub struct Submitter {
+    /// Unsettled entries by order of arrival. Only the first run of them is in flight.
+    unsaved: BTreeMap<Place, Entry>,
+    pushed: u64,
+    routes: Vec<Route>,
+    open: BTreeMap<RequestId, Open>,
+    requests: u64,
+    choice: Choice,
+    round_trip: Estimate,
+    /// From handing an entry to a node until its receipt.
+    latency: Estimate,
+    /// When the last node was added for an overdue receipt, and how many such steps were taken in a row.
+    hedged: (Duration, u32),
+    trouble: Option<Trouble>,
+    actions: VecDeque<Action>,
+}
+
+/// An entry's place in the order of arrival.
+type Place = u64;
+
+/// A request that may still be answered.
+struct Open {
+    to: NodeId,
+    entries: Vec<(Place, Entry)>,
+    sent: Duration,
+    expires: Duration,
+    /// Whether its last answer left something waiting; `None` before the first.
+    waiting: Option<bool>,
+}
+
+impl Submitter {
+    /// A submitter that prefers `home`. Give each sensor its own `seed`, so that they spread out.
+    pub fn new(charter: &Charter, home: NodeId, seed: u64) -> Self {
+        Self {
+            unsaved: BTreeMap::new(),
+            pushed: 0,
+            routes: Vec::new(),
+            open: BTreeMap::new(),
+            requests: 0,
+            choice: Choice::new(charter.nodes, home, seed),
+            round_trip: Estimate::round_trip(),
+            latency: Estimate::latency(Duration::from_millis(charter.pace_ms.into())),
+            hedged: (Duration::ZERO, 0),
+            trouble: None,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Takes the sensor's next entry. It is settled exactly once.
+    pub fn push(&mut self, entry: Entry) -> Result<(), Full> {
+        if self.unsaved.len() >= UNSAVED_MAX {
+            return Err(Full);
+        }
+        self.pushed += 1;
+        self.unsaved.insert(self.pushed, entry);
+        Ok(())
+    }
+
+    /// The next thing to do, if anything is due.
+    pub fn poll(&mut self, now: Duration) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.expire(now);
+            if !self.unsaved.is_empty() {
+                self.choose_nodes(now);
+                self.send(now);
+            }
+        }
+        self.actions.pop_front()
+    }
+
+    /// When to poll next if there is no input.
+    pub fn deadline(&self) -> Option<Duration> {
+        let expiries = self.open.values().map(|open| open.expires);
+        let repeats = self.routes.iter().filter_map(Route::deadline);
+        let vacancy = self.choice.vacant_until().filter(|_| !self.unsaved.is_empty());
+        expiries.chain(repeats).chain(vacancy).chain(self.overdue_at()).min()
+    }
+
+    /// Takes one answer to a request.
+    pub fn answered(&mut self, now: Duration, id: RequestId, answer: Submitted, verifier: &dyn Verifier) {
+        let Some(open) = self.open.get_mut(&id) else { return };
+        if open.waiting.replace(answer.is_waiting()).is_none() {
+            self.round_trip.learn(now.saturating_sub(open.sent));
+        }
+        let (node, sent, entries) = (open.to, open.sent, open.entries.clone());
+        if answer.outcomes.len() != entries.len() {
+            return self.fail(now, node, Trouble::Lied(node));
+        }
+        if let Some(route) = self.route(node) {
+            route.heard();
+        }
+        for ((place, entry), outcome) in entries.into_iter().zip(answer.outcomes) {
+            // A receipt for what is settled can only tell us that the home node is well again.
+            if !self.unsaved.contains_key(&place) && !self.choice.would_return_to(now, node) {
+                continue;
+            }
+            match judge::outcome(&entry, outcome, answer.seal.as_ref(), verifier) {
+                Verdict::Settled(result) => self.settle(now, node, place, result),
+                Verdict::Waiting => self.await_receipt(now, node, sent, place),
+                Verdict::Deferred(reason @ Reason::NotReady) => {
+                    return self.fail(now, node, Trouble::Deferred(node, reason));
+                }
+                Verdict::Deferred(reason) => {
+                    self.trouble = Some(Trouble::Deferred(node, reason));
+                    let again = now + self.choice.jitter(route::retry_after(answer.retry_after_ms));
+                    self.route(node).into_iter().for_each(|route| route.defer(place, again));
+                }
+                Verdict::False => return self.fail(now, node, Trouble::Lied(node)),
+            }
+        }
+    }
+
+    /// Notes that a request will get no more answers, for whatever reason.
+    pub fn ended(&mut self, now: Duration, id: RequestId) {
+        let Some(open) = self.open.remove(&id) else { return };
+        if open.waiting != Some(false) && now < open.sent + WAIT / 2 {
+            self.fail(now, open.to, Trouble::Unreachable(open.to));
+        }
+    }
+
+    /// How many entries are not settled.
+    pub fn unsaved(&self) -> usize {
+        self.unsaved.len()
+    }
+
+    /// The node that the sensor relies on at present.
+    pub fn node(&self) -> NodeId {
+        self.choice.current()
+    }
+
+    /// What last held the sensor up, unless an entry has been saved since.
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.trouble
+    }
+
+    fn route(&mut self, node: NodeId) -> Option<&mut Route> {
+        self.routes.iter_mut().find(|route| route.node == node)
+    }
+
+    fn expire(&mut self, now: Duration) {
+        let expired = self.open.extract_if(.., |_, open| open.expires <= now);
+        self.actions.extend(expired.map(|(id, _)| Action::Cancel(id)));
+    }
+
+    /// Opens the routes that the situation calls for.
+    fn choose_nodes(&mut self, now: Duration) {
+        if self.routes.is_empty() && self.choice.vacant_until().is_none() {
+            self.routes.push(Route::new(self.choice.current()));
+        }
+        if self.choice.vacant_until().is_some_and(|until| until <= now) {
+            self.add_node();
+        }
+        if self.overdue_at().is_some_and(|overdue| overdue <= now) {
+            self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
+            self.hedged = (now + self.choice.jitter(self.latency.limit()) / 8, self.hedged.1 + 1);
+            self.add_node();
+        }
+        let calm = self.trouble.is_none() && self.routes.len() == 1;
+        if calm && self.route(self.choice.home()).is_none() && self.choice.take_probe(now) {
+            self.routes.push(Route::probe(self.choice.home()));
+        }
+    }
+
+    fn add_node(&mut self) {
+        if self.routes.len() >= ROUTES_MAX {
+            let oldest = usize::from(self.routes[0].node == self.choice.current());
+            self.routes.remove(oldest);
+        }
+        let node = self.choice.pick(|node| self.routes.iter().any(|route| route.node == node));
+        self.routes.push(Route::new(node));
+    }
+
+    /// When the oldest entry's receipt is overdue. The first steps come at an even beat, since a third of
+    /// the nodes may lie. Then they slow down, since it is likelier that there is no quorum.
+    fn overdue_at(&self) -> Option<Duration> {
+        let oldest = *self.unsaved.keys().next()?;
+        let relied_on = self.routes.iter().filter(|route| !route.is_probe());
+        let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
+        let (since, steps) = self.hedged;
+        Some(sent.max(since) + self.latency.limit() * (1 << steps.saturating_sub(2).min(3)))
+    }
+
+    fn send(&mut self, now: Duration) {
+        let window = || self.unsaved.iter().take(RUN_ENTRIES_MAX);
+        for route in &mut self.routes {
+            let places = route.take_due(now, window().map(|(place, _)| *place), self.round_trip.limit());
+            if places.is_empty() {
+                continue;
+            }
+            if route.has_just_gone_silent() {
+                self.trouble = Some(Trouble::Silent(route.node));
+                self.choice.failed(now, route.node);
+            }
+            let entries: Vec<_> = places.iter().map(|place| (*place, self.unsaved[place].clone())).collect();
+            self.requests += 1;
+            let id = RequestId(self.requests);
+            let run = entries.iter().map(|(_, entry)| entry.clone()).collect();
+            self.actions.push_back(Action::Send(Request { id, to: route.node, entries: run, wait: WAIT }));
+            let expires = now + WAIT + LINGER;
+            self.open.insert(id, Open { to: route.node, entries, sent: now, expires, waiting: None });
+        }
+        while self.open.len() > OPEN_MAX {
+            self.actions.extend(self.open.pop_first().map(|(id, _)| Action::Cancel(id)));
+        }
+    }
+
+    /// The node has taken the entry. On the way from any node but home a receipt may be lost without a
+    /// sign, so the sensor asks again about when it expects one.
+    fn await_receipt(&mut self, now: Duration, node: NodeId, sent: Duration, place: Place) {
+        let away = node != self.choice.home();
+        let (typical, round_trip) = (self.latency.typical(), self.round_trip.limit());
+        let Some(route) = self.route(node) else { return };
+        let Some(first_sent) = route.first_sent(place) else { return };
+        let age = now.saturating_sub(first_sent);
+        let again = if away && age < typical * 4 {
+            (first_sent + typical).max(now + round_trip.max(age / 8))
+        } else {
+            sent + WAIT
+        };
+        route.taken(place, again);
+    }
+
+    fn settle(&mut self, now: Duration, node: NodeId, place: Place, result: Result<Receipt, Refused>) {
+        let oldest = self.unsaved.keys().next() == Some(&place);
+        let proven = result != Err(Refused::Invalid);
+        if let Some(entry) = self.unsaved.remove(&place) {
+            self.actions.push_back(Action::Settled { entry, result });
+            // Only the oldest entry counts as progress, or a liar could hold a sensor with the others.
+            if oldest && proven {
+                self.credit(now, node, place);
+            }
+        }
+        if proven && self.choice.would_return_to(now, node) {
+            self.choice.return_home();
+            self.keep_only_current();
+        }
+        self.routes.iter_mut().for_each(|route| route.forget(place));
+        for open in self.open.values_mut() {
+            if !open.entries.iter().any(|(place, _)| self.unsaved.contains_key(place)) {
+                open.expires = open.expires.min(now + LINGER);
+            }
+        }
+    }
+
+    /// Decides which node to stay with, now that `node` was first with a receipt.
+    ///
+    /// That alone does not show who got the entry saved: a censor drops it, sees it come into the log by
+    /// way of another node, and hands over a true receipt. What gives it away is the timing.
+    fn credit(&mut self, now: Duration, node: NodeId, place: Place) {
+        let age = |route: &Route| route.first_sent(place).map(|sent| now.saturating_sub(sent));
+        let typical = self.latency.typical();
+        let current = self.routes.iter().find(|route| route.node == self.choice.current());
+        let suspect = self.hedged.1 > 0 && current.is_some_and(|route| route.has_taken(place));
+        let cure = self.routes.iter().rev().find(|route| {
+            let timely = age(route).is_some_and(|age| typical / 2 <= age && age <= typical * 3);
+            suspect && timely && route.node != self.choice.current() && route.has_taken(place)
+        });
+        if let Some(age) = cure.or(self.routes.iter().find(|route| route.node == node)).and_then(age) {
+            self.latency.learn(age);
+        }
+        self.choice.served(now, node, cure.map(|route| route.node));
+        self.keep_only_current();
+        // What was sent during the trouble is old through no fault of the node that now has it.
+        self.hedged = (if self.hedged.1 > 0 { now } else { self.hedged.0 }, 0);
+        self.trouble = None;
+    }
+
+    fn keep_only_current(&mut self) {
+        self.routes.retain(|route| route.node == self.choice.current());
+    }
+
+    fn fail(&mut self, now: Duration, node: NodeId, trouble: Trouble) {
+        let dropped = self.open.extract_if(.., |_, open| open.to == node);
+        self.actions.extend(dropped.map(|(id, _)| Action::Cancel(id)));
+        let Some(index) = self.routes.iter().position(|route| route.node == node) else { return };
+        let route = self.routes.remove(index);
+        if !route.is_probe() || self.routes.is_empty() {
+            self.trouble = Some(trouble);
+            self.choice.failed(now, node);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! What one node has been sent, and when each entry is due to go there again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewatch_proof::NodeId;
+
+use super::Place;
+
+/// Unanswered requests in a row that make a node silent. With a fifth lost each way, a well node
+/// looks silent 5% of the time, which costs a duplicate.
+const MISSES_SILENT: u32 = 3;
+/// The longest pause between requests to a silent node.
+const REPEAT_MAX: Duration = Duration::from_secs(2);
+
+pub(super) struct Route {
+    pub(super) node: NodeId,
+    /// A try of the home node while another node serves. Its failure needs no remedy.
+    probe: bool,
+    sent: BTreeMap<Place, Sent>,
+    misses: u32,
+    silence_told: bool,
+}
+
+struct Sent {
+    first: Duration,
+    again: Duration,
+    answered: bool,
+    taken: bool,
+}
+
+impl Route {
+    pub(super) fn new(node: NodeId) -> Self {
+        Self { node, probe: false, sent: BTreeMap::new(), misses: 0, silence_told: false }
+    }
+
+    pub(super) fn probe(node: NodeId) -> Self {
+        Self { probe: true, ..Self::new(node) }
+    }
+
+    pub(super) fn is_probe(&self) -> bool {
+        self.probe
+    }
+
+    /// The entries of `window` to send now: the new ones, or all of them if any needs repeating, so that
+    /// a backlog costs one request and not one for each entry.
+    pub(super) fn take_due(
+        &mut self,
+        now: Duration,
+        window: impl Iterator<Item = Place>,
+        round_trip: Duration,
+    ) -> Vec<Place> {
+        let due = || self.sent.values().filter(|sent| sent.again <= now);
+        let repeat = due().next().is_some();
+        self.misses = self.misses.saturating_add(due().any(|sent| !sent.answered).into());
+        let patience = (round_trip * (1 << self.misses.saturating_sub(MISSES_SILENT).min(5))).min(REPEAT_MAX);
+        let places: Vec<_> = window.filter(|place| repeat || !self.sent.contains_key(place)).collect();
+        for place in &places {
+            let (first, taken) = self.sent.get(place).map_or((now, false), |sent| (sent.first, sent.taken));
+            self.sent.insert(*place, Sent { first, again: now + patience, answered: false, taken });
+        }
+        places
+    }
+
+    /// True once for each spell of silence.
+    pub(super) fn has_just_gone_silent(&mut self) -> bool {
+        !self.probe && self.misses >= MISSES_SILENT && !std::mem::replace(&mut self.silence_told, true)
+    }
+
+    pub(super) fn heard(&mut self) {
+        (self.misses, self.silence_told) = (0, false);
+    }
+
+    pub(super) fn taken(&mut self, place: Place, again: Duration) {
+        if let Some(sent) = self.sent.get_mut(&place) {
+            *sent = Sent { again, answered: true, taken: true, ..*sent };
+        }
+    }
+
+    pub(super) fn defer(&mut self, place: Place, again: Duration) {
+        if let Some(sent) = self.sent.get_mut(&place) {
+            *sent = Sent { again, answered: true, taken: false, ..*sent };
+        }
+    }
+
+    pub(super) fn forget(&mut self, place: Place) {
+        self.sent.remove(&place);
+    }
+
+    pub(super) fn first_sent(&self, place: Place) -> Option<Duration> {
+        self.sent.get(&place).map(|sent| sent.first)
+    }
+
+    pub(super) fn has_taken(&self, place: Place) -> bool {
+        self.sent.get(&place).is_some_and(|sent| sent.taken)
+    }
+
+    pub(super) fn deadline(&self) -> Option<Duration> {
+        self.sent.values().map(|sent| sent.again).min()
+    }
+}
+
+/// A node's `Retry-After`, within bounds: a liar can neither park a sensor nor make it spin.
+pub(super) fn retry_after(ms: Option<u32>) -> Duration {
+    Duration::from_millis(ms.unwrap_or(500).clamp(100, 2_000).into())
+}

@@ -1,0 +1,98 @@
+//! Checking what nodes say, at the cost of one pairing for each seal.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use tidewatch_proof::{Entry, Hash, Receipt, Roster, Seal, merkle};
+
+use crate::api::Page;
+
+/// Seals remembered: several seconds' worth at the fastest pace.
+const SEALS_MAX: usize = 256;
+
+/// The signature checks that a client needs.
+pub trait Verifier: Send + Sync {
+    /// A valid seal of the same head as `seal`: that one, or one that was verified before.
+    ///
+    /// Many quorums can sign one head, so two nodes may show different seals of it. Handing back the
+    /// known one spares a pairing, and still never lets an unchecked signature into a receipt.
+    fn seal(&self, seal: &Seal) -> Option<Seal>;
+
+    /// Whether the entry is signed by its sensor.
+    fn entry(&self, entry: &Entry) -> bool;
+
+    /// The receipt with a valid seal, if its path leads there.
+    ///
+    /// The entry's own signature is not checked again: a quorum did so before it was sealed.
+    fn receipt(&self, receipt: Receipt) -> Option<Receipt> {
+        receipt.verify_path().ok()?;
+        Some(Receipt { seal: self.seal(&receipt.seal)?, ..receipt })
+    }
+}
+
+/// A roster that remembers the seals it has verified. Share one among all the clients of a process.
+pub struct SealCache {
+    roster: Arc<Roster>,
+    checks: Mutex<VecDeque<Arc<Check>>>,
+}
+
+/// A seal that has been checked, or is being checked by one thread while others wait for the result.
+struct Check {
+    seal: Seal,
+    valid: OnceLock<bool>,
+}
+
+impl SealCache {
+    /// An empty cache.
+    pub fn new(roster: Arc<Roster>) -> Self {
+        Self { roster, checks: Mutex::default() }
+    }
+
+    /// The roster that seals are checked against.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    /// The remembered check that `fits`, or else a new one of `seal`.
+    fn check_for(&self, seal: &Seal, fits: impl Fn(&Check) -> bool) -> Arc<Check> {
+        let mut checks = self.checks.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(check) = checks.iter().find(|check| fits(check)) {
+            return check.clone();
+        }
+        // False seals are forgotten first, so that a liar cannot push out the true ones.
+        checks.retain(|check| check.valid.get() != Some(&false));
+        checks.truncate(SEALS_MAX - 1);
+        let check = Arc::new(Check { seal: seal.clone(), valid: OnceLock::new() });
+        checks.push_front(check.clone());
+        check
+    }
+
+    fn outcome(&self, check: &Check) -> Option<Seal> {
+        check.valid.get_or_init(|| check.seal.verify(&self.roster).is_ok()).then(|| check.seal.clone())
+    }
+}
+
+impl Verifier for SealCache {
+    fn seal(&self, seal: &Seal) -> Option<Seal> {
+        let same_head = self.check_for(seal, |check| {
+            check.seal.head == seal.head && (check.valid.get() != Some(&false) || check.seal == *seal)
+        });
+        // A false seal of this head, still being checked when we came, must not condemn a true one.
+        self.outcome(&same_head).or_else(|| self.outcome(&self.check_for(seal, |check| check.seal == *seal)))
+    }
+
+    fn entry(&self, entry: &Entry) -> bool {
+        self.roster.check_entries(std::slice::from_ref(entry))
+    }
+}
+
+impl Page {
+    /// A valid seal that covers these entries at these indices, if the page proves it.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Option<Seal> {
+        let head = &self.seal.head;
+        let leaves: Vec<Hash> = self.entries.iter().map(Entry::leaf).collect();
+        let proven =
+            leaves.is_empty() || merkle::verify_range(self.from, &leaves, &self.proof, head.size, &head.root);
+        proven.then(|| verifier.seal(&self.seal)).flatten()
+    }
+}
