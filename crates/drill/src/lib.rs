@@ -3,7 +3,14 @@
 //! A [`scenario`] says what to do. Its [`plan`] picks the nodes that each fault hits, and its
 //! [`network`] decides the fate of each datagram. All three are pure, so that real processes and the
 //! simulator suffer the same things.
+//!
+//! The [`load`] says what sensors sign. On each machine, [`check`] holds what clients saw against the
+//! promises and leaves a [`record`]; the [`report`] judges all the records together.
 
+pub mod check;
+pub mod load;
 pub mod network;
 pub mod plan;
+pub mod record;
+pub mod report;
 pub mod scenario;

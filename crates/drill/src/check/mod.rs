@@ -1,0 +1,325 @@
+//! The checker that stands apart.
+//!
+//! It is told what clients sent and got back, and what correct nodes serve to any reader. It never
+//! sees a node's counters or state, and it believes nothing unchecked: it counts each seal's
+//! signers against a quorum of its own reckoning, and follows each receipt's path to its root.
+//! Whatever needs the other machines' evidence goes into the [`Record`], for [`crate::report::judge`].
+
+mod ledger;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_proof::{Entry, NodeId, Receipt, Roster, Seal, SensorId, merkle};
+
+use self::ledger::{Ledger, name};
+use crate::plan::Fault;
+pub use crate::record::Promise;
+use crate::record::{Absence, Cost, Fate, Firing, Millis, NEVER_MS, NodeRecord, Record, Sample, millis};
+use crate::report::percentile;
+use crate::scenario::Scenario;
+
+/// The nodes on which `seen_ms` is measured, at most.
+const WATCHED_MAX: usize = 16;
+
+/// The newest waits, from which [`Progress`] is drawn.
+const RECENT_WAITS_MAX: usize = 4096;
+
+/// Checks signatures under the valley's public keys.
+pub trait Verifier: Send + Sync {
+    /// Whether the seal bears the votes of exactly the signers that it names, however few.
+    fn seal(&self, seal: &Seal) -> bool;
+    /// Whether each entry bears its sensor's signature.
+    fn entries(&self, entries: &[Entry]) -> bool;
+}
+
+impl Verifier for Roster {
+    fn seal(&self, seal: &Seal) -> bool {
+        self.check_votes(&seal.signers, &seal.head.message(&self.charter()), &seal.signature)
+    }
+
+    fn entries(&self, entries: &[Entry]) -> bool {
+        self.check_entries(entries)
+    }
+}
+
+/// The correct nodes on which `seen_ms` is measured, spread along the valley.
+pub fn watched(nodes: usize, is_liar: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    let correct: Vec<_> =
+        (0..nodes).map(|index| NodeId(index as u16)).filter(|&node| !is_liar(node)).collect();
+    let count = correct.len().min(WATCHED_MAX);
+    (0..count).map(|place| correct[(2 * place + 1) * correct.len() / (2 * count)]).collect()
+}
+
+/// What a node used since it was last measured.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Usage {
+    /// For how long it was up.
+    pub up: Duration,
+    /// Processor time.
+    pub cpu: Duration,
+    /// Bytes sent to other nodes, before any were lost.
+    pub sent_bytes: u64,
+    /// Datagrams sent to other nodes.
+    pub sent_packets: u64,
+    /// Bytes written to disk.
+    pub disk_bytes: u64,
+    /// The memory that it holds, or held at most.
+    pub rss_bytes: u64,
+}
+
+/// How a drill is going on this machine.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Progress {
+    /// Honest readings signed.
+    pub signed: usize,
+    /// Those of them with a receipt.
+    pub saved: usize,
+    /// The size of the largest seal seen.
+    pub log_size: u64,
+    /// Violations so far.
+    pub violations: usize,
+    /// The 99th percentile of the last few thousand waits for a receipt.
+    pub recent_p99_ms: Millis,
+}
+
+/// One machine's witness to a drill. Times count from the load's start.
+pub struct Checker {
+    verifier: Arc<dyn Verifier>,
+    nodes: usize,
+    load_end: Duration,
+    record: Record,
+    ledger: Ledger,
+    /// Honest readings without a receipt, each with its place among its sensor's fates.
+    unsaved: HashMap<(SensorId, u64), (Entry, usize)>,
+    signed: usize,
+    recent_waits: VecDeque<Millis>,
+    /// Digests of the seals that verified: many receipts share each one.
+    good_seals: HashSet<blake3::Hash>,
+}
+
+impl Checker {
+    /// A checker for the correct nodes that run on this machine, and for their sensors.
+    pub fn new(
+        scenario: &Scenario,
+        verifier: Arc<dyn Verifier>,
+        correct_here: &[NodeId],
+        watched: &[NodeId],
+    ) -> Self {
+        let blank = |node| NodeRecord { watched: watched.contains(&node), ..NodeRecord::default() };
+        let nodes = correct_here.iter().map(|&node| (node, blank(node))).collect();
+        Self {
+            verifier,
+            nodes: scenario.nodes,
+            load_end: scenario.duration(),
+            record: Record { drill: identity(scenario), nodes, ..Record::default() },
+            ledger: Ledger::default(),
+            unsaved: HashMap::new(),
+            signed: 0,
+            recent_waits: VecDeque::new(),
+            good_seals: HashSet::new(),
+        }
+    }
+
+    /// An honest sensor signed `entry`, whose wait runs from `due`.
+    pub fn signed(&mut self, due: Duration, entry: &Entry) {
+        let fates = self.record.sensors.entry(entry.sensor()).or_default();
+        self.unsaved.insert((entry.sensor(), entry.number()), (entry.clone(), fates.len()));
+        fates.push(Fate { due: millis(due), saved: NEVER_MS, index: 0 });
+        self.signed += 1;
+    }
+
+    /// A client took `receipt` as proof that an entry is saved.
+    pub fn receipt(&mut self, at: Duration, receipt: &Receipt) {
+        let Receipt { entry, index, path, seal } = receipt;
+        if !self.check_seal(seal)
+            || !merkle::verify_inclusion(*index, &entry.leaf(), path, seal.head.size, &seal.head.root)
+        {
+            return self.violation(Promise::Certified, format!("{} has a false receipt", name(entry)));
+        }
+        self.ledger.saved(*index, entry);
+        let key = (entry.sensor(), entry.number());
+        let Some((signed, place)) = self.unsaved.get(&key) else { return };
+        if signed.payload_bytes() != entry.payload_bytes() {
+            return self.violation(Promise::NoForgery, format!("{} is not what it signed", name(entry)));
+        }
+        let fate = &mut self.record.sensors.entry(entry.sensor()).or_default()[*place];
+        (fate.saved, fate.index) = (millis(at), narrow(*index));
+        if self.recent_waits.len() == RECENT_WAITS_MAX {
+            self.recent_waits.pop_front();
+        }
+        self.recent_waits.push_back(fate.saved.saturating_sub(fate.due));
+        self.unsaved.remove(&key);
+    }
+
+    /// A correct node refused an honest reading for good.
+    pub fn refused(&mut self, entry: &Entry, why: &str) {
+        self.violation(Promise::Timely, format!("{} was refused for good: {why}", name(entry)));
+    }
+
+    /// A correct node showed `seal` as the end of the log that it serves.
+    pub fn sealed(&mut self, node: NodeId, at: Duration, seal: &Seal) {
+        if !self.check_seal(seal) {
+            let what = format!("node {node} shows a seal of round {} that no quorum signed", seal.head.round);
+            return self.violation(Promise::Certified, what);
+        }
+        let Some(record) = self.record.nodes.get_mut(&node) else { return };
+        let mut sample = Sample { at: millis(at), size: narrow(seal.head.size) };
+        if let Some(last) = record.sizes.last() {
+            // Answers to different requests may pass each other, so only a restart can show a loss.
+            let back = record.absences.last().filter(|away| last.at < away.until && away.until <= sample.at);
+            if back.is_some_and(|away| away.restarted) && sample.size < last.size {
+                let what = format!("node {node} served {} entries, then {}", last.size, sample.size);
+                self.ledger.violations.add(Promise::Durable, what);
+            }
+            if sample.size < last.size || (sample.size == last.size && back.is_none()) {
+                return;
+            }
+            sample.at = sample.at.max(last.at);
+        }
+        record.sizes.push(sample);
+        record.root = seal.head.root;
+    }
+
+    /// A correct node served these entries, from index `start` on.
+    pub fn served(&mut self, node: NodeId, start: u64, entries: &[Entry]) {
+        self.ledger.served(node, start, entries, &*self.verifier);
+    }
+
+    /// A correct node went down, or was paused or cut off.
+    pub fn left(&mut self, node: NodeId, at: Duration) {
+        let Some(record) = self.record.nodes.get_mut(&node) else { return };
+        if record.absences.last().is_none_or(|away| away.until != NEVER_MS) {
+            record.absences.push(Absence { from: millis(at), until: NEVER_MS, restarted: false });
+        }
+    }
+
+    /// Nothing keeps the node away any more. If it was `restarted`, `at` is before the new process began.
+    pub fn returned(&mut self, node: NodeId, at: Duration, restarted: bool) {
+        let away = self.record.nodes.get_mut(&node).and_then(|record| record.absences.last_mut());
+        if let Some(away) = away.filter(|away| away.until == NEVER_MS) {
+            (away.until, away.restarted) = (millis(at), restarted);
+        }
+    }
+
+    /// What a correct node used in the time that ends `at`. Rates count under load only; memory always.
+    pub fn usage(&mut self, node: NodeId, at: Duration, usage: Usage) {
+        let Some(record) = self.record.nodes.get_mut(&node) else { return };
+        let memory = Cost { rss_bytes_max: usage.rss_bytes, ..Cost::default() };
+        let cost = Cost {
+            up_us: usage.up.as_micros() as u64,
+            cpu_us: usage.cpu.as_micros() as u64,
+            sent_bytes: usage.sent_bytes,
+            sent_packets: usage.sent_packets,
+            disk_bytes: usage.disk_bytes,
+            ..memory
+        };
+        let middle = at.checked_sub(usage.up / 2).filter(|_| !at.is_zero());
+        record.cost.add(if middle.is_some_and(|middle| middle < self.load_end) { &cost } else { &memory });
+        let Some(second) = middle.map(|middle| middle.as_secs() as usize) else { return };
+        if self.record.seconds.len() <= second {
+            self.record.seconds.resize(second + 1, Cost::default());
+        }
+        self.record.seconds[second].add(&cost);
+    }
+
+    /// The share of this machine's cores that was in use under load.
+    pub fn host_cpu_busy(&mut self, share: f64) {
+        self.record.host_cpu_busy = if share.is_finite() { share } else { 0.0 };
+    }
+
+    /// A fault of the plan really struck so many nodes on this machine.
+    pub fn fired(&mut self, fault: &Fault, nodes: usize) {
+        let (what, at, until) = (fault.effect.name(), millis(fault.from), millis(fault.until));
+        self.record.firings.push(Firing {
+            id: fault.id as u32,
+            what: what.into(),
+            at,
+            until,
+            nodes: nodes as u32,
+        });
+        self.fault(what, nodes as u64);
+    }
+
+    /// A liar's act, or another fault, took place `count` more times.
+    pub fn fault(&mut self, name: &str, count: u64) {
+        *self.record.faults.entry(name.to_owned()).or_default() += count;
+    }
+
+    /// The host saw a promise broken in a way that only it can see.
+    pub fn violation(&mut self, promise: Promise, what: impl Into<String>) {
+        self.ledger.violations.add(promise, what.into());
+    }
+
+    /// Something else went wrong that must fail the drill, such as a node that died unasked.
+    pub fn failure(&mut self, what: impl Into<String>) {
+        self.ledger.violations.add(None, what.into());
+    }
+
+    /// Honest readings that have no receipt yet.
+    pub fn unsaved(&self) -> usize {
+        self.unsaved.len()
+    }
+
+    /// The violations found so far, counting a few for each promise at most.
+    pub fn violations(&self) -> usize {
+        self.ledger.violations.0.len()
+    }
+
+    /// Whether every reading is saved, and every correct node here is back and serves the largest seal seen.
+    pub fn is_settled(&self) -> bool {
+        let size = narrow(self.ledger.sealed_size());
+        let is_level = |record: &NodeRecord| {
+            let back = record.absences.last().map_or(0, |away| away.until);
+            record.sizes.last().is_some_and(|last| last.size == size && last.at >= back)
+        };
+        self.unsaved.is_empty() && self.record.nodes.values().all(is_level)
+    }
+
+    /// How the drill is going.
+    pub fn progress(&self) -> Progress {
+        Progress {
+            signed: self.signed,
+            saved: self.signed - self.unsaved.len(),
+            log_size: self.ledger.sealed_size(),
+            violations: self.violations(),
+            recent_p99_ms: percentile(&mut Vec::from(self.recent_waits.clone()), 0.99),
+        }
+    }
+
+    /// Ends the drill on this machine. The whole log must have been [`Checker::served`] by now.
+    pub fn finish(self) -> Record {
+        Record { violations: self.ledger.close().0, ..self.record }
+    }
+
+    /// Whether a quorum signed the seal. If so, it becomes evidence.
+    fn check_seal(&mut self, seal: &Seal) -> bool {
+        let digest = blake3::hash(&borsh::to_vec(seal).expect("a vector takes any write"));
+        if self.good_seals.contains(&digest) {
+            return true;
+        }
+        // Any two quorums must share more than f nodes.
+        let faults = (self.nodes - 1) / 3;
+        let is_quorum = seal.signers.fits(self.nodes) && 2 * seal.signers.count() > self.nodes + faults;
+        let is_good = is_quorum && self.verifier.seal(seal);
+        if is_good {
+            self.good_seals.insert(digest);
+            self.ledger.sealed(seal.head);
+        }
+        is_good
+    }
+}
+
+/// What tells one drill's records from another's.
+pub(crate) fn identity(scenario: &Scenario) -> String {
+    let Scenario { name, nodes, seed, load, .. } = scenario;
+    format!("{name} with {nodes} nodes, {} sensors and seed {seed}", load.sensors)
+}
+
+/// An index or size as the record keeps it. No drill comes near the limit.
+fn narrow(count: u64) -> u32 {
+    u32::try_from(count).unwrap_or(u32::MAX)
+}

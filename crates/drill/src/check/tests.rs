@@ -1,0 +1,217 @@
+//! The checker must pass a faithful history, and name the promise that each doctored one breaks.
+
+use tidewatch_proof::{Head, Kind, Measurement, Payload, Reading, Signers, Valley, VoteSignature};
+
+use super::*;
+use crate::report::{Report, judge};
+use crate::scenario::Overrides;
+
+const NODES: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
+
+struct Bench {
+    scenario: Scenario,
+    valley: Valley,
+    checker: Checker,
+}
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+impl Bench {
+    fn new(rest: &str) -> Self {
+        Self::of(&NODES, rest)
+    }
+
+    fn of(nodes: &[NodeId], rest: &str) -> Self {
+        let text = format!("name = 't'\nnodes = 4\nseconds = 30\n[load]\nsensors = 2\n{rest}");
+        let scenario = Scenario::parse(&text, &Overrides::default()).unwrap();
+        let valley = Valley::new([7; 32], 4, 2).unwrap();
+        let checker = Checker::new(&scenario, Arc::new(valley.roster.clone()), nodes, &NODES);
+        Self { scenario, valley, checker }
+    }
+
+    fn entry(&self, number: u64, value: i32) -> Entry {
+        let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value }];
+        let reading = Reading { sensor: SensorId(0), number, time_ms: 0, measurements };
+        self.valley.sensors[0]
+            .sign(&self.valley.roster.charter().network, &Payload::Reading(reading))
+            .unwrap()
+    }
+
+    fn seal(&self, log: &[Entry]) -> Seal {
+        let leaves: Vec<_> = log.iter().map(Entry::leaf).collect();
+        self.valley.seal(Head {
+            round: log.len() as u64,
+            size: log.len() as u64,
+            root: merkle::root(&leaves),
+        })
+    }
+
+    /// The receipt for the last entry of `log`.
+    fn receipt(&self, log: &[Entry]) -> Receipt {
+        let leaves: Vec<_> = log.iter().map(Entry::leaf).collect();
+        let index = log.len() as u64 - 1;
+        let subtree = |range: std::ops::Range<u64>| {
+            Some(merkle::root(&leaves[range.start as usize..range.end as usize]))
+        };
+        let path = merkle::inclusion_path(index, index + 1, subtree).unwrap();
+        Receipt { entry: log[index as usize].clone(), index, path, seal: self.seal(log) }
+    }
+
+    /// The last entry of `log` falls due, and gets its receipt.
+    fn save(&mut self, log: &[Entry], due: u64, saved: u64) {
+        self.checker.signed(ms(due), log.last().unwrap());
+        self.checker.receipt(ms(saved), &self.receipt(log));
+    }
+
+    fn serve(&mut self, nodes: &[NodeId], at: u64, log: &[Entry]) {
+        for &node in nodes {
+            self.checker.sealed(node, ms(at), &self.seal(log));
+            self.checker.served(node, 0, log);
+        }
+    }
+
+    /// A bench on which one reading was saved and served by all, and the log that holds it.
+    fn after_one(rest: &str) -> (Self, Vec<Entry>) {
+        let mut bench = Self::new(rest);
+        let log = vec![bench.entry(1, 10)];
+        bench.save(&log, 0, 400);
+        bench.serve(&NODES, 500, &log);
+        (bench, log)
+    }
+
+    fn report(self) -> Report {
+        let record = Record::from_bytes(&self.checker.finish().to_bytes()).unwrap();
+        judge(&self.scenario, &[record])
+    }
+
+    /// The promises that the report calls broken.
+    fn broken(self) -> String {
+        let report = self.report();
+        assert!(!report.passed);
+        let verdicts = serde_json::to_value(report.promises).unwrap();
+        let broken = verdicts.as_object().unwrap().iter().filter(|(_, held)| *held == false);
+        let mut names: Vec<_> = broken.map(|(name, _)| name.as_str()).collect();
+        names.sort_unstable();
+        names.join(" ")
+    }
+}
+
+#[test]
+fn a_faithful_history_passes_with_its_waits() {
+    let (bench, _) = Bench::after_one("[expect]\np99_ms = 500");
+    assert!(bench.checker.is_settled());
+    let report = bench.report();
+    assert!(report.passed, "{report}");
+    assert_eq!((report.saved_ms.p99, report.seen_ms.p99, report.longest_stall_ms), (400, 500, 400));
+}
+
+#[test]
+fn a_seal_one_vote_short_is_not_certified() {
+    let (mut bench, log) = Bench::after_one("");
+    let mut receipt = bench.receipt(&log);
+    let message = receipt.seal.head.message(&bench.valley.roster.charter());
+    let votes = [0, 1].map(|node| bench.valley.nodes[node].sign_vote(&message));
+    receipt.seal.signers = Signers::of(4, [NodeId(0), NodeId(1)]);
+    receipt.seal.signature = VoteSignature::sum(&votes).unwrap();
+    bench.checker.receipt(ms(600), &receipt);
+    assert_eq!(bench.broken(), "certified");
+}
+
+#[test]
+fn entries_served_past_every_seal_are_not_certified() {
+    let (mut bench, _) = Bench::after_one("");
+    bench.checker.served(NodeId(0), 1, &[bench.entry(2, 20)]);
+    assert_eq!(bench.broken(), "certified");
+}
+
+#[test]
+fn a_saved_reading_missing_from_the_log_is_not_durable() {
+    let (mut bench, mut log) = Bench::after_one("");
+    log.push(bench.entry(2, 20));
+    bench.save(&log, 1000, 1400);
+    assert_eq!(bench.broken(), "durable");
+}
+
+#[test]
+fn answering_before_catching_up_is_not_durable() {
+    let (mut bench, mut log) = Bench::after_one("");
+    bench.checker.left(NodeId(3), ms(900));
+    log.push(bench.entry(2, 20));
+    bench.save(&log, 1000, 1400);
+    bench.checker.returned(NodeId(3), ms(2000), true);
+    bench.serve(&NODES[3..], 2100, &log[..1]);
+    bench.serve(&NODES, 2200, &log);
+    assert_eq!(bench.broken(), "durable");
+}
+
+#[test]
+fn a_fork_between_two_machines_is_seen() {
+    let records = [(&NODES[..2], 10), (&NODES[2..], 11)].map(|(nodes, value)| {
+        let mut bench = Bench::of(nodes, "");
+        bench.serve(nodes, 500, &[bench.entry(1, value)]);
+        bench.checker.finish()
+    });
+    assert!(!judge(&Bench::new("").scenario, &records).promises.one_order);
+}
+
+#[test]
+fn two_payloads_for_a_number_break_the_order_too() {
+    let (mut bench, _) = Bench::after_one("");
+    bench.checker.served(NodeId(2), 0, &[bench.entry(1, 11)]);
+    assert_eq!(bench.broken(), "one_order one_payload");
+}
+
+#[test]
+fn a_skipped_number_breaks_the_sensors_order() {
+    let (mut bench, mut log) = Bench::after_one("");
+    log.push(bench.entry(3, 30));
+    bench.serve(&NODES, 900, &log);
+    assert_eq!(bench.broken(), "sensor_order");
+}
+
+#[test]
+fn a_sealed_forgery_is_still_a_forgery() {
+    let (mut bench, mut log) = Bench::after_one("");
+    log.push(Entry::new(&bench.entry(2, 20).payload(), log[0].signature()).unwrap());
+    bench.serve(&NODES, 900, &log);
+    assert_eq!(bench.broken(), "no_forgery");
+}
+
+#[test]
+fn a_late_reading_is_untimely_unless_excused() {
+    assert_eq!(Bench::after_one("[expect]\np99_ms = 450").0.broken(), "timely");
+    assert!(Bench::after_one("[expect]\np99_ms = 450\nexcuse = [[0, 1]]").0.report().passed);
+}
+
+#[test]
+fn an_excused_reading_must_still_be_saved() {
+    let (mut bench, _) = Bench::after_one("[expect]\nexcuse = [[1, 5]]");
+    bench.checker.signed(ms(2000), &bench.entry(2, 20));
+    assert_eq!(bench.broken(), "timely");
+}
+
+#[test]
+fn catch_up_is_timed_from_the_return_and_left_out_of_the_wait_to_be_seen() {
+    let (mut bench, mut log) = Bench::after_one("[expect]\nexcuse = [[11, 12]]");
+    bench.checker.left(NodeId(3), ms(1100));
+    log.push(bench.entry(2, 20));
+    bench.save(&log, 1000, 1400);
+    bench.serve(&NODES[..3], 1400, &log);
+    bench.checker.returned(NodeId(3), ms(10_000), false);
+    bench.serve(&NODES[3..], 10_100, &log[..1]);
+    bench.serve(&NODES[3..], 14_000, &log);
+    let report = bench.report();
+    assert_eq!((report.catch_up_s_max, report.seen_ms.max), (Some(3.0), 500));
+}
+
+#[test]
+fn an_event_that_never_fired_or_a_missing_record_fails_the_drill() {
+    assert_eq!(Bench::after_one("[[event]]\nat = 1\ndo = 'kill'\nnodes = 1").0.broken(), "");
+    let mut half = Bench::of(&NODES[..2], "");
+    let log = [half.entry(1, 10)];
+    half.save(&log, 0, 400);
+    half.serve(&NODES[..2], 500, &log);
+    assert_eq!(half.broken(), "");
+}

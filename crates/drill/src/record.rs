@@ -1,0 +1,230 @@
+//! What one machine witnessed of a drill, small enough to carry to wherever the drill is judged.
+//!
+//! Signatures and Merkle paths are checked where they are seen, and stay there. What travels is
+//! the outcome of those checks, and the times that only make sense once all machines are together.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Hash, NodeId, SensorId};
+
+/// Milliseconds since the load's start.
+pub type Millis = u32;
+
+/// The time of something that never happened, and the length of a wait that never ended.
+pub const NEVER_MS: Millis = Millis::MAX;
+
+const MAGIC: &[u8] = b"tidewatch record 1\n";
+
+/// One machine's share of a drill.
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// The drill that it belongs to, so that records of different drills are not judged together.
+    pub drill: String,
+    /// The honest sensors that ran here, each with its readings in order.
+    pub sensors: BTreeMap<SensorId, Vec<Fate>>,
+    /// The correct nodes that ran here.
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// What those nodes used together, by second of the drill.
+    pub seconds: Vec<Cost>,
+    /// The events that struck here.
+    pub firings: Vec<Firing>,
+    /// How often each fault took place.
+    pub faults: BTreeMap<String, u64>,
+    /// What was seen to be wrong: the first few cases for each promise.
+    pub violations: Vec<Violation>,
+    /// The share of this machine's cores in use.
+    pub host_cpu_busy: f64,
+}
+
+/// Why bytes are not a record.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// They are something else, or come from another version.
+    #[error("this is not a drill's record")]
+    Foreign,
+    /// They are cut short or changed.
+    #[error("the record is damaged: {0}")]
+    Damaged(#[from] std::io::Error),
+}
+
+impl Record {
+    /// The record as a file's contents.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        self.serialize(&mut bytes).expect("a record holds no NaN, and a vector takes any write");
+        bytes
+    }
+
+    /// Reads what [`Record::to_bytes`] wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, RecordError> {
+        Ok(borsh::from_slice(bytes.strip_prefix(MAGIC).ok_or(RecordError::Foreign)?)?)
+    }
+}
+
+/// What became of one honest reading.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fate {
+    /// When it was due to be signed, or was released.
+    pub due: Millis,
+    /// When its sensor first held a receipt that verifies, or [`NEVER_MS`].
+    pub saved: Millis,
+    /// Its place in the log by that receipt.
+    pub index: u32,
+}
+
+/// What one correct node served, and what it cost.
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct NodeRecord {
+    /// Whether it is one of those on which `seen_ms` is measured.
+    pub watched: bool,
+    /// Its log's size whenever that was seen to grow, and at its first answer after each return.
+    pub sizes: Vec<Sample>,
+    /// The root of its log at the last of those sizes.
+    pub root: Hash,
+    /// The times when it was down, paused or cut off, in order.
+    pub absences: Vec<Absence>,
+    /// What it used under load.
+    pub cost: Cost,
+}
+
+impl NodeRecord {
+    /// The size of its log when last seen, if it ever answered.
+    pub fn size(&self) -> Option<u32> {
+        self.sizes.last().map(|sample| sample.size)
+    }
+}
+
+/// A log's size at one moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sample {
+    /// When it was seen.
+    pub at: Millis,
+    /// The entries under the seal.
+    pub size: u32,
+}
+
+/// A time for which a node was away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Absence {
+    /// When it left.
+    pub from: Millis,
+    /// When it returned, or [`NEVER_MS`].
+    pub until: Millis,
+    /// Whether it returned as a new process.
+    pub restarted: bool,
+}
+
+/// Resources used, summed over some nodes and some time.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cost {
+    /// The time for which they were up.
+    pub up_us: u64,
+    /// Processor time.
+    pub cpu_us: u64,
+    /// Bytes sent to other nodes, before any were lost.
+    pub sent_bytes: u64,
+    /// Datagrams sent to other nodes.
+    pub sent_packets: u64,
+    /// Bytes written to disk.
+    pub disk_bytes: u64,
+    /// The most memory that one of them held.
+    pub rss_bytes_max: u64,
+}
+
+impl Cost {
+    /// Takes in the cost of other nodes, or of another time.
+    pub fn add(&mut self, other: &Cost) {
+        self.up_us = self.up_us.saturating_add(other.up_us);
+        self.cpu_us = self.cpu_us.saturating_add(other.cpu_us);
+        self.sent_bytes = self.sent_bytes.saturating_add(other.sent_bytes);
+        self.sent_packets = self.sent_packets.saturating_add(other.sent_packets);
+        self.disk_bytes = self.disk_bytes.saturating_add(other.disk_bytes);
+        self.rss_bytes_max = self.rss_bytes_max.max(other.rss_bytes_max);
+    }
+
+    /// One of the sums, for each second that a node was up.
+    pub fn per_s(&self, amount: u64) -> f64 {
+        if self.up_us == 0 { 0.0 } else { amount as f64 * 1e6 / self.up_us as f64 }
+    }
+}
+
+/// One strike of one of the scenario's events.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Firing {
+    /// Its number in the plan, the same on every machine.
+    pub id: u32,
+    /// The event's `do`.
+    pub what: String,
+    /// When it struck.
+    pub at: Millis,
+    /// When it was to be undone.
+    pub until: Millis,
+    /// The nodes that it struck on this machine.
+    pub nodes: u32,
+}
+
+/// What the valley promises, as the report divides it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Promise {
+    /// Nothing is called saved, or shown, without the votes of a quorum.
+    Certified,
+    /// What was saved survives, and reaches every correct node.
+    Durable,
+    /// All correct logs are prefixes of one order.
+    OneOrder,
+    /// A sensor's number stands for one payload.
+    OnePayload,
+    /// Each sensor's entries are logged in its own order.
+    SensorOrder,
+    /// Each entry bears its sensor's signature.
+    NoForgery,
+    /// Honest readings are saved, and in time.
+    Timely,
+}
+
+impl Promise {
+    /// Its key in the report.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Certified => "certified",
+            Self::Durable => "durable",
+            Self::OneOrder => "one_order",
+            Self::OnePayload => "one_payload",
+            Self::SensorOrder => "sensor_order",
+            Self::NoForgery => "no_forgery",
+            Self::Timely => "timely",
+        }
+    }
+}
+
+/// Something that fails the drill.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Violation {
+    /// The promise that it breaks. A missed limit on cost, say, breaks none.
+    pub promise: Option<Promise>,
+    /// What was seen.
+    pub what: String,
+}
+
+/// The first few violations of each promise: one fork would otherwise fill the record.
+#[derive(Debug, Default)]
+pub(crate) struct Violations(pub(crate) Vec<Violation>);
+
+impl Violations {
+    const EACH_MAX: usize = 8;
+
+    pub(crate) fn add(&mut self, promise: impl Into<Option<Promise>>, what: String) {
+        let violation = Violation { promise: promise.into(), what };
+        let kept = self.0.iter().filter(|kept| kept.promise == violation.promise).count();
+        if kept < Self::EACH_MAX && !self.0.contains(&violation) {
+            self.0.push(violation);
+        }
+    }
+}
+
+/// A time as the record keeps it.
+pub(crate) fn millis(time: Duration) -> Millis {
+    Millis::try_from(time.as_millis()).unwrap_or(NEVER_MS)
+}

@@ -1,0 +1,270 @@
+//! Puts the records together, and holds them against the promises and the scenario's expectations.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{NodeId, SensorId};
+
+use super::spans::Spans;
+use super::timeline::{Timeline, samples_after};
+use super::waits::{Waits, percentile};
+use super::{Mark, NodeCost, Promises, Readings, Report, Second};
+use crate::check::identity;
+use crate::plan::Plan;
+use crate::record::{
+    Cost, Fate, Firing, Millis, NEVER_MS, NodeRecord, Promise, Record, Violation, Violations,
+};
+use crate::scenario::Scenario;
+
+/// Judges a drill by the records of all its machines. A missing record fails it.
+pub fn judge(scenario: &Scenario, records: &[Record]) -> Report {
+    let mut drill = Drill::gather(scenario, records);
+    drill.check_whole();
+    drill.check_logs();
+    let mut report = drill.measure();
+    drill.check_expectations(&report);
+    let violations = drill.violations.0;
+    let held = |promise| violations.iter().all(|violation| violation.promise != Some(promise));
+    report.promises = Promises {
+        certified: held(Promise::Certified),
+        durable: held(Promise::Durable),
+        one_order: held(Promise::OneOrder),
+        one_payload: held(Promise::OnePayload),
+        sensor_order: held(Promise::SensorOrder),
+        no_forgery: held(Promise::NoForgery),
+        timely: held(Promise::Timely),
+    };
+    let tell =
+        |Violation { promise, what }| format!("{}: {what}", Option::map_or(promise, "drill", Promise::name));
+    report.passed = violations.is_empty();
+    report.violations = violations.into_iter().map(tell).collect();
+    report
+}
+
+/// The evidence of all machines.
+struct Drill<'a> {
+    scenario: &'a Scenario,
+    records: &'a [Record],
+    nodes: BTreeMap<NodeId, &'a NodeRecord>,
+    sensors: BTreeMap<SensorId, &'a [Fate]>,
+    timeline: Timeline,
+    excused: Spans,
+    violations: Violations,
+}
+
+impl<'a> Drill<'a> {
+    fn gather(scenario: &'a Scenario, records: &'a [Record]) -> Self {
+        let mut violations = Violations::default();
+        for Violation { promise, what } in records.iter().flat_map(|record| &record.violations) {
+            violations.add(*promise, what.clone());
+        }
+        let nodes = records.iter().flat_map(|record| &record.nodes).map(|(&node, record)| (node, record));
+        let sensors = records.iter().flat_map(|record| &record.sensors);
+        let sensors: BTreeMap<_, _> = sensors.map(|(&sensor, fates)| (sensor, &fates[..])).collect();
+        let excused =
+            scenario.expect.excuse.iter().map(|[from, to]| (from * 1e3) as Millis..(to * 1e3) as Millis);
+        Self {
+            scenario,
+            records,
+            nodes: nodes.collect(),
+            timeline: Timeline::new(sensors.values().copied().flatten().copied().collect()),
+            sensors,
+            excused: excused.collect(),
+            violations,
+        }
+    }
+
+    /// The records must be of this drill, cover each correct node once, and show every event.
+    fn check_whole(&mut self) {
+        let drill = identity(self.scenario);
+        if let Some(other) = self.records.iter().find(|record| record.drill != drill) {
+            self.violations.add(None, format!("a record is of {}, not of {drill}", other.drill));
+        }
+        let correct = Plan::new(self.scenario, &[]).liars().iter().filter(|liar| liar.is_none()).count();
+        let recorded: usize = self.records.iter().map(|record| record.nodes.len()).sum();
+        if (recorded, self.nodes.len()) != (correct, correct) {
+            let what =
+                format!("{recorded} records of {} nodes, where {correct} are correct", self.nodes.len());
+            self.violations.add(None, what);
+        }
+        let planned: usize = self.scenario.events.iter().map(|event| event.times.unwrap_or(1) as usize).sum();
+        let fired = self.marks().iter().filter(|mark| mark.nodes > 0).count();
+        if fired < planned {
+            self.violations.add(None, format!("only {fired} of {planned} events fired"));
+        }
+    }
+
+    /// Each machine has held its own evidence against the log that its nodes ended with. So if all
+    /// nodes end with one log, all evidence agrees.
+    fn check_logs(&mut self) {
+        let longest = self.nodes.iter().max_by_key(|(_, record)| record.size());
+        let Some((fullest, full)) = longest else { return };
+        let size = full.size().unwrap_or(0).max(self.timeline.size_before(NEVER_MS));
+        for (node, record) in &self.nodes {
+            if record.size() != Some(size) {
+                let served = record
+                    .size()
+                    .map_or("never answered, and holds none".into(), |own| format!("ends with {own}"));
+                self.violations.add(Promise::Durable, format!("node {node} {served} of {size} entries"));
+            } else if record.root != full.root {
+                self.violations
+                    .add(Promise::OneOrder, format!("nodes {node} and {fullest} end with different logs"));
+            }
+            for absence in record.absences.iter().filter(|absence| absence.restarted) {
+                let saved = self.timeline.size_before(absence.until);
+                if let Some(first) = samples_after(record, absence).first().filter(|first| first.size < saved)
+                {
+                    let what =
+                        format!("node {node} came back serving {} of {saved} saved entries", first.size);
+                    self.violations.add(Promise::Durable, what);
+                }
+            }
+        }
+    }
+
+    fn check_expectations(&mut self, report: &Report) {
+        let Readings { signed, saved, .. } = report.readings;
+        if saved < signed {
+            self.violations
+                .add(Promise::Timely, format!("{} of {signed} readings were never saved", signed - saved));
+        } else if signed == 0 {
+            self.violations.add(None, "no honest reading was signed".into());
+        }
+        let expect = &self.scenario.expect;
+        let timely = Some(Promise::Timely);
+        let limits = [
+            (timely, "saved_ms.p99", report.saved_ms.p99.into(), expect.p99_ms),
+            (timely, "seen_ms.p99", report.seen_ms.p99.into(), expect.p99_ms),
+            (timely, "worst_p99_ms", report.worst_p99_ms.into(), expect.worst_p99_ms),
+            (None, "catch_up_s_max", report.catch_up_s_max.unwrap_or(0.0), expect.catch_up_s),
+            (None, "node.rss_mb_max", report.node.rss_mb_max, expect.rss_mb),
+            (None, "node.sent_kb_per_s", report.node.sent_kb_per_s, expect.sent_kb_per_s),
+        ];
+        for (promise, key, figure, limit) in limits {
+            if let Some(limit) = limit.filter(|&limit| figure > limit) {
+                self.violations.add(promise, format!("{key} is {figure}, over the limit of {limit}"));
+            }
+        }
+    }
+
+    /// The report's figures, with the verdicts still to come.
+    fn measure(&self) -> Report {
+        let Scenario { name, nodes, seed, load, expect, .. } = self.scenario;
+        let seconds = self.scenario.duration().as_secs_f64();
+        let (mut saved_waits, mut seen_waits) = self.waits(seconds.ceil() as usize);
+        let (signed, saved) = (self.timeline.signed(), self.timeline.saved_before(NEVER_MS));
+        let catch_ups =
+            self.nodes.values().filter_map(|node| self.timeline.longest_catch_up(node, &self.excused));
+        Report {
+            name: name.clone(),
+            kind: "drill".into(),
+            nodes: *nodes,
+            sensors: load.sensors,
+            seconds,
+            seed: *seed,
+            overridden: self.scenario.overridden.clone(),
+            notes: Vec::new(),
+            passed: false,
+            readings: Readings { signed, saved, per_s: tenths(saved as f64 / seconds) },
+            saved_ms: saved_waits.percentiles(),
+            seen_ms: seen_waits.percentiles(),
+            worst_p99_ms: saved_waits.worst_p99().max(seen_waits.worst_p99()),
+            longest_stall_ms: self.timeline.longest_stall(&self.excused),
+            host_cpu_busy: self.records.iter().map(|record| record.host_cpu_busy).fold(0.0, f64::max),
+            node: self.node_cost(),
+            catch_up_s_max: catch_ups.max().map(|time| f64::from(time) / 1e3),
+            faults: self.faults(),
+            promises: Promises::default(),
+            violations: Vec::new(),
+            expect_p99_ms: expect.p99_ms.map(|limit| limit as Millis),
+            excuse: expect.excuse.clone(),
+            marks: self.marks(),
+            series: self.series(&mut saved_waits, &mut seen_waits),
+        }
+    }
+
+    /// The waits to be saved, placed at the sensor, and the waits to be seen, placed at the node.
+    fn waits(&self, seconds: usize) -> (Waits, Waits) {
+        let (mut saved, mut seen) = (Waits::new(seconds), Waits::new(seconds));
+        let place = |node: usize| node as f64 / self.scenario.nodes as f64;
+        for (&sensor, fates) in &self.sensors {
+            for fate in *fates {
+                let wait = Spans::default().outside(fate.due, fate.saved);
+                saved.add(fate.due, place(self.scenario.home(sensor.index())), wait, &self.excused);
+            }
+        }
+        let fates = self.sensors.values().copied().collect::<Vec<_>>().concat();
+        for (&node, record) in self.nodes.iter().filter(|(_, record)| record.watched) {
+            seen.add_seen(record, place(node.index()), &fates, &self.timeline, &self.excused);
+        }
+        (saved, seen)
+    }
+
+    fn node_cost(&self) -> NodeCost {
+        let costs = || self.nodes.values().map(|node| &node.cost);
+        let all = sum(costs());
+        let busiest = costs().map(|cost| cost.per_s(cost.sent_bytes)).fold(0.0, f64::max);
+        NodeCost {
+            cpu_ms_per_s: tenths(all.per_s(all.cpu_us) / 1e3),
+            rss_mb_max: tenths(all.rss_bytes_max as f64 / 1e6),
+            sent_kb_per_s: tenths(all.per_s(all.sent_bytes) / 1e3),
+            sent_kb_per_s_max: tenths(busiest / 1e3),
+            sent_packets_per_s: tenths(all.per_s(all.sent_packets)),
+            disk_kb_per_s: tenths(all.per_s(all.disk_bytes) / 1e3),
+        }
+    }
+
+    /// Every act and event of the scenario is listed, so that one which found no occasion shows as 0.
+    fn faults(&self) -> BTreeMap<String, u64> {
+        let acts = self.scenario.liars.iter().flat_map(|group| &group.act).map(|act| act.name());
+        let events = self.scenario.events.iter().map(|event| event.effect.name());
+        let mut faults: BTreeMap<_, _> = acts.chain(events).map(|name| (name.to_owned(), 0)).collect();
+        for (name, count) in self.records.iter().flat_map(|record| &record.faults) {
+            *faults.entry(name.clone()).or_default() += count;
+        }
+        faults
+    }
+
+    fn marks(&self) -> Vec<Mark> {
+        let mut marks = BTreeMap::new();
+        for Firing { id, what, at, until, nodes } in self.records.iter().flat_map(|record| &record.firings) {
+            let (at_s, until_s) = (f64::from(*at) / 1e3, f64::from(*until) / 1e3);
+            marks
+                .entry((at, id))
+                .or_insert_with(|| Mark { what: what.clone(), at_s, until_s, nodes: 0 })
+                .nodes += nodes;
+        }
+        marks.into_values().collect()
+    }
+
+    fn series(&self, saved: &mut Waits, seen: &mut Waits) -> Vec<Second> {
+        let measured = self.records.iter().map(|record| record.seconds.len()).max().unwrap_or(0);
+        let seconds = measured.max(self.scenario.duration().as_secs_f64().ceil() as usize);
+        let saved_before = |second: usize| self.timeline.saved_before(second as Millis * 1000);
+        let measure = |second: usize| {
+            let cost = sum(self.records.iter().filter_map(|record| record.seconds.get(second)));
+            Second {
+                second: second as u32,
+                signed: saved.second(second).len(),
+                saved: saved_before(second + 1) - saved_before(second),
+                saved_p50_ms: percentile(saved.second(second), 0.5),
+                saved_p99_ms: percentile(saved.second(second), 0.99),
+                seen_p99_ms: percentile(seen.second(second), 0.99),
+                sent_kb_per_s: tenths(cost.per_s(cost.sent_bytes) / 1e3),
+                cpu_ms_per_s: tenths(cost.per_s(cost.cpu_us) / 1e3),
+                rss_mb_max: tenths(cost.rss_bytes_max as f64 / 1e6),
+                nodes_up: (cost.up_us as f64 / 1e6).round() as u32,
+            }
+        };
+        (0..seconds).map(measure).collect()
+    }
+}
+
+fn sum<'a>(costs: impl Iterator<Item = &'a Cost>) -> Cost {
+    let mut total = Cost::default();
+    costs.for_each(|cost| total.add(cost));
+    total
+}
+
+fn tenths(figure: f64) -> f64 {
+    (figure * 10.0).round() / 10.0
+}

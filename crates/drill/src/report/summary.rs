@@ -1,0 +1,63 @@
+//! A report in a few lines, for the terminal.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{NEVER_MS, NodeCost, Percentiles, Readings, Report};
+use crate::record::Millis;
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let Self { name, kind, nodes, sensors, seconds, seed, .. } = self;
+        writeln!(out, "{kind} {name}: {nodes} nodes, {sensors} sensors, {seconds} s, seed {seed}")?;
+        if !self.overridden.is_empty() {
+            writeln!(out, "  changed   {}", self.overridden.join(", "))?;
+        }
+        for note in &self.notes {
+            writeln!(out, "  note      {note}")?;
+        }
+        let Readings { signed, saved, per_s } = self.readings;
+        writeln!(out, "  readings  {saved} of {signed} saved, {per_s} a second")?;
+        writeln!(out, "  saved     {}", self.saved_ms)?;
+        writeln!(out, "  seen      {}", self.seen_ms)?;
+        write!(out, "  worst     p99 {}, stall {}", Wait(self.worst_p99_ms), Wait(self.longest_stall_ms))?;
+        if let Some(seconds) = self.catch_up_s_max {
+            write!(out, ", catch-up {}", Wait((seconds * 1e3).round() as Millis))?;
+        }
+        writeln!(out, "\n  a node    {}", self.node)?;
+        if !self.faults.is_empty() {
+            let faults: Vec<_> = self.faults.iter().map(|(name, count)| format!("{name} {count}")).collect();
+            writeln!(out, "  faults    {}", faults.join(", "))?;
+        }
+        for violation in &self.violations {
+            writeln!(out, "  VIOLATED  {violation}")?;
+        }
+        write!(out, "{}", if self.passed { "PASSED: every promise and expectation held" } else { "FAILED" })
+    }
+}
+
+impl Display for Percentiles {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(Wait);
+        write!(out, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+    }
+}
+
+impl Display for NodeCost {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        write!(out, "sends {:.0} kB/s (busiest {:.0})", self.sent_kb_per_s, self.sent_kb_per_s_max)?;
+        write!(out, " in {:.0} packets/s, writes {:.0} kB/s", self.sent_packets_per_s, self.disk_kb_per_s)?;
+        write!(out, ", CPU {} ms/s", self.cpu_ms_per_s)?;
+        if self.rss_mb_max > 0.0 {
+            write!(out, ", holds {} MB at most", self.rss_mb_max)?;
+        }
+        Ok(())
+    }
+}
+
+struct Wait(Millis);
+
+impl Display for Wait {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        if self.0 == NEVER_MS { write!(out, "endless") } else { write!(out, "{} ms", self.0) }
+    }
+}
