@@ -94,3 +94,6 @@ pub(crate) fn all_hold(mut claims: Vec<Claim>) -> bool {
     EdwardsPoint::vartime_multiscalar_mul(terms.iter().map(|term| term.0), terms.iter().map(|term| term.1))
         .is_small_order()
 }
+
+#[cfg(test)]
+mod tests;

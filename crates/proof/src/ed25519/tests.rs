@@ -1,0 +1,139 @@
+use curve25519_dalek::constants::EIGHT_TORSION;
+
+use super::*;
+
+#[derive(Clone, Debug)]
+struct Case {
+    key: [u8; 32],
+    message: Vec<u8>,
+    signature: [u8; 64],
+}
+
+impl Case {
+    /// A signature by a small secret, with small-order points added to its key and its R.
+    fn signed(secret: u64, message: &[u8], key_torsion: usize, r_torsion: usize) -> Self {
+        let wide =
+            |hash: Sha512| Scalar::from_bytes_mod_order_wide(&hash.chain_update(message).finalize().into());
+        let nonce = wide(Sha512::new_with_prefix(secret.to_le_bytes()));
+        let key = (EdwardsPoint::mul_base(&secret.into()) + EIGHT_TORSION[key_torsion]).compress().0;
+        let r = (EdwardsPoint::mul_base(&nonce) + EIGHT_TORSION[r_torsion]).compress().0;
+        let s = nonce + wide(Sha512::new_with_prefix(r).chain_update(key)) * Scalar::from(secret);
+        Self { key, message: message.into(), signature: [r, s.to_bytes()].concat().try_into().unwrap() }
+    }
+
+    fn zebra_accepts(&self) -> bool {
+        let key = ed25519_zebra::VerificationKey::try_from(self.key);
+        key.and_then(|key| key.verify(&self.signature.into(), &self.message)).is_ok()
+    }
+
+    /// Asserts the verdict alone, in a small batch and in a large one.
+    fn assert(&self, valid: bool, company: &[Case]) {
+        assert_eq!(self.zebra_accepts(), valid, "ed25519-zebra disagrees on {self:?}");
+        for others in [0, 1, company.len()] {
+            let mut batch = company[..others].to_vec();
+            batch.insert(others / 2, self.clone());
+            assert_eq!(accepts(&batch), valid, "among {others} others: {self:?}");
+        }
+    }
+}
+
+fn accepts(batch: &[Case]) -> bool {
+    let Some(keys) = batch.iter().map(|case| Key::decode(&case.key)).collect::<Option<Vec<_>>>() else {
+        return false;
+    };
+    let claims = batch.iter().zip(&keys).map(|(case, key)| Claim::new(key, &case.message, &case.signature));
+    claims.collect::<Option<_>>().is_some_and(all_hold)
+}
+
+/// Sound signatures, some of which share a key.
+fn company(count: u64) -> Vec<Case> {
+    (0..count).map(|at| Case::signed(1 + at % 100, &at.to_le_bytes(), 0, 0)).collect()
+}
+
+#[test]
+fn published_vectors_get_their_verdicts() {
+    let company = company(120);
+    let lines = include_str!("../../tests/vectors/ed25519.txt").lines().filter(|line| !line.starts_with('#'));
+    assert_eq!(lines.clone().count(), 15);
+    for line in lines {
+        let fields: Vec<_> = line.split(' ').collect();
+        let bytes = |at: usize| hex::decode(fields.get(at).unwrap_or(&"")).unwrap();
+        let case = Case {
+            key: bytes(0).try_into().unwrap(),
+            signature: bytes(1).try_into().unwrap(),
+            message: bytes(3),
+        };
+        case.assert(fields[2] == "valid", &company);
+    }
+}
+
+/// ZIP-215's own vectors: every pair of the 14 encodings of small-order points, with s = 0.
+#[test]
+fn all_196_small_order_vectors_are_accepted() {
+    let mut encodings: Vec<_> = EIGHT_TORSION.iter().map(|point| point.compress().0).collect();
+    encodings.extend(
+        [
+            "0100000000000000000000000000000000000000000000000000000000000080",
+            "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff",
+            "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+            "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff",
+            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff",
+        ]
+        .map(|text| <[u8; 32]>::try_from(hex::decode(text).unwrap()).unwrap()),
+    );
+    let company = company(120);
+    for key in &encodings {
+        assert!(!Key::decode(key).unwrap().is_sound());
+        for r in &encodings {
+            let signature = [*r, [0; 32]].concat().try_into().unwrap();
+            Case { key: *key, message: b"Zcash".into(), signature }.assert(true, &company);
+        }
+    }
+}
+
+#[test]
+fn small_order_parts_cannot_split_single_checks_from_batches() {
+    let company = company(120);
+    for (key_torsion, r_torsion) in (0..64).map(|at| (at / 8, at % 8)) {
+        let case = Case::signed(7, b"level", key_torsion, r_torsion);
+        case.assert(true, &company);
+        assert_eq!(Key::decode(&case.key).unwrap().is_sound(), key_torsion == 0);
+    }
+}
+
+#[test]
+fn any_changed_bit_is_refused() {
+    let (company, sound) = (company(120), Case::signed(7, b"level", 0, 0));
+    for bit in 0..8 * (32 + 64 + 5) {
+        let mut case = sound.clone();
+        let mut bytes = case.key.iter_mut().chain(&mut case.signature).chain(&mut case.message);
+        *bytes.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
+        case.assert(false, &company);
+    }
+}
+
+#[test]
+fn errors_that_cancel_in_a_plain_sum_are_refused() {
+    for count in [2, 200] {
+        let mut batch = company(count);
+        for (case, error) in batch.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+            let s = case.signature.last_chunk_mut().unwrap();
+            *s = (Scalar::from_bytes_mod_order(*s) + error).to_bytes();
+        }
+        assert!(!accepts(&batch));
+    }
+}
+
+#[test]
+fn one_forgery_spoils_a_batch_of_any_size_wherever_it_stands() {
+    let company = company(1100);
+    for size in (0..70).chain([179, 180, 181, 255, 256, 257, 540, 1100]) {
+        assert!(accepts(&company[..size]), "{size} sound signatures");
+        for at in (0..size).step_by(1 + size / 9).chain(size.checked_sub(1)) {
+            let mut batch = company[..size].to_vec();
+            batch[at].message.push(0);
+            assert!(!accepts(&batch), "a forgery at {at} of {size}");
+        }
+    }
+}
