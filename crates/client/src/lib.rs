@@ -2,6 +2,7 @@
 //!
 //! - To get entries saved, give a [`Submitter`] to a [`Client`]. The submitter is the whole policy, as a
 //!   pure state machine, so a simulator can run it too.
+//!   A [`Sensor`] numbers and signs readings on top of that.
 //! - To hold the log, use a [`Follower`]; for single questions, a [`Reader`].
 //! - [`Http`] talks to one node at a time, and checks nothing.
 
@@ -11,6 +12,7 @@ mod follower;
 mod http;
 mod policy;
 mod reader;
+mod sensor;
 mod verify;
 
 pub use client::{Answers, Client, Pending, State, Transport};
@@ -18,4 +20,5 @@ pub use follower::{Event, FollowOptions, Follower, Stale};
 pub use http::{Http, HttpError};
 pub use policy::{Action, Full, Refused, Request, RequestId, Submitter, Trouble, UNSAVED_MAX};
 pub use reader::{ReadError, Reader};
+pub use sensor::Sensor;
 pub use verify::{SealCache, Verifier};

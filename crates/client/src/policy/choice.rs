@@ -63,6 +63,11 @@ impl Choice {
         self.vacant_until
     }
 
+    /// Whether so many nodes have failed in a row that haste would only add to the trouble.
+    pub(super) fn is_outage(&self) -> bool {
+        self.failures > FAILURES_FREE
+    }
+
     /// Between three and five quarters of `span`, so that sensors do not move in step.
     pub(super) fn jitter(&mut self, span: Duration) -> Duration {
         span * self.random.random_range(768..1280) / 1024
@@ -106,7 +111,7 @@ impl Choice {
         let censors = cure.is_some() && self.suspicion > 0;
         self.suspicion = if cure.is_some() { SUSPICION_STEP } else { self.suspicion.saturating_sub(1) };
         if censors && self.current == self.home {
-            self.barred_until = now + Duration::from_secs(60) * (1 << self.bars.min(6));
+            self.barred_until = now + Duration::from_secs(240) * (1 << self.bars.min(4));
             self.bars += 1;
         }
         let barred = node == self.home && now < self.barred_until;

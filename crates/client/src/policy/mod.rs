@@ -25,12 +25,14 @@ use self::estimate::Estimate;
 use self::judge::Verdict;
 use self::route::Route;
 use crate::Verifier;
-use crate::api::{RUN_ENTRIES_MAX, Reason, Submitted};
+use crate::api::{Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
 
 /// The most entries that a submitter holds. More are refused with [`Full`].
 pub const UNSAVED_MAX: usize = 65_536;
 /// The most nodes in use at once. A further one replaces the oldest but the sensor's own.
 const ROUTES_MAX: usize = 3;
+/// Nodes added for an overdue receipt before the sensor supposes that there is no quorum, and slows down.
+const EVEN_STEPS: u32 = 2;
 /// The most requests left open. A further one cancels the oldest.
 const OPEN_MAX: usize = 2 * RUN_ENTRIES_MAX;
 /// How long a node is asked to wait for the seal.
@@ -198,7 +200,9 @@ impl Submitter {
     /// Takes one answer to a request.
     pub fn answered(&mut self, now: Duration, id: RequestId, answer: Submitted, verifier: &dyn Verifier) {
         let Some(open) = self.open.get_mut(&id) else { return };
-        if open.waiting.replace(answer.is_waiting()).is_none() {
+        // If the first answer was lost, the next comes with a seal, and says nothing of the round trip.
+        let saved = answer.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Saved(_)));
+        if open.waiting.replace(answer.is_waiting()).is_none() && !saved {
             self.round_trip.learn(now.saturating_sub(open.sent));
         }
         let (node, sent, entries) = (open.to, open.sent, open.entries.clone());
@@ -296,13 +300,16 @@ impl Submitter {
         let relied_on = self.routes.iter().filter(|route| !route.is_probe());
         let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
         let (since, steps) = self.hedged;
-        Some(sent.max(since) + self.latency.limit() * (1 << steps.saturating_sub(2).min(3)))
+        Some(sent.max(since) + self.latency.limit() * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
     }
 
     fn send(&mut self, now: Duration) {
-        let window = || self.unsaved.iter().take(RUN_ENTRIES_MAX);
+        let patience = if self.choice.is_outage() { route::REPEAT_MAX } else { self.round_trip.limit() };
         for route in &mut self.routes {
-            let places = route.take_due(now, window().map(|(place, _)| *place), self.round_trip.limit());
+            // A backlog goes in large runs, not in a trickle as each receipt makes room.
+            let trickle = self.unsaved.len() > RUN_ENTRIES_MAX && route.in_flight() > RUN_ENTRIES_MAX / 2;
+            let window = self.unsaved.keys().take(if trickle { route.in_flight() } else { RUN_ENTRIES_MAX });
+            let places = route.take_due(now, window.copied(), patience);
             if places.is_empty() {
                 continue;
             }
@@ -326,12 +333,12 @@ impl Submitter {
     /// The node has taken the entry. On the way from any node but home a receipt may be lost without a
     /// sign, so the sensor asks again about when it expects one.
     fn await_receipt(&mut self, now: Duration, node: NodeId, sent: Duration, place: Place) {
-        let away = node != self.choice.home();
+        let eager = node != self.choice.home() && self.hedged.1 <= EVEN_STEPS;
         let (typical, round_trip) = (self.latency.typical(), self.round_trip.limit());
         let Some(route) = self.route(node) else { return };
         let Some(first_sent) = route.first_sent(place) else { return };
         let age = now.saturating_sub(first_sent);
-        let again = if away && age < typical * 4 {
+        let again = if eager && age < typical * 4 {
             (first_sent + typical).max(now + round_trip.max(age / 8))
         } else {
             sent + WAIT
@@ -372,7 +379,8 @@ impl Submitter {
         let suspect = self.hedged.1 > 0 && current.is_some_and(|route| route.has_taken(place));
         let cure = self.routes.iter().rev().find(|route| {
             let timely = age(route).is_some_and(|age| typical / 2 <= age && age <= typical * 3);
-            suspect && timely && route.node != self.choice.current() && route.has_taken(place)
+            let added = route.node != self.choice.current() && !route.is_probe();
+            suspect && timely && added && route.has_taken(place)
         });
         if let Some(age) = cure.or(self.routes.iter().find(|route| route.node == node)).and_then(age) {
             self.latency.learn(age);
@@ -386,6 +394,7 @@ impl Submitter {
 
     fn keep_only_current(&mut self) {
         self.routes.retain(|route| route.node == self.choice.current());
+        self.routes.iter_mut().for_each(Route::rely_on);
     }
 
     fn fail(&mut self, now: Duration, node: NodeId, trouble: Trouble) {

@@ -11,7 +11,7 @@ use super::Place;
 /// looks silent 5% of the time, which costs a duplicate.
 const MISSES_SILENT: u32 = 3;
 /// The longest pause between requests to a silent node.
-const REPEAT_MAX: Duration = Duration::from_secs(2);
+pub(super) const REPEAT_MAX: Duration = Duration::from_secs(2);
 
 pub(super) struct Route {
     pub(super) node: NodeId,
@@ -36,6 +36,10 @@ impl Route {
 
     pub(super) fn probe(node: NodeId) -> Self {
         Self { probe: true, ..Self::new(node) }
+    }
+
+    pub(super) fn rely_on(&mut self) {
+        self.probe = false;
     }
 
     pub(super) fn is_probe(&self) -> bool {
@@ -85,6 +89,10 @@ impl Route {
 
     pub(super) fn forget(&mut self, place: Place) {
         self.sent.remove(&place);
+    }
+
+    pub(super) fn in_flight(&self) -> usize {
+        self.sent.len()
     }
 
     pub(super) fn first_sent(&self, place: Place) -> Option<Duration> {

@@ -1,0 +1,197 @@
+//! The sending policy against scripted nodes. All times are virtual.
+
+mod world;
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidewatch_client::api::{RUN_ENTRIES_MAX, Reason};
+use tidewatch_client::{Full, Refused, UNSAVED_MAX};
+use world::{Act, FORGED, HOME, World, ms, reading};
+
+/// A sensor that has reported for a while, so that it knows what to expect.
+fn settled_in(seed: u64) -> World {
+    let mut world = World::new(seed);
+    world.report(10, 2_000);
+    world
+}
+
+/// The waits of the next ten readings, once the home node has begun to `act`.
+fn waits_when_home(act: Act, seed: u64) -> Vec<Duration> {
+    let mut world = settled_in(seed);
+    world.acts[HOME.index()] = act;
+    world.report(10, 2_000);
+    world.pass(3_000);
+    world.waits().split_off(10)
+}
+
+/// The p99 wait and the requests for each reading, over many sensors whose nodes are drawn by `act`.
+fn crowd(name: &str, loss: f64, seal_ms: std::ops::Range<u64>, act: impl Fn(f64) -> Act) -> (Duration, f64) {
+    let (mut waits, mut requests) = (Vec::new(), 0);
+    for seed in 0..400 {
+        let mut world = World::new(seed);
+        (world.loss, world.seal_ms) = (loss, seal_ms.clone());
+        world.acts = (0..1000).map(|_| act(world.random.random())).collect();
+        world.report(60, 2_000);
+        world.pass(30_000);
+        waits.extend(world.waits());
+        requests += world.sent.len();
+    }
+    waits.sort();
+    let at = |share: f64| waits[((waits.len() - 1) as f64 * share) as usize];
+    let each = requests as f64 / waits.len() as f64;
+    println!("{name}: p50 {:?}, p99 {:?}, p99.9 {:?}, {each:.2} requests each", at(0.5), at(0.99), at(0.999));
+    (at(0.99), each)
+}
+
+#[test]
+fn a_well_home_node_gets_each_reading_once_and_at_once() {
+    let mut world = World::new(1);
+    world.report(50, 100);
+    world.pass(1_000);
+    assert!(world.waits().iter().all(|wait| *wait < ms(710)));
+    assert_eq!(world.sent.len(), 50);
+    for ((at, request), turn) in world.sent.iter().zip(0..) {
+        assert_eq!((*at, request.to, request.entries.len()), (ms(100 * turn), HOME, 1));
+    }
+    world.pass(2_000);
+    assert_eq!(world.submitter.deadline(), None);
+}
+
+#[test]
+fn a_node_that_is_dead_or_provably_false_costs_a_round_trip() {
+    let refusals = [Reason::NotReady, Reason::BadSignature, Reason::UnknownSensor, Reason::NumberTaken];
+    for act in [Act::Dead, Act::ForgesSeals, Act::SwapsReceipts].into_iter().chain(refusals.map(Act::Refuses))
+    {
+        let waits = waits_when_home(act, 1);
+        assert!(waits.iter().all(|wait| *wait < ms(770)), "{act:?}: {waits:?}");
+    }
+}
+
+#[test]
+fn a_paused_node_is_told_from_a_slow_seal() {
+    let waits = waits_when_home(Act::Paused, 1);
+    assert!(waits[0] < ms(1_000) && waits[1..].iter().all(|wait| *wait < ms(770)), "{waits:?}");
+}
+
+#[test]
+fn a_node_that_sits_on_readings_delays_one_and_a_censor_two() {
+    let deferring = [Act::Refuses(Reason::Overloaded), Act::Refuses(Reason::TooFarAhead)];
+    for (act, late) in [(Act::Swallows, 1), (deferring[0], 1), (deferring[1], 1), (Act::Censors, 2)] {
+        for seed in 0..20 {
+            let waits = waits_when_home(act, seed);
+            assert!(waits.iter().all(|wait| *wait < ms(2_000)), "{act:?}, {seed}: {waits:?}");
+            assert!(waits[late..].iter().all(|wait| *wait < ms(770)), "{act:?}, {seed}: {waits:?}");
+        }
+    }
+}
+
+#[test]
+fn a_new_node_gets_the_whole_unsaved_run() {
+    let mut world = World::new(1);
+    world.acts[HOME.index()] = Act::Swallows;
+    world.report(20, 100);
+    let (at, request) = world.sent.iter().find(|(_, request)| request.to != HOME).unwrap();
+    let numbers: Vec<_> = request.entries.iter().map(|entry| entry.number()).collect();
+    assert_eq!(numbers, (1..=at.as_millis() as u64 / 100 + 1).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_sensor_goes_home_when_home_is_well() {
+    for act in [Act::Dead, Act::Paused, Act::Swallows] {
+        let mut world = settled_in(1);
+        world.acts[HOME.index()] = act;
+        world.report(30, 2_000);
+        assert_ne!(world.submitter.node(), HOME);
+        world.acts[HOME.index()] = Act::Well;
+        world.report(12, 2_000);
+        world.sent.clear();
+        world.report(5, 2_000);
+        assert!(world.sent.iter().all(|(_, request)| request.to == HOME), "{act:?}");
+    }
+}
+
+#[test]
+fn one_slow_round_does_not_drive_a_sensor_from_home() {
+    let mut world = settled_in(1);
+    world.quorum = false;
+    world.report(1, 1_600);
+    world.quorum = true;
+    world.report(3, 2_000);
+    assert_eq!(world.submitter.node(), HOME);
+}
+
+#[test]
+fn only_a_proof_or_our_own_check_makes_a_refusal_final() {
+    let mut world = World::new(1);
+    world.log.push(reading(1, 999, [0; 64]));
+    world.push(reading(1, 7, [0; 64]));
+    world.pass(100);
+    assert!(matches!(&world.settled[&1].1, Err(Refused::NumberTaken(proof)) if proof.entry == world.log[0]));
+
+    world.acts.fill(Act::Refuses(Reason::BadSignature));
+    world.push(reading(2, 7, [0; 64]));
+    world.push(reading(3, 7, FORGED));
+    world.pass(60_000);
+    assert_eq!(world.submitter.unsaved(), 2);
+    let mut world = World::new(1);
+    world.acts.fill(Act::Refuses(Reason::BadSignature));
+    world.push(reading(1, 7, FORGED));
+    world.pass(100);
+    assert_eq!(world.settled[&1].1, Err(Refused::Invalid));
+}
+
+#[test]
+fn the_same_payload_under_another_signature_is_saved() {
+    let mut world = World::new(1);
+    world.log.push(reading(1, 7, [1; 64]));
+    world.report(1, 100);
+    assert_eq!(world.waits().len(), 1);
+}
+
+#[test]
+fn an_outage_brings_no_storm_and_ends_promptly() {
+    let busy = Act::Refuses(Reason::Overloaded);
+    for act in [Act::Well, Act::Dead, Act::Paused, Act::Refuses(Reason::NotReady), busy] {
+        for seed in 0..10 {
+            let mut world = settled_in(seed);
+            (world.quorum, world.acts) = (false, vec![act; 1000]);
+            world.report(10, 2_000);
+            world.sent.clear();
+            world.report(20, 2_000);
+            let each_second = world.sent.len() as f64 / 40.0;
+            assert!(each_second < 4.0, "{act:?}, {seed}: {each_second} requests a second");
+            (world.quorum, world.acts) = (true, vec![Act::Well; 1000]);
+            world.pass(3_000);
+            assert_eq!(world.submitter.unsaved(), 0, "{act:?}, {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_backlog_goes_in_order_and_in_bounded_runs() {
+    let mut world = World::new(1);
+    world.report(300, 0);
+    world.pass(4_000);
+    assert_eq!(world.waits().len(), 300);
+    assert!(world.sent.iter().all(|(_, request)| request.entries.len() <= RUN_ENTRIES_MAX));
+    assert!(world.sent.len() < 20, "{} requests", world.sent.len());
+
+    let entry = reading(301, 7, [0; 64]);
+    (0..UNSAVED_MAX).for_each(|_| world.submitter.push(entry.clone()).unwrap());
+    assert_eq!(world.submitter.push(entry), Err(Full));
+}
+
+#[test]
+fn a_quarter_dead_and_lossy_paths_add_little_to_the_p99() {
+    let (p99, each) = crowd("dead", 0.15, 450..700, |draw| if draw < 0.25 { Act::Dead } else { Act::Well });
+    assert!(p99 < ms(850) && each < 1.5, "{p99:?}, {each}");
+}
+
+#[test]
+fn a_third_lying_stays_within_the_promise() {
+    let acts = [Act::Swallows, Act::Censors, Act::Paused];
+    let act = |draw: f64| acts.get((draw * 9.0) as usize).copied().unwrap_or(Act::Well);
+    let (p99, each) = crowd("lying", 0.2, 700..1_500, act);
+    assert!(p99 < ms(3_000) && each < 2.5, "{p99:?}, {each}");
+}
