@@ -1,0 +1,112 @@
+//! A folder of the real file system.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Disk, DiskFile};
+
+/// A node's data folder. Files that the store did not make are left alone.
+#[derive(Debug)]
+pub struct FolderDisk {
+    path: PathBuf,
+    folder: File,
+    writable: bool,
+}
+
+impl FolderDisk {
+    /// Makes the folder if need be, and locks it: two processes on one journal would vote twice.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        make_durably(path).map_err(|error| about(path, &error))?;
+        let disk = Self { writable: true, ..Self::read_only(path)? };
+        match disk.folder.try_lock() {
+            Ok(()) => Ok(disk),
+            Err(TryLockError::Error(error)) => Err(about(path, &error)),
+            Err(TryLockError::WouldBlock) => Err(io::Error::new(
+                ErrorKind::ResourceBusy,
+                format!("{} is in use by another node process; stop that one first", path.display()),
+            )),
+        }
+    }
+
+    /// Opens a folder for reading only. A node may be running on it.
+    pub fn read_only(path: &Path) -> io::Result<Self> {
+        let folder = File::open(path).map_err(|error| about(path, &error))?;
+        Ok(Self { path: path.to_owned(), folder, writable: false })
+    }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn DiskFile>> {
+        let path = self.path.join(name);
+        Ok(Arc::new(OpenOptions::new().read(true).write(self.writable).create(create).open(path)?))
+    }
+}
+
+impl Disk for FolderDisk {
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        unless_missing(self.file(name, false))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.file(name, true)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        if !self.writable {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
+        unless_missing(fs::remove_file(self.path.join(name))).map(drop)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+}
+
+impl DiskFile for File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed)?;
+        Ok(())
+    }
+}
+
+/// Makes a folder and its missing parents, and syncs the name of each.
+fn make_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn about(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot open the folder {}: {error}", path.display()))
+}

@@ -1,0 +1,107 @@
+//! The store's way to its [`Disk`]. It counts the work, and makes each error say what to do.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::disk::{Disk, DiskFile};
+
+#[derive(Debug, Clone)]
+pub(crate) struct Files {
+    disk: Arc<dyn Disk>,
+    meter: Arc<Meter>,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct File {
+    name: Arc<str>,
+    file: Arc<dyn DiskFile>,
+    meter: Arc<Meter>,
+}
+
+#[derive(Debug, Default)]
+struct Meter {
+    bytes_written: AtomicU64,
+    syncs: AtomicU64,
+}
+
+impl Files {
+    pub(crate) fn new(disk: impl Disk + 'static) -> Self {
+        Self { disk: Arc::new(disk), meter: Arc::default() }
+    }
+
+    pub(crate) fn open(&self, name: &str) -> io::Result<Option<File>> {
+        Ok(self.disk.open(name).map_err(explain("open", name))?.map(|file| self.wrap(name, file)))
+    }
+
+    pub(crate) fn create(&self, name: &str) -> io::Result<File> {
+        Ok(self.wrap(name, self.disk.create(name).map_err(explain("create", name))?))
+    }
+
+    pub(crate) fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name).map_err(explain("remove", name))
+    }
+
+    pub(crate) fn sync_names(&self) -> io::Result<()> {
+        self.meter.syncs.fetch_add(1, Relaxed);
+        self.disk.sync().map_err(explain("sync", "the data folder"))
+    }
+
+    pub(crate) fn bytes_written(&self) -> u64 {
+        self.meter.bytes_written.load(Relaxed)
+    }
+
+    pub(crate) fn syncs(&self) -> u64 {
+        self.meter.syncs.load(Relaxed)
+    }
+
+    fn wrap(&self, name: &str, file: Arc<dyn DiskFile>) -> File {
+        File { name: name.into(), file, meter: Arc::clone(&self.meter) }
+    }
+}
+
+impl File {
+    /// `None` if the file ends first or the disk cannot read it: either way, those bytes are gone.
+    pub(crate) fn read(&self, offset: u64, length: usize) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.file.read_at(offset, &mut bytes).ok().map(|()| bytes)
+    }
+
+    pub(crate) fn size(&self) -> io::Result<u64> {
+        self.file.size().map_err(explain("read", &self.name))
+    }
+
+    pub(crate) fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.meter.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
+        self.file.write_at(offset, bytes).map_err(explain("write", &self.name))
+    }
+
+    pub(crate) fn resize(&self, size: u64) -> io::Result<()> {
+        self.file.resize(size).map_err(explain("resize", &self.name))
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.meter.syncs.fetch_add(1, Relaxed);
+        self.file.sync().map_err(explain("sync", &self.name))
+    }
+
+    /// Makes sure that what is read next would survive a power cut. A killed process may have left
+    /// bytes that can be read but were never synced, and recovery must not build on those.
+    pub(crate) fn settle(&self) -> io::Result<()> {
+        self.sync()?;
+        self.file.drop_cache().map_err(explain("read", &self.name))
+    }
+}
+
+fn explain(action: &str, name: &str) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| {
+        let advice = match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+                "The disk is full: make room on it, leaving the node's own files alone, and start the node again"
+            }
+            ErrorKind::PermissionDenied => "Give the node's user the data folder and all that is in it",
+            _ => "Check the disk and the kernel's log, then start the node again",
+        };
+        io::Error::new(error.kind(), format!("cannot {action} {name}: {error}. {advice}"))
+    }
+}

@@ -1,0 +1,91 @@
+//! The records of one sync, as a run of whole sectors.
+//!
+//! Every sector names its batch and has its own checksum. So recovery can see batches that lie
+//! beyond a damaged one, an old sector in a recycled segment cannot pass for a new one, and no
+//! record, whatever a peer put in it, can pass for a batch.
+
+use borsh::BorshDeserialize;
+use tidewatch_proof::Round;
+
+use crate::checksum::{CHECKSUM_BYTES, Salt};
+
+pub(super) const SECTOR_BYTES: usize = 512;
+/// The batch's number, and how many of its sectors follow.
+const HEADER_BYTES: usize = 8 + 4;
+const PAYLOAD_BYTES: usize = SECTOR_BYTES - HEADER_BYTES - CHECKSUM_BYTES;
+
+/// Batches count from 1, in the order written.
+pub(super) type BatchNumber = u64;
+
+/// Records that wait for a sync.
+#[derive(Debug, Default)]
+pub(super) struct Batch {
+    /// For each record a 1, its round, its length and its bytes. The padding's first 0 ends them.
+    payload: Vec<u8>,
+    pub(super) highest_round: Round,
+}
+
+/// An intact sector.
+#[derive(Debug)]
+pub(super) struct Sector<'a> {
+    pub(super) batch: BatchNumber,
+    following: u32,
+    payload: &'a [u8],
+}
+
+impl Batch {
+    pub(super) fn push(&mut self, round: Round, record: &[u8]) -> std::io::Result<()> {
+        self.highest_round = self.highest_round.max(round);
+        borsh::to_writer(&mut self.payload, &Some((round, record)))
+    }
+
+    pub(super) fn encoded_bytes(&self) -> u64 {
+        (self.payload.len().div_ceil(PAYLOAD_BYTES) * SECTOR_BYTES) as u64
+    }
+
+    /// The sectors to write at `offset` of a segment.
+    pub(super) fn encode(&self, number: BatchNumber, offset: u64) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.encoded_bytes() as usize);
+        let mut chunks = self.payload.chunks(PAYLOAD_BYTES);
+        while let Some(chunk) = chunks.next() {
+            let mut body = [0; HEADER_BYTES + PAYLOAD_BYTES];
+            body[..8].copy_from_slice(&number.to_le_bytes());
+            body[8..HEADER_BYTES].copy_from_slice(&(chunks.len() as u32).to_le_bytes());
+            body[HEADER_BYTES..][..chunk.len()].copy_from_slice(chunk);
+            salt(offset + bytes.len() as u64).wrap(&body, &mut bytes);
+        }
+        bytes
+    }
+}
+
+/// Each sector of a segment, or `None` where it is blank, torn or damaged.
+pub(super) fn sectors(segment: &[u8]) -> Vec<Option<Sector<'_>>> {
+    let parse = |(position, sector): (usize, _)| {
+        let mut payload = salt((position * SECTOR_BYTES) as u64).check(sector)?;
+        let (batch, following) = BorshDeserialize::deserialize(&mut payload).ok()?;
+        Some(Sector { batch, following, payload })
+    };
+    segment.chunks_exact(SECTOR_BYTES).enumerate().map(parse).collect()
+}
+
+/// Takes batch `number` off the front of `sectors`, if all of it is there, and gives its records.
+pub(super) fn take(sectors: &mut &[Option<Sector>], number: BatchNumber) -> Option<Vec<(Round, Vec<u8>)>> {
+    let (own, rest) = sectors.split_at_checked(sectors.first()?.as_ref()?.following as usize + 1)?;
+    let mut payload = Vec::new();
+    for sector in own {
+        payload.extend_from_slice(sector.as_ref().filter(|sector| sector.batch == number)?.payload);
+    }
+    // The records may have filled the last sector exactly.
+    payload.push(0);
+    let mut payload = payload.as_slice();
+    let mut records = Vec::new();
+    while let Some(record) = Option::deserialize(&mut payload).ok()? {
+        records.push(record);
+    }
+    *sectors = rest;
+    Some(records)
+}
+
+fn salt(offset: u64) -> Salt {
+    Salt::new(b"journal").at(offset)
+}

@@ -1,0 +1,211 @@
+//! The journal: batches of records in a few segments of fixed size, which are used over and over.
+//!
+//! A sync is one write and one `fdatasync` of blocks that the file already has, so the file system
+//! has nothing of its own to commit. The head lists the live segments, which is how a missing one is
+//! noticed. A segment is listed before it is written, and unlisted before it is written over.
+
+mod batch;
+mod mark;
+mod recovery;
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::Round;
+use tidewatch_protocol::Recovered;
+
+use self::batch::{Batch, BatchNumber};
+use self::mark::Mark;
+use crate::error::OpenError;
+use crate::files::{File, Files};
+use crate::register::{Owner, Register};
+
+pub(crate) const HEAD: &str = "journal.head";
+/// Pruned segments kept for reuse. Any more are removed.
+const SPARE_SEGMENTS_MAX: usize = 4;
+
+#[derive(Debug)]
+pub(crate) struct Segments {
+    files: Files,
+    segment_bytes: u64,
+    register: Register,
+    head: Head,
+    mark: Mark,
+    tip: Option<Tip>,
+    /// Slots that hold only batches older than any to come, and so need no wiping.
+    spares: Vec<u32>,
+    pending: Batch,
+    pruned: Option<Round>,
+    /// The version of the log's checkpoint when `pruned` was set.
+    pruned_at_checkpoint: u64,
+}
+
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Head {
+    /// Set when a loss is found, and cleared once a new record is durable.
+    lost: bool,
+    /// The version of the log's checkpoint that stands in for the records pruned so far. With an
+    /// older one, the node could vote again in rounds that it has forgotten.
+    checkpoint: u64,
+    segments: Vec<Segment>,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+struct Segment {
+    slot: u32,
+    bytes: u64,
+    first: BatchNumber,
+    /// One past its last batch; `None` while it is being written.
+    end: Option<BatchNumber>,
+    #[borsh(skip)]
+    highest_round: Option<Round>,
+}
+
+/// Where the next batch goes.
+#[derive(Debug)]
+struct Tip {
+    file: File,
+    offset: u64,
+    next: BatchNumber,
+}
+
+impl Segments {
+    /// Recovers the journal, given the version of the checkpoint that the log was found at.
+    pub(crate) fn open(
+        files: &Files,
+        owner: Owner,
+        segment_bytes: u64,
+        checkpoint: u64,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let (register, head) = Register::open::<Head>(files, HEAD, owner)?;
+        let mut journal = Self {
+            files: files.clone(),
+            segment_bytes,
+            register,
+            head: head.unwrap_or(Head { lost: true, ..Head::default() }),
+            mark: Mark::open(files)?,
+            tip: None,
+            spares: Vec::new(),
+            pending: Batch::default(),
+            pruned: None,
+            pruned_at_checkpoint: 0,
+        };
+        files.sync_names()?;
+        let head = &mut journal.head;
+        if !head.lost
+            && head.checkpoint <= checkpoint
+            && let Some(replay) = recovery::replay(files, &mut head.segments, journal.mark.get())?
+        {
+            journal.tip = replay.tip;
+            journal.mark.set(journal.next_batch() - 1)?;
+            return Ok((journal, Recovered::Sound(replay.records)));
+        }
+        journal.head = Head { lost: true, ..Head::default() };
+        journal.write_head()?;
+        journal.mark.reset()?;
+        Ok((journal, Recovered::Lost))
+    }
+
+    /// Declares that the journal is whole from here on: on a first boot, or once a loss is written down.
+    pub(crate) fn declare_sound(&mut self) -> io::Result<()> {
+        self.head.lost = false;
+        self.write_head()
+    }
+
+    pub(crate) fn record(&mut self, round: Round, record: &[u8]) -> io::Result<()> {
+        self.pending.push(round, record)?;
+        // An early sync breaks no promise, and bounds the memory that waiting records take.
+        if self.pending.encoded_bytes() >= self.segment_bytes / 2 { self.sync() } else { Ok(()) }
+    }
+
+    pub(crate) fn sync(&mut self) -> io::Result<()> {
+        let batch = std::mem::take(&mut self.pending);
+        let bytes = batch.encoded_bytes();
+        if bytes == 0 {
+            return Ok(());
+        }
+        let next = self.next_batch();
+        let size = self.head.segments.last().map_or(0, |segment| segment.bytes);
+        let Tip { file, offset, .. } = match self.tip.take() {
+            Some(tip) if tip.offset + bytes <= size => tip,
+            _ => self.roll(next, bytes.max(self.segment_bytes))?,
+        };
+        file.write(offset, &batch.encode(next, offset))?;
+        file.sync()?;
+        self.mark.set(next)?;
+        self.tip = Some(Tip { file, offset: offset + bytes, next: next + 1 });
+        if let Some(segment) = self.head.segments.last_mut() {
+            segment.highest_round = segment.highest_round.max(Some(batch.highest_round));
+        }
+        if self.head.lost { self.declare_sound() } else { Ok(()) }
+    }
+
+    /// Costs nothing now: pruned segments are let go when the next one is needed.
+    pub(crate) fn prune(&mut self, round: Round, checkpoint: u64) {
+        self.pruned = self.pruned.max(Some(round));
+        self.pruned_at_checkpoint = checkpoint;
+    }
+
+    fn next_batch(&self) -> BatchNumber {
+        self.tip.as_ref().map_or(1, |tip| tip.next)
+    }
+
+    /// Closes the last segment, lets go of the pruned ones, and opens one for batch `next`.
+    fn roll(&mut self, next: BatchNumber, bytes: u64) -> io::Result<Tip> {
+        if let Some(last) = self.head.segments.last_mut() {
+            last.end = Some(next);
+        }
+        let pruned = self.pruned;
+        let freed: Vec<_> =
+            self.head.segments.extract_if(.., |segment| segment.highest_round <= pruned).collect();
+        let reusable = freed.iter().filter(|segment| segment.bytes == self.segment_bytes);
+        self.spares.extend(reusable.map(|segment| segment.slot));
+
+        let (slot, file) = match self.spares.pop_if(|_| bytes == self.segment_bytes) {
+            Some(slot) => (slot, self.files.create(&slot_name(slot))?),
+            None => self.blank_slot(bytes, &freed)?,
+        };
+        self.head.segments.push(Segment { slot, bytes, first: next, end: None, highest_round: None });
+        self.head.checkpoint = self.head.checkpoint.max(self.pruned_at_checkpoint);
+        self.write_head()?;
+
+        let odd_sized = freed.iter().filter(|segment| segment.bytes != self.segment_bytes);
+        let surplus = self.spares.split_off(self.spares.len().min(SPARE_SEGMENTS_MAX));
+        for slot in odd_sized.map(|segment| segment.slot).chain(surplus) {
+            self.files.remove(&slot_name(slot))?;
+        }
+        Ok(Tip { file, offset: 0, next })
+    }
+
+    /// Makes a segment of zeros, at its full size so that a cut can be noticed. Slots just `freed`
+    /// are still listed on disk, and must not be wiped yet.
+    fn blank_slot(&self, bytes: u64, freed: &[Segment]) -> io::Result<(u32, File)> {
+        let listed = |slot| self.head.segments.iter().chain(freed).any(|segment| segment.slot == slot);
+        let mut slot = 0;
+        while listed(slot) || self.spares.contains(&slot) {
+            slot += 1;
+        }
+        let file = self.files.create(&slot_name(slot))?;
+        file.resize(0)?;
+        file.resize(bytes)?;
+        file.sync()?;
+        self.files.sync_names()?;
+        Ok((slot, file))
+    }
+
+    /// Syncs both copies, because an older head would hide the newest segment.
+    fn write_head(&mut self) -> io::Result<()> {
+        self.register.write(&self.head)?;
+        self.register.sync_second_copy()
+    }
+}
+
+impl Segment {
+    fn name(&self) -> String {
+        slot_name(self.slot)
+    }
+}
+
+fn slot_name(slot: u32) -> String {
+    format!("journal-{slot}")
+}

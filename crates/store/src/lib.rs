@@ -1,0 +1,26 @@
+//! A node's durable state: the journal of its promises, and the sealed log.
+//!
+//! The two have opposite needs. The journal is small, is synced before every vote, and cannot be
+//! had again from anyone, so any doubt about it is reported as a loss. The log grows for years, is
+//! synced every few seconds, and is the same on every node, so damage to it is mended in place.
+//!
+//! [`Store`] is the protocol's side of both, and [`Reader`] serves the log to other threads. They
+//! stand on a [`Disk`]: a [`FolderDisk`] in a node, or a [`MemoryDisk`] whose power can be cut.
+//! `docs/storage.md` describes the files.
+
+mod checksum;
+mod disk;
+mod error;
+mod files;
+mod geometry;
+mod journal;
+mod log;
+mod register;
+mod store;
+#[cfg(test)]
+mod tests;
+
+pub use disk::{Counts, Disk, DiskFile, FolderDisk, MemoryDisk};
+pub use error::{OpenError, ReadError};
+pub use log::{EXCERPT_ENTRIES_MAX, Excerpt, Health, Inspection, RECENT_ENTRIES_MAX, Reader};
+pub use store::Store;

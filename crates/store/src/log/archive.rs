@@ -1,0 +1,203 @@
+//! The log's files, as checksummed frames of entries and cells of the index, and the list of damage.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tidewatch_proof::{Entry, Hash};
+use tidewatch_protocol::PIECE_ENTRIES;
+
+use super::layout::{Cell, ROW_SENSORS};
+use super::piece::Piece;
+use crate::checksum::{CHECKSUM_BYTES, Salt};
+use crate::files::{File, Files};
+use crate::geometry::Geometry;
+
+const OPEN_FILES_MAX: usize = 32;
+/// Further damaged pieces are forgotten, and found again by a read or the scrub.
+const DAMAGED_PIECES_MAX: usize = 1024;
+/// A frame is the length of a piece's entries, the entries, and a checksum.
+const LENGTH_BYTES: usize = 4;
+
+#[derive(Debug)]
+pub(super) struct Archive {
+    pub(super) files: Files,
+    pub(super) geometry: Geometry,
+    pub(super) tally: Tally,
+    salt: Salt,
+    /// The last opened is at the back.
+    open_files: Mutex<VecDeque<((Part, u64), File)>>,
+    damaged: Mutex<BTreeSet<u64>>,
+}
+
+/// The two files of a volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Part {
+    Entries,
+    Index,
+}
+
+/// Counts since the store was opened, but for `scrub_next`, which checkpoints carry over.
+#[derive(Debug, Default)]
+pub(super) struct Tally {
+    pub(super) bytes_logged: AtomicU64,
+    pub(super) mended_pieces: AtomicU64,
+    pub(super) rebuilt_cells: AtomicU64,
+    pub(super) scrubbed_pieces: AtomicU64,
+    pub(super) scrub_next: AtomicU64,
+}
+
+/// A stored piece that passed its checksum.
+#[derive(Debug)]
+pub(super) struct Frame {
+    wrapped: Vec<u8>,
+    pub(super) end: u64,
+}
+
+impl Archive {
+    pub(super) fn new(files: &Files, network: &Hash, geometry: Geometry) -> Self {
+        Self {
+            files: files.clone(),
+            geometry,
+            tally: Tally::default(),
+            salt: Salt::new(network),
+            open_files: Mutex::default(),
+            damaged: Mutex::default(),
+        }
+    }
+
+    pub(super) fn read_frame(&self, piece: u64, start: u64) -> Option<Frame> {
+        let file = self.existing(Part::Entries, self.geometry.volume_of(piece))?;
+        let length = borsh::from_slice::<u32>(&file.read(start, LENGTH_BYTES)?).ok()? as usize;
+        if length > PIECE_ENTRIES as usize * Entry::BYTES_MAX {
+            return None;
+        }
+        let wrapped = file.read(start + LENGTH_BYTES as u64, length + CHECKSUM_BYTES)?;
+        self.salt.at(piece).check(&wrapped)?;
+        Some(Frame { end: start + (LENGTH_BYTES + wrapped.len()) as u64, wrapped })
+    }
+
+    /// Writes a full piece at `start`, and gives the end of its frame.
+    pub(super) fn write_frame(&self, number: u64, start: u64, piece: &Piece) -> io::Result<u64> {
+        let body = piece.entries().iter().map(Entry::bytes).collect::<Vec<_>>().concat();
+        let mut frame = (body.len() as u32).to_le_bytes().to_vec();
+        self.salt.at(number).wrap(&body, &mut frame);
+        self.created(Part::Entries, self.geometry.volume_of(number))?.write(start, &frame)?;
+        Ok(start + frame.len() as u64)
+    }
+
+    pub(super) fn is_intact(&self, cell: Cell) -> bool {
+        self.read_cell::<()>(cell).is_some()
+    }
+
+    /// The value at the front of a cell, if the cell is intact.
+    pub(super) fn read_cell<T: BorshDeserialize>(&self, cell: Cell) -> Option<T> {
+        let wrapped = self.existing(Part::Index, cell.volume)?.read(cell.offset, cell.bytes as usize)?;
+        T::deserialize(&mut self.cell_salt(cell).check(&wrapped)?).ok()
+    }
+
+    /// Writes cells that lie one after another, from `first` on.
+    pub(super) fn write_cells<T: BorshSerialize>(&self, first: Cell, values: &[T]) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        for value in values {
+            let cell = Cell { offset: first.offset + bytes.len() as u64, ..first };
+            self.cell_salt(cell).wrap(&borsh::to_vec(value)?, &mut bytes);
+        }
+        self.created(Part::Index, first.volume)?.write(first.offset, &bytes)
+    }
+
+    /// Writes every sensor's last number as of the end of `span`.
+    pub(super) fn write_table(&self, span: u64, numbers: &[u64]) -> io::Result<()> {
+        let row = |numbers: &[u64]| std::array::from_fn(|place| numbers.get(place).copied().unwrap_or(0));
+        let rows: Vec<[u64; ROW_SENSORS]> = numbers.chunks(ROW_SENSORS).map(row).collect();
+        self.write_cells(self.geometry.row_cell(span, 0), &rows)
+    }
+
+    pub(super) fn has_volume(&self, volume: u64) -> bool {
+        self.existing(Part::Entries, volume).or_else(|| self.existing(Part::Index, volume)).is_some()
+    }
+
+    pub(super) fn sync_volume(&self, volume: u64) -> io::Result<()> {
+        self.created(Part::Entries, volume)?.sync()?;
+        self.created(Part::Index, volume)?.sync()
+    }
+
+    /// Keeps the lowest, since mending a piece may be what shows where the next one starts.
+    pub(super) fn report_damage(&self, piece: u64) {
+        let mut damaged = self.damaged.lock();
+        damaged.insert(piece);
+        if damaged.len() > DAMAGED_PIECES_MAX {
+            damaged.pop_last();
+        }
+    }
+
+    pub(super) fn report_mended(&self, piece: u64) {
+        self.damaged.lock().remove(&piece);
+        self.tally.mended_pieces.fetch_add(1, Relaxed);
+    }
+
+    /// Forgets the damage in pieces from `piece` on, which are not part of the log.
+    pub(super) fn forget_damage_from(&self, piece: u64) {
+        self.damaged.lock().split_off(&piece);
+    }
+
+    pub(super) fn first_damaged(&self) -> Option<u64> {
+        self.damaged.lock().first().copied()
+    }
+
+    pub(super) fn last_damaged(&self) -> Option<u64> {
+        self.damaged.lock().last().copied()
+    }
+
+    pub(super) fn damaged_pieces(&self) -> u64 {
+        self.damaged.lock().len() as u64
+    }
+
+    fn cell_salt(&self, cell: Cell) -> Salt {
+        self.salt.at(cell.volume).at(cell.offset)
+    }
+
+    fn existing(&self, part: Part, volume: u64) -> Option<File> {
+        self.file(part, volume, |name| self.files.open(name).ok().flatten().ok_or(())).ok()
+    }
+
+    fn created(&self, part: Part, volume: u64) -> io::Result<File> {
+        self.file(part, volume, |name| self.files.create(name))
+    }
+
+    fn file<E>(
+        &self,
+        part: Part,
+        volume: u64,
+        open: impl FnOnce(&str) -> Result<File, E>,
+    ) -> Result<File, E> {
+        if let Some((_, file)) = self.open_files.lock().iter().rfind(|(key, _)| *key == (part, volume)) {
+            return Ok(file.clone());
+        }
+        let file = open(&part.file_name(volume))?;
+        let mut open_files = self.open_files.lock();
+        if open_files.len() == OPEN_FILES_MAX {
+            open_files.pop_front();
+        }
+        open_files.push_back(((part, volume), file.clone()));
+        Ok(file)
+    }
+}
+
+impl Part {
+    fn file_name(self, volume: u64) -> String {
+        match self {
+            Self::Entries => format!("log-{volume:06}.entries"),
+            Self::Index => format!("log-{volume:06}.index"),
+        }
+    }
+}
+
+impl Frame {
+    pub(super) fn entries(&self) -> Option<Vec<Entry>> {
+        let entries = Entry::parse_run(&self.wrapped[..self.wrapped.len() - CHECKSUM_BYTES]).ok()?;
+        (entries.len() as u64 == PIECE_ENTRIES).then_some(entries)
+    }
+}

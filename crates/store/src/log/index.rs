@@ -1,0 +1,162 @@
+//! Reading stored pieces through the index, and rebuilding whichever of its cells turn out damaged.
+//!
+//! A cell that is rebuilt is written back. A piece that is damaged is reported, and the read fails.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidewatch_proof::merkle::node_hash;
+use tidewatch_proof::{Entry, Hash, SensorId};
+
+use super::archive::{Archive, Frame};
+use super::layout::{Node, ROW_SENSORS, row_of};
+use super::piece::{Piece, Summary};
+
+/// The cells that one read may rebuild. With a whole index gone it gives up rather than stall its
+/// thread; what it rebuilt stays, and the next read or the scrub goes on from there.
+const REBUILT_CELLS_MAX: u64 = 256;
+
+type Row = [u64; ROW_SENSORS];
+
+/// One read's way into the archive. All that it is asked for must have been stored.
+#[derive(Debug)]
+pub(super) struct Index<'a> {
+    archive: &'a Archive,
+    rebuilds_left: u64,
+}
+
+impl<'a> Index<'a> {
+    pub(super) fn new(archive: &'a Archive) -> Self {
+        Self { archive, rebuilds_left: REBUILT_CELLS_MAX }
+    }
+
+    /// For start-up, when nothing can go on until the answer is known.
+    pub(super) fn patient(archive: &'a Archive) -> Self {
+        Self { archive, rebuilds_left: u64::MAX }
+    }
+
+    pub(super) fn summary(&mut self, piece: u64) -> Option<Summary> {
+        self.stored_summary(piece).or_else(|| {
+            let start = self.frame_start(piece)?;
+            self.rebuild_summary(piece, start)
+        })
+    }
+
+    /// Where a piece's frame starts, going by the pieces before it.
+    pub(super) fn frame_start(&mut self, piece: u64) -> Option<u64> {
+        let geometry = self.archive.geometry;
+        let first = geometry.volume_of(piece) * geometry.volume_pieces;
+        let known = (first..piece).rev().find_map(|known| Some((known + 1, self.stored_summary(known)?.end)));
+        let (next, start) = known.unwrap_or((first, 0));
+        (next..piece).try_fold(start, |start, missing| Some(self.rebuild_summary(missing, start)?.end))
+    }
+
+    pub(super) fn entries(&mut self, piece: u64) -> Option<Vec<Entry>> {
+        let start = self.summary(piece)?.start;
+        self.unless_damaged(piece, self.frame(piece, start)?.entries())
+    }
+
+    /// A piece with its hashes, which must lead to the root that was noted when it was stored.
+    pub(super) fn piece(&mut self, number: u64) -> Option<Piece> {
+        let piece = Piece::new(self.entries(number)?);
+        let Summary { start, end, root, .. } = self.summary(number)?;
+        self.unless_damaged(number, (piece.summary(start..end).root == root).then_some(piece))
+    }
+
+    pub(super) fn node(&mut self, node: Node) -> Option<Hash> {
+        if node.level == 0 {
+            return Some(self.summary(node.position)?.root);
+        }
+        let cell = self.archive.geometry.node_cell(node);
+        self.archive.read_cell(cell).or_else(|| {
+            let [left, right] = node.children();
+            let hash = node_hash(&self.node(left)?, &self.node(right)?);
+            self.rebuilt(1, self.archive.write_cells(cell, &[hash]));
+            Some(hash)
+        })
+    }
+
+    /// A sensor's last number as of the end of a span.
+    pub(super) fn number(&mut self, span: u64, sensor: SensorId) -> Option<u64> {
+        let (row, place) = row_of(sensor);
+        match self.archive.read_cell::<Row>(self.archive.geometry.row_cell(span, row)) {
+            Some(row) => Some(row[place]),
+            None => self.numbers(self.archive.geometry.span(span).end)?.get(sensor.index()).copied(),
+        }
+    }
+
+    /// Every sensor's last number in the first `pieces` pieces: the last intact table, brought forward.
+    pub(super) fn numbers(&mut self, pieces: u64) -> Option<Vec<u64>> {
+        let geometry = self.archive.geometry;
+        let mut spans = (0..pieces / geometry.span_pieces).rev();
+        let known = spans.find_map(|span| Some((geometry.span(span).end, self.stored_table(span)?)));
+        let (next, mut numbers) = known.unwrap_or_else(|| (0, vec![0; geometry.sensors]));
+        for piece in next..pieces {
+            for entry in self.entries(piece)? {
+                *numbers.get_mut(entry.sensor().index())? = entry.number();
+            }
+            if let Some(span) = geometry.span_ending_at(piece) {
+                self.rebuilt(geometry.span_pieces, self.archive.write_table(span, &numbers));
+                if piece + 1 < pieces && self.rebuilds_left == 0 {
+                    return None;
+                }
+            }
+        }
+        Some(numbers)
+    }
+
+    /// Checks a piece and the cells that follow it. `None` if any is still damaged afterwards.
+    pub(super) fn scrub(&mut self, piece: u64) -> Option<()> {
+        let start = self.summary(piece)?.start;
+        self.frame(piece, start)?;
+        for node in Node::completed_by(piece) {
+            self.node(node)?;
+        }
+        if self.archive.geometry.span_ending_at(piece).is_some() {
+            self.numbers(piece + 1)?;
+        }
+        Some(())
+    }
+
+    fn stored_summary(&self, piece: u64) -> Option<Summary> {
+        self.archive.read_cell(self.archive.geometry.summary_cell(piece))
+    }
+
+    fn stored_table(&self, span: u64) -> Option<Vec<u64>> {
+        let geometry = self.archive.geometry;
+        let rows = (0..geometry.rows()).map(|row| self.archive.read_cell(geometry.row_cell(span, row)));
+        let mut numbers = rows.collect::<Option<Vec<Row>>>()?.into_flattened();
+        numbers.truncate(geometry.sensors);
+        Some(numbers)
+    }
+
+    fn rebuild_summary(&mut self, piece: u64, start: u64) -> Option<Summary> {
+        if self.rebuilds_left == 0 {
+            return None;
+        }
+        let frame = self.frame(piece, start)?;
+        let summary = Piece::new(self.unless_damaged(piece, frame.entries())?).summary(start..frame.end);
+        self.rebuilt(1, self.archive.write_cells(self.archive.geometry.summary_cell(piece), &[&summary]));
+        Some(summary)
+    }
+
+    fn frame(&self, piece: u64, start: u64) -> Option<Frame> {
+        self.unless_damaged(piece, self.archive.read_frame(piece, start))
+    }
+
+    fn unless_damaged<T>(&self, piece: u64, read: Option<T>) -> Option<T> {
+        if read.is_none() {
+            self.archive.report_damage(piece);
+        }
+        read
+    }
+
+    /// The rebuilt value is right even if it could not be written back. A disk that refuses writes
+    /// stops the node at the writer's next one.
+    fn rebuilt(&mut self, cost: u64, written: io::Result<()>) {
+        self.rebuilds_left = self.rebuilds_left.saturating_sub(cost);
+        if written.is_ok() {
+            self.archive.tally.rebuilt_cells.fetch_add(1, Relaxed);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Reading a folder's log from end to end without changing it, for an audit.
+
+use std::ops::Range;
+
+use tidewatch_proof::{Charter, Entry, NodeId, Seal};
+
+use super::archive::Archive;
+use super::checkpoint::{CHECKPOINT, Checkpoint};
+use super::layout::entries_of;
+use super::piece::Summary;
+use crate::disk::Disk;
+use crate::error::OpenError;
+use crate::files::Files;
+use crate::geometry::Geometry;
+use crate::register::Register;
+
+/// A folder's log as of its last checkpoint. It yields the entries piece by piece, or the range of a
+/// piece that is damaged. The folder's node may be running, since it only adds to what is read here.
+#[derive(Debug)]
+pub struct Inspection {
+    archive: Archive,
+    checkpoint: Checkpoint,
+    node: NodeId,
+    next: u64,
+    frame_end: u64,
+    damaged_cells: u64,
+}
+
+impl Inspection {
+    /// Reads the checkpoint of any node of the network.
+    pub fn open(disk: impl Disk + 'static, charter: &Charter) -> Result<Self, OpenError> {
+        let files = Files::new(disk);
+        let newest = Register::peek(&files, CHECKPOINT, &charter.network)?.ok_or(OpenError::NoCheckpoint)?;
+        Ok(Self {
+            archive: Archive::new(&files, &charter.network, Geometry::new(charter.sensors)),
+            checkpoint: newest.value,
+            node: newest.owner.node,
+            next: 0,
+            frame_end: 0,
+            damaged_cells: 0,
+        })
+    }
+
+    /// The node that wrote the folder.
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
+    /// The checkpoint's seal. During catch-up there are entries beyond it.
+    pub fn seal(&self) -> Option<&Seal> {
+        self.checkpoint.seal.as_ref()
+    }
+
+    /// The damaged cells of the index among the pieces read so far. A running node rebuilds them.
+    pub fn damaged_cells(&self) -> u64 {
+        self.damaged_cells
+    }
+
+    fn read(&mut self, piece: u64) -> Option<Vec<Entry>> {
+        let (archive, geometry) = (&self.archive, self.archive.geometry);
+        self.damaged_cells += geometry.cells(piece).filter(|cell| !archive.is_intact(*cell)).count() as u64;
+        let by_predecessor = if geometry.starts_volume(piece) { 0 } else { self.frame_end };
+        let summary = archive.read_cell::<Summary>(geometry.summary_cell(piece));
+        let frame = archive.read_frame(piece, summary.map_or(by_predecessor, |summary| summary.start))?;
+        self.frame_end = frame.end;
+        frame.entries()
+    }
+}
+
+impl Iterator for Inspection {
+    type Item = Result<Vec<Entry>, Range<u64>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let piece = self.next;
+        if piece >= self.checkpoint.stored_pieces() {
+            let tail = std::mem::take(&mut self.checkpoint.tail);
+            return (!tail.is_empty()).then_some(Ok(tail));
+        }
+        self.next += 1;
+        Some(self.read(piece).ok_or(entries_of(piece)))
+    }
+}

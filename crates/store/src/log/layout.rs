@@ -1,0 +1,124 @@
+//! Where each thing lies in the log's files.
+//!
+//! The index is only appended to. After piece `p` it gains the piece's summary, the tree nodes that
+//! the piece completes, and at the end of a span a table of every sensor's last number. All of these
+//! cells have fixed sizes, so the place of each is a formula.
+
+use std::ops::Range;
+
+use tidewatch_proof::{Hash, SensorId};
+use tidewatch_protocol::PIECE_ENTRIES;
+
+use super::piece::Summary;
+use crate::checksum::CHECKSUM_BYTES;
+use crate::geometry::Geometry;
+
+/// The height in the Merkle tree of a piece's root.
+pub(super) const PIECE_HEIGHT: u32 = PIECE_ENTRIES.ilog2();
+/// A table is cut into rows of this many sensors, so that a search reads and checks little.
+pub(super) const ROW_SENSORS: usize = 64;
+
+const SUMMARY_CELL_BYTES: u64 = (Summary::BYTES + CHECKSUM_BYTES) as u64;
+const NODE_CELL_BYTES: u64 = (size_of::<Hash>() + CHECKSUM_BYTES) as u64;
+const ROW_CELL_BYTES: u64 = (ROW_SENSORS * size_of::<u64>() + CHECKSUM_BYTES) as u64;
+
+/// A complete subtree of whole pieces: the `position`-th run of `2^level` of them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Node {
+    pub(super) level: u32,
+    pub(super) position: u64,
+}
+
+/// A checksummed run of bytes in the index.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Cell {
+    pub(super) volume: u64,
+    pub(super) offset: u64,
+    pub(super) bytes: u64,
+}
+
+impl Node {
+    /// The node of that level whose last piece is `piece`.
+    pub(super) fn ending_at(piece: u64, level: u32) -> Self {
+        Self { level, position: piece >> level }
+    }
+
+    /// The nodes above `piece` that it completes, lowest first.
+    pub(super) fn completed_by(piece: u64) -> impl Iterator<Item = Self> {
+        (1..=piece.trailing_ones()).map(move |level| Self::ending_at(piece, level))
+    }
+
+    pub(super) fn children(self) -> [Self; 2] {
+        [0, 1].map(|side| Self { level: self.level - 1, position: 2 * self.position + side })
+    }
+}
+
+impl Geometry {
+    pub(super) fn volume_of(&self, piece: u64) -> u64 {
+        piece / self.volume_pieces
+    }
+
+    pub(super) fn starts_volume(&self, piece: u64) -> bool {
+        piece.is_multiple_of(self.volume_pieces)
+    }
+
+    pub(super) fn span(&self, span: u64) -> Range<u64> {
+        span * self.span_pieces..(span + 1) * self.span_pieces
+    }
+
+    /// The span whose last piece this is, if any.
+    pub(super) fn span_ending_at(&self, piece: u64) -> Option<u64> {
+        (piece + 1).is_multiple_of(self.span_pieces).then_some(piece / self.span_pieces)
+    }
+
+    pub(super) fn rows(&self) -> usize {
+        self.sensors.div_ceil(ROW_SENSORS)
+    }
+
+    pub(super) fn summary_cell(&self, piece: u64) -> Cell {
+        self.cell(piece, 0, SUMMARY_CELL_BYTES)
+    }
+
+    /// For nodes of level 1 and up. A piece's own root is in its summary.
+    pub(super) fn node_cell(&self, node: Node) -> Cell {
+        let piece = ((node.position + 1) << node.level) - 1;
+        self.cell(piece, SUMMARY_CELL_BYTES + u64::from(node.level - 1) * NODE_CELL_BYTES, NODE_CELL_BYTES)
+    }
+
+    pub(super) fn row_cell(&self, span: u64, row: usize) -> Cell {
+        let piece = self.span(span).end - 1;
+        let table = SUMMARY_CELL_BYTES + u64::from(piece.trailing_ones()) * NODE_CELL_BYTES;
+        self.cell(piece, table + row as u64 * ROW_CELL_BYTES, ROW_CELL_BYTES)
+    }
+
+    /// All the cells that `piece` adds to the index, in order.
+    pub(super) fn cells(&self, piece: u64) -> impl Iterator<Item = Cell> {
+        let nodes = Node::completed_by(piece).map(|node| self.node_cell(node));
+        let table = move |span| (0..self.rows()).map(move |row| self.row_cell(span, row));
+        let rows = self.span_ending_at(piece).into_iter().flat_map(table);
+        std::iter::once(self.summary_cell(piece)).chain(nodes).chain(rows)
+    }
+
+    fn cell(&self, piece: u64, skip: u64, bytes: u64) -> Cell {
+        let volume = self.volume_of(piece);
+        let offset = self.index_bytes(piece) - self.index_bytes(volume * self.volume_pieces) + skip;
+        Cell { volume, offset, bytes }
+    }
+
+    /// The size of the index of the first `pieces` pieces, over all volumes.
+    fn index_bytes(&self, pieces: u64) -> u64 {
+        let nodes = pieces - u64::from(pieces.count_ones());
+        let rows = pieces / self.span_pieces * self.rows() as u64;
+        pieces * SUMMARY_CELL_BYTES + nodes * NODE_CELL_BYTES + rows * ROW_CELL_BYTES
+    }
+}
+
+/// The row of a table that holds a sensor, and its place in that row.
+pub(super) fn row_of(sensor: SensorId) -> (usize, usize) {
+    (sensor.index() / ROW_SENSORS, sensor.index() % ROW_SENSORS)
+}
+
+/// The indices of a piece's entries.
+pub(super) fn entries_of(piece: u64) -> Range<u64> {
+    piece * PIECE_ENTRIES..(piece + 1) * PIECE_ENTRIES
+}

@@ -1,0 +1,126 @@
+//! One request's reads of the log, from memory where possible and otherwise from disk.
+//!
+//! Callers ask only for entries that were appended. `None` then means damage.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewatch_proof::merkle;
+use tidewatch_proof::{Entry, Hash, SensorId};
+use tidewatch_protocol::PIECE_ENTRIES;
+
+use super::Shared;
+use super::index::Index;
+use super::layout::{Node, PIECE_HEIGHT, entries_of};
+use super::piece::Piece;
+
+#[derive(Debug)]
+pub(super) struct Lookup<'a> {
+    shared: &'a Shared,
+    index: Index<'a>,
+    /// A proof asks for many subtrees of the same two or three pieces.
+    pieces: Vec<(u64, Arc<Piece>)>,
+}
+
+impl<'a> Lookup<'a> {
+    pub(super) fn new(shared: &'a Shared) -> Self {
+        Self { shared, index: Index::new(&shared.archive), pieces: Vec::new() }
+    }
+
+    /// The entries of a range that is not empty, and their proof in the tree of `size` entries.
+    pub(super) fn proven(&mut self, range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)> {
+        let mut entries = Vec::new();
+        for number in range.start / PIECE_ENTRIES..range.end.div_ceil(PIECE_ENTRIES) {
+            let whole = entries_of(number);
+            let part = range.start.saturating_sub(whole.start) as usize
+                ..(range.end.min(whole.end) - whole.start) as usize;
+            entries.extend_from_slice(self.piece(number)?.entries().get(part)?);
+        }
+        Some((entries, merkle::range_proof(range, size, |subtree| self.subtree(subtree))?))
+    }
+
+    /// The hash of a complete, aligned range.
+    pub(super) fn subtree(&mut self, range: Range<u64>) -> Option<Hash> {
+        let last_piece = (range.end - 1) / PIECE_ENTRIES;
+        let Some(level) = (range.end - range.start).ilog2().checked_sub(PIECE_HEIGHT) else {
+            return self.piece(last_piece)?.subtree(&range);
+        };
+        let node = Node::ending_at(last_piece, level);
+        let kept = self.shared.view.lock().node(node);
+        kept.or_else(|| self.index.node(node).inspect(|hash| self.shared.view.lock().offer_node(node, *hash)))
+    }
+
+    /// The first of a sensor's entries that reaches a sealed `number`, which is the one that took it.
+    pub(super) fn find(&mut self, sensor: SensorId, number: u64) -> Option<(u64, Entry)> {
+        let (_, pieces) = self.span_of(sensor, number)?;
+        for piece in pieces {
+            let mut entries = self.of_sensor(piece, sensor)?.into_iter();
+            if let Some(found) = entries.find(|(_, entry)| entry.number() >= number) {
+                return Some(found);
+            }
+        }
+        None
+    }
+
+    /// Up to `count` of a sensor's entries, newest first, from the one that ends at `last` back.
+    pub(super) fn back_from(
+        &mut self,
+        sensor: SensorId,
+        mut last: u64,
+        count: usize,
+    ) -> Option<Vec<(u64, Entry)>> {
+        let mut found = Vec::new();
+        while last > 0 {
+            let (span, pieces) = self.span_of(sensor, last)?;
+            for piece in pieces.rev() {
+                let entries = self.of_sensor(piece, sensor)?.into_iter().rev();
+                found.extend(entries.filter(|(_, entry)| entry.number() <= last));
+                if found.len() >= count {
+                    found.truncate(count);
+                    return Some(found);
+                }
+            }
+            last = span.checked_sub(1).map_or(Some(0), |before| self.index.number(before, sensor))?;
+        }
+        Some(found)
+    }
+
+    /// The first span by whose end the sensor had reached `number`, and its pieces so far. Numbers
+    /// only rise, so this is a binary search over the tables.
+    fn span_of(&mut self, sensor: SensorId, number: u64) -> Option<(u64, Range<u64>)> {
+        let geometry = self.shared.archive.geometry;
+        let stored = self.shared.view.lock().stored;
+        let (mut low, mut high) = (0, stored / geometry.span_pieces);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.index.number(middle, sensor)? >= number {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        let pieces = geometry.span(low);
+        Some((low, pieces.start..pieces.end.min(stored + 1)))
+    }
+
+    fn of_sensor(&mut self, piece: u64, sensor: SensorId) -> Option<Vec<(u64, Entry)>> {
+        if let Some(hot) = self.shared.view.lock().piece(piece) {
+            return Some(hot.of_sensor(piece, sensor).map(|(index, entry)| (index, entry.clone())).collect());
+        }
+        if !self.index.summary(piece)?.may_hold(sensor) {
+            return Some(Vec::new());
+        }
+        let entries = entries_of(piece).zip(self.index.entries(piece)?);
+        Some(entries.filter(|(_, entry)| entry.sensor() == sensor).collect())
+    }
+
+    fn piece(&mut self, number: u64) -> Option<Arc<Piece>> {
+        if let Some((_, piece)) = self.pieces.iter().find(|(kept, _)| *kept == number) {
+            return Some(Arc::clone(piece));
+        }
+        let hot = self.shared.view.lock().piece(number).cloned();
+        let piece = hot.or_else(|| self.index.piece(number).map(Arc::new))?;
+        self.pieces.push((number, Arc::clone(&piece)));
+        Some(piece)
+    }
+}

@@ -1,0 +1,33 @@
+//! The sealed log: whole pieces of entries on disk, an index derived from them, and the newest in memory.
+//!
+//! Every byte of the log's files is a function of the entries before it, and is the same on every
+//! node. So nothing is ever undone: what a crash left past the checkpoint is written again with the
+//! same bytes, a damaged cell of the index is computed again, and a damaged piece is fetched from
+//! peers and put back where it was.
+
+mod archive;
+mod checkpoint;
+mod index;
+mod inspection;
+mod layout;
+mod lookup;
+mod piece;
+mod reader;
+mod salvage;
+mod view;
+mod writer;
+
+use parking_lot::Mutex;
+
+pub(crate) use checkpoint::CHECKPOINT;
+pub use inspection::Inspection;
+pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader};
+pub(crate) use writer::Writer;
+
+/// What the writer shares with its readers.
+#[derive(Debug)]
+struct Shared {
+    archive: archive::Archive,
+    /// Never held during a call to the disk.
+    view: Mutex<view::View>,
+}

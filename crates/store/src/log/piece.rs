@@ -1,0 +1,98 @@
+//! A piece of the log in memory, and what the index remembers of it.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Entry, Hash, SensorId};
+use tidewatch_protocol::PIECE_ENTRIES;
+
+const FILTER_BYTES: usize = 512;
+
+/// Up to [`PIECE_ENTRIES`] entries, with every complete subtree over them.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Piece {
+    entries: Vec<Entry>,
+    /// The entries' sensors again, side by side, to be searched without following pointers.
+    sensors: Vec<SensorId>,
+    /// Each leaf, followed by the nodes that it completes.
+    hashes: Vec<Hash>,
+}
+
+/// A stored piece's cell in the index.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Summary {
+    /// Where its frame starts and ends in the volume's entries.
+    pub(super) start: u64,
+    pub(super) end: u64,
+    pub(super) root: Hash,
+    /// A bit for each sensor with an entry in it. Beyond 4,096 sensors, several share a bit.
+    filter: [u8; FILTER_BYTES],
+}
+
+impl Piece {
+    pub(super) fn new(entries: Vec<Entry>) -> Self {
+        let (mut piece, mut frontier) = (Self::default(), Frontier::default());
+        for entry in entries {
+            let leaf = entry.leaf();
+            piece.push(entry, leaf);
+            frontier.push_with(leaf, |_, node| piece.push_node(*node));
+        }
+        piece
+    }
+
+    /// To be followed by [`Piece::push_node`] for each node within the piece that the leaf completes.
+    pub(super) fn push(&mut self, entry: Entry, leaf: Hash) {
+        self.sensors.push(entry.sensor());
+        self.entries.push(entry);
+        self.hashes.push(leaf);
+    }
+
+    pub(super) fn push_node(&mut self, node: Hash) {
+        self.hashes.push(node);
+    }
+
+    pub(super) fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// A sensor's entries with their indices, given that this is piece `number` of the log.
+    pub(super) fn of_sensor(
+        &self,
+        number: u64,
+        sensor: SensorId,
+    ) -> impl DoubleEndedIterator<Item = (u64, &Entry)> {
+        let own = self.sensors.iter().enumerate().filter(move |(_, other)| **other == sensor);
+        own.map(move |(place, _)| (number * PIECE_ENTRIES + place as u64, &self.entries[place]))
+    }
+
+    /// The hash of a complete, aligned range of the log that lies within this piece.
+    pub(super) fn subtree(&self, range: &Range<u64>) -> Option<Hash> {
+        let last = (range.end - 1) % PIECE_ENTRIES;
+        let leaf = 2 * last - u64::from(last.count_ones());
+        self.hashes.get((leaf + u64::from((range.end - range.start).ilog2())) as usize).copied()
+    }
+
+    /// The summary of a full piece whose frame takes `frame`.
+    pub(super) fn summary(&self, frame: Range<u64>) -> Summary {
+        let mut filter = [0; FILTER_BYTES];
+        for (byte, bit) in self.sensors.iter().copied().map(filter_bit) {
+            filter[byte] |= bit;
+        }
+        let root = self.subtree(&(0..PIECE_ENTRIES)).expect("only full pieces are stored");
+        Summary { start: frame.start, end: frame.end, root, filter }
+    }
+}
+
+impl Summary {
+    pub(super) const BYTES: usize = 2 * size_of::<u64>() + size_of::<Hash>() + FILTER_BYTES;
+
+    pub(super) fn may_hold(&self, sensor: SensorId) -> bool {
+        let (byte, bit) = filter_bit(sensor);
+        self.filter[byte] & bit != 0
+    }
+}
+
+fn filter_bit(sensor: SensorId) -> (usize, u8) {
+    (sensor.index() / 8 % FILTER_BYTES, 1 << (sensor.index() % 8))
+}

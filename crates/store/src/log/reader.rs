@@ -1,0 +1,169 @@
+//! The sealed log, for threads other than the protocol's.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidewatch_proof::{Entry, Hash, Receipt, Seal, SensorId, merkle};
+
+use super::Shared;
+use super::index::Index;
+use super::lookup::Lookup;
+use crate::error::ReadError::{self, Damaged, NotSealed};
+
+/// The most entries that [`Reader::range`] gives at once.
+pub const EXCERPT_ENTRIES_MAX: u64 = 4096;
+/// The most entries that [`Reader::recent`] gives.
+pub const RECENT_ENTRIES_MAX: usize = 512;
+
+/// Reads sealed entries, and never waits for a sync. About the last 16,000 come from memory. Older
+/// ones take a number of blocking reads that grows with the logarithm of the log's length.
+#[derive(Debug, Clone)]
+pub struct Reader(pub(super) Arc<Shared>);
+
+/// A run of entries, with all that is needed to check it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Excerpt {
+    /// The index of the first entry.
+    pub start: u64,
+    /// At least one entry.
+    pub entries: Vec<Entry>,
+    /// For [`merkle::verify_range`], in the tree that `seal` signs.
+    pub proof: Vec<Hash>,
+    /// The newest seal.
+    pub seal: Seal,
+}
+
+/// The state of the disk, and the work done on it since the store was opened.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Health {
+    /// Pieces that are known to be damaged, and wait for a copy from peers.
+    pub damaged_pieces: u64,
+    /// Pieces that were replaced by such a copy.
+    pub mended_pieces: u64,
+    /// Damaged parts of the index that were computed again.
+    pub rebuilt_cells: u64,
+    /// Pieces that [`Reader::scrub`] has checked.
+    pub scrubbed_pieces: u64,
+    /// Bytes written to all files, the journal's too.
+    pub bytes_written: u64,
+    /// Bytes of the entries appended.
+    pub bytes_logged: u64,
+    /// Syncs of any file, or of the folder.
+    pub syncs: u64,
+}
+
+impl Reader {
+    /// The newest seal.
+    pub fn seal(&self) -> Option<Seal> {
+        self.0.view.lock().seal.clone()
+    }
+
+    /// The number of entries under the newest seal.
+    pub fn size(&self) -> u64 {
+        self.0.view.lock().sealed_size()
+    }
+
+    /// The start of a range: as much of it as is sealed, up to [`EXCERPT_ENTRIES_MAX`] entries.
+    pub fn range(&self, range: Range<u64>) -> Result<Excerpt, ReadError> {
+        let seal = self.seal().ok_or(NotSealed)?;
+        let (start, size) = (range.start, seal.head.size);
+        let end = range.end.min(size).min(start.saturating_add(EXCERPT_ENTRIES_MAX));
+        if start >= end {
+            return Err(NotSealed);
+        }
+        let (entries, proof) = Lookup::new(&self.0).proven(start..end, size).ok_or(Damaged)?;
+        Ok(Excerpt { start, entries, proof, seal })
+    }
+
+    /// The receipt of an entry under the newest seal.
+    pub fn receipt(&self, index: u64) -> Result<Receipt, ReadError> {
+        let seal = self.seal().ok_or(NotSealed)?;
+        let (entry, path) = self.inclusion(index, seal.head.size)?;
+        Ok(Receipt { entry, index, path, seal })
+    }
+
+    /// An entry and its path in the tree of `size` entries, so that many can share one seal.
+    pub fn inclusion(&self, index: u64, size: u64) -> Result<(Entry, Vec<Hash>), ReadError> {
+        if index >= size || size > self.size() {
+            return Err(NotSealed);
+        }
+        let (mut entries, path) = Lookup::new(&self.0).proven(index..index + 1, size).ok_or(Damaged)?;
+        Ok((entries.swap_remove(0), path))
+    }
+
+    /// The proof that the log at `old_size` is a prefix of the log at `new_size`.
+    pub fn consistency(&self, old_size: u64, new_size: u64) -> Result<Vec<Hash>, ReadError> {
+        if old_size > new_size || new_size > self.size() {
+            return Err(NotSealed);
+        }
+        let mut lookup = Lookup::new(&self.0);
+        merkle::consistency_proof(old_size, new_size, |range| lookup.subtree(range)).ok_or(Damaged)
+    }
+
+    /// The index of the reading or gap that took a sensor's number, if that is sealed.
+    pub fn find(&self, sensor: SensorId, number: u64) -> Result<Option<u64>, ReadError> {
+        {
+            let view = self.0.view.lock();
+            if !(1..=view.last_number(sensor)).contains(&number) {
+                return Ok(None);
+            }
+            if let Some(index) = view.find(sensor, number) {
+                return Ok(Some(index));
+            }
+        }
+        Lookup::new(&self.0).find(sensor, number).map(|(index, _)| Some(index)).ok_or(Damaged)
+    }
+
+    /// The sensor's last sealed number, or 0.
+    pub fn last_number(&self, sensor: SensorId) -> u64 {
+        self.0.view.lock().last_number(sensor)
+    }
+
+    /// The sensor's last sealed entry and its index. Only the first call after a restart reads the disk.
+    pub fn latest(&self, sensor: SensorId) -> Result<Option<(u64, Entry)>, ReadError> {
+        let latest = self.0.view.lock().sensors.get(sensor.index()).cloned().unwrap_or_default();
+        if latest.number == 0 || latest.entry.is_some() {
+            return Ok(latest.entry);
+        }
+        let found = Lookup::new(&self.0).find(sensor, latest.number).ok_or(Damaged)?;
+        // A seal that came meanwhile has left a newer entry, which stays.
+        self.0.view.lock().sensors[sensor.index()].entry.get_or_insert_with(|| found.clone());
+        Ok(Some(found))
+    }
+
+    /// The sensor's last sealed entries with their indices, oldest first, and [`RECENT_ENTRIES_MAX`] at most.
+    pub fn recent(&self, sensor: SensorId, count: usize) -> Result<Vec<(u64, Entry)>, ReadError> {
+        let (last, count) = (self.last_number(sensor), count.min(RECENT_ENTRIES_MAX));
+        let mut entries = Lookup::new(&self.0).back_from(sensor, last, count).ok_or(Damaged)?;
+        entries.reverse();
+        Ok(entries)
+    }
+
+    /// Checks the next stored piece and its part of the index, and wraps round at the end. Ten calls
+    /// a second outrun a valley of 2,000 readings a second two and a half times over.
+    pub fn scrub(&self) {
+        let stored = self.0.view.lock().stored;
+        let tally = &self.0.archive.tally;
+        if stored > 0 {
+            let piece = Some(tally.scrub_next.load(Relaxed)).filter(|&next| next < stored).unwrap_or(0);
+            Index::new(&self.0.archive).scrub(piece);
+            tally.scrub_next.store(piece + 1, Relaxed);
+            tally.scrubbed_pieces.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Figures for status and metrics.
+    pub fn health(&self) -> Health {
+        let archive = &self.0.archive;
+        Health {
+            damaged_pieces: archive.damaged_pieces(),
+            mended_pieces: archive.tally.mended_pieces.load(Relaxed),
+            rebuilt_cells: archive.tally.rebuilt_cells.load(Relaxed),
+            scrubbed_pieces: archive.tally.scrubbed_pieces.load(Relaxed),
+            bytes_written: archive.files.bytes_written(),
+            bytes_logged: archive.tally.bytes_logged.load(Relaxed),
+            syncs: archive.files.syncs(),
+        }
+    }
+}

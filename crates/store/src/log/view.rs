@@ -1,0 +1,120 @@
+//! The part of the log that is kept in memory: its seal, each sensor's latest entry, the newest
+//! pieces, and the tree nodes that their proofs need. A fresh receipt is made from this alone.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Entry, Hash, Seal, SensorId};
+
+use super::layout::{Node, PIECE_HEIGHT};
+use super::piece::Piece;
+
+#[derive(Debug)]
+pub(super) struct View {
+    pub(super) seal: Option<Seal>,
+    /// Each sensor's place under `seal`.
+    pub(super) sensors: Vec<Latest>,
+    /// The number of pieces on disk. The tail is the next.
+    pub(super) stored: u64,
+    /// The last few stored pieces, oldest first.
+    hot: VecDeque<Arc<Piece>>,
+    hot_pieces_max: usize,
+    tail: Arc<Piece>,
+    nodes: BTreeMap<Node, Hash>,
+}
+
+/// A sensor's last number, and its entry and index unless a restart has forgotten them.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Latest {
+    pub(super) number: u64,
+    pub(super) entry: Option<(u64, Entry)>,
+}
+
+impl View {
+    pub(super) fn new(stored: u64, tail: Piece, hot_pieces_max: usize) -> Self {
+        let (hot, nodes) = Default::default();
+        Self { seal: None, sensors: Vec::new(), stored, hot, hot_pieces_max, tail: Arc::new(tail), nodes }
+    }
+
+    pub(super) fn sealed_size(&self) -> u64 {
+        self.seal.as_ref().map_or(0, |seal| seal.head.size)
+    }
+
+    pub(super) fn last_number(&self, sensor: SensorId) -> u64 {
+        self.sensors.get(sensor.index()).map_or(0, |latest| latest.number)
+    }
+
+    pub(super) fn tail(&self) -> &Arc<Piece> {
+        &self.tail
+    }
+
+    /// Adds an entry to the tail and to `frontier`, and keeps the hashes that the frontier works out.
+    pub(super) fn push(&mut self, entry: &Entry, leaf: Hash, frontier: &mut Frontier) {
+        let tail = Arc::make_mut(&mut self.tail);
+        tail.push(entry.clone(), leaf);
+        frontier.push_with(leaf, |height, hash| {
+            if height <= PIECE_HEIGHT {
+                tail.push_node(*hash);
+            }
+            if let Some(level) = height.checked_sub(PIECE_HEIGHT) {
+                self.nodes.insert(Node::ending_at(self.stored, level), *hash);
+            }
+        });
+    }
+
+    /// Starts a new tail, once the full one is on disk.
+    pub(super) fn tail_stored(&mut self) {
+        self.hot.push_back(std::mem::take(&mut self.tail));
+        self.stored += 1;
+        if self.hot.len() > self.hot_pieces_max {
+            self.hot.pop_front();
+        }
+        let first_hot = self.first_hot();
+        self.nodes.retain(|node, _| is_near(*node, first_hot));
+    }
+
+    pub(super) fn piece(&self, number: u64) -> Option<&Arc<Piece>> {
+        if number == self.stored {
+            return Some(&self.tail);
+        }
+        self.hot.get(number.checked_sub(self.first_hot())? as usize)
+    }
+
+    pub(super) fn node(&self, node: Node) -> Option<Hash> {
+        self.nodes.get(&node).copied()
+    }
+
+    /// Keeps a node that was read from disk, if the proofs of new entries will need it again.
+    pub(super) fn offer_node(&mut self, node: Node, hash: Hash) {
+        if is_near(node, self.first_hot()) {
+            self.nodes.insert(node, hash);
+        }
+    }
+
+    /// The entry that took a sealed number, if the pieces in memory are enough to tell.
+    pub(super) fn find(&self, sensor: SensorId, number: u64) -> Option<u64> {
+        let pieces = (self.first_hot()..=self.stored).rev().filter_map(|at| Some((at, self.piece(at)?)));
+        let mut later = None;
+        for (index, entry) in pieces.flat_map(|(at, piece)| piece.of_sensor(at, sensor).rev()) {
+            if entry.number() < number {
+                return later;
+            }
+            // A gap may overlap what came before it, so only a reading settles the matter.
+            if entry.number() == number && !entry.is_gap() {
+                return Some(index);
+            }
+            later = Some(index);
+        }
+        None
+    }
+
+    fn first_hot(&self) -> u64 {
+        self.stored - self.hot.len() as u64
+    }
+}
+
+/// Whether a node can be on the path of a piece from `first_hot` on. Each level has but a few.
+fn is_near(node: Node, first_hot: u64) -> bool {
+    node.position + 1 >= first_hot >> node.level
+}

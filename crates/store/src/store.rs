@@ -1,0 +1,131 @@
+//! The protocol's side of the store.
+
+use std::io;
+use std::ops::Range;
+
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Charter, Entry, Hash, NodeId, Round, Seal, SensorId};
+use tidewatch_protocol::{Journal, Log, Recovered};
+
+use crate::disk::Disk;
+use crate::error::OpenError;
+use crate::files::Files;
+use crate::geometry::Geometry;
+use crate::journal::{self, Segments};
+use crate::log::{self, Reader, Writer};
+use crate::register::{Owner, Register};
+
+/// A node's [`Journal`] and [`Log`] on one disk.
+///
+/// After a failed write nobody knows what the disk holds, and a second try could report a success
+/// that is false. So every later write fails too, until the store is opened again.
+#[derive(Debug)]
+pub struct Store {
+    journal: Segments,
+    log: Writer,
+    failed: bool,
+}
+
+impl Store {
+    /// Makes the store of a node that has never voted: its journal is empty, and sound.
+    pub fn create(disk: impl Disk + 'static, charter: &Charter, node: NodeId) -> Result<Self, OpenError> {
+        let owner = Owner { network: charter.network, node };
+        Self::create_with(&Files::new(disk), owner, Geometry::new(charter.sensors))
+    }
+
+    /// Recovers a store. An empty disk has a lost journal, since the node may have voted on another.
+    pub fn open(
+        disk: impl Disk + 'static,
+        charter: &Charter,
+        node: NodeId,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let owner = Owner { network: charter.network, node };
+        Self::open_with(&Files::new(disk), owner, Geometry::new(charter.sensors))
+    }
+
+    /// A handle with which other threads read the sealed log.
+    pub fn reader(&self) -> Reader {
+        self.log.reader()
+    }
+
+    pub(crate) fn create_with(files: &Files, owner: Owner, geometry: Geometry) -> Result<Self, OpenError> {
+        if Register::exists(files, journal::HEAD)? || Register::exists(files, log::CHECKPOINT)? {
+            return Err(OpenError::AlreadyUsed);
+        }
+        let (mut store, _) = Self::open_with(files, owner, geometry)?;
+        store.journal.declare_sound()?;
+        Ok(store)
+    }
+
+    pub(crate) fn open_with(
+        files: &Files,
+        owner: Owner,
+        geometry: Geometry,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let mut log = Writer::open(files, owner, geometry)?;
+        let (journal, recovered) = Segments::open(files, owner, geometry.segment_bytes, log.version())?;
+        // A log that had no checkpoint gets one only now that the journal has noted any loss.
+        log.checkpoint()?;
+        Ok((Self { journal, log, failed: false }, recovered))
+    }
+
+    fn write(&mut self, write: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
+        if self.failed {
+            return Err(io::Error::other("an earlier write to the disk failed; start the node again"));
+        }
+        write(self).inspect_err(|_| self.failed = true)
+    }
+}
+
+impl Journal for Store {
+    fn record(&mut self, round: Round, record: &[u8]) -> io::Result<()> {
+        self.write(|store| store.journal.record(round, record))
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.write(|store| store.journal.sync())
+    }
+
+    fn prune(&mut self, round: Round) -> io::Result<()> {
+        self.journal.prune(round, self.log.version());
+        Ok(())
+    }
+}
+
+impl Log for Store {
+    fn frontier(&self) -> &Frontier {
+        self.log.frontier()
+    }
+
+    fn seal(&self) -> Option<&Seal> {
+        self.log.seal()
+    }
+
+    fn last_number(&self, sensor: SensorId) -> u64 {
+        self.log.last_number(sensor)
+    }
+
+    fn append(&mut self, entries: &[Entry], leaves: &[Hash]) -> io::Result<()> {
+        self.write(|store| store.log.append(entries, leaves))
+    }
+
+    fn publish(&mut self, seal: Seal) -> io::Result<()> {
+        self.write(|store| store.log.publish(seal))
+    }
+
+    fn checkpoint(&mut self) -> io::Result<()> {
+        self.write(|store| store.log.checkpoint())
+    }
+
+    fn piece(&mut self, range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)> {
+        self.log.piece(range, size)
+    }
+
+    fn damage(&self) -> Option<Range<u64>> {
+        self.log.damage()
+    }
+
+    fn mend(&mut self, start: u64, entries: &[Entry]) -> io::Result<()> {
+        self.write(|store| store.log.mend(start, entries))
+    }
+}

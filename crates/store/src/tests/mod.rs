@@ -1,0 +1,7 @@
+//! The store against a model, through power cuts and damage.
+
+mod damage;
+mod folder;
+mod model;
+mod power;
+mod reading;

@@ -1,0 +1,183 @@
+//! What reads give, and what reads, syncs and starts cost, counted in the disk's own work.
+
+use tidewatch_proof::{SensorId, merkle};
+use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES};
+
+use super::model::{GEOMETRY, HISTORY, SENSORS, append, check_log, create, open, publish};
+use crate::{Counts, EXCERPT_ENTRIES_MAX, MemoryDisk, ReadError, Store};
+
+fn sealed_store(size: u64) -> (MemoryDisk, Store) {
+    let disk = MemoryDisk::new();
+    let mut store = create(&disk).unwrap();
+    append(&mut store, size).unwrap();
+    publish(&mut store).unwrap();
+    store.checkpoint().unwrap();
+    (disk, store)
+}
+
+fn cost<T>(disk: &MemoryDisk, work: impl FnOnce() -> T) -> Counts {
+    let before = disk.counts();
+    work();
+    let after = disk.counts();
+    Counts {
+        writes: after.writes - before.writes,
+        syncs: after.syncs - before.syncs,
+        bytes_written: after.bytes_written - before.bytes_written,
+        bytes_read: after.bytes_read - before.bytes_read,
+    }
+}
+
+#[test]
+fn every_number_of_every_sensor_is_found() {
+    let (_, store) = sealed_store(7 * PIECE_ENTRIES + 100);
+    let reader = store.reader();
+    for sensor in (0..=SENSORS).map(SensorId) {
+        let mut last = 0;
+        for (index, entry) in HISTORY.of_sensor(sensor, reader.size()) {
+            for number in last + 1..=entry.number() {
+                assert_eq!(reader.find(sensor, number), Ok(Some(index)));
+            }
+            last = entry.number();
+        }
+        assert_eq!([reader.find(sensor, 0), reader.find(sensor, last + 1)], [Ok(None), Ok(None)]);
+    }
+}
+
+#[test]
+fn reads_are_right_at_every_kind_of_boundary() {
+    for size in [0, 1, 511, 512, 513, 1024, 2560, 2561, 4096, 8191] {
+        let (disk, store) = sealed_store(size);
+        check_log(&store);
+        check_log(&open(&disk).unwrap().0);
+    }
+}
+
+#[test]
+fn readers_see_nothing_past_the_seal_and_peers_may() {
+    let (_, mut store) = sealed_store(600);
+    append(&mut store, 5000).unwrap();
+    let reader = store.reader();
+    assert_eq!(reader.receipt(600), Err(ReadError::NotSealed));
+    assert_eq!(reader.inclusion(0, 601), Err(ReadError::NotSealed));
+    assert_eq!(reader.consistency(1, 601), Err(ReadError::NotSealed));
+    assert_eq!(reader.range(u64::MAX - 1..u64::MAX), Err(ReadError::NotSealed));
+    assert_eq!(reader.range(0..u64::MAX).unwrap().entries.len(), 600);
+    check_log(&store);
+
+    let (entries, proof) = store.piece(1030..1100, 3000).unwrap();
+    assert_eq!(entries, HISTORY.entries[1030..1100]);
+    assert!(merkle::verify_range(
+        1030,
+        &HISTORY.leaves[1030..1100],
+        &proof,
+        3000,
+        &HISTORY.seal(3000).head.root
+    ));
+    for (range, size) in
+        [(500..600, 3000), (5..5, 3000), (0..10, 5), (0..10, 5601), (u64::MAX - 1..u64::MAX, u64::MAX)]
+    {
+        assert_eq!(store.piece(range, size), None);
+    }
+    publish(&mut store).unwrap();
+    assert_eq!(reader.range(1..u64::MAX).unwrap().entries.len() as u64, EXCERPT_ENTRIES_MAX);
+}
+
+#[test]
+fn a_seal_of_other_entries_is_refused() {
+    let (_, mut store) = sealed_store(10);
+    let mut seal = HISTORY.seal(10);
+    seal.head.root[0] ^= 1;
+    assert!(store.publish(seal).is_err());
+    assert_eq!(store.reader().seal(), Some(HISTORY.seal(10)));
+}
+
+#[test]
+fn fresh_receipts_never_touch_the_disk() {
+    let (disk, store) = sealed_store(45 * PIECE_ENTRIES + 300);
+    let (reader, head) = (store.reader(), HISTORY.seal(45 * PIECE_ENTRIES + 300).head);
+    let readings = (43 * PIECE_ENTRIES..head.size).filter(|&index| !HISTORY.entries[index as usize].is_gap());
+    let work = cost(&disk, || {
+        for index in readings {
+            let receipt = reader.receipt(index).unwrap();
+            assert!(merkle::verify_inclusion(
+                index,
+                &receipt.entry.leaf(),
+                &receipt.path,
+                head.size,
+                &head.root
+            ));
+            assert_eq!(reader.find(receipt.entry.sensor(), receipt.entry.number()), Ok(Some(index)));
+            assert!(reader.latest(receipt.entry.sensor()).unwrap().is_some());
+        }
+    });
+    assert_eq!(work, Counts::default());
+}
+
+#[test]
+fn a_log_fifteen_times_as_long_costs_hardly_more_to_open_or_search() {
+    let bytes_read = |pieces| {
+        let (disk, _) = sealed_store(pieces * PIECE_ENTRIES + 100);
+        let reader = open(&disk).unwrap().0.reader();
+        [
+            cost(&disk, || open(&disk)),
+            cost(&disk, || reader.receipt(7)),
+            cost(&disk, || reader.find(SensorId(0), 3)),
+        ]
+    };
+    for (short, long) in bytes_read(4).into_iter().zip(bytes_read(60)) {
+        assert!(long.bytes_read < short.bytes_read * 11 / 10, "{short:?}, then {long:?}");
+    }
+}
+
+#[test]
+fn a_pruned_journal_stays_small_and_a_sync_is_one_sync() {
+    let (disk, mut store) = sealed_store(0);
+    let mut syncs = Vec::new();
+    for round in 1..2000u64 {
+        // One record that outlives all others must pin its own segment only.
+        store.record(if round == 9 { u64::MAX } else { round }, &[1; 400]).unwrap();
+        syncs.push(cost(&disk, || store.sync().unwrap()).syncs);
+        store.prune(round.saturating_sub(20)).unwrap();
+    }
+    let segments = disk.files().iter().filter(|(name, _)| name.starts_with("journal-")).count();
+    assert_eq!(segments, 4);
+    let rolls = 2000u64.div_ceil(GEOMETRY.segment_bytes / 512) as usize;
+    assert_eq!(syncs.iter().filter(|&&syncs| syncs != 1).count(), rolls);
+}
+
+#[test]
+fn a_checkpoint_takes_three_syncs_at_most() {
+    let (disk, mut store) = sealed_store(PIECE_ENTRIES);
+    for (entries, syncs) in [(0, 0), (10, 1), (3 * PIECE_ENTRIES, 3)] {
+        append(&mut store, entries).unwrap();
+        assert_eq!(cost(&disk, || store.checkpoint().unwrap()).syncs, syncs);
+    }
+}
+
+#[test]
+fn a_reader_on_another_thread_sees_only_whole_seals() {
+    let (_, mut store) = sealed_store(1);
+    let (reader, end) = (store.reader(), HISTORY.entries.len() as u64);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while reader.size() < end {
+                let receipt = reader.receipt(reader.size().saturating_sub(1100)).unwrap();
+                let (head, entry) = (receipt.seal.head, &receipt.entry);
+                assert!(merkle::verify_inclusion(
+                    receipt.index,
+                    &entry.leaf(),
+                    &receipt.path,
+                    head.size,
+                    &head.root
+                ));
+                assert_eq!(reader.find(entry.sensor(), entry.number()), Ok(Some(receipt.index)));
+                reader.scrub();
+            }
+        });
+        while store.frontier().size() < end {
+            append(&mut store, 37).unwrap();
+            publish(&mut store).unwrap();
+        }
+    });
+    assert_eq!((store.damage(), reader.health().rebuilt_cells), (None, 0));
+}
