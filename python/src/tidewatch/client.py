@@ -1,0 +1,149 @@
+"""Talking to a valley, while trusting none of its nodes."""
+
+import json
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+from .entry import Entry
+from .errors import Invalid, decoding, require
+from .proofs import Page, Receipt
+from .roster import Roster
+
+T = TypeVar("T")
+
+# A full page is under half of this.
+_ANSWER_BYTES_MAX = 2**21
+# With a third of the nodes lying, 16 drawn at random are all liars once in 43 million.
+_WITNESSES_MAX = 16
+_RETRY_PAUSE_S = 0.1
+_POLL_PAUSE_S = 0.1
+
+
+class NumberTaken(Exception):
+    """The log holds something else for the entry's number, as `receipt` proves."""
+
+    def __init__(self, receipt: Receipt) -> None:
+        super().__init__(f"the log holds something else for this number, at index {receipt.index}")
+        self.receipt = receipt
+
+
+class Client:
+    """Asks one node at a time, and moves on from one that is dead, slow or wrong.
+
+    `patience` is how many seconds a node gets for one answer. A call that gets nowhere for `timeout`
+    seconds raises `TimeoutError`. Give each thread its own client.
+    """
+
+    def __init__(
+        self, roster: Roster, node: int | None = None, patience: float = 5, timeout: float = 60
+    ) -> None:
+        self._roster, self._patience, self._timeout = roster, patience, timeout
+        order = random.sample(range(len(roster.urls)), len(roster.urls))
+        self._order = deque(sorted(order, key=lambda other: other != node))
+
+    @property
+    def node(self) -> int:
+        """The node that it relies on now."""
+        return self._order[0]
+
+    def submit(self, entry: Entry) -> Receipt:
+        """Returns the entry's verified receipt. After a timeout it may still be saved: submit it again."""
+        self._roster.verify_entry(entry)
+        ours = entry.payload
+
+        def ask() -> Receipt:
+            wait_ms = int(self._patience * 800)
+            answer = self._request(f"/v1/entries?wait_ms={wait_ms}", {"entries": [bytes(entry).hex()]})
+            with decoding("answer"):
+                [outcome] = answer["outcomes"]
+                proof = dict(outcome).get("logged", outcome)
+                require("path" in proof, f"the entry is not saved: {outcome}")
+                receipt = Receipt.from_json({**proof, "seal": answer["seal"]})
+            receipt.verify(self._roster)
+            logged = receipt.entry.payload
+            same_number = logged.sensor == ours.sensor and logged.first <= ours.last <= logged.last
+            require(same_number, "the receipt is for another number")
+            return receipt
+
+        receipt = self._retry(ask)
+        if receipt.entry.payload != ours:
+            raise NumberTaken(receipt)
+        return receipt
+
+    def last_number(self, sensor: int) -> int:
+        """The sensor's last number in the log, or 0. A liar may give an old one, so several are asked."""
+        numbers: dict[int, int] = {}
+
+        def ask() -> int:
+            require(self.node not in numbers, "too few other nodes answer")
+            with decoding("answer"):
+                proof = self._request(f"/v1/sensors/{sensor}")["receipt"]
+            if proof is None:
+                return 0
+            receipt = Receipt.from_json(proof)
+            receipt.verify(self._roster)
+            require(receipt.entry.payload.sensor == sensor, "the receipt is another sensor's")
+            return receipt.entry.payload.last
+
+        while len(numbers) < min(self._roster.quorum, _WITNESSES_MAX):
+            number = self._retry(ask)
+            numbers[self.node] = number
+        self._order.rotate(-self._order.index(next(iter(numbers))))  # Back to the first that answered.
+        return max(numbers.values())
+
+    def follow(self, start: int = 0) -> Iterator[tuple[int, Entry]]:
+        """Yields each verified entry with its index, without end. It times out if seals stop coming."""
+        index, round_seen = start, 0
+
+        def ask() -> Page:
+            deadline = time.monotonic() + self._patience
+            while time.monotonic() < deadline:
+                page = Page.from_json(self._request(f"/v1/log?from={index}"))
+                require(page.start == index, "the page starts elsewhere")
+                require(page.entries or page.seal.size <= index, "sealed entries are held back")
+                if page.entries or page.seal.round > round_seen:
+                    page.verify(self._roster)
+                    return page
+                time.sleep(_POLL_PAUSE_S)
+            raise Invalid("its seal is stale")
+
+        while True:
+            page = self._retry(ask)
+            yield from enumerate(page.entries, index)
+            index, round_seen = index + len(page.entries), max(round_seen, page.seal.round)
+
+    def _retry(self, ask: Callable[[], T]) -> T:
+        deadline = time.monotonic() + self._timeout
+        while True:
+            try:
+                return ask()
+            except (HTTPException, Invalid, OSError) as error:
+                if time.monotonic() > deadline:
+                    raise TimeoutError(
+                        f"no node gave a good answer; last, node {self.node}: {error}"
+                    ) from error
+                self._order.rotate(-1)
+                time.sleep(_RETRY_PAUSE_S)
+
+    def _request(self, path: str, body: object = None) -> Any:
+        """The JSON that the present node answers, whatever its status: only proofs count."""
+        url = urlsplit(self._roster.urls[self.node])
+        connect = HTTPSConnection if url.scheme == "https" else HTTPConnection
+        deadline, answer = time.monotonic() + self._patience, bytearray()
+        with closing(connect(url.netloc, timeout=self._patience)) as connection:
+            method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
+            connection.request(
+                method, url.path.rstrip("/") + path, content, {"Content-Type": "application/json"}
+            )
+            with decoding("answer"), connection.getresponse() as response:
+                while chunk := response.read1(65536):
+                    answer += chunk
+                    require(len(answer) <= _ANSWER_BYTES_MAX, "the answer is too long")
+                    require(time.monotonic() < deadline, "the answer is too slow")
+                return json.loads(answer)

@@ -1,0 +1,99 @@
+"""Who is in a valley, and a sensor's means to sign in it."""
+
+import hashlib
+import struct
+import time
+import tomllib
+from pathlib import Path
+from typing import Self
+
+from nacl.signing import SigningKey
+from py_arkworks_bls12381 import G2Point
+
+from .entry import Entry, Gap, Measurement, Reading
+from .errors import decoding, require
+from .signatures import POSSESSION_SUITE, bls_holds, ed25519_holds, is_sound_key, tag
+
+
+class Roster:
+    """A checked list of a valley's nodes and sensors: the one thing that must be trusted."""
+
+    def __init__(self, toml: str) -> None:
+        with decoding("roster"):
+            file = tomllib.loads(toml)
+            nodes, sensors = file["node"], file.get("sensor", [])
+            require(4 <= len(nodes) <= 4096 and len(sensors) <= 2**20, "the roster's size is out of range")
+            require(
+                1 <= file["lanes"] <= 16 and 1 <= file["pace_ms"] <= 10_000,
+                "its lanes or pace are out of range",
+            )
+            require(isinstance(file["name"], str) and file["name"], "the roster has no name")
+
+            self.name: str = file["name"]
+            self.epoch: int = file["epoch"]
+            self.urls: list[str] = [node["http"] for node in nodes]
+            self.quorum = (len(nodes) + (len(nodes) - 1) // 3) // 2 + 1
+            self.sensor_keys = [bytes.fromhex(sensor["key"]) for sensor in sensors]
+            self.vote_keys = [_possessed(node["vote_key"], node["possession"]) for node in nodes]
+
+            node_keys = [bytes.fromhex(node[field]) for node in nodes for field in ("key", "vote_key")]
+            keys = node_keys + self.sensor_keys
+            require(len(set(keys)) == len(keys), "a key appears twice")
+            require(all(map(is_sound_key, node_keys[::2] + self.sensor_keys)), "a key is not of prime order")
+            counts = struct.pack("<BIII", file["lanes"], file["pace_ms"], len(nodes), len(sensors))
+            self.network = hashlib.sha256(
+                b"".join([tag("tidewatch/1/network"), tag(self.name), counts, *keys])
+            ).digest()
+
+    @classmethod
+    def load(cls, path: str | Path) -> Self:
+        return cls(Path(path).read_text(encoding="utf-8"))
+
+    def message(self, payload: Reading | Gap) -> bytes:
+        """What a sensor signs."""
+        return tag("tidewatch/1/entry") + self.network + bytes(payload)
+
+    def verify_entry(self, entry: Entry) -> None:
+        """Raises `Invalid` unless the entry bears the signature of its sensor."""
+        require(entry.payload.sensor < len(self.sensor_keys), "the roster has no such sensor")
+        key = self.sensor_keys[entry.payload.sensor]
+        require(
+            ed25519_holds(key, self.message(entry.payload), entry.signature), "the entry is not its sensor's"
+        )
+
+
+class Sensor:
+    """One sensor's secret. The caller keeps count: never sign two payloads for one number."""
+
+    def __init__(self, roster: Roster, seed: bytes) -> None:
+        self._roster = roster
+        self._secret = SigningKey(seed)
+        key = bytes(self._secret.verify_key)
+        require(key in roster.sensor_keys, "the roster has no sensor with this key")
+        self.id = roster.sensor_keys.index(key)
+
+    @classmethod
+    def load(cls, roster: Roster, path: str | Path) -> Self:
+        return cls(roster, bytes.fromhex(Path(path).read_text(encoding="ascii")))
+
+    def reading(self, number: int, *measurements: Measurement, time_ms: int | None = None) -> Entry:
+        """Signs a reading, taken now unless a time is given."""
+        time_ms = time.time_ns() // 1_000_000 if time_ms is None else time_ms
+        return self._sign(Reading(self.id, number, time_ms, measurements))
+
+    def gap(self, first: int, last: int) -> Entry:
+        """Signs away numbers whose readings are lost."""
+        return self._sign(Gap(self.id, first, last))
+
+    def _sign(self, payload: Reading | Gap) -> Entry:
+        return Entry(payload, self._secret.sign(self._roster.message(payload)).signature)
+
+
+def _possessed(key_hex: str, proof_hex: str) -> G2Point:
+    key = bytes.fromhex(key_hex)
+    point = G2Point.from_compressed_bytes(key)
+    require(
+        bls_holds(point, key, bytes.fromhex(proof_hex), POSSESSION_SUITE),
+        "a node does not prove its vote key",
+    )
+    return point

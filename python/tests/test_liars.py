@@ -1,0 +1,72 @@
+"""The client against nodes that say what they like."""
+
+import json
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import islice
+from threading import Thread
+
+import pytest
+
+from tidewatch import Client, Entry
+
+
+@pytest.fixture
+def answers(roster):
+    """What each node answers to anything, by id, for the test to fill in."""
+    answers = {}
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(answers.get(int(self.path.split("/")[1]))).encode())
+
+        do_POST = do_GET
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        roster.urls = [f"http://127.0.0.1:{server.server_port}/{node}" for node in range(len(roster.urls))]
+        Thread(target=server.serve_forever, args=[0.01]).start()
+        yield answers
+        server.shutdown()
+
+
+def saved(receipt):
+    return {"outcomes": [{"state": "saved", **receipt}], "seal": receipt["seal"]}
+
+
+def test_only_a_receipt_for_the_very_entry_is_believed(roster, vectors, answers):
+    true = vectors["receipts"][0]
+    lies = [saved(case["receipt"]) for case in vectors["false_receipts"]]
+    lies += [saved(other) for other in vectors["receipts"][1:]]
+    lies += [{"outcomes": [{"state": "refused", "reason": "number_taken", "retry": False}], "seal": None}]
+    lies += [None, [], {"outcomes": [7]}, {"outcomes": [{"state": "saved"}], "seal": "x"}, "x" * 2**22]
+    entry = Entry.from_hex(true["entry"])
+    for lie in lies:
+        answers[0] = lie
+        with pytest.raises(TimeoutError):
+            Client(roster, node=0, timeout=0).submit(entry)
+    answers[5] = saved(true)
+    client = Client(roster, node=0)
+    assert (client.submit(entry).to_json(), client.node) == (true, 5)
+
+
+def test_following_moves_past_false_and_withheld_pages(roster, vectors, answers):
+    true = vectors["pages"][0]
+    for lie in [{**true, "entries": true["entries"][::-1]}, {**true, "entries": []}, vectors["pages"][1]]:
+        answers.update({0: lie, 5: true})
+        followed = islice(Client(roster, node=0).follow(), 7)
+        assert [(index, bytes(entry).hex()) for index, entry in followed] == list(enumerate(true["entries"]))
+
+
+def test_following_times_out_on_an_old_seal(roster, vectors, answers):
+    answers[0] = {**vectors["pages"][0], "from": 7, "entries": []}
+    with pytest.raises(TimeoutError):
+        next(Client(roster, node=0, patience=0.5, timeout=0).follow(7))
+
+
+def test_the_last_number_is_the_highest_that_is_proven(roster, vectors, answers):
+    receipts = vectors["receipts"]
+    answers.update({node: {"last": 0, "receipt": None} for node in range(6)})
+    answers.update({6: {"receipt": receipts[1]}, 7: {"receipt": receipts[4]}, 8: {"receipt": receipts[3]}})
+    assert Client(roster, node=0).last_number(0) == 2

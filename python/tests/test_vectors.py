@@ -1,0 +1,82 @@
+"""The package against the vectors that the node's code made."""
+
+import tomllib
+from dataclasses import replace
+
+import pytest
+
+from tidewatch import Entry, Invalid, Kind, Measurement, Page, Receipt, Roster, Seal, Sensor
+from tidewatch.proofs import leaf_hash
+
+
+def test_the_roster_gives_the_network_and_the_quorum(roster, vectors):
+    assert (roster.network.hex(), roster.quorum) == (vectors["network"], vectors["quorum"])
+    assert Seal.from_json(vectors["receipts"][0]["seal"]).message(roster).hex() == vectors["seal_message"]
+
+
+def test_unsound_rosters_are_refused(roster_toml):
+    first, second, *_ = tomllib.loads(roster_toml)["node"]
+    for old, new, reason in [
+        (first["possession"], second["possession"], "does not prove"),
+        (first["key"], second["key"], "twice"),
+        (first["key"], "00" * 32, "prime order"),
+        ("lanes = 3", "lanes = 17", "out of range"),
+        ("epoch = 1", "", "malformed"),
+    ]:
+        with pytest.raises(Invalid, match=reason):
+            Roster(roster_toml.replace(old, new))
+
+
+def test_signing_gives_the_same_bytes(roster, vectors):
+    for case in vectors["signed"]:
+        sensor = Sensor(roster, bytes.fromhex(case["seed"]))
+        match case["payload"]:
+            case {"gap": gap}:
+                entry = sensor.gap(gap["from"], gap["to"])
+            case {"reading": reading}:
+                measurements = [Measurement(**fields) for fields in reading["measurements"]]
+                entry = sensor.reading(reading["number"], *measurements, time_ms=reading["time_ms"])
+        made = roster.message(entry.payload).hex(), bytes(entry).hex(), leaf_hash(entry).hex()
+        assert made == (case["message"], case["entry"], case["leaf"])
+        assert Entry.from_hex(case["entry"]) == entry
+
+
+def test_decimals_keep_their_digits():
+    assert Measurement.of(Kind.LEVEL, "-1.250") == (1, -3, -1250)
+    assert str(Measurement(1, -3, -1250).quantity) == "-1.250"
+    with pytest.raises(Invalid):
+        Measurement.of(Kind.LEVEL, "NaN")
+
+
+def test_malformed_entries_are_refused(vectors):
+    for case in vectors["malformed"]:
+        with pytest.raises(Invalid):
+            Entry.from_hex(case["entry"])
+            pytest.fail(case["why"])
+
+
+def test_receipts_verify(roster, vectors):
+    for json in vectors["receipts"]:
+        receipt = Receipt.from_json(json)
+        receipt.verify(roster)
+        assert receipt.to_json() == json
+
+
+def test_false_receipts_are_refused(roster, vectors):
+    for case in vectors["false_receipts"]:
+        receipt = Receipt.from_json(case["receipt"])
+        with pytest.raises(Invalid):
+            receipt.verify(roster)
+            pytest.fail(case["why"])
+
+
+def test_a_page_verifies_only_whole_and_in_its_place(roster, vectors):
+    for page in map(Page.from_json, vectors["pages"]):
+        page.verify(roster)
+        for changes in [
+            {"start": page.start + 1},
+            {"entries": page.entries[::-1]},
+            {"entries": page.entries[:-1]},
+        ]:
+            with pytest.raises(Invalid):
+                replace(page, **changes).verify(roster)
