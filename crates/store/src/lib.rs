@@ -20,7 +20,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub use disk::{Counts, Disk, DiskFile, FolderDisk, MemoryDisk};
+pub use disk::{Counts, Disk, DiskFile, FolderDisk, MemoryDisk, TearableDisk};
 pub use error::{OpenError, ReadError};
 pub use log::{EXCERPT_ENTRIES_MAX, Excerpt, Health, Inspection, RECENT_ENTRIES_MAX, Reader};
 pub use store::Store;

@@ -6,6 +6,7 @@
 mod content;
 mod folder;
 mod memory;
+mod tearable;
 
 use std::fmt::Debug;
 use std::io;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 pub use folder::FolderDisk;
 pub use memory::{Counts, MemoryDisk};
+pub use tearable::TearableDisk;
 
 /// A folder of files.
 pub trait Disk: Debug + Send + Sync {

@@ -1,6 +1,7 @@
 //! The store against a model, through power cuts and damage.
 
 mod damage;
+mod disks;
 mod folder;
 mod model;
 mod power;
