@@ -1,0 +1,228 @@
+//! All that a node knows to be certified: recent rounds with their vertices, the newest seal, and the terms.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{NodeId, Round};
+
+use crate::order::{Edges, Known, View};
+use crate::vertex::Vertex;
+use crate::vote::{Certificate, Choice, Digest, Lane, Slot, Statement, Term};
+
+/// Certificates and checked vertices. It only gains knowledge, apart from pruning behind the seal.
+pub(crate) struct Dag {
+    lanes: u8,
+    /// Rounds up to this one are forgotten.
+    floor: Round,
+    rounds: BTreeMap<Round, Level>,
+    seal: Option<Certificate>,
+    sealed: Round,
+    dismissals: Vec<Option<Certificate>>,
+    terms: Vec<Term>,
+    /// Counts changes, so that the ordering rule runs only when its answer may be new.
+    version: u64,
+}
+
+/// One round.
+#[derive(Default)]
+struct Level {
+    known: Known,
+    certified: BTreeMap<Lane, Digest>,
+    certificates: Vec<Certificate>,
+    vertices: Vec<(Digest, Vertex)>,
+}
+
+impl Dag {
+    pub(crate) fn new(lanes: u8) -> Self {
+        Self {
+            lanes,
+            floor: 0,
+            rounds: BTreeMap::new(),
+            seal: None,
+            sealed: 0,
+            dismissals: vec![None; lanes.into()],
+            terms: vec![0; lanes.into()],
+            version: 0,
+        }
+    }
+
+    /// Whether a certificate for this statement would say something new.
+    pub(crate) fn is_news(&self, statement: &Statement) -> bool {
+        match statement {
+            Statement::Slots { stage, round, choices } => {
+                *round > self.floor && self.known_in(*round).is_news(*stage, choices)
+            }
+            Statement::Seal(head) => head.round > self.sealed,
+            Statement::Dismiss { lane, term } => *term >= self.term(*lane),
+        }
+    }
+
+    /// Whether votes for this statement are still worth sending. None are at or below the seal.
+    pub(crate) fn is_open(&self, statement: &Statement) -> bool {
+        self.is_news(statement)
+            && !matches!(statement, Statement::Slots { round, .. } if *round <= self.sealed)
+    }
+
+    /// Adds a certificate that is news.
+    pub(crate) fn add_certificate(&mut self, certificate: Certificate) {
+        self.version += 1;
+        match certificate.statement() {
+            Statement::Slots { stage, round, choices } => {
+                let level = self.rounds.entry(*round).or_default();
+                level.known.add(*stage, choices);
+                for (lane, digest) in choices.iter().filter_map(|&(lane, choice)| Some((lane, choice?))) {
+                    level.certified.entry(lane).or_insert(digest);
+                }
+                level.certificates.push(certificate);
+            }
+            Statement::Seal(head) => {
+                self.sealed = head.round;
+                self.seal = Some(certificate);
+            }
+            &Statement::Dismiss { lane, term } => {
+                self.terms[usize::from(lane)] = term + 1;
+                self.dismissals[usize::from(lane)] = Some(certificate);
+            }
+        }
+    }
+
+    /// Adds a vertex whose entries have been checked.
+    pub(crate) fn add_vertex(&mut self, vertex: Vertex) {
+        self.version += 1;
+        let level = self.rounds.entry(vertex.header().slot.round).or_default();
+        level.vertices.push((vertex.header().digest(), vertex));
+    }
+
+    pub(crate) fn prune(&mut self, floor: Round) {
+        if floor > self.floor {
+            self.floor = floor;
+            self.rounds = self.rounds.split_off(&(floor + 1));
+        }
+    }
+
+    pub(crate) fn floor(&self) -> Round {
+        self.floor
+    }
+
+    pub(crate) fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The round of the newest seal.
+    pub(crate) fn sealed(&self) -> Round {
+        self.sealed
+    }
+
+    pub(crate) fn seal(&self) -> Option<&Certificate> {
+        self.seal.as_ref()
+    }
+
+    /// The highest round with any certificate.
+    pub(crate) fn top(&self) -> Round {
+        let highest = self.rounds.iter().rev().find(|(_, level)| !level.certificates.is_empty());
+        highest.map_or(0, |(&round, _)| round).max(self.sealed)
+    }
+
+    pub(crate) fn term(&self, lane: Lane) -> Term {
+        self.terms[usize::from(lane)]
+    }
+
+    pub(crate) fn terms(&self) -> &[Term] {
+        &self.terms
+    }
+
+    /// The certificate that ended the lane's last term.
+    pub(crate) fn dismissal(&self, lane: Lane) -> Option<&Certificate> {
+        self.dismissals[usize::from(lane)].as_ref()
+    }
+
+    pub(crate) fn known_in(&self, round: Round) -> Known {
+        self.known(round).unwrap_or_default()
+    }
+
+    pub(crate) fn is_closed(&self, round: Round) -> bool {
+        round <= self.sealed || self.known_in(round).is_closed(self.lanes)
+    }
+
+    pub(crate) fn certificates(&self, round: Round) -> &[Certificate] {
+        self.rounds.get(&round).map_or(&[], |level| &level.certificates)
+    }
+
+    /// The certificates that make votes for this statement needless.
+    pub(crate) fn settling(&self, statement: &Statement) -> Vec<&Certificate> {
+        match statement {
+            Statement::Slots { stage, round, choices } if *round > self.sealed => {
+                let mut shown = Known::default();
+                let needed = |held: &&Certificate| {
+                    let Statement::Slots { stage: its_stage, choices: its_choices, .. } = held.statement()
+                    else {
+                        return false;
+                    };
+                    let before = shown;
+                    shown.add(*its_stage, its_choices);
+                    choices
+                        .iter()
+                        .any(|&(lane, _)| before.is_open(*stage, lane) && !shown.is_open(*stage, lane))
+                };
+                self.certificates(*round).iter().filter(needed).collect()
+            }
+            Statement::Slots { .. } | Statement::Seal(_) => self.seal.iter().collect(),
+            Statement::Dismiss { lane, .. } => self.dismissal(*lane).into_iter().collect(),
+        }
+    }
+
+    /// The newest certificate after round `after` that bears this node's vote in a slot.
+    pub(crate) fn vote_of(&self, node: NodeId, after: Round) -> Option<&Certificate> {
+        let levels = self.rounds.iter().rev().take_while(|&(&round, _)| round > after);
+        levels.flat_map(|(_, level)| &level.certificates).find(|held| held.sum().signers.contains(node))
+    }
+
+    pub(crate) fn certified(&self, slot: Slot) -> Choice {
+        self.rounds.get(&slot.round)?.certified.get(&slot.lane).copied()
+    }
+
+    /// The vertices held for a slot, in the order of their arrival.
+    pub(crate) fn vertices(&self, slot: Slot) -> impl Iterator<Item = (Digest, &Vertex)> {
+        let all = self.rounds.get(&slot.round).into_iter().flat_map(|level| &level.vertices);
+        all.filter(move |(_, vertex)| vertex.header().slot == slot).map(|(digest, vertex)| (*digest, vertex))
+    }
+
+    pub(crate) fn certified_vertex(&self, slot: Slot) -> Option<&Vertex> {
+        let certified = self.certified(slot)?;
+        self.vertices(slot).find(|&(digest, _)| digest == certified).map(|(_, vertex)| vertex)
+    }
+
+    /// The vertex that a slot will probably keep. It is a guess, and steers only what is offered again.
+    pub(crate) fn likely_vertex(&self, slot: Slot) -> Option<&Vertex> {
+        if self.known_in(slot.round).omittable() >> slot.lane & 1 == 1 {
+            return None;
+        }
+        match self.certified(slot) {
+            Some(_) => self.certified_vertex(slot),
+            None => self.vertices(slot).next().map(|(_, vertex)| vertex),
+        }
+    }
+
+    /// The rounds after `round` of which anything is held.
+    pub(crate) fn rounds_after(&self, round: Round) -> impl Iterator<Item = Round> + '_ {
+        self.rounds.range(round + 1..).map(|(&round, _)| round)
+    }
+
+    /// The slots of a round, by lane.
+    pub(crate) fn slots(&self, round: Round) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.lanes).map(move |lane| Slot { round, lane })
+    }
+}
+
+impl View for Dag {
+    fn lanes(&self) -> u8 {
+        self.lanes
+    }
+
+    fn known(&self, round: Round) -> Option<Known> {
+        self.rounds.get(&round).map(|level| level.known)
+    }
+
+    fn edges(&self, slot: Slot) -> Option<Edges> {
+        self.certified_vertex(slot).map(|vertex| vertex.body.edges)
+    }
+}

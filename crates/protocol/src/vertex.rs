@@ -1,0 +1,145 @@
+//! A vertex: one author's batch of entries for one slot, with its edges.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Charter, Entry, Hash, NodeSignature, Round, SensorId};
+
+use crate::Keys;
+use crate::coding::{Coded, Shape, ShortHash};
+use crate::message::encode;
+use crate::order::Edges;
+use crate::vote::{Digest, ROUND_MAX, Slot, Sum, Term};
+
+/// The most entries of one sensor in a vertex.
+pub const SENSOR_ENTRIES_MAX: usize = 128;
+
+/// The most certificates in a vertex. They only save its checkers from asking for them.
+pub(crate) const EVIDENCE_MAX: usize = 12;
+
+/// What an author signs. Every shard carries it, so a relay can check a shard before it has the rest.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// Where the vertex stands.
+    pub slot: Slot,
+    /// The term that entitles its author.
+    pub term: Term,
+    /// The hash of its encoded body.
+    pub body: Hash,
+    /// How the body is cut into shards.
+    pub shape: Shape,
+    /// The root of the shards' Merkle tree.
+    pub shards: ShortHash,
+}
+
+impl Header {
+    /// The vertex's identity.
+    pub fn digest(&self) -> Digest {
+        blake3::derive_key("tidewatch vertex digest", &encode(self))
+    }
+
+    /// The bytes that the author signs.
+    pub fn message(&self, charter: &Charter) -> Vec<u8> {
+        charter.message("vertex", &encode(self))
+    }
+
+    pub(crate) fn fits(&self, charter: &Charter) -> bool {
+        (1..ROUND_MAX).contains(&self.slot.round)
+            && self.slot.lane < charter.lanes
+            && self.shape.is_valid()
+            && self.shape.bytes as usize <= body_bytes_max(charter)
+    }
+}
+
+/// A header with its author's signature.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHeader {
+    /// The header.
+    pub header: Header,
+    /// The signature.
+    pub signature: NodeSignature,
+}
+
+/// What a vertex holds.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Body {
+    /// The slots that it links and omits.
+    pub edges: Edges,
+    /// The certificates behind those edges, the base's seal among them.
+    pub evidence: Vec<Sum>,
+    /// The entries, sorted by [`sort_key`].
+    pub entries: Vec<Entry>,
+}
+
+/// A whole vertex.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vertex {
+    /// Its header.
+    pub signed: SignedHeader,
+    /// Its body.
+    pub body: Body,
+}
+
+impl Vertex {
+    /// Codes and signs a body, with parity enough for the share of shards that is expected to arrive.
+    pub fn build(
+        (slot, term): (Slot, Term),
+        body: Body,
+        shard_yield: f64,
+        charter: &Charter,
+        keys: &dyn Keys,
+    ) -> (Self, Coded) {
+        let bytes = encode(&body);
+        let shape = Shape::choose(bytes.len(), shard_yield);
+        let coded = Coded::encode(shape, &bytes);
+        let header = Header { slot, term, body: blake3::hash(&bytes).into(), shape, shards: coded.root() };
+        let signature = keys.sign_header(&header.message(charter));
+        (Self { signed: SignedHeader { header, signature }, body }, coded)
+    }
+
+    /// Its header.
+    pub fn header(&self) -> &Header {
+        &self.signed.header
+    }
+
+    /// The entries of one sensor.
+    pub(crate) fn entries_of(&self, sensor: SensorId) -> &[Entry] {
+        let entries = &self.body.entries;
+        let rest = &entries[entries.partition_point(|entry| entry.sensor() < sensor)..];
+        &rest[..rest.iter().take_while(|entry| entry.sensor() == sensor).count()]
+    }
+
+    /// Whether it keeps the limits that hold whatever its checker knows.
+    pub(crate) fn is_well_formed(&self, charter: &Charter) -> bool {
+        let Body { edges, evidence, entries } = &self.body;
+        let round = self.header().slot.round;
+        edges.base < round
+            && evidence.len() <= EVIDENCE_MAX
+            && (entries.is_empty() || round - edges.base <= unsealed_rounds_max(charter))
+            && entries.is_sorted_by(|a, b| sort_key(a) < sort_key(b))
+            && entries.chunk_by(|a, b| a.sensor() == b.sensor()).all(|run| run.len() <= SENSOR_ENTRIES_MAX)
+    }
+
+    /// Whether its author may have left entries out for want of room.
+    pub(crate) fn is_crowded(&self, charter: &Charter) -> bool {
+        self.header().shape.bytes as usize + Entry::BYTES_MAX >= crowded_bytes(charter)
+    }
+}
+
+/// The order of entries in a vertex and in a round. A gap stands at its last number, after a reading.
+pub fn sort_key(entry: &Entry) -> (SensorId, u64, bool) {
+    (entry.sensor(), entry.number(), entry.is_gap())
+}
+
+/// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes.
+pub fn body_bytes_max(charter: &Charter) -> usize {
+    (1536 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(32 << 10, 192 << 10)
+}
+
+/// An author whose vertices are slow to spread may shrink them, but not below this.
+pub(crate) fn crowded_bytes(charter: &Charter) -> usize {
+    body_bytes_max(charter) / 4
+}
+
+/// A vertex further than this past its seal carries no entries, which bounds a node's memory.
+pub(crate) fn unsealed_rounds_max(charter: &Charter) -> Round {
+    Round::from(4000 / charter.pace_ms).clamp(16, 64)
+}

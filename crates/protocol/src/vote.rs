@@ -1,0 +1,172 @@
+//! What nodes sign, and the certificates that a quorum of signatures makes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Charter, Hash, Head, Round, Seal, Signers, VoteSignature};
+
+use crate::{Keys, Rejected};
+
+/// One of a round's equal places for a vertex.
+pub type Lane = u8;
+
+/// A set of lanes, one bit each.
+pub type Lanes = u16;
+
+/// How many authors a lane has dismissed.
+pub type Term = u32;
+
+/// The identity of a vertex: the hash of its header.
+pub type Digest = Hash;
+
+/// What a vote is for: a vertex, or nil.
+pub type Choice = Option<Digest>;
+
+/// Rounds above this are refused, which keeps arithmetic on them clear of overflow.
+pub(crate) const ROUND_MAX: Round = 1 << 62;
+
+/// One lane in one round.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Slot {
+    /// The round, from 1.
+    pub round: Round,
+    /// The lane, from 0.
+    pub lane: Lane,
+}
+
+/// The two votes of Bracha's broadcast. A node casts each at most once in a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Stage {
+    /// "I have checked this vertex and hold it on disk."
+    Echo,
+    /// "I hold its echo certificate on disk."
+    Ready,
+}
+
+/// The message under a vote's signature.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Statement {
+    /// The signer's votes in some slots of one round. It means each of them alone, so a node may
+    /// sign one vote twice, singly and with its siblings, and either certificate proves it.
+    Slots {
+        /// Echo or ready.
+        stage: Stage,
+        /// The round.
+        round: Round,
+        /// The votes, in rising order of lane.
+        choices: Vec<(Lane, Choice)>,
+    },
+    /// The log as it stands after a round.
+    Seal(Head),
+    /// A lane's author should go.
+    Dismiss {
+        /// The lane.
+        lane: Lane,
+        /// The term to end.
+        term: Term,
+    },
+}
+
+/// The question that a statement answers. Statements on one topic travel together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    /// One stage of one round.
+    Slots(Stage, Round),
+    /// A round's seal.
+    Seal(Round),
+    /// The end of a term.
+    Dismiss(Lane, Term),
+}
+
+impl Statement {
+    /// The bytes that are signed.
+    pub fn message(&self, charter: &Charter) -> Vec<u8> {
+        match self {
+            Self::Seal(head) => head.message(charter),
+            _ => charter.message("vote", &crate::message::encode(self)),
+        }
+    }
+
+    /// The question that this answers.
+    pub fn topic(&self) -> Topic {
+        match *self {
+            Self::Slots { stage, round, .. } => Topic::Slots(stage, round),
+            Self::Seal(head) => Topic::Seal(head.round),
+            Self::Dismiss { lane, term } => Topic::Dismiss(lane, term),
+        }
+    }
+
+    /// Whether its lanes and round exist in this valley.
+    pub(crate) fn fits(&self, charter: &Charter) -> bool {
+        match self {
+            Self::Slots { round, choices, .. } => {
+                (1..ROUND_MAX).contains(round)
+                    && choices.is_sorted_by(|a, b| a.0 < b.0)
+                    && choices.last().is_some_and(|&(lane, _)| lane < charter.lanes)
+            }
+            Self::Seal(head) => (1..ROUND_MAX).contains(&head.round),
+            Self::Dismiss { lane, term } => *lane < charter.lanes && *term < Term::MAX,
+        }
+    }
+}
+
+/// Votes for one statement, added up. Nothing about it has been checked.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sum {
+    /// What was signed.
+    pub statement: Statement,
+    /// Who signed.
+    pub signers: Signers,
+    /// The sum of their signatures.
+    pub signature: VoteSignature,
+}
+
+impl Sum {
+    pub(crate) fn fits(&self, charter: &Charter) -> bool {
+        self.statement.fits(charter) && self.signers.fits(charter.nodes)
+    }
+}
+
+impl From<Seal> for Sum {
+    fn from(Seal { head, signers, signature }: Seal) -> Self {
+        Self { statement: Statement::Seal(head), signers, signature }
+    }
+}
+
+/// A sum known to hold valid votes from a quorum.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Certificate(Sum);
+
+impl Certificate {
+    /// Checks a sum.
+    pub fn verify(sum: Sum, charter: &Charter, keys: &dyn Keys) -> Result<Self, Rejected> {
+        let valid = sum.fits(charter)
+            && sum.signers.count() >= charter.quorum()
+            && keys.check_votes(&sum.signers, &sum.statement.message(charter), &sum.signature);
+        if valid { Ok(Self(sum)) } else { Err(Rejected::Forged) }
+    }
+
+    /// Takes back a sum that this node verified before it wrote it to its own disk.
+    pub(crate) fn recall(sum: Sum) -> Self {
+        Self(sum)
+    }
+
+    /// The votes.
+    pub fn sum(&self) -> &Sum {
+        &self.0
+    }
+
+    /// What the quorum said.
+    pub fn statement(&self) -> &Statement {
+        &self.0.statement
+    }
+
+    /// This certificate as a seal, if it is one.
+    pub fn to_seal(&self) -> Option<Seal> {
+        let Statement::Seal(head) = self.0.statement else { return None };
+        Some(Seal { head, signers: self.0.signers.clone(), signature: self.0.signature })
+    }
+}
+
+/// Every lane of a round.
+pub(crate) fn all_lanes(lanes: u8) -> Lanes {
+    Lanes::MAX >> (Lanes::BITS - u32::from(lanes))
+}
