@@ -1,0 +1,75 @@
+//! A cap on the bytes that peers can make a node send, shared so that the greedy cannot starve the modest.
+
+use tidewatch_proof::NodeId;
+
+use crate::{Rejected, Time};
+
+/// The bucket holds this many seconds of its rate.
+const BURST_S: f64 = 0.2;
+
+/// A peer's past use fades over about this long.
+const MEMORY_S: f64 = 2.0;
+
+/// A token bucket in which the more a peer has lately taken, the more it must leave for others.
+/// Heavy users together get the rate and no more; light users also get the reserve.
+pub(crate) struct Budget {
+    bytes_per_s: f64,
+    level: f64,
+    filled_at: Time,
+    used: Vec<(f64, Time)>,
+}
+
+impl Budget {
+    pub(crate) fn new(nodes: usize, bytes_per_s: u32) -> Self {
+        let bytes_per_s = f64::from(bytes_per_s);
+        Self {
+            bytes_per_s,
+            level: bytes_per_s * BURST_S,
+            filled_at: Time::ZERO,
+            used: vec![(0.0, Time::ZERO); nodes],
+        }
+    }
+
+    /// Charges a peer for bytes about to be sent. The bucket may dip below empty by one charge.
+    pub(crate) fn spend(&mut self, peer: NodeId, bytes: usize, now: Time) -> Result<(), Rejected> {
+        self.admit(peer, now)?;
+        self.charge(peer, bytes);
+        Ok(())
+    }
+
+    /// Charges a peer that has been admitted.
+    pub(crate) fn charge(&mut self, peer: NodeId, bytes: usize) {
+        self.level -= bytes as f64;
+        self.used[peer.index()].0 += bytes as f64;
+    }
+
+    /// Whether a peer may spend anything just now.
+    pub(crate) fn admit(&mut self, peer: NodeId, now: Time) -> Result<(), Rejected> {
+        let capacity = self.bytes_per_s * BURST_S;
+        let refill = self.bytes_per_s * now.saturating_sub(self.filled_at).as_secs_f64();
+        (self.level, self.filled_at) = ((self.level + refill).min(capacity), now);
+        let (used, at) = &mut self.used[peer.index()];
+        (*used, *at) = (*used / (1.0 + now.saturating_sub(*at).as_secs_f64() / MEMORY_S), now);
+        let reserve = (*used / 2.0).min(capacity / 2.0);
+        if self.level > reserve { Ok(()) } else { Err(Rejected::OverBudget) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_gets_the_rate_and_leaves_room_for_a_modest_peer() {
+        let mut budget = Budget::new(20, 100_000);
+        let mut flooded = 0;
+        for ms in 0..10_000 {
+            let now = Time::from_millis(ms);
+            flooded += (1..20).filter(|&peer| budget.spend(NodeId(peer), 1000, now).is_ok()).count();
+            if ms % 1000 == 999 {
+                assert_eq!(budget.spend(NodeId(0), 1000, now), Ok(()), "at {ms} ms");
+            }
+        }
+        assert!((900..=1030).contains(&flooded), "{flooded} kB in 10 s");
+    }
+}

@@ -1,0 +1,309 @@
+//! How a vertex reaches everyone.
+//!
+//! Each shard takes its own way: from the author to two feeders, from them to one porter in every
+//! group, and from each porter to its group. Relays pass a shard on as it comes, without waiting for
+//! the vertex. A dead or lying relay thus costs each receiver one shard, which parity covers. The
+//! author sets the parity by the share of shards that reach it, and whoever still falls short asks
+//! random peers for the rest.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use rand::Rng;
+use tidewatch_proof::{NodeId, Round};
+
+use crate::assembly::{Assembly, Bits};
+use crate::budget::Budget;
+use crate::coding::{Coded, Shard};
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::message::{Hop, Message, Want};
+use crate::vertex::{SignedHeader, Vertex};
+use crate::vote::{Choice, Slot, Term};
+use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
+
+const REPAIR_BYTES_PER_S: u32 = 400_000;
+
+/// Peers asked at once for missing shards.
+const REPAIR_PEERS: usize = 3;
+
+/// Slots under repair at once. The oldest go first, since the log waits for them.
+const REPAIR_SLOTS_MAX: usize = 24;
+
+/// The weight that the measured yield keeps at each new round.
+const YIELD_MEMORY: f64 = 0.6;
+const YIELD_MIN: f64 = 0.3;
+
+pub(crate) struct Spread {
+    slots: BTreeMap<Slot, Arrival>,
+    /// Slots that have had a shard since the last step.
+    stirred: Vec<Slot>,
+    repair: Budget,
+    /// Decaying sums of the shards that arrived and that were pushed, up to round `measured`.
+    arrived: f64,
+    pushed: f64,
+    measured: Round,
+}
+
+/// What has come for one slot: a vertex for each term at most, and the certified one.
+#[derive(Default)]
+struct Arrival {
+    assemblies: Vec<Assembly>,
+    /// A term whose author signed two vertices here.
+    equivocated: Option<Term>,
+    asks: u32,
+    ask_at: Time,
+}
+
+/// What a node has seen of an author in a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sighting {
+    Nothing,
+    Header,
+    /// Two vertices, or an invalid one.
+    Lie,
+}
+
+impl Spread {
+    pub(crate) fn new(nodes: usize) -> Self {
+        let repair = Budget::new(nodes, REPAIR_BYTES_PER_S);
+        Self { slots: BTreeMap::new(), stirred: Vec::new(), repair, arrived: 6.0, pushed: 10.0, measured: 0 }
+    }
+
+    /// The share of pushed shards that lately reached this node.
+    pub(crate) fn shard_yield(&self) -> f64 {
+        (self.arrived / self.pushed).clamp(YIELD_MIN, 1.0)
+    }
+
+    /// Sends this node's own vertex on its way.
+    pub(crate) fn push(&mut self, cx: &mut Context, vertex: &Vertex, coded: Coded) {
+        let slot = vertex.header().slot;
+        let layout = cx.schedule.layout(slot.round);
+        let mut assembly = Assembly::whole(vertex, Some(coded), cx.now);
+        for index in 0..vertex.header().shape.total {
+            if layout.is_direct() {
+                send(cx, &assembly, index, Hop::Push, layout.group_of(cx.me).members());
+            } else {
+                send(cx, &assembly, index, Hop::Feed, layout.feeders(slot, index));
+                relay(cx, &mut assembly, index, Hop::Feed, cx.me);
+            }
+        }
+        self.slots.entry(slot).or_default().assemblies.push(assembly);
+    }
+
+    /// Takes back a vertex from the journal, to serve its shards.
+    pub(crate) fn recall(&mut self, vertex: &Vertex, now: Time) {
+        self.slots
+            .entry(vertex.header().slot)
+            .or_default()
+            .assemblies
+            .push(Assembly::whole(vertex, None, now));
+    }
+
+    pub(crate) fn on_shard(
+        &mut self,
+        cx: &mut Context,
+        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        from: NodeId,
+        (hop, signed, shard): (Hop, SignedHeader, Shard),
+    ) -> Result<(), Rejected> {
+        let (slot, index) = (signed.header.slot, shard.index);
+        if !signed.header.fits(&cx.charter) || index >= signed.header.shape.total {
+            return Err(Rejected::Malformed);
+        }
+        if !rounds.contains(&slot.round) {
+            return Ok(());
+        }
+        let Some(assembly) = self.slots.entry(slot).or_default().admit(cx, dag, signed)? else {
+            return Ok(());
+        };
+        assembly.add(shard, cx.now)?;
+        relay(cx, assembly, index, hop, from);
+        if !self.stirred.contains(&slot) {
+            self.stirred.push(slot);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_want(&mut self, cx: &mut Context, from: NodeId, want: Want) -> Result<(), Rejected> {
+        let mut held = self.slots.get(&want.slot).into_iter().flat_map(|arrival| &arrival.assemblies);
+        let Some(assembly) = held.rfind(|held| want.digest.is_none_or(|digest| digest == held.digest)) else {
+            return Ok(());
+        };
+        self.repair.admit(from, cx.now)?;
+        // Several peers are asked at once. Each starts somewhere else, so that they seldom overlap.
+        let (shape, skip) = (assembly.signed.header.shape, Bits(want.held));
+        let first = cx.rng.random_range(0..shape.total);
+        let lacking = (first..shape.total).chain(0..first).filter(|&index| !skip.contains(index));
+        for shard in
+            lacking.filter_map(|index| assembly.shard(index)).take(want.count.min(shape.needed).into())
+        {
+            self.repair.spend(from, shard.data.len().max(PAYLOAD_BYTES_MAX / 2), cx.now)?;
+            cx.outbox.send(from, &Message::Shard(Hop::Repair, assembly.signed.clone(), shard));
+        }
+        Ok(())
+    }
+
+    /// The vertices that have become whole. Their bodies are still unchecked.
+    pub(crate) fn finish(&mut self) -> Vec<Vertex> {
+        let mut whole = Vec::new();
+        for slot in self.stirred.drain(..) {
+            let assemblies =
+                self.slots.get_mut(&slot).into_iter().flat_map(|arrival| &mut arrival.assemblies);
+            whole.extend(assemblies.filter_map(Assembly::finish));
+        }
+        whole
+    }
+
+    /// Notes that a vertex failed its checks.
+    pub(crate) fn condemn(&mut self, vertex: &Vertex) {
+        let held =
+            self.slots.get_mut(&vertex.header().slot).into_iter().flat_map(|arrival| &mut arrival.assemblies);
+        held.filter(|held| held.signed.header == *vertex.header()).for_each(Assembly::condemn);
+    }
+
+    pub(crate) fn sighting(&self, slot: Slot, term: Term) -> Sighting {
+        let Some(arrival) = self.slots.get(&slot) else { return Sighting::Nothing };
+        match arrival.assemblies.iter().find(|held| held.signed.header.term == term) {
+            Some(held) if held.is_broken() || arrival.equivocated == Some(term) => Sighting::Lie,
+            Some(_) => Sighting::Header,
+            None => Sighting::Nothing,
+        }
+    }
+
+    /// Asks for what is missing in these rounds. `overdue` names slots worth asking for unseen.
+    pub(crate) fn repair(
+        &mut self,
+        cx: &mut Context,
+        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        overdue: &[Slot],
+    ) {
+        let mut repairs = 0;
+        for slot in rounds.flat_map(|round| dag.slots(round)) {
+            let certified = dag.certified(slot);
+            let is_moot = certified.is_none() && dag.known_in(slot.round).omittable() >> slot.lane & 1 == 1;
+            let is_expected = certified.is_some() || overdue.contains(&slot);
+            if is_moot || !is_expected && !self.slots.contains_key(&slot) {
+                continue;
+            }
+            repairs += usize::from(self.slots.entry(slot).or_default().ask(cx, slot, certified, is_expected));
+            if repairs == REPAIR_SLOTS_MAX {
+                break;
+            }
+        }
+    }
+
+    /// Measures the yield on the certified vertices of a round whose shards have had time to arrive.
+    pub(crate) fn measure(&mut self, cx: &mut Context, dag: &Dag, round: Round) {
+        if round <= self.measured || !dag.is_closed(round) {
+            return;
+        }
+        self.measured = round;
+        let held = dag.slots(round).filter_map(|slot| {
+            let (certified, arrival) = (dag.certified(slot)?, self.slots.get(&slot)?);
+            let held = arrival.assemblies.iter().find(|held| held.digest == certified)?;
+            (cx.schedule.author(slot, held.signed.header.term) != cx.me).then_some(held)
+        });
+        let counts =
+            held.map(|held| (f64::from(held.pushed.count()), f64::from(held.signed.header.shape.total)));
+        if let Some((arrived, pushed)) = counts.reduce(|a, b| (a.0 + b.0, a.1 + b.1)) {
+            // A few shards say little, so they displace less of what is known.
+            let memory = YIELD_MEMORY.max(1.0 - pushed / 100.0);
+            (self.arrived, self.pushed) = (self.arrived * memory + arrived, self.pushed * memory + pushed);
+            cx.lossy = self.shard_yield() < 0.95;
+        }
+    }
+
+    pub(crate) fn prune(&mut self, floor: Round) {
+        while self.slots.first_key_value().is_some_and(|(slot, _)| slot.round <= floor) {
+            self.slots.pop_first();
+        }
+    }
+}
+
+impl Arrival {
+    /// The assembly for a header, begun if the header is its author's first, or is the certified one.
+    fn admit(
+        &mut self,
+        cx: &Context,
+        dag: &Dag,
+        signed: SignedHeader,
+    ) -> Result<Option<&mut Assembly>, Rejected> {
+        let header = &signed.header;
+        if let Some(at) = self.assemblies.iter().position(|held| held.signed.header == *header) {
+            return Ok(self.assemblies.get_mut(at));
+        }
+        let is_certified = dag.certified(header.slot) == Some(header.digest());
+        let is_current = header.term.abs_diff(dag.term(header.slot.lane)) <= 1;
+        if !is_certified && (!is_current || self.equivocated == Some(header.term)) {
+            return Ok(None);
+        }
+        let author = cx.schedule.author(header.slot, header.term);
+        if !cx.keys.check_header(author, &header.message(&cx.charter), &signed.signature) {
+            return Err(Rejected::Forged);
+        }
+        if self.assemblies.iter().any(|held| held.signed.header.term == header.term) {
+            self.equivocated = Some(header.term);
+            if !is_certified {
+                return Ok(None);
+            }
+        }
+        self.assemblies.push(Assembly::new(signed, cx.now));
+        Ok(self.assemblies.last_mut())
+    }
+
+    /// Asks peers for shards once they have stopped coming. Returns whether any are missing.
+    fn ask(&mut self, cx: &mut Context, slot: Slot, certified: Choice, is_expected: bool) -> bool {
+        let retry = cx.timers.retry();
+        let assembly =
+            self.assemblies.iter().rfind(|held| certified.is_none_or(|digest| digest == held.digest));
+        let (quiet_at, missing) = match assembly {
+            Some(held) => {
+                let Some((missing, _)) = held.shortfall() else { return false };
+                ((held.first_at + retry * 5 / 4).max(held.latest_at + retry / 2), missing)
+            }
+            None if is_expected => (Time::ZERO, 4),
+            None => return false,
+        };
+        if cx.is_due(quiet_at.max(self.ask_at)) {
+            let held: Bits =
+                assembly.and_then(Assembly::shortfall).into_iter().flat_map(|(_, held)| held).collect();
+            let digest = assembly.map(|held| held.digest).or(certified);
+            let want = Want { slot, digest, count: (missing * 2).div_ceil(3) as u16, held: held.0 };
+            let mut peers: Vec<_> = (0..REPAIR_PEERS).map(|_| cx.pick_peer()).collect();
+            peers.sort_unstable();
+            peers.dedup();
+            cx.outbox.send_all(peers, &Message::Want(want));
+            self.asks += 1;
+            self.ask_at = cx.after(retry * (self.asks / 6).clamp(1, 8));
+        }
+        true
+    }
+}
+
+/// Plays this node's part on a shard's route. Each part is played once, whoever asks for it.
+fn relay(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
+    let (slot, term) = (assembly.signed.header.slot, assembly.signed.header.term);
+    let layout = cx.schedule.layout(slot.round);
+    let group = layout.group_of(cx.me);
+    let porter = if layout.is_direct() { cx.schedule.author(slot, term) } else { group.porter(slot, index) };
+    match hop {
+        Hop::Feed | Hop::Port if porter == cx.me && !layout.is_direct() => {
+            if layout.feeders(slot, index).any(|feeder| feeder == cx.me) && assembly.fed.insert(index) {
+                send(cx, assembly, index, Hop::Port, layout.fed(slot, index));
+            }
+            if assembly.ported.insert(index) {
+                assembly.pushed.insert(index);
+                send(cx, assembly, index, Hop::Push, group.members());
+            }
+        }
+        Hop::Push if porter == from => _ = assembly.pushed.insert(index),
+        _ => {}
+    }
+}
+
+fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: impl Iterator<Item = NodeId>) {
+    if let Some(shard) = assembly.shard(index) {
+        cx.outbox.send_all(to, &Message::Shard(hop, assembly.signed.clone(), shard));
+    }
+}
