@@ -1,0 +1,91 @@
+//! What every part of the machine shares: identity, time, peers and the way out.
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidewatch_proof::{Charter, NodeId};
+
+use crate::budget::Budget;
+use crate::message::Message;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::schedule::Schedule;
+use crate::timers::Timers;
+use crate::vote::Certificate;
+use crate::{Keys, Rejected, Setup, Time};
+
+const REPLY_BYTES_PER_S: u32 = 200_000;
+
+pub(crate) struct Context {
+    pub(crate) charter: Charter,
+    pub(crate) me: NodeId,
+    pub(crate) keys: Arc<dyn Keys>,
+    pub(crate) now: Time,
+    pub(crate) rng: ChaCha8Rng,
+    pub(crate) schedule: Schedule,
+    pub(crate) peers: Peers,
+    pub(crate) timers: Timers,
+    pub(crate) outbox: Outbox,
+    /// Whether enough packets go missing that small, urgent ones are worth sending twice.
+    pub(crate) lossy: bool,
+    /// The earliest moment that any part is waiting for.
+    pub(crate) wake: Time,
+    replies: Budget,
+}
+
+impl Context {
+    pub(crate) fn new(setup: &Setup, now: Time) -> Self {
+        let Setup { charter, me, .. } = *setup;
+        Self {
+            charter,
+            me,
+            keys: Arc::clone(&setup.keys),
+            now,
+            rng: ChaCha8Rng::from_seed(setup.entropy),
+            schedule: Schedule::new(charter),
+            peers: Peers::new(charter.nodes, me),
+            timers: Timers::new(&charter, now),
+            outbox: Outbox::new(me),
+            lossy: true,
+            wake: now,
+            replies: Budget::new(charter.nodes, REPLY_BYTES_PER_S),
+        }
+    }
+
+    /// Whether a moment has come. If not, the node will be stepped when it does.
+    pub(crate) fn is_due(&mut self, at: Time) -> bool {
+        if at > self.now {
+            self.wake = self.wake.min(at);
+        }
+        at <= self.now
+    }
+
+    /// The moment `wait` from now, at which the node will be stepped.
+    pub(crate) fn after(&mut self, wait: Time) -> Time {
+        self.wake = self.wake.min(self.now + wait);
+        self.now + wait
+    }
+
+    /// A peer to ask for something.
+    pub(crate) fn pick_peer(&mut self) -> NodeId {
+        self.peers.pick(self.now, &mut self.rng)
+    }
+
+    /// Answers a peer, within its share of the bytes set aside for answers.
+    pub(crate) fn reply(&mut self, to: NodeId, message: &Message) -> Result<(), Rejected> {
+        self.replies.spend(to, borsh::object_length(message).unwrap_or(usize::MAX), self.now)?;
+        self.outbox.send(to, message);
+        Ok(())
+    }
+
+    pub(crate) fn reply_with<'a>(
+        &mut self,
+        to: NodeId,
+        certificates: impl IntoIterator<Item = &'a Certificate>,
+    ) -> Result<(), Rejected> {
+        certificates
+            .into_iter()
+            .try_for_each(|held| self.reply(to, &Message::Certificate(held.sum().clone())))
+    }
+}

@@ -1,0 +1,130 @@
+//! The only way out of a node. Messages wait here behind the records that they depend on, so a vote
+//! cannot leave before it would survive a power cut.
+
+use std::io;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{NodeId, Round};
+
+use crate::message::{Message, encode};
+use crate::rejoin::Memory;
+use crate::vertex::Vertex;
+use crate::vote::{Choice, Slot, Stage, Sum};
+use crate::{Journal, PAYLOAD_BYTES_MAX, Wire};
+
+/// What the journal holds.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// A vote of this node's, which it must never contradict.
+    Vote(Stage, Slot, Choice),
+    /// A vertex that it has checked.
+    Vertex(Vertex),
+    /// A certificate that it has checked.
+    Certificate(Sum),
+    /// How much of its past this journal can speak for.
+    Memory(Memory),
+}
+
+/// Records and messages that have not left yet.
+pub(crate) struct Outbox {
+    me: NodeId,
+    records: Vec<(Round, Vec<u8>)>,
+    unsynced: bool,
+    promised: bool,
+    bytes: Vec<u8>,
+    letters: Vec<Letter>,
+}
+
+struct Letter {
+    to: NodeId,
+    bytes: Range<usize>,
+    /// A second copy is no use in the datagram of the first.
+    is_copy: bool,
+}
+
+impl Outbox {
+    pub(crate) fn new(me: NodeId) -> Self {
+        Self {
+            me,
+            records: Vec::new(),
+            unsynced: false,
+            promised: false,
+            bytes: Vec::new(),
+            letters: Vec::new(),
+        }
+    }
+
+    /// Journals a record until `round` is pruned.
+    pub(crate) fn record(&mut self, round: Round, record: &Record) {
+        self.records.push((round, encode(record)));
+    }
+
+    /// Holds back every message until all that has been recorded is synced.
+    pub(crate) fn promise(&mut self) {
+        self.promised = true;
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, message: &Message) {
+        self.send_all([to], message);
+    }
+
+    /// Sends to each of these nodes but this one.
+    pub(crate) fn send_all(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
+        self.post(to, message, false);
+    }
+
+    /// Sends a message again, in another datagram.
+    pub(crate) fn send_copy(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
+        self.post(to, message, true);
+    }
+
+    /// Writes the records, syncs them if a promise rests on them, and only then sends the messages.
+    pub(crate) fn release(&mut self, journal: &mut dyn Journal, wire: &mut dyn Wire) -> io::Result<()> {
+        for (round, record) in self.records.drain(..) {
+            journal.record(round, &record)?;
+            self.unsynced = true;
+        }
+        if self.promised && self.unsynced {
+            journal.sync()?;
+            self.unsynced = false;
+        }
+        self.promised = false;
+        if !self.letters.is_empty() {
+            self.pack(wire);
+            wire.flush();
+        }
+        self.bytes.clear();
+        Ok(())
+    }
+
+    fn post(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message, is_copy: bool) {
+        let start = self.bytes.len();
+        message.serialize(&mut self.bytes).expect("writing to memory cannot fail");
+        let bytes = start..self.bytes.len();
+        assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a message must fit a datagram");
+        let peers = to.into_iter().filter(|&to| to != self.me);
+        self.letters.extend(peers.map(|to| Letter { to, bytes: bytes.clone(), is_copy }));
+    }
+
+    /// Small messages go first, as many to a datagram as fit, so that votes do not queue behind shards.
+    fn pack(&mut self, wire: &mut dyn Wire) {
+        let is_small = |letter: &Letter| letter.bytes.len() <= PAYLOAD_BYTES_MAX / 2;
+        self.letters.sort_by_key(|letter| {
+            if is_small(letter) { (u8::from(letter.is_copy), letter.to.0) } else { (2, 0) }
+        });
+        let mut payload = Vec::with_capacity(PAYLOAD_BYTES_MAX);
+        for run in self.letters.chunk_by(|a, b| (a.to, a.is_copy) == (b.to, b.is_copy)) {
+            for letter in run {
+                if payload.len() + letter.bytes.len() > PAYLOAD_BYTES_MAX {
+                    wire.send(letter.to, &payload);
+                    payload.clear();
+                }
+                payload.extend_from_slice(&self.bytes[letter.bytes.clone()]);
+            }
+            wire.send(run[0].to, &payload);
+            payload.clear();
+        }
+        self.letters.clear();
+    }
+}

@@ -1,0 +1,64 @@
+//! When to enter the next round.
+//!
+//! Nodes share no clock, yet a round is only as quick as its last author. So a part of each period is
+//! the time that the last round took to close here. All nodes see a round close at about one moment:
+//! one that entered early waits longer next time, one that entered late less, and they fall into step.
+
+use tidewatch_proof::Round;
+
+use crate::Time;
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::order::OVERLAP;
+use crate::vertex::unsealed_rounds_max;
+
+pub(crate) struct Pace {
+    entered: Round,
+    entered_at: Time,
+    /// The newest round that has closed, and how long it took.
+    closed: Round,
+    closing_took: Time,
+}
+
+impl Pace {
+    pub(crate) fn new(entered: Round, now: Time) -> Self {
+        Self { entered, entered_at: now, closed: 0, closing_took: Time::ZERO }
+    }
+
+    /// The highest round entered.
+    pub(crate) fn entered(&self) -> Round {
+        self.entered
+    }
+
+    pub(crate) fn closing_took(&self) -> Time {
+        self.closing_took
+    }
+
+    /// Notes that a round closed, this long after it was entered.
+    pub(crate) fn closed(&mut self, round: Round, took: Time) {
+        if round > self.closed {
+            (self.closed, self.closing_took) = (round, took);
+        }
+    }
+
+    /// Enters the next round if the one that it builds on is closed, and it is time or others are ahead.
+    pub(crate) fn enter(&mut self, cx: &mut Context, dag: &Dag) -> Option<Round> {
+        if dag.sealed() > self.entered {
+            (self.entered, self.entered_at) = (dag.sealed(), cx.now);
+        }
+        let next = self.entered + 1;
+        let may_enter = dag.is_closed(next.saturating_sub(OVERLAP))
+            && (dag.top() >= next || cx.is_due(self.entered_at + self.period(cx, dag)));
+        may_enter.then(|| {
+            (self.entered, self.entered_at) = (next, cx.now);
+            next
+        })
+    }
+
+    /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
+    fn period(&self, cx: &Context, dag: &Dag) -> Time {
+        let period = cx.timers.pace() * 4 / 5 + self.closing_took.min(cx.timers.lapsed()) / 4;
+        let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
+        period.mul_f64(1.0 + excess as f64 / 16.0)
+    }
+}

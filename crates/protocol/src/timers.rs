@@ -1,0 +1,100 @@
+//! How long to wait. Every wait follows the median round trip to random peers, which a third of the
+//! valley cannot move far; none follows how a lane behaves, which its author controls.
+
+use std::collections::VecDeque;
+
+use tidewatch_proof::{Charter, NodeId};
+
+use crate::Time;
+
+/// The round trip assumed until one has been measured.
+const FIRST_GUESS: Time = Time::from_millis(60);
+
+/// The median is over the latest round trip to each of this many peers.
+const SAMPLES_MAX: usize = 15;
+
+/// The waits for a slot double when rounds keep closing with no commit for this long.
+const BARREN_FOR: Time = Time::from_secs(3);
+const BARREN_ROUNDS_MIN: u32 = 7;
+const DOUBLINGS_MAX: u32 = 4;
+
+/// They halve again after this long.
+const CALM_FOR: Time = Time::from_secs(10);
+
+pub(crate) struct Timers {
+    pace: Time,
+    samples: VecDeque<(NodeId, Time)>,
+    round_trip: Time,
+    doublings: u32,
+    doubled_at: Time,
+    barren_since: Time,
+    barren_rounds: u32,
+}
+
+impl Timers {
+    pub(crate) fn new(charter: &Charter, now: Time) -> Self {
+        Self {
+            pace: Time::from_millis(charter.pace_ms.into()),
+            samples: VecDeque::new(),
+            round_trip: FIRST_GUESS,
+            doublings: 0,
+            doubled_at: now,
+            barren_since: now,
+            barren_rounds: 0,
+        }
+    }
+
+    pub(crate) fn pace(&self) -> Time {
+        self.pace
+    }
+
+    pub(crate) fn round_trip(&self) -> Time {
+        self.round_trip
+    }
+
+    /// Until a request that got no reply is repeated.
+    pub(crate) fn retry(&self) -> Time {
+        Time::from_millis(8) + self.round_trip * 5 / 4
+    }
+
+    /// From a round's start until a node gives up on an author that it has not heard from.
+    pub(crate) fn silent(&self) -> Time {
+        (Time::from_millis(80) + self.pace / 4 + self.round_trip * 9 / 2) * (1 << self.doublings)
+    }
+
+    /// Until it gives up on a vertex that has begun to arrive.
+    pub(crate) fn late(&self) -> Time {
+        self.silent() * 2
+    }
+
+    /// Until it gives up on the slot.
+    pub(crate) fn lapsed(&self) -> Time {
+        self.silent() * 2 + self.retry() * 10 * (1 << self.doublings)
+    }
+
+    pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time) {
+        self.samples.retain(|&(earlier, _)| earlier != peer);
+        self.samples.truncate(SAMPLES_MAX - 1);
+        self.samples.push_front((peer, round_trip));
+        let mut sorted: Vec<_> = self.samples.iter().map(|&(_, round_trip)| round_trip).collect();
+        sorted.sort_unstable();
+        self.round_trip = sorted[(sorted.len() - 1) / 2];
+    }
+
+    /// Notes that a round closed. An outage closes none, so it does not lengthen the waits.
+    pub(crate) fn closed(&mut self, now: Time) {
+        self.barren_rounds += 1;
+        if self.barren_rounds >= BARREN_ROUNDS_MIN && now >= self.barren_since + BARREN_FOR {
+            self.doublings = (self.doublings + 1).min(DOUBLINGS_MAX);
+            (self.doubled_at, self.barren_since, self.barren_rounds) = (now, now, 0);
+        }
+    }
+
+    /// Notes that a slot was committed.
+    pub(crate) fn committed(&mut self, now: Time) {
+        (self.barren_since, self.barren_rounds) = (now, 0);
+        if self.doublings > 0 && now >= self.doubled_at + CALM_FOR {
+            (self.doublings, self.doubled_at) = (self.doublings - 1, now);
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! This node's own votes: at most one echo and one ready in each slot, ever, each journalled before
+//! it is signed.
+//!
+//! Deciding a vote and signing it are separate. A round's votes are signed together when all are
+//! decided, which takes one certificate however many lanes there are. Only if that does not come is
+//! each signed alone, so that one bad lane cannot hold up the others.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::Round;
+
+use crate::Time;
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::gather::Gather;
+use crate::order::{Known, OVERLAP};
+use crate::outbox::Record;
+use crate::pace::Pace;
+use crate::spread::{Sighting, Spread};
+use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Statement, Term};
+
+/// Retries that the votes of a whole round get, before each is signed alone.
+const TOGETHER_RETRIES: u32 = 5;
+
+#[derive(Default)]
+pub(crate) struct Voter {
+    ballots: BTreeMap<Round, Ballot>,
+}
+
+/// This node's part in one round.
+#[derive(Default)]
+struct Ballot {
+    echo: Votes,
+    ready: Votes,
+    /// Set when the node becomes free to cast new votes here. Its timers run from then.
+    opening: Option<Opening>,
+    is_closed: bool,
+    /// The lanes whose authors it has blamed for this round.
+    blamed: Lanes,
+}
+
+struct Opening {
+    at: Time,
+    terms: Vec<Term>,
+}
+
+/// One stage's votes in one round.
+#[derive(Default)]
+struct Votes {
+    choices: BTreeMap<Lane, Choice>,
+    signed_together_at: Option<Time>,
+    signed_alone: Lanes,
+}
+
+/// What a vote depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct Sight<'a> {
+    pub(crate) dag: &'a Dag,
+    pub(crate) spread: &'a Spread,
+}
+
+/// What a step of voting leaves for others to do.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// Slots whose author, in that term, has failed.
+    pub(crate) failed: Vec<(Slot, Term)>,
+    /// Slots whose vertex should have begun to arrive.
+    pub(crate) overdue: Vec<Slot>,
+}
+
+impl Voter {
+    /// Takes back a vote from the journal.
+    pub(crate) fn recall(&mut self, stage: Stage, slot: Slot, choice: Choice) {
+        self.ballots.entry(slot.round).or_default().votes(stage).choices.insert(slot.lane, choice);
+    }
+
+    /// This node's vote, if it has cast one.
+    pub(crate) fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
+        let ballot = self.ballots.get(&slot.round)?;
+        let votes = if stage == Stage::Echo { &ballot.echo } else { &ballot.ready };
+        votes.choices.get(&slot.lane).copied()
+    }
+
+    /// The newest round that it has voted in.
+    pub(crate) fn voted(&self) -> Round {
+        let voted = |ballot: &Ballot| !ballot.echo.choices.is_empty() || !ballot.ready.choices.is_empty();
+        self.ballots.iter().rfind(|(_, ballot)| voted(ballot)).map_or(0, |(&round, _)| round)
+    }
+
+    /// Frees the node to cast new votes in a round. Returns whether it was not free before.
+    pub(crate) fn open(&mut self, round: Round, dag: &Dag, now: Time) -> bool {
+        let ballot = self.ballots.entry(round).or_default();
+        let is_new = ballot.opening.is_none();
+        ballot.opening.get_or_insert_with(|| Opening { at: now, terms: dag.terms().to_vec() });
+        is_new
+    }
+
+    /// Takes that freedom back from every round.
+    pub(crate) fn close_all(&mut self) {
+        self.ballots.values_mut().for_each(|ballot| ballot.opening = None);
+    }
+
+    /// Echoes this node's own vertex. The echo is also its record of having used the slot.
+    pub(crate) fn echo_own(&mut self, cx: &mut Context, slot: Slot, choice: Choice) {
+        self.ballots.entry(slot.round).or_default().decide(cx, Stage::Echo, slot, choice);
+    }
+
+    /// Decides and signs what is due in every unsealed round.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        sight: Sight,
+        gather: &mut Gather,
+        pace: &mut Pace,
+    ) -> Findings {
+        let mut findings = Findings::default();
+        for (&round, ballot) in self.ballots.range_mut(sight.dag.sealed() + 1..) {
+            let known = sight.dag.known_in(round);
+            if let Some(opened_at) = ballot.opening.as_ref().map(|opening| opening.at) {
+                if !ballot.is_closed && known.is_closed(cx.charter.lanes) {
+                    ballot.is_closed = true;
+                    pace.closed(round, cx.now - opened_at);
+                    cx.timers.closed(cx.now);
+                }
+                for slot in sight.dag.slots(round) {
+                    ballot.consider(cx, sight, (slot, known), pace.entered(), &mut findings);
+                }
+            }
+            for stage in [Stage::Echo, Stage::Ready] {
+                for choices in ballot.sign(cx, stage, known) {
+                    gather.cast(cx, sight.dag, Statement::Slots { stage, round, choices });
+                }
+            }
+        }
+        findings
+    }
+
+    pub(crate) fn prune(&mut self, floor: Round) {
+        while self.ballots.first_key_value().is_some_and(|(&round, _)| round <= floor) {
+            self.ballots.pop_first();
+        }
+    }
+}
+
+impl Ballot {
+    fn votes(&mut self, stage: Stage) -> &mut Votes {
+        if stage == Stage::Echo { &mut self.echo } else { &mut self.ready }
+    }
+
+    fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
+        let earlier = self.votes(stage).choices.insert(slot.lane, choice);
+        assert!(earlier.is_none(), "a node votes once in each stage of a slot");
+        cx.outbox.record(slot.round, &Record::Vote(stage, slot, choice));
+    }
+
+    /// Casts whichever of a slot's two votes can be decided now.
+    fn consider(
+        &mut self,
+        cx: &mut Context,
+        sight: Sight,
+        (slot, known): (Slot, Known),
+        entered: Round,
+        findings: &mut Findings,
+    ) {
+        let Some(Opening { at, terms }) = &self.opening else { return };
+        let (opened_at, term, bit) = (*at, terms[usize::from(slot.lane)], 1 << slot.lane);
+        let mut failed = known.omittable() & bit != 0;
+        if !self.echo.choices.contains_key(&slot.lane) {
+            match echo(cx, sight, slot, (opened_at, term)) {
+                Some(choice) => {
+                    failed |= choice.is_none() && known.certified & bit == 0;
+                    self.decide(cx, Stage::Echo, slot, choice);
+                }
+                None if cx.is_due(opened_at + cx.timers.silent() * 2 / 3) => findings.overdue.push(slot),
+                None => {}
+            }
+        }
+        if !self.ready.choices.contains_key(&slot.lane) && known.empty & bit == 0 {
+            let certified = sight.dag.certified(slot);
+            if certified.is_some() || cx.is_due(opened_at + cx.timers.lapsed()) {
+                failed |= certified.is_none();
+                self.decide(cx, Stage::Ready, slot, certified);
+            }
+        }
+        // A slot that is certified but never committed makes others wait for an anchor.
+        if known.committed & bit == 0 && entered >= slot.round + OVERLAP {
+            failed |= cx.is_due(opened_at + cx.timers.lapsed() + cx.timers.silent());
+        }
+        if failed && self.blamed & bit == 0 {
+            self.blamed |= bit;
+            findings.failed.push((slot, term));
+        }
+    }
+
+    /// The sets of votes that should be signed now.
+    fn sign(&mut self, cx: &mut Context, stage: Stage, known: Known) -> Vec<Vec<(Lane, Choice)>> {
+        let opened_at = self.opening.as_ref().map_or(Time::ZERO, |opening| opening.at);
+        let votes = self.votes(stage);
+        let mut sets = Vec::new();
+        // An empty slot needs no ready. Leaving it out keeps the statement alike at all nodes.
+        let counted =
+            (0..cx.charter.lanes).filter(|lane| stage == Stage::Echo || known.empty >> lane & 1 == 0);
+        if votes.signed_together_at.is_none() && counted.clone().all(|lane| votes.choices.contains_key(&lane))
+        {
+            votes.signed_together_at = Some(cx.now);
+            sets.push(counted.map(|lane| (lane, votes.choices[&lane])).collect());
+        }
+        let is_unsigned = |lane: Lane| known.is_open(stage, lane) && votes.signed_alone >> lane & 1 == 0;
+        let alone: Vec<_> = votes.choices.iter().filter(|(lane, _)| is_unsigned(**lane)).collect();
+        let waiting_since = votes.signed_together_at.unwrap_or(Time::MAX);
+        let alone_at = match stage {
+            Stage::Echo => waiting_since.min(opened_at + cx.timers.silent()),
+            Stage::Ready => votes.signed_together_at.unwrap_or(opened_at + cx.timers.silent()),
+        } + cx.timers.retry() * TOGETHER_RETRIES;
+        if !alone.is_empty() && (votes.signed_alone != 0 || cx.is_due(alone_at)) {
+            votes.signed_alone |= alone.iter().fold(0, |lanes, (lane, _)| lanes | 1 << **lane);
+            sets.extend(alone.into_iter().map(|(&lane, &choice)| vec![(lane, choice)]));
+        }
+        sets
+    }
+}
+
+/// A slot's echo, or `None` while it is too early to say. `term` is the lane's at the round's opening.
+fn echo(
+    cx: &mut Context,
+    Sight { dag, spread }: Sight,
+    slot: Slot,
+    (opened_at, term): (Time, Term),
+) -> Option<Choice> {
+    let terms = [term, dag.term(slot.lane)];
+    let sightings = terms.map(|term| spread.sighting(slot, term));
+    if sightings.contains(&Sighting::Lie) {
+        return Some(None);
+    }
+    let mut vertices = dag.vertices(slot).filter(|(_, vertex)| terms.contains(&vertex.header().term));
+    if let Some((digest, _)) =
+        vertices.find(|(_, vertex)| vertex.body.edges.are_justified(dag, slot.round, dag.sealed()))
+    {
+        return Some(Some(digest));
+    }
+    let patience = if sightings.contains(&Sighting::Header) { cx.timers.late() } else { cx.timers.silent() };
+    cx.is_due(opened_at + patience).then_some(None)
+}
