@@ -1,0 +1,101 @@
+//! An author's work: taking offers, and writing a vertex. It only batches entries, and orders nothing.
+
+use rand::Rng;
+use tidewatch_proof::{Entry, NodeId, Round, SensorId};
+
+use crate::coding::Coded;
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::ledger::Ledger;
+use crate::message::{Message, encode};
+use crate::order::Edges;
+use crate::pool::{Outlook, Pool};
+use crate::vertex::{Body, EVIDENCE_MAX, Vertex, body_bytes_max, crowded_bytes, unsealed_rounds_max};
+use crate::vote::Slot;
+use crate::{Rejected, Time};
+
+/// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
+const BATCH_ENTRIES: usize = 256;
+
+pub(crate) struct Author {
+    offered: Vec<(NodeId, Entry)>,
+    /// The present cap on this node's vertices. It shrinks while rounds are slow to close.
+    bytes_max: usize,
+}
+
+impl Author {
+    pub(crate) fn new(cx: &Context) -> Self {
+        Self { offered: Vec::new(), bytes_max: body_bytes_max(&cx.charter) }
+    }
+
+    /// Takes entries for the vertex of round `next`.
+    pub(crate) fn on_offer(
+        &mut self,
+        cx: &mut Context,
+        (pool, ledger): (&mut Pool, &Ledger),
+        from: NodeId,
+        (next, entries): (Round, Vec<Entry>),
+    ) -> Result<(), Rejected> {
+        if entries.iter().any(|entry| entry.sensor().index() >= cx.charter.sensors) {
+            return Err(Rejected::Forged);
+        }
+        let taken = entries.iter().map(|entry| (entry.sensor(), entry.number())).collect();
+        for entry in entries {
+            let last = ledger.last(entry.sensor());
+            let is_new = entry.number() > last
+                && !pool.holds(&entry)
+                && self.offered.iter().all(|(_, held)| *held != entry);
+            if is_new && pool.admits(&entry, last).is_ok() {
+                self.offered.push((from, entry));
+            }
+            if self.offered.len() >= BATCH_ENTRIES {
+                self.check_offers(cx, pool, ledger);
+            }
+        }
+        cx.outbox.send(from, &Message::Taken(next, taken));
+        Ok(())
+    }
+
+    /// This node's vertex for a slot, unless it lacks the certificates for its edges.
+    pub(crate) fn write(
+        &mut self,
+        cx: &mut Context,
+        (dag, pool, ledger): (&Dag, &mut Pool, &Ledger),
+        slot: Slot,
+        (shard_yield, closing_took): (f64, Time),
+    ) -> Option<(Vertex, Coded)> {
+        let edges = Edges::choose(dag, slot.round, dag.sealed())?;
+        let certificates =
+            dag.seal().into_iter().chain(edges.rounds(slot.round).flat_map(|round| dag.certificates(round)));
+        let evidence = certificates.take(EVIDENCE_MAX).map(|held| held.sum().clone()).collect();
+        let mut body = Body { edges, evidence, entries: Vec::new() };
+
+        let resized =
+            if closing_took > cx.timers.late() { self.bytes_max * 3 / 4 } else { self.bytes_max * 5 / 4 };
+        self.bytes_max = resized.clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter));
+        self.check_offers(cx, pool, ledger);
+        if slot.round - edges.base <= unsealed_rounds_max(&cx.charter) {
+            // A random start gives every sensor its turn, and authors with one backlog different parts of it.
+            let first = SensorId(cx.rng.random_range(0..cx.charter.sensors.max(1) as u32));
+            let room = self.bytes_max.saturating_sub(encode(&body).len());
+            body.entries = pool.pick(&Outlook::new(dag, ledger), first, room);
+        }
+        Some(Vertex::build((slot, dag.term(slot.lane)), body, shard_yield, &cx.charter, &*cx.keys))
+    }
+
+    /// Moves the offers with valid signatures to the pool, and bans whoever sent the others.
+    fn check_offers(&mut self, cx: &mut Context, pool: &mut Pool, ledger: &Ledger) {
+        let offered = std::mem::take(&mut self.offered);
+        let entries: Vec<_> = offered.iter().map(|(_, entry)| entry.clone()).collect();
+        let all_valid = cx.keys.check_entries(&entries);
+        for (from, entry) in offered {
+            if !all_valid
+                && (cx.peers.is_banned(from, cx.now) || !cx.keys.check_entries(std::slice::from_ref(&entry)))
+            {
+                cx.peers.ban(from, cx.now);
+            } else if pool.admits(&entry, ledger.last(entry.sensor())).is_ok() {
+                pool.insert(entry, false, cx.now);
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Getting rid of bad authors. A quorum of dismissals ends a term; no grudge outlasts it.
+//!
+//! A node blames an author whose slot failed. It blames all of them when every lane keeps leaving out
+//! an entry that the log could take, and then *pleads* that entry to random peers, so that they can
+//! see the same for themselves.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{Entry, Round, SensorId};
+
+use crate::Time;
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::gather::Gather;
+use crate::ledger::{Ledger, Room};
+use crate::message::Message;
+use crate::pool::{Pool, chain};
+use crate::vote::{Lane, Slot, Statement, Term, Topic};
+
+/// An entry has been wronged when it is left out for this long, and for this many rounds with room for it.
+const WRONGED_AFTER: Time = Time::from_secs(2);
+const WRONGED_ROUNDS: u32 = 8;
+
+/// A crowded round counts this many times less, since its authors may be honest.
+const CROWDED_DISCOUNT: u32 = 8;
+
+/// The peers that a plea is passed to, and the least time between two pleas that a node takes up.
+const PLEA_PEERS: usize = 6;
+const PLEA_PAUSE: Time = Time::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Blame {
+    /// Until when the dismissal of each term is repeated. A lone complaint is not repeated for ever.
+    standing: BTreeMap<(Lane, Term), Time>,
+    grievances: BTreeMap<SensorId, Grievance>,
+    plea_at: Time,
+}
+
+/// A sensor's next entry, and how long it has been passed over.
+struct Grievance {
+    number: u64,
+    since: Time,
+    /// Only rounds after this one could have carried it.
+    entered: Round,
+    weight: u32,
+}
+
+impl Blame {
+    /// Notes that a lane has a new author, who gets a fresh hearing.
+    pub(crate) fn new_term(&mut self) {
+        self.grievances.clear();
+    }
+
+    /// Votes to dismiss the author who failed a slot, if it is still in office.
+    pub(crate) fn author_of(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        gather: &mut Gather,
+        entered: Round,
+        (slot, term): (Slot, Term),
+    ) {
+        let in_office = cx.schedule.author(Slot { round: entered, ..slot }, dag.term(slot.lane));
+        if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
+            self.standing.insert((slot.lane, term), cx.now + cx.timers.lapsed());
+            gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
+        }
+    }
+
+    /// Withdraws the dismissals that have found no quorum.
+    pub(crate) fn step(&mut self, cx: &Context, gather: &mut Gather) {
+        self.standing.retain(|&(lane, term), until| {
+            if cx.now >= *until {
+                gather.withdraw(Topic::Dismiss(lane, term));
+            }
+            cx.now < *until
+        });
+    }
+
+    /// Weighs a decided round against the entries that this node answers for. Returns whether one has
+    /// been wronged, having pleaded it.
+    pub(crate) fn weigh(
+        &mut self,
+        cx: &mut Context,
+        pool: &Pool,
+        ledger: &Ledger,
+        entered: Round,
+        room: Room,
+    ) -> bool {
+        let weight = match room {
+            Room::NoVertex => 0,
+            Room::Crowded => 1,
+            Room::Plenty => CROWDED_DISCOUNT,
+        };
+        let mut earlier = std::mem::take(&mut self.grievances);
+        let mut wronged = None;
+        for (sensor, run) in pool.runs() {
+            let Some(next) = chain(run.values(), ledger.last(sensor)).next().filter(|held| held.is_mine)
+            else {
+                continue;
+            };
+            let number = next.entry.number();
+            let fresh = Grievance { number, since: cx.now, entered, weight: 0 };
+            let mut grievance = earlier.remove(&sensor).filter(|held| held.number == number).unwrap_or(fresh);
+            grievance.weight += if ledger.decided() > grievance.entered { weight } else { 0 };
+            if grievance.weight >= WRONGED_ROUNDS * CROWDED_DISCOUNT
+                && cx.now >= grievance.since + WRONGED_AFTER
+            {
+                wronged = Some(next.entry.clone());
+            }
+            self.grievances.insert(sensor, grievance);
+        }
+        if let Some(entry) = &wronged
+            && self.hears_pleas(cx.now)
+        {
+            self.plead(cx, entry.clone());
+        }
+        wronged.is_some()
+    }
+
+    /// Whether the node may take up another plea. Each costs every node some work, so they are rationed.
+    pub(crate) fn hears_pleas(&self, now: Time) -> bool {
+        now >= self.plea_at
+    }
+
+    pub(crate) fn plead(&mut self, cx: &mut Context, entry: Entry) {
+        self.plea_at = cx.now + PLEA_PAUSE;
+        let peers: Vec<_> = (0..PLEA_PEERS).map(|_| cx.pick_peer()).collect();
+        cx.outbox.send_all(peers, &Message::Plea(entry));
+    }
+}

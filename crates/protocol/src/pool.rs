@@ -1,0 +1,182 @@
+//! Entries that wait for the log: those that clients handed to this node, and those offered to it as an author.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use tidewatch_proof::{Entry, NodeId, Round, SensorId};
+
+use crate::dag::Dag;
+use crate::ledger::{Ledger, in_order};
+use crate::vertex::{SENSOR_ENTRIES_MAX, Vertex};
+use crate::vote::Lane;
+use crate::{Refusal, Time};
+
+/// The most entries that wait at a node, and the most of one sensor.
+const ENTRIES_MAX: usize = 65_536;
+const RUN_ENTRIES_MAX: usize = 512;
+
+/// Once the pool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
+const FAIR_RUN_ENTRIES: usize = 8;
+
+/// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
+const AHEAD_MAX: u64 = 64;
+
+/// An entry that cannot be logged yet, or that no client waits for here, is dropped after this long.
+const EXPIRY: Time = Time::from_secs(30);
+
+/// Sensors remembered as having signed two payloads for one number.
+const EQUIVOCATORS_MAX: usize = 256;
+
+/// Entries with valid signatures, by sensor and in order.
+#[derive(Default)]
+pub(crate) struct Pool {
+    runs: BTreeMap<SensorId, Run>,
+    len: usize,
+    pub(crate) equivocators: BTreeSet<SensorId>,
+}
+
+pub(crate) type Run = BTreeMap<(u64, bool), Waiting>;
+
+pub(crate) struct Waiting {
+    pub(crate) entry: Entry,
+    /// Whether this node answers for getting it to an author.
+    pub(crate) is_mine: bool,
+    pub(crate) offer: Option<Offer>,
+    since: Time,
+}
+
+/// Where an entry was last sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Offer {
+    pub(crate) lane: Lane,
+    pub(crate) author: NodeId,
+    pub(crate) sent_at: Time,
+    /// Sends since the last reply, to any author.
+    pub(crate) unanswered: u32,
+    /// The round in which the author said that it would carry the entry.
+    pub(crate) taken_for: Option<Round>,
+}
+
+/// The vertices that are on their way to the log, round by round. They tell what need not be sent again.
+pub(crate) struct Outlook<'a> {
+    ledger: &'a Ledger,
+    rounds: Vec<Vec<&'a Vertex>>,
+}
+
+impl<'a> Outlook<'a> {
+    pub(crate) fn new(dag: &'a Dag, ledger: &'a Ledger) -> Self {
+        let likely = |round| dag.slots(round).filter_map(|slot| dag.likely_vertex(slot)).collect();
+        Self { ledger, rounds: dag.rounds_after(ledger.decided()).map(likely).collect() }
+    }
+
+    /// What the sensor's last number will be if they are all kept.
+    pub(crate) fn last(&self, sensor: SensorId) -> u64 {
+        let by_round =
+            self.rounds.iter().map(|round| in_order(round.iter().flat_map(|held| held.entries_of(sensor))));
+        let follow = |last, entry: &Entry| if entry.follows(last) { entry.number() } else { last };
+        by_round.flatten().fold(self.ledger.last(sensor), follow)
+    }
+}
+
+impl Pool {
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether this very entry is here, and so has a valid signature.
+    pub(crate) fn holds(&self, entry: &Entry) -> bool {
+        self.runs
+            .get(&entry.sensor())
+            .and_then(|run| run.get(&key(entry)))
+            .is_some_and(|held| held.entry == *entry)
+    }
+
+    pub(crate) fn runs(&self) -> impl Iterator<Item = (SensorId, &Run)> {
+        self.runs.iter().map(|(&sensor, run)| (sensor, run))
+    }
+
+    pub(crate) fn run_mut(&mut self, sensor: SensorId) -> Option<&mut Run> {
+        self.runs.get_mut(&sensor)
+    }
+
+    /// Whether there is room for an entry of a sensor whose last number is `last`.
+    pub(crate) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
+        let run = self.runs.get(&entry.sensor());
+        let (held, reach) = run.map_or((0, last), |run| (run.len(), reach(run, last)));
+        let room = if self.len < ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
+        if run.is_some_and(|run| run.contains_key(&key(entry)))
+            || entry.follows(last) && held < 2 * RUN_ENTRIES_MAX
+        {
+            Ok(())
+        } else if entry.number() > reach + AHEAD_MAX && !entry.follows(reach) {
+            Err(Refusal::TooFarAhead { next: reach + 1 })
+        } else if held >= room || self.len >= ENTRIES_MAX {
+            Err(Refusal::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Adds an admitted entry with a valid signature. Of two payloads for one number, the first stays.
+    pub(crate) fn insert(&mut self, entry: Entry, is_mine: bool, now: Time) {
+        let held = self.runs.entry(entry.sensor()).or_default().entry(key(&entry)).or_insert_with(|| {
+            self.len += 1;
+            Waiting { entry: entry.clone(), is_mine, offer: None, since: now }
+        });
+        held.is_mine |= is_mine;
+        if held.entry.payload_bytes() != entry.payload_bytes() && self.equivocators.len() < EQUIVOCATORS_MAX {
+            self.equivocators.insert(entry.sensor());
+        }
+    }
+
+    /// Drops what has been ordered, and what has waited in vain.
+    pub(crate) fn sweep(&mut self, ledger: &Ledger, now: Time) {
+        self.runs.retain(|&sensor, run| {
+            let last = ledger.last(sensor);
+            let reach = reach(run, last);
+            let is_alive =
+                |held: &Waiting| now < held.since + EXPIRY || held.is_mine && held.entry.number() <= reach;
+            run.retain(|&(number, _), held| number > last && is_alive(held));
+            !run.is_empty()
+        });
+        self.len = self.runs.values().map(Run::len).sum();
+    }
+
+    /// The entries for a vertex: every sensor's next, starting from `first`, then every sensor's
+    /// second, and so on until the room is used.
+    pub(crate) fn pick(&self, outlook: &Outlook, first: SensorId, mut bytes_left: usize) -> Vec<Entry> {
+        let runs = self.runs.range(first..).chain(self.runs.range(..first));
+        let chain_of =
+            |(&sensor, run)| chain(Run::values(run), outlook.last(sensor)).take(SENSOR_ENTRIES_MAX);
+        let mut chains: VecDeque<_> = runs.map(chain_of).collect();
+        let mut picked = Vec::new();
+        while let Some(mut chain) = chains.pop_front() {
+            let Some(Waiting { entry, .. }) = chain.next() else { continue };
+            let Some(left) = bytes_left.checked_sub(entry.bytes().len()) else { break };
+            bytes_left = left;
+            picked.push(entry);
+            chains.push_back(chain);
+        }
+        in_order(picked.into_iter()).into_iter().cloned().collect()
+    }
+}
+
+/// The entries of a run that the log would take, one after another, from `last` on.
+pub(crate) fn chain<W: std::borrow::Borrow<Waiting>>(
+    run: impl Iterator<Item = W>,
+    mut last: u64,
+) -> impl Iterator<Item = W> {
+    run.filter(move |held| {
+        let entry = &held.borrow().entry;
+        let follows = entry.follows(last);
+        last = if follows { entry.number() } else { last };
+        follows
+    })
+}
+
+fn reach(run: &Run, last: u64) -> u64 {
+    chain(run.values(), last).last().map_or(last, |held| held.entry.number())
+}
+
+fn key(entry: &Entry) -> (u64, bool) {
+    (entry.number(), entry.is_gap())
+}
