@@ -1,10 +1,52 @@
 //! The Tidewatch protocol as a pure state machine: no clock, socket, disk or thread of its own.
+//! `docs/protocol.md` is its specification.
+//!
+//! An entry goes through the modules in this order:
+//!
+//! 1. `pool`, `courier`: it waits at the node that took it, and is offered to a lane's author.
+//! 2. `author`, [`vertex`]: it is batched into a vertex.
+//! 3. [`coding`], `spread`: the vertex reaches everyone as coded shards.
+//! 4. `voter`, `gather`, `tally`: everyone echoes and readies it, and the votes become certificates.
+//! 5. `dag`, [`order`]: each node decides alone which vertices are kept.
+//! 6. `ledger`: their entries are put in order, sealed by a last vote, and appended to the log.
+//!
+//! `pace`, `timers` and `blame` keep that moving; `probe`, `fetch` and `rejoin` bring a node back to it.
+//! The public modules are the wire format, for tools that speak it.
 
+mod assembly;
+mod author;
+mod blame;
+mod budget;
+pub mod coding;
+mod context;
+mod courier;
+mod dag;
 mod engine;
+mod fetch;
+mod gather;
 mod keys;
+mod ledger;
 pub mod link;
+mod machine;
+pub mod message;
+pub mod order;
+mod outbox;
+mod pace;
+mod peers;
+mod pool;
+mod probe;
+mod rejoin;
+pub mod schedule;
+mod spread;
 mod storage;
+mod tally;
+mod timers;
+pub mod vertex;
+pub mod vote;
+mod voter;
 
 pub use engine::*;
+pub use fetch::FRAGMENT_BYTES;
 pub use keys::*;
+pub use machine::Machine;
 pub use storage::*;

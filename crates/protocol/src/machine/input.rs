@@ -1,0 +1,169 @@
+//! What arrives: messages from peers and entries from clients. Nothing here casts a vote.
+
+use tidewatch_proof::{Entry, NodeId};
+
+use super::Machine;
+use crate::courier::Courier;
+use crate::message::Message;
+use crate::outbox::Record;
+use crate::vertex::Vertex;
+use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
+use crate::{Refusal, Rejected, probe};
+
+impl Machine {
+    pub(super) fn handle(&mut self, from: NodeId, message: Message) -> Result<(), Rejected> {
+        let (window, horizon, entered) = (self.window(), self.horizon(), self.pace.entered());
+        let (cx, dag) = (&mut self.cx, &self.dag);
+        match message {
+            Message::Vote(statement, signature) => {
+                self.gather.on_vote(cx, (dag, horizon), from, (statement, signature))?
+            }
+            Message::Sum(sum) => self.gather.on_sum(cx, (dag, horizon), from, sum)?,
+            Message::Certificate(sum) => self.on_certificate(sum)?,
+            Message::Shard(hop, signed, shard) => {
+                self.spread.on_shard(cx, (dag, window), from, (hop, signed, shard))?
+            }
+            Message::Want(want) => self.spread.on_want(cx, from, want)?,
+            Message::Offer(entries) if self.is_author_of(entered + 1) => {
+                self.author.on_offer(
+                    &mut self.cx,
+                    (&mut self.pool, &self.ledger),
+                    from,
+                    (entered + 1, entries),
+                )?;
+            }
+            Message::Offer(_) => {}
+            Message::Taken(round, taken) => Courier::on_taken(&mut self.pool, entered, from, round, &taken),
+            Message::Plea(entry) => self.on_plea(entry)?,
+            Message::Probe(asked) => probe::answer(&mut self.cx, &self.dag, from, &asked)?,
+            Message::Probed(nonce) => self.prober.on_probed(&mut self.cx, from, nonce),
+            Message::Hello(hello) => self.rejoin.on_hello(&mut self.cx, (&self.dag, entered), from, hello)?,
+            Message::Answer(answer) => self.rejoin.on_answer(from, answer),
+            Message::Fetch(span, wanted) => {
+                self.fetch.on_fetch(&mut self.cx, &mut *self.storage, from, (span, wanted))?
+            }
+            Message::Fragment(fragment) => self.fetch.on_fragment(&self.cx, from, fragment)?,
+        }
+        Ok(())
+    }
+
+    /// Checks an entry, and answers for getting it to the log.
+    pub(super) fn take_up(&mut self, entry: Entry) -> Result<(), Refusal> {
+        let sensor = entry.sensor();
+        if sensor.index() >= self.cx.charter.sensors {
+            return Err(Refusal::UnknownSensor);
+        }
+        if !self.pool.holds(&entry) && !self.cx.keys.check_entries(std::slice::from_ref(&entry)) {
+            return Err(Refusal::BadSignature);
+        }
+        if entry.number() <= self.storage.last_number(sensor) {
+            return Err(Refusal::AlreadyLogged);
+        }
+        if entry.number() > self.ledger.last(sensor) {
+            self.pool.admits(&entry, self.ledger.last(sensor))?;
+            self.pool.insert(entry, true, self.cx.now);
+            self.courier.hurry(sensor);
+        }
+        Ok(())
+    }
+
+    /// Takes in a certificate that is news, whoever finished it.
+    pub(super) fn learn(&mut self, certificate: Certificate) {
+        let cx = &mut self.cx;
+        cx.peers.signed(&certificate.sum().signers, cx.now);
+        self.gather.announce(cx, &certificate);
+        // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
+        let keep_until = match certificate.statement().topic() {
+            Topic::Slots(_, round) => round,
+            Topic::Seal(round) => round + 1,
+            Topic::Dismiss(..) => self.dag.sealed() + 1,
+        };
+        cx.outbox.record(keep_until, &Record::Certificate(certificate.sum().clone()));
+        match certificate.statement() {
+            Statement::Slots { stage: Stage::Ready, choices, .. }
+                if choices.iter().any(|(_, choice)| choice.is_some()) =>
+            {
+                cx.timers.committed(cx.now);
+            }
+            Statement::Slots { .. } => {}
+            Statement::Seal(_) => {
+                certificate.to_seal().into_iter().for_each(|seal| self.ledger.add_seal(seal, cx.now));
+                self.sealed_at = cx.now;
+            }
+            Statement::Dismiss { .. } => self.blame.new_term(),
+        }
+        self.dag.add_certificate(certificate);
+    }
+
+    /// Checks a vertex that has become whole, and keeps it if it is valid. Its edges are judged when it
+    /// is echoed, since the certificates for them may come later.
+    pub(super) fn check(&mut self, vertex: Vertex) {
+        let entries = vertex.body.entries.iter().filter(|entry| !self.pool.holds(entry));
+        let entries: Vec<_> = entries.cloned().collect();
+        if !vertex.is_well_formed(&self.cx.charter) || !self.cx.keys.check_entries(&entries) {
+            return self.spread.condemn(&vertex);
+        }
+        // False evidence is no reason to refuse the vertex: others, who had no need to check it, may certify it.
+        _ = vertex.body.evidence.iter().try_for_each(|sum| self.consider(sum.clone()));
+        self.keep(vertex);
+    }
+
+    pub(super) fn keep(&mut self, vertex: Vertex) {
+        self.cx.outbox.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
+        self.dag.add_vertex(vertex);
+    }
+
+    /// Whether this node has a lane in a round, as the terms stand, and is free to use it.
+    fn is_author_of(&self, round: u64) -> bool {
+        let is_mine = |slot: Slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)) == self.cx.me;
+        self.rejoin.fence().is_some_and(|fence| round > fence) && self.dag.slots(round).any(is_mine)
+    }
+
+    fn on_certificate(&mut self, sum: Sum) -> Result<(), Rejected> {
+        if !sum.fits(&self.cx.charter) {
+            return Err(Rejected::Forged);
+        }
+        if self.shows_forgotten_vote(&sum) {
+            Certificate::verify(sum.clone(), &self.cx.charter, &*self.cx.keys)?;
+            self.rejoin.disown(&mut self.cx, self.dag.sealed());
+            self.voter.close_all();
+        }
+        match sum.statement {
+            Statement::Slots { round, .. } if round < *self.window().start() => Ok(()),
+            _ => self.consider(sum),
+        }
+    }
+
+    /// Verifies a sum only if it would be news, as that costs a pairing.
+    fn consider(&mut self, sum: Sum) -> Result<(), Rejected> {
+        if !sum.fits(&self.cx.charter) || self.dag.is_news(&sum.statement) {
+            self.learn(Certificate::verify(sum, &self.cx.charter, &*self.cx.keys)?);
+        }
+        Ok(())
+    }
+
+    /// Whether a sum claims a vote of this node's that its journal should hold and does not.
+    fn shows_forgotten_vote(&self, sum: &Sum) -> bool {
+        let Statement::Slots { stage, round, ref choices } = sum.statement else { return false };
+        self.rejoin.vouches_for(round)
+            && round > self.dag.floor()
+            && sum.signers.contains(self.cx.me)
+            && choices
+                .iter()
+                .any(|&(lane, choice)| self.voter.vote(stage, Slot { round, lane }) != Some(choice))
+    }
+
+    fn on_plea(&mut self, entry: Entry) -> Result<(), Rejected> {
+        if entry.sensor().index() >= self.cx.charter.sensors {
+            return Err(Rejected::Forged);
+        }
+        let is_next = entry.follows(self.ledger.last(entry.sensor()));
+        if is_next && !self.pool.holds(&entry) && self.blame.hears_pleas(self.cx.now) {
+            if self.take_up(entry.clone()) == Err(Refusal::BadSignature) {
+                return Err(Rejected::Forged);
+            }
+            self.blame.plead(&mut self.cx, entry);
+        }
+        Ok(())
+    }
+}

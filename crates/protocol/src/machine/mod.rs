@@ -1,0 +1,184 @@
+//! The parts of a node, put together. [`input`] routes what arrives, and [`step`] does what is due.
+
+mod input;
+mod status;
+mod step;
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use rand::Rng;
+use tidewatch_proof::{Entry, NodeId, Round};
+
+use crate::author::Author;
+use crate::blame::Blame;
+use crate::context::Context;
+use crate::courier::Courier;
+use crate::dag::Dag;
+use crate::fetch::Fetch;
+use crate::gather::Gather;
+use crate::ledger::Ledger;
+use crate::message::Message;
+use crate::order::OVERLAP;
+use crate::outbox::Record;
+use crate::pace::Pace;
+use crate::pool::Pool;
+use crate::probe::Prober;
+use crate::rejoin::{Memory, Rejoin};
+use crate::spread::Spread;
+use crate::vote::Certificate;
+use crate::voter::Voter;
+use crate::{Engine, Phase, Recovered, Refusal, Rejected, Setup, Status, Storage, Time, Wire};
+
+/// How often the log is synced and the journal pruned.
+const CHECKPOINT_EVERY: Time = Time::from_secs(4);
+
+/// A correct node.
+pub struct Machine {
+    cx: Context,
+    storage: Box<dyn Storage + Send>,
+    dag: Dag,
+    ledger: Ledger,
+
+    pool: Pool,
+    courier: Courier,
+    author: Author,
+    spread: Spread,
+
+    pace: Pace,
+    voter: Voter,
+    gather: Gather,
+    blame: Blame,
+
+    rejoin: Rejoin,
+    prober: Prober,
+    fetch: Fetch,
+
+    /// When the newest seal became known.
+    sealed_at: Time,
+    /// The newest round whose seal this node has voted for, and the oldest that it still does.
+    seal_votes: (Round, Round),
+    checkpoint_at: Time,
+    /// The log's size and the journal's floor at the last checkpoint.
+    checkpointed: (u64, Round),
+}
+
+impl Machine {
+    /// Starts a node from what its disk holds.
+    pub fn start(
+        setup: Setup,
+        storage: Box<dyn Storage + Send>,
+        recovered: Recovered,
+        now: Time,
+    ) -> io::Result<Self> {
+        let mut cx = Context::new(&setup, now);
+        let (mut dag, mut voter) = (Dag::new(setup.charter.lanes), Voter::default());
+        let (mut ledger, mut spread) =
+            (Ledger::new(&setup.charter, &*storage), Spread::new(setup.charter.nodes));
+        let (mut memory, records) = match recovered {
+            Recovered::Sound(records) => (Memory::Above(0), records),
+            Recovered::Lost => (Memory::Lost, Vec::new()),
+        };
+        if let Some(seal) = storage.seal() {
+            dag.add_certificate(Certificate::recall(seal.clone().into()));
+        }
+        dag.prune(ledger.applied());
+        for record in records {
+            match borsh::from_slice(&record)? {
+                Record::Vote(stage, slot, choice) => voter.recall(stage, slot, choice),
+                Record::Vertex(vertex) if vertex.header().slot.round > dag.floor() => {
+                    spread.recall(&vertex, now);
+                    dag.add_vertex(vertex);
+                }
+                Record::Certificate(sum) if dag.is_news(&sum.statement) => {
+                    let certificate = Certificate::recall(sum);
+                    certificate.to_seal().into_iter().for_each(|seal| ledger.add_seal(seal, now));
+                    dag.add_certificate(certificate);
+                }
+                Record::Memory(newer) => memory = newer,
+                Record::Vertex(_) | Record::Certificate(_) => {}
+            }
+        }
+        Ok(Self {
+            rejoin: Rejoin::new(&mut cx, memory, setup.trust_lost_journal, dag.sealed()),
+            pace: Pace::new(voter.voted().max(dag.sealed()), now),
+            author: Author::new(&cx),
+            fetch: Fetch::new(setup.charter.nodes),
+            checkpoint_at: now + CHECKPOINT_EVERY.mul_f64(cx.rng.random()),
+            checkpointed: (storage.frontier().size(), ledger.applied()),
+            pool: Pool::default(),
+            courier: Courier::default(),
+            gather: Gather::default(),
+            blame: Blame::default(),
+            prober: Prober::default(),
+            sealed_at: now,
+            seal_votes: (0, 0),
+            cx,
+            storage,
+            dag,
+            ledger,
+            spread,
+            voter,
+        })
+    }
+
+    /// The rounds whose vertices and certificates this node can use. Older ones are in its log or
+    /// will be fetched into it, and newer ones cannot have begun.
+    fn window(&self) -> RangeInclusive<Round> {
+        let fetched = self.fetch.target().map_or(0, |head| head.round);
+        self.ledger.applied().max(fetched).max(self.dag.floor()) + 1..=self.horizon()
+    }
+
+    fn horizon(&self) -> Round {
+        self.pace.entered().max(self.dag.sealed()) + OVERLAP
+    }
+}
+
+impl Engine for Machine {
+    fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
+        self.cx.now = now;
+        if from == self.cx.me || from.index() >= self.cx.charter.nodes {
+            return Err(Rejected::Unauthentic);
+        }
+        if self.cx.peers.is_banned(from, now) {
+            return Err(Rejected::Banned);
+        }
+        self.cx.peers.heard(from, now);
+        let mut outcome = Ok(());
+        for message in Message::decode_all(payload)? {
+            match self.handle(from, message) {
+                Err(Rejected::Forged) => {
+                    self.cx.peers.ban(from, now);
+                    return Err(Rejected::Forged);
+                }
+                handled => outcome = outcome.and(handled),
+            }
+        }
+        outcome
+    }
+
+    fn submit(&mut self, now: Time, entry: Entry) -> Result<(), Refusal> {
+        self.cx.now = now;
+        if self.phase() != Phase::Serving {
+            return Err(Refusal::NotReady);
+        }
+        self.take_up(entry)
+    }
+
+    fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
+        (self.cx.now, self.cx.wake) = (now, Time::MAX);
+        self.run(wire)
+    }
+
+    fn deadline(&self) -> Time {
+        self.cx.wake
+    }
+
+    fn phase(&self) -> Phase {
+        self.rejoin.phase()
+    }
+
+    fn status(&self, now: Time) -> Status {
+        self.picture(now)
+    }
+}

@@ -1,0 +1,58 @@
+//! A picture of the node, for people and metrics.
+
+use tidewatch_proof::Round;
+
+use super::Machine;
+use crate::vote::{Certificate, Slot};
+use crate::{RoundStatus, SlotState, SlotStatus, Status, Time};
+
+const ROUNDS_SHOWN: Round = 24;
+
+impl Machine {
+    pub(super) fn picture(&self, now: Time) -> Status {
+        let (cx, dag, round) = (&self.cx, &self.dag, self.pace.entered());
+        let (answers, answers_needed, peers_lost) = self.rejoin.progress(cx, dag);
+        let shown = round.saturating_sub(ROUNDS_SHOWN).max(dag.floor()) + 1..=round;
+        let round_status =
+            |round| RoundStatus { round, slots: dag.slots(round).map(|slot| self.slot(slot)).collect() };
+        Status {
+            phase: self.rejoin.phase(),
+            journal_lost: !self.rejoin.is_sound(dag.sealed()),
+            answers,
+            answers_needed,
+            peers_lost,
+            fence: self.rejoin.fence().filter(|&fence| fence > dag.sealed()),
+            round,
+            sealed_round: dag.sealed(),
+            sealed_size: dag.seal().and_then(Certificate::to_seal).map_or(0, |seal| seal.head.size),
+            log_size: self.storage.frontier().size(),
+            seal_age_ms: now.saturating_sub(self.sealed_at).as_millis() as u64,
+            waiting: self.pool.len(),
+            authors: dag.slots(round).map(|slot| cx.schedule.author(slot, dag.term(slot.lane))).collect(),
+            terms: dag.terms().to_vec(),
+            live: cx.peers.all().filter(|&peer| cx.peers.is_live(peer, now)).collect(),
+            banned: cx.peers.all().filter(|&peer| cx.peers.is_banned(peer, now)).collect(),
+            equivocating_sensors: self.pool.equivocators.iter().copied().collect(),
+            round_trip_ms: cx.timers.round_trip().as_secs_f64() * 1e3,
+            shard_yield: self.spread.shard_yield(),
+            dag: shown.map(round_status).collect(),
+        }
+    }
+
+    fn slot(&self, slot: Slot) -> SlotStatus {
+        let known = self.dag.known_in(slot.round);
+        let strongest_first = [
+            (known.committed, SlotState::Committed),
+            (known.empty, SlotState::Empty),
+            (known.passed, SlotState::Passed),
+            (known.certified, SlotState::Certified),
+        ];
+        let held = strongest_first.into_iter().find(|(lanes, _)| lanes >> slot.lane & 1 == 1);
+        let vertex = self.dag.likely_vertex(slot);
+        SlotStatus {
+            state: held.map_or(SlotState::Open, |(_, state)| state),
+            author: vertex.map(|vertex| self.cx.schedule.author(slot, vertex.header().term)),
+            entries: vertex.map_or(0, |vertex| vertex.body.entries.len()),
+        }
+    }
+}

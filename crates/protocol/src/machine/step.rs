@@ -1,0 +1,199 @@
+//! One step: from vertices to votes, from votes to certificates, from certificates to the log.
+
+use std::io;
+
+use tidewatch_proof::Round;
+
+use super::{CHECKPOINT_EVERY, Machine};
+use crate::outbox::Record;
+use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
+use crate::voter::Sight;
+use crate::{Time, Wire};
+
+/// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
+const KEEP_MS: u32 = 1500;
+
+/// The newest rounds whose seals are voted for, beside the oldest. One seal covers all before it.
+const SEAL_VOTES_MAX: Round = 4;
+
+impl Machine {
+    pub(super) fn run(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
+        // Relays and replies leave first: they wait for neither signatures nor the disk.
+        self.release(wire)?;
+        for vertex in self.spread.finish() {
+            self.check(vertex);
+        }
+        let overdue = loop {
+            self.order()?;
+            self.catch_up(wire)?;
+            let overdue = self.vote();
+            // This node's own votes count toward a certificate only once they are synced.
+            self.release(wire)?;
+            let finished = self.gather.step(&mut self.cx, &self.dag);
+            if finished.is_empty() {
+                break overdue;
+            }
+            for certificate in finished {
+                if self.dag.is_news(certificate.statement()) {
+                    self.learn(certificate);
+                }
+            }
+            self.release(wire)?;
+        };
+        self.ask_around(&overdue);
+        self.release(wire)?;
+        self.prune(wire)
+    }
+
+    fn release(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
+        self.cx.outbox.release(&mut *self.storage, wire)
+    }
+
+    /// Orders the rounds that are decided, and logs those that are sealed.
+    fn order(&mut self) -> io::Result<()> {
+        if self.fetch.target().is_some() {
+            return Ok(());
+        }
+        let entered = self.pace.entered();
+        while let Some(room) = self.ledger.extend(&self.cx.charter, &self.dag) {
+            self.pool.sweep(&self.ledger, self.cx.now);
+            if self.blame.weigh(&mut self.cx, &self.pool, &self.ledger, entered, room)
+                && self.rejoin.fence().is_some()
+            {
+                for slot in self.dag.slots(entered) {
+                    let term = self.dag.term(slot.lane);
+                    self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, (slot, term));
+                }
+            }
+        }
+        self.ledger.apply(&mut *self.storage)
+    }
+
+    /// Fetches the log when the DAG cannot bring it up to the seal, and takes a starting node through its phases.
+    fn catch_up(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
+        let newest = self.dag.seal().and_then(Certificate::to_seal);
+        if let Some(since) = self.ledger.behind_since()
+            && self.fetch.needs_target(self.cx.now)
+            && (self.ledger.decided() < self.dag.floor() || self.cx.is_due(since + self.cx.timers.late()))
+            && let Some(seal) = newest.clone().filter(|seal| seal.head.size >= self.storage.frontier().size())
+        {
+            self.fetch.aim(seal, self.cx.now);
+        }
+        if self.fetch.step(&mut self.cx, &mut *self.storage, newest.map(|seal| seal.head))? {
+            // The journal cannot derive what was fetched, so a later seal vote must not rest on it unsynced.
+            self.ledger.rebase(&self.cx.charter, &*self.storage, self.cx.now);
+            self.checkpoint(wire)?;
+            self.order()?;
+            self.cx.after(Time::ZERO);
+        }
+        self.rejoin.step(
+            &mut self.cx,
+            &self.dag,
+            self.voter.voted(),
+            self.ledger.applied(),
+            &mut self.sealed_at,
+        );
+        Ok(())
+    }
+
+    /// Enters rounds, writes this node's vertices and casts its votes. Returns the slots that are overdue.
+    fn vote(&mut self) -> Vec<Slot> {
+        while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
+            self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(2));
+        }
+        let Some(fence) = self.rejoin.fence() else { return Vec::new() };
+        let entered = self.pace.entered();
+        for round in fence.max(self.dag.sealed()) + 1..=entered {
+            if self.voter.open(round, &self.dag, self.cx.now) && self.dag.certificates(round).is_empty() {
+                self.dag.slots(round).for_each(|slot| self.write(slot));
+            }
+        }
+        let sight = Sight { dag: &self.dag, spread: &self.spread };
+        let findings = self.voter.step(&mut self.cx, sight, &mut self.gather, &mut self.pace);
+        for failed in findings.failed {
+            self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, failed);
+        }
+        self.blame.step(&self.cx, &mut self.gather);
+        self.vote_for_seals();
+        findings.overdue
+    }
+
+    /// Writes the slot's vertex if this node is its author, and has not used the slot before a restart.
+    fn write(&mut self, slot: Slot) {
+        let cx = &mut self.cx;
+        if cx.schedule.author(slot, self.dag.term(slot.lane)) != cx.me
+            || self.voter.vote(Stage::Echo, slot).is_some()
+        {
+            return;
+        }
+        let conditions = (self.spread.shard_yield(), self.pace.closing_took());
+        if let Some((vertex, coded)) =
+            self.author.write(cx, (&self.dag, &mut self.pool, &self.ledger), slot, conditions)
+        {
+            let digest = vertex.header().digest();
+            cx.outbox.promise();
+            self.spread.push(cx, &vertex, coded);
+            self.keep(vertex);
+            self.voter.echo_own(&mut self.cx, slot, Some(digest));
+        }
+    }
+
+    /// Votes to seal the newest decided rounds, and the oldest unsealed one, which every node will reach.
+    fn vote_for_seals(&mut self) {
+        let (oldest, newest) = (self.dag.sealed() + 1, self.ledger.decided());
+        let (_, earlier_newest) = std::mem::replace(&mut self.seal_votes, (oldest, newest));
+        let first = (newest + 1).saturating_sub(SEAL_VOTES_MAX).max(oldest);
+        for round in (earlier_newest.saturating_sub(SEAL_VOTES_MAX)..first).filter(|&round| round > oldest) {
+            self.gather.withdraw(Topic::Seal(round));
+        }
+        for head in [oldest].into_iter().chain(first..=newest).filter_map(|round| self.ledger.head(round)) {
+            self.gather.cast(&mut self.cx, &self.dag, Statement::Seal(head));
+        }
+    }
+
+    /// Asks peers for what is missing, and offers them the entries that wait here.
+    fn ask_around(&mut self, overdue: &[Slot]) {
+        let (window, entered) = (self.window(), self.pace.entered());
+        let cx = &mut self.cx;
+        let undecided = (self.ledger.decided() + 1).max(*window.start())..=entered;
+        self.spread.repair(cx, (&self.dag, undecided), overdue);
+        self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), entered);
+        let is_behind = self.ledger.behind_since().is_some() && self.fetch.target().is_none();
+        let is_stuck = is_behind || cx.is_due(self.sealed_at + cx.timers.pace() + cx.timers.silent());
+        self.prober.step(cx, &self.dag, window, is_stuck);
+    }
+
+    fn prune(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
+        let floor = self.dag.sealed().saturating_sub(Round::from(KEEP_MS.div_ceil(self.cx.charter.pace_ms)));
+        if floor > self.dag.floor() {
+            self.dag.prune(floor);
+            self.spread.prune(floor);
+            self.voter.prune(floor);
+            self.cx.after(Time::ZERO);
+        }
+        if self.cx.now >= self.checkpoint_at && self.checkpointed != self.durable_point() {
+            self.checkpoint(wire)?;
+        }
+        Ok(())
+    }
+
+    /// Syncs the log, and only then lets the journal forget the rounds that it came from.
+    fn checkpoint(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
+        let sealed = self.dag.sealed();
+        let dismissals = (0..self.cx.charter.lanes).filter_map(|lane| self.dag.dismissal(lane));
+        for certificate in dismissals.chain(self.dag.seal()) {
+            self.cx.outbox.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
+        }
+        self.rejoin.record(&mut self.cx, sealed);
+        self.release(wire)?;
+        self.storage.checkpoint()?;
+        (self.checkpointed, self.checkpoint_at) = (self.durable_point(), self.cx.now + CHECKPOINT_EVERY);
+        self.storage.prune(self.checkpointed.1)
+    }
+
+    /// The log's size, and the rounds that the journal can do without once the log is synced. Rounds
+    /// behind the DAG's floor that are not in the log were sealed without this node, and will be fetched.
+    fn durable_point(&self) -> (u64, Round) {
+        (self.storage.frontier().size(), self.ledger.applied().max(self.dag.floor()))
+    }
+}
