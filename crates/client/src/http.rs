@@ -31,7 +31,7 @@ const PING_AFTER: Duration = Duration::from_secs(5);
 /// Connections to a valley's nodes: one to each, made when first needed. Clones share them.
 #[derive(Clone)]
 pub struct Http {
-    roster: Arc<Roster>,
+    urls: Arc<[String]>,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 
@@ -60,6 +60,11 @@ pub enum HttpError {
 impl Http {
     /// Connects to nothing yet.
     pub fn new(roster: Arc<Roster>) -> Self {
+        Self::at(roster.nodes().iter().map(|node| node.http.clone()))
+    }
+
+    /// For nodes known only by their URLs. Each one's id is its place among them.
+    pub fn at(urls: impl IntoIterator<Item = String>) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(Duration::from_secs(3)));
@@ -70,7 +75,7 @@ impl Http {
             .http2_keep_alive_interval(PING_AFTER)
             .http2_keep_alive_timeout(PING_AFTER)
             .build(connector);
-        Self { roster, client }
+        Self { urls: urls.into_iter().collect(), client }
     }
 
     /// The node's status.
@@ -168,11 +173,11 @@ impl Http {
         accept: &str,
         body: Bytes,
     ) -> Result<Incoming, HttpError> {
-        let member = self.roster.node(node);
-        let member = member.ok_or_else(|| HttpError::Connection(format!("the roster has no node {node}")))?;
+        let url = self.urls.get(node.index());
+        let url = url.ok_or_else(|| HttpError::Connection(format!("the roster has no node {node}")))?;
         let request = hyper::Request::builder()
             .method(method)
-            .uri(format!("{}{path}", member.http.trim_end_matches('/')))
+            .uri(format!("{}{path}", url.trim_end_matches('/')))
             .header(ACCEPT, accept)
             .header(CONTENT_TYPE, "application/json")
             .body(Full::new(body))
