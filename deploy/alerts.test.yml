@@ -1,0 +1,141 @@
+# For `promtool test rules`. Each alarm is silent for the ten good minutes, and has gone off by the thirtieth.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_seal_age_seconds{job="tidewatch", instance="a"}', values: "9x30" }
+      - { series: 'tidewatch_seal_age_seconds{job="tidewatch", instance="b"}', values: "0x10 9x20" }
+      - { series: 'tidewatch_seal_age_seconds{job="tidewatch", instance="c"}', values: "0x30" }
+    alert_rule_test:
+      - { alertname: ValleyStalled, eval_time: 10m, exp_alerts: [] }
+      - alertname: ValleyStalled
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page, job: tidewatch }
+            exp_annotations: { summary: "No reading is being saved: most nodes have had no seal for over 5 s." }
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="tidewatch", instance="a"}', values: "1x10 0x20" }
+    alert_rule_test:
+      - { alertname: ValleyUnseen, eval_time: 10m, exp_alerts: [] }
+      - alertname: ValleyUnseen
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No node answers Prometheus." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_condition{job="tidewatch", instance="a", condition="journals_lost"}', values: "0x10 1x20" }
+    alert_rule_test:
+      - { alertname: JournalsLost, eval_time: 10m, exp_alerts: [] }
+      - alertname: JournalsLost
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page, job: tidewatch }
+            exp_annotations: { summary: "Too many journals are lost for the valley to go on by itself." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_live_nodes{job="tidewatch", instance="a"}', values: "751x10 750x20" }
+      - { series: 'tidewatch_quorum_nodes{job="tidewatch", instance="a"}', values: "667x30" }
+      - { series: 'tidewatch_nodes{job="tidewatch", instance="a"}', values: "1000x30" }
+    alert_rule_test:
+      - { alertname: MarginThin, eval_time: 10m, exp_alerts: [] }
+      - alertname: MarginThin
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page, job: tidewatch }
+            exp_annotations: { summary: "Over three quarters of the nodes that the valley can spare are silent." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_wait_seconds_count{job="tidewatch", instance="a"}', values: "0+1000x30" }
+      - { series: 'tidewatch_wait_seconds_bucket{job="tidewatch", instance="a", le="3.0"}', values: "0+995x10 10930+980x19" }
+    alert_rule_test:
+      - { alertname: ReadingsLate, eval_time: 10m, exp_alerts: [] }
+      - alertname: ReadingsLate
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page, job: tidewatch }
+            exp_annotations: { summary: "More than 1% of readings wait over 3 s for their seal." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_banned_nodes{job="tidewatch", instance="a"}', values: "0x20 1 0x9" }
+    alert_rule_test:
+      - { alertname: NodeCaughtForging, eval_time: 10m, exp_alerts: [] }
+      - alertname: NodeCaughtForging
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch }
+            exp_annotations: { summary: "A node has sent a false signature or proof." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_equivocating_sensors{job="tidewatch", instance="a"}', values: "0x10 1x20" }
+    alert_rule_test:
+      - { alertname: SensorEquivocates, eval_time: 10m, exp_alerts: [] }
+      - alertname: SensorEquivocates
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch }
+            exp_annotations: { summary: "A sensor has signed two payloads for one number." }
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="tidewatch", instance="a"}', values: "1x10 0x20" }
+    alert_rule_test:
+      - { alertname: NodeDown, eval_time: 10m, exp_alerts: [] }
+      - alertname: NodeDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch, instance: a }
+            exp_annotations: { summary: "a does not answer." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_condition{job="tidewatch", instance="a", condition="healthy"}', values: "1x10 0x20" }
+    alert_rule_test:
+      - { alertname: NodeUnwell, eval_time: 10m, exp_alerts: [] }
+      - alertname: NodeUnwell
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch, instance: a, condition: healthy }
+            exp_annotations: { summary: "a is stale, or has not caught up." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_uptime_seconds{job="tidewatch", instance="a"}', values: "0+60x20 9 8 7 6 5 4 3 2 1 0" }
+    alert_rule_test:
+      - { alertname: NodeRestarting, eval_time: 10m, exp_alerts: [] }
+      - alertname: NodeRestarting
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch, instance: a }
+            exp_annotations: { summary: "a keeps restarting." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_submitted_entries_total{job="tidewatch", instance="a", outcome="overloaded"}', values: "0x10 1+1x19" }
+    alert_rule_test:
+      - { alertname: NodeOverloaded, eval_time: 10m, exp_alerts: [] }
+      - alertname: NodeOverloaded
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch, instance: a, outcome: overloaded }
+            exp_annotations: { summary: "a is turning readings away." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_disk_free_bytes{job="tidewatch", instance="a"}', values: "1e12x10 1e6x20" }
+      - { series: 'tidewatch_logged_bytes_total{job="tidewatch", instance="a"}', values: "0+12000000x30" }
+    alert_rule_test:
+      - { alertname: DiskFilling, eval_time: 10m, exp_alerts: [] }
+      - alertname: DiskFilling
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch, instance: a }
+            exp_annotations: { summary: "a has less than a week of disk left." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_damaged_pieces{job="tidewatch", instance="a"}', values: "0x30" }
+      - { series: 'tidewatch_mended_pieces_total{job="tidewatch", instance="a"}', values: "0x10 1x20" }
+    alert_rule_test:
+      - { alertname: DiskRotting, eval_time: 10m, exp_alerts: [] }
+      - alertname: DiskRotting
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch, instance: a }
+            exp_annotations: { summary: "a has found damage in its log." }

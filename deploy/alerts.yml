@@ -1,0 +1,73 @@
+# docs/operating.md says what each alarm means, and what to do. `page` should wake someone; `ticket` can wait.
+# Figures about the whole valley are medians over its nodes, which a third of them cannot bend by lying.
+groups:
+  - name: tidewatch-valley
+    rules:
+      - alert: ValleyStalled
+        expr: quantile by (job) (0.5, tidewatch_seal_age_seconds) > 5
+        for: 20s
+        labels: { severity: page }
+        annotations: { summary: "No reading is being saved: most nodes have had no seal for over 5 s." }
+      - alert: ValleyUnseen
+        expr: absent(up{job="tidewatch"} == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No node answers Prometheus." }
+      - alert: JournalsLost
+        expr: sum by (job) (tidewatch_condition{condition="journals_lost"}) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Too many journals are lost for the valley to go on by itself." }
+      - alert: MarginThin
+        expr: >
+          quantile by (job) (0.5, (tidewatch_live_nodes - tidewatch_quorum_nodes)
+            / (tidewatch_nodes - tidewatch_quorum_nodes)) < 0.25
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Over three quarters of the nodes that the valley can spare are silent." }
+      - alert: ReadingsLate
+        expr: >
+          sum by (job) (rate(tidewatch_wait_seconds_bucket{le="3.0"}[5m]))
+            / sum by (job) (rate(tidewatch_wait_seconds_count[5m])) < 0.99
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "More than 1% of readings wait over 3 s for their seal." }
+      - alert: NodeCaughtForging
+        expr: max by (job) (max_over_time(tidewatch_banned_nodes[15m])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A node has sent a false signature or proof." }
+      - alert: SensorEquivocates
+        expr: max by (job) (tidewatch_equivocating_sensors) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A sensor has signed two payloads for one number." }
+
+  - name: tidewatch-node
+    rules:
+      - alert: NodeDown
+        expr: up{job="tidewatch"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} does not answer." }
+      - alert: NodeUnwell
+        expr: tidewatch_condition{condition="healthy"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is stale, or has not caught up." }
+      - alert: NodeRestarting
+        expr: resets(tidewatch_uptime_seconds[15m]) >= 3
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} keeps restarting." }
+      - alert: NodeOverloaded
+        expr: rate(tidewatch_submitted_entries_total{outcome="overloaded"}[2m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is turning readings away." }
+      - alert: DiskFilling
+        expr: tidewatch_disk_free_bytes < 7 * 86400 * rate(tidewatch_logged_bytes_total[1h])
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has less than a week of disk left." }
+      - alert: DiskRotting
+        expr: tidewatch_damaged_pieces > 0 or increase(tidewatch_mended_pieces_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has found damage in its log." }
