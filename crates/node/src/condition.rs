@@ -1,0 +1,105 @@
+//! A node's state in one word and one sentence, the same in its status, its metrics and its own log.
+
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::Charter;
+use tidewatch_protocol::{Phase, Status};
+use utoipa::ToSchema;
+
+/// With no new seal for this long the log is stale: a reading should be saved within 3 s.
+pub const STALE_MS: u64 = 5_000;
+
+/// What an operator needs to know first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Serving, and seals keep coming.
+    Healthy,
+    /// Serving, but no seal has come for a while: the log is true, and may be old.
+    Stale,
+    /// Waiting for a quorum to say how far the valley has come.
+    Asking,
+    /// So many nodes have lost their journals that no quorum can answer. An operator must act.
+    JournalsLost,
+    /// Fetching the log from its peers.
+    CatchingUp,
+    /// Waiting for a seal that is newer than its start.
+    Rejoining,
+}
+
+impl Condition {
+    /// Every condition.
+    pub const ALL: [Self; 6] =
+        [Self::Healthy, Self::Stale, Self::Asking, Self::JournalsLost, Self::CatchingUp, Self::Rejoining];
+
+    /// The condition of a node with this status.
+    pub fn of(status: &Status, charter: &Charter) -> Self {
+        match status.phase {
+            Phase::Asking if journals_lost(status) > spare_nodes(charter) => Self::JournalsLost,
+            Phase::Asking => Self::Asking,
+            Phase::CatchingUp => Self::CatchingUp,
+            Phase::Rejoining => Self::Rejoining,
+            Phase::Serving if status.seal_age_ms >= STALE_MS => Self::Stale,
+            Phase::Serving => Self::Healthy,
+        }
+    }
+
+    /// Its name, as in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Healthy => "healthy",
+            Self::Stale => "stale",
+            Self::Asking => "asking",
+            Self::JournalsLost => "journals_lost",
+            Self::CatchingUp => "catching_up",
+            Self::Rejoining => "rejoining",
+        }
+    }
+
+    /// The condition in plain words, with the figures behind it.
+    pub fn explain(self, status: &Status, charter: &Charter) -> String {
+        let Status { log_size, sealed_size, answers, answers_needed, .. } = *status;
+        let heard = format!(
+            "{} of {} nodes are live, and {} are needed",
+            status.live.len(),
+            charter.nodes,
+            charter.quorum()
+        );
+        let sentence = match self {
+            Self::Healthy => format!("Serving. {heard}."),
+            Self::Stale => format!(
+                "The log is stale: no seal for {} s, so no new reading is being saved here. {heard}.",
+                status.seal_age_ms / 1000
+            ),
+            Self::Asking => {
+                format!(
+                    "Waiting for a quorum: {answers} of the {answers_needed} answers that it needs have come."
+                )
+            }
+            Self::JournalsLost => {
+                return format!(
+                    "Too many journals are lost: {}, where the valley can spare {}. It will not go on until an \
+                     operator acts: see \"Lost journals\" in docs/operating.md.",
+                    journals_lost(status),
+                    spare_nodes(charter)
+                );
+            }
+            Self::CatchingUp => format!(
+                "Catching up: {log_size} of {sealed_size} entries ({:.0}%).",
+                (100.0 * log_size as f64 / sealed_size.max(1) as f64).floor()
+            ),
+            Self::Rejoining => format!("Waiting for a seal that is newer than its start. {heard}."),
+        };
+        if status.journal_lost {
+            return format!("{sentence} Its journal was lost, so for now it counts as a faulty node.");
+        }
+        sentence
+    }
+}
+
+fn journals_lost(status: &Status) -> usize {
+    status.peers_lost + usize::from(status.journal_lost)
+}
+
+fn spare_nodes(charter: &Charter) -> usize {
+    charter.nodes - charter.quorum()
+}

@@ -1,0 +1,75 @@
+//! What a node writes to standard error: its start, each change of condition, and reminders while it is
+//! unwell. A healthy node writes nothing.
+
+use std::time::Duration;
+
+use tidewatch_proof::Charter;
+use tidewatch_protocol::{Engine, Phase, Time};
+use tracing::level_filters::LevelFilter;
+use tracing::{error, info, warn};
+
+use crate::{Condition, STALE_MS};
+
+/// How often an unwell node looks at its condition.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+const REMINDER_EVERY: Duration = Duration::from_secs(60);
+
+/// Sends the diary to standard error, as text or as JSON lines. `TIDEWATCH_LOG` sets the least level that
+/// is written: `info` unless it says `warn`, `error` or `off`.
+pub fn init_logging(json: bool) {
+    let level = std::env::var("TIDEWATCH_LOG").ok().and_then(|level| level.parse().ok());
+    let format = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_max_level(level.unwrap_or(LevelFilter::INFO))
+        // Otherwise a full disk under standard error would be reported there, with a panic.
+        .log_internal_errors(false)
+        .with_target(false);
+    // It fails only if the program has chosen a subscriber already, and then that one stands.
+    let _ = if json { format.json().flatten_event(true).try_init() } else { format.try_init() };
+}
+
+pub(crate) struct Diary {
+    charter: Charter,
+    sealed_at: Time,
+    looked_at: Time,
+    written_at: Time,
+    written: Option<Condition>,
+}
+
+impl Diary {
+    pub(crate) fn new(charter: Charter, now: Time) -> Self {
+        Self { charter, sealed_at: now, looked_at: now, written_at: now, written: None }
+    }
+
+    pub(crate) fn note_seal(&mut self, now: Time) {
+        self.sealed_at = now;
+    }
+
+    /// Cheap enough for every step: a node that is well is never asked for its status.
+    pub(crate) fn keep(&mut self, now: Time, engine: &dyn Engine) {
+        let fresh = now < self.sealed_at + Duration::from_millis(STALE_MS);
+        let well = fresh && engine.phase() == Phase::Serving && self.written == Some(Condition::Healthy);
+        if well || now < self.looked_at + LOOK_EVERY {
+            return;
+        }
+        self.looked_at = now;
+
+        let status = engine.status(now);
+        let condition = Condition::of(&status, &self.charter);
+        let unchanged = self.written == Some(condition);
+        let every = if condition == Condition::CatchingUp { PROGRESS_EVERY } else { REMINDER_EVERY };
+        if unchanged && (condition == Condition::Healthy || now < self.written_at + every) {
+            return;
+        }
+        (self.written, self.written_at) = (Some(condition), now);
+
+        let sentence = condition.explain(&status, &self.charter);
+        match condition {
+            Condition::JournalsLost => error!("{sentence}"),
+            Condition::Stale => warn!("{sentence}"),
+            Condition::Asking | Condition::Rejoining if unchanged => warn!("{sentence}"),
+            _ => info!("{sentence}"),
+        }
+    }
+}

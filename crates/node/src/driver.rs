@@ -1,0 +1,207 @@
+//! The protocol's thread: wait, hand the engine all that has arrived, step it, send what it wrote.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_protocol::link::Links;
+use tidewatch_protocol::{Engine, Phase, Time, Wire};
+use tidewatch_store::Reader;
+use utoipa::ToSchema;
+
+use crate::bridge::{Bridge, Request, Snapshot};
+use crate::diary::Diary;
+use crate::{Clock, Node, Transport};
+
+/// From this many nodes on, input gathers between steps. In a smaller valley a node gets so few
+/// datagrams that waiting would add delay to every hop, and save few wake-ups.
+const GATHERING_NODES_MIN: usize = 32;
+/// The longest wait, so that the diary is kept even if the engine has nothing to do.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// What the protocol's thread has done since the node's start.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Counts {
+    /// Steps of the protocol.
+    pub steps: u64,
+    /// Datagrams sent.
+    pub sent_datagrams: u64,
+    /// Their bytes, without UDP and IP headers.
+    pub sent_bytes: u64,
+    /// Datagrams received, rejected ones included.
+    pub received_datagrams: u64,
+    /// Their bytes, without UDP and IP headers.
+    pub received_bytes: u64,
+    /// Datagrams dropped, by reason.
+    pub rejected: BTreeMap<String, u64>,
+}
+
+pub(crate) struct Driver {
+    engine: Box<dyn Engine>,
+    network: Network,
+    log: Reader,
+    bridge: Arc<Bridge>,
+    diary: Diary,
+    /// The least time from one wake-up to the next.
+    gathering: Duration,
+    announced_round: Round,
+}
+
+/// A transport with the link layer on top.
+struct Network {
+    transport: Box<dyn Transport>,
+    links: Links,
+    clock: Clock,
+    datagram: Vec<u8>,
+    counts: Counts,
+}
+
+impl Driver {
+    pub(crate) fn new(
+        node: &Node,
+        transport: Box<dyn Transport>,
+        engine: Box<dyn Engine>,
+        log: Reader,
+    ) -> Self {
+        let charter = node.roster.charter();
+        let links = Links::new(node.roster.clone(), node.me, node.secret.clone());
+        Self {
+            engine,
+            network: Network {
+                transport,
+                links,
+                clock: node.clock.clone(),
+                datagram: Vec::new(),
+                counts: Counts::default(),
+            },
+            log,
+            bridge: node.bridge.clone(),
+            diary: Diary::new(charter, node.clock.now()),
+            gathering: gathering(&charter),
+            announced_round: 0,
+        }
+    }
+
+    /// Runs until the node is stopped, or its disk fails.
+    pub(crate) fn run(mut self) -> Result<(), crate::Error> {
+        let clock = self.network.clock.clone();
+        while !*self.bridge.stopped.borrow() {
+            let woken = clock.now();
+            let received = self.network.receive(woken, &mut *self.engine);
+            let submitted = self.answer_requests(woken);
+            if received || submitted || self.engine.deadline() <= woken {
+                self.network.counts.steps += 1;
+                self.engine.step(clock.now(), &mut self.network).map_err(crate::Error::Disk)?;
+            }
+            self.network.flush();
+            self.announce(woken);
+            if received && !self.gathering.is_zero() {
+                // More is likely to follow. Asleep, the thread is not woken for each datagram.
+                std::thread::sleep((woken + self.gathering).saturating_sub(clock.now()));
+            } else {
+                self.wait(woken).map_err(crate::Error::System)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the engine was handed any entry.
+    fn answer_requests(&mut self, now: Time) -> bool {
+        let mut submitted = false;
+        let mut snapshot = None;
+        // A reply fails if its client has left, which is no concern of this thread.
+        for request in self.bridge.take_requests() {
+            match request {
+                Request::Submit(entries, reply) => {
+                    submitted = true;
+                    let _ =
+                        reply.send(entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect());
+                }
+                Request::Snapshot(reply) => {
+                    let snapshot = snapshot.get_or_insert_with(|| {
+                        Arc::new(Snapshot {
+                            status: self.engine.status(now),
+                            counts: self.network.counts.clone(),
+                        })
+                    });
+                    let _ = reply.send(snapshot.clone());
+                }
+            }
+        }
+        submitted
+    }
+
+    fn announce(&mut self, now: Time) {
+        self.bridge.set_serving(self.engine.phase() == Phase::Serving);
+        if let Some(seal) = self.log.seal().filter(|seal| seal.head.round != self.announced_round) {
+            self.announced_round = seal.head.round;
+            self.bridge.announce_seal(&seal.head);
+            self.diary.note_seal(now);
+        }
+        self.diary.keep(now, &*self.engine);
+    }
+
+    /// Sleeps until there is input or something is due.
+    fn wait(&self, woken: Time) -> io::Result<()> {
+        let transport = &self.network.transport;
+        let due = self.engine.deadline().min(transport.deadline().unwrap_or(Time::MAX));
+        let wait = due.max(woken + self.gathering).saturating_sub(self.network.clock.now()).min(WAIT_MAX);
+        let wait = Timespec::try_from(wait).map_err(io::Error::other)?;
+        let mut watched =
+            [transport.socket(), self.bridge.bell()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        match poll(&mut watched, Some(&wait)) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        if !watched[1].revents().is_empty() {
+            self.bridge.silence_bell();
+        }
+        Ok(())
+    }
+}
+
+impl Network {
+    /// Returns whether the engine was handed any payload.
+    fn receive(&mut self, now: Time, engine: &mut dyn Engine) -> bool {
+        let Self { transport, links, counts, .. } = self;
+        let mut received = false;
+        transport.receive(now, &mut |datagram| {
+            counts.received_datagrams += 1;
+            counts.received_bytes += datagram.len() as u64;
+            let taken = links.unwrap(datagram).and_then(|(from, payload)| {
+                received = true;
+                engine.receive(now, from, payload)
+            });
+            if let Err(reason) = taken {
+                *counts.rejected.entry(reason.to_string()).or_default() += 1;
+            }
+        });
+        received
+    }
+}
+
+impl Wire for Network {
+    fn send(&mut self, to: NodeId, payload: &[u8]) {
+        self.datagram.clear();
+        self.links.wrap(to, payload, &mut self.datagram);
+        self.counts.sent_datagrams += 1;
+        self.counts.sent_bytes += self.datagram.len() as u64;
+        self.transport.send(self.clock.now(), to, &self.datagram);
+    }
+
+    fn flush(&mut self) {
+        self.transport.flush(self.clock.now());
+    }
+}
+
+fn gathering(charter: &Charter) -> Duration {
+    if charter.nodes < GATHERING_NODES_MIN {
+        return Duration::ZERO;
+    }
+    Duration::from_millis(charter.pace_ms.into()) / 100
+}

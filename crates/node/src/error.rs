@@ -1,0 +1,60 @@
+//! Why a node did not start, or stopped.
+
+use std::fmt::Display;
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+/// A result with this crate's error.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Each message is whole, and says what to do where there is something to do.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A file or folder cannot be used.
+    #[error("{}: {problem}", path.display())]
+    File {
+        /// Which one.
+        path: PathBuf,
+        /// What is wrong with it.
+        problem: String,
+    },
+    /// A secret cannot be read or written.
+    #[error("{0}")]
+    Secret(io::Error),
+    /// A roster cannot be made of these parts.
+    #[error(transparent)]
+    Roster(#[from] tidewatch_proof::Error),
+    /// The roster does not list the node's key.
+    #[error("the roster has no node with this key: check that `roster` and `secret` belong to one valley")]
+    NotInRoster,
+    /// An address cannot be listened on.
+    #[error(
+        "cannot listen on {address}: {cause}. Free that address, or set `{key}` in the config to another"
+    )]
+    Listen {
+        /// The config's key for it.
+        key: &'static str,
+        /// The address.
+        address: SocketAddr,
+        /// The system's reason.
+        cause: io::Error,
+    },
+    /// A write or a sync failed.
+    #[error(
+        "the node has stopped, because it cannot write to its disk: {0}\nNothing that was saved is lost. Free \
+         some space or mend the disk, leave the data folder as it is, and start the node again: it will catch \
+         up by itself"
+    )]
+    Disk(io::Error),
+    /// The system refused a thread, a descriptor or the like.
+    #[error("the system refused the node what it needs: {0}")]
+    System(io::Error),
+}
+
+impl Error {
+    /// Turns a problem into an error that names the file.
+    pub(crate) fn file<P: Display>(path: &Path) -> impl FnOnce(P) -> Self {
+        move |problem| Self::File { path: path.to_owned(), problem: problem.to_string() }
+    }
+}

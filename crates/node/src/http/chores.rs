@@ -1,0 +1,39 @@
+//! What the HTTP thread does unasked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sd_notify::NotifyState;
+use tidewatch_protocol::PIECE_ENTRIES;
+use tokio::time::sleep;
+
+use super::Api;
+
+/// Ten pieces a second, which outruns a log that grows by four. In bursts, to wake the thread seldom.
+const SCRUB_EVERY: Duration = Duration::from_secs(2);
+const SCRUB_PIECES: u64 = 20;
+
+/// Reads the whole log round and round, so that rot is found and mended while peers still have a copy.
+pub(super) async fn scrub(api: Arc<Api>) {
+    loop {
+        sleep(SCRUB_EVERY).await;
+        let log = api.log.clone();
+        let pieces = (log.size() / PIECE_ENTRIES).min(SCRUB_PIECES);
+        // It fails only when the node is stopping.
+        let _ = tokio::task::spawn_blocking(move || (0..pieces).for_each(|_| log.scrub())).await;
+    }
+}
+
+/// Tells systemd that the node has started, and then that its protocol still answers. Without systemd
+/// it does nothing.
+pub(super) async fn reassure_systemd(api: Arc<Api>) {
+    // If systemd misses a notice it restarts the node, which is the right answer to that failure too.
+    let _ = sd_notify::notify(&[NotifyState::Ready]);
+    let Some(patience) = sd_notify::watchdog_enabled() else { return };
+    loop {
+        if let Ok(status) = api.status().await {
+            let _ = sd_notify::notify(&[NotifyState::Watchdog, NotifyState::Status(&status.summary)]);
+        }
+        sleep(patience / 4).await;
+    }
+}

@@ -1,0 +1,81 @@
+//! Answers that say what went wrong.
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::header::RETRY_AFTER;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use tidewatch_client::api::{Problem, Reason};
+use tidewatch_store::ReadError;
+
+/// When to try again after any refusal that may pass.
+pub(super) const RETRY_AFTER_S: u32 = 1;
+
+pub(super) type Answer<T> = Result<Json<T>, Failure>;
+
+/// A status code with a [`Problem`] as its body.
+#[derive(Debug)]
+pub(super) struct Failure {
+    code: StatusCode,
+    problem: Problem,
+}
+
+impl Failure {
+    /// The same request will fail again.
+    pub(super) fn lasting(code: StatusCode, error: impl ToString) -> Self {
+        Self { code, problem: Problem { error: error.to_string(), retry: false } }
+    }
+
+    /// The same request may succeed later.
+    pub(super) fn passing(code: StatusCode, error: impl ToString) -> Self {
+        Self { code, problem: Problem { error: error.to_string(), retry: true } }
+    }
+
+    pub(super) fn unavailable(error: impl ToString) -> Self {
+        Self::passing(StatusCode::SERVICE_UNAVAILABLE, error)
+    }
+
+    pub(super) fn not_serving() -> Self {
+        Self::unavailable(Reason::NotReady)
+    }
+
+    pub(super) fn busy() -> Self {
+        Self::unavailable("the node is too busy for this request")
+    }
+}
+
+impl From<ReadError> for Failure {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::NotSealed => Self::passing(StatusCode::NOT_FOUND, error),
+            ReadError::Damaged => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<QueryRejection> for Failure {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::lasting(StatusCode::BAD_REQUEST, rejection)
+    }
+}
+
+impl From<PathRejection> for Failure {
+    fn from(rejection: PathRejection) -> Self {
+        Self::lasting(StatusCode::BAD_REQUEST, rejection)
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        with_status(self.code, self.problem)
+    }
+}
+
+/// A JSON answer. If it is 503 it says when to try again.
+pub(super) fn with_status(code: StatusCode, body: impl serde::Serialize) -> Response {
+    let mut response = (code, Json(body)).into_response();
+    if code == StatusCode::SERVICE_UNAVAILABLE {
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(RETRY_AFTER_S));
+    }
+    response
+}

@@ -1,0 +1,175 @@
+//! The HTTP thread. `tidewatch_client::api` has the API's types, and `docs/api.md` its description.
+
+mod budget;
+mod chores;
+mod failure;
+mod metrics;
+mod read;
+mod server;
+mod status;
+mod submit;
+mod tally;
+
+use std::io;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use futures_util::{Stream, StreamExt};
+use tidewatch_client::api::LINES;
+use tidewatch_proof::{NodeId, NodeSecret, Roster, Seal};
+use tidewatch_store::Reader;
+use tokio::signal::unix::{SignalKind, signal};
+use utoipa::openapi::{Info, OpenApi, Paths};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::budget::Budget;
+use self::failure::Failure;
+use self::server::Door;
+pub use self::status::{DiskCounts, NodeStatus};
+use self::tally::Tally;
+pub use self::tally::Waits;
+use crate::bridge::Bridge;
+use crate::{Clock, Limits, Node};
+
+/// Threads for reads that may go to the disk. They start when needed, and end when idle.
+const DISK_THREADS_MAX: usize = 2;
+/// Connections that the kernel holds until they are accepted, as when every gauge returns at once.
+const BACKLOG: i32 = 1024;
+const OPERATING_MB: u32 = 4;
+
+/// What every handler may use.
+struct Api {
+    me: NodeId,
+    roster: Arc<Roster>,
+    secret: NodeSecret,
+    limits: Limits,
+    data: PathBuf,
+    clock: Clock,
+    log: Reader,
+    bridge: Arc<Bridge>,
+    door: Arc<Door>,
+    tally: Tally,
+}
+
+/// Starts the thread, which ends when the node is stopped, and stops the node on SIGTERM or SIGINT.
+pub(crate) fn spawn(
+    node: &Node,
+    listener: TcpListener,
+    log: Reader,
+    extra: Router,
+) -> io::Result<JoinHandle<()>> {
+    let api = Arc::new(Api {
+        me: node.me,
+        roster: node.roster.clone(),
+        secret: node.secret.clone(),
+        limits: node.config.limits,
+        data: node.config.data.clone(),
+        clock: node.clock.clone(),
+        log,
+        bridge: node.bridge.clone(),
+        door: Arc::new(Door::new(node.config.limits)),
+        tally: Tally::default(),
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(DISK_THREADS_MAX)
+        .thread_name("disk")
+        .build()?;
+
+    rustix::net::listen(&listener, BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    let (listener, mut terminate, mut interrupt) = {
+        let _inside = runtime.enter();
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        (listener, signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
+    };
+    runtime.spawn(server::serve(listener, router(&api, extra), api.door.clone()));
+    runtime.spawn(chores::scrub(api.clone()));
+    runtime.spawn(chores::reassure_systemd(api.clone()));
+
+    let mut stopped = api.bridge.stopped.subscribe();
+    std::thread::Builder::new().name("http".into()).spawn(move || {
+        runtime.block_on(async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+                _ = stopped.wait_for(|&stopped| stopped) => {}
+            }
+        });
+        api.bridge.stop();
+    })
+}
+
+fn router(api: &Arc<Api>, extra: Router) -> Router {
+    Router::from(described_routes(api.limits))
+        .route("/openapi.json", get(async || Json(described_routes(Limits::default()).into_openapi())))
+        .with_state(api.clone())
+        .merge(extra)
+        .fallback(async || Failure::lasting(StatusCode::NOT_FOUND, "no such path: /openapi.json lists them"))
+        .method_not_allowed_fallback(async || {
+            Failure::lasting(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
+        })
+}
+
+/// The routes and their OpenAPI document, from one list so that the two cannot part.
+fn described_routes(limits: Limits) -> OpenApiRouter<Arc<Api>> {
+    let within = |megabytes| from_fn_with_state(Budget::new(megabytes), budget::charge);
+    let submitting = OpenApiRouter::new().routes(routes!(submit::submit));
+    let reading = OpenApiRouter::new()
+        .routes(routes!(read::log))
+        .routes(routes!(read::follow))
+        .routes(routes!(read::receipt))
+        .routes(routes!(read::latest))
+        .routes(routes!(read::sensor))
+        .routes(routes!(read::recent))
+        .routes(routes!(read::consistency))
+        .routes(routes!(read::fresh));
+    let operating = OpenApiRouter::new()
+        .routes(routes!(status::status))
+        .routes(routes!(status::livez))
+        .routes(routes!(status::readyz))
+        .routes(routes!(metrics::metrics));
+
+    let mut info = Info::new("Tidewatch", env!("CARGO_PKG_VERSION"));
+    info.description = Some("One signed, agreed, ordered log. Bytes are hex strings.".into());
+    OpenApiRouter::with_openapi(OpenApi::new(info, Paths::new()))
+        .merge(submitting.route_layer(within(limits.submitting_mb.get())))
+        .merge(reading.route_layer(within(limits.reading_mb.get())))
+        .merge(operating.route_layer(within(OPERATING_MB)))
+}
+
+impl Api {
+    /// The newest seal, if clients may be answered from the log. Every such answer starts here.
+    fn seal(&self) -> Result<Seal, Failure> {
+        self.bridge.is_serving().then(|| self.log.seal()).flatten().ok_or_else(Failure::not_serving)
+    }
+
+    /// Runs a read that may wait for the disk, where it holds up no other client.
+    async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let api = self.clone();
+        tokio::task::spawn_blocking(move || read(&api)).await.map_err(|_| Failure::not_serving())?
+    }
+}
+
+/// An answer of one JSON value a line, each sent as it comes.
+fn lines(values: impl Stream<Item = impl serde::Serialize> + Send + 'static) -> Response {
+    let lines = values.map(|value| {
+        let mut line = serde_json::to_vec(&value)?;
+        line.push(b'\n');
+        Ok::<_, serde_json::Error>(line)
+    });
+    ([(CONTENT_TYPE, LINES)], Body::from_stream(lines)).into_response()
+}

@@ -1,0 +1,215 @@
+//! Reading the sealed log. Each handler starts with [`Api::seal`], which refuses until the node is serving.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use futures_util::{StreamExt, stream};
+use tidewatch_client::api::{
+    Consistency, ConsistencyQuery, FollowQuery, Fresh, FreshQuery, LogQuery, LoggedReading, PAGE_ENTRIES_MAX,
+    Page, Problem, RECENT_READINGS_MAX, Readings, RecentQuery, SensorLast, path,
+};
+use tidewatch_proof::{Entry, Payload, Receipt, Round, SensorId};
+use tidewatch_store::ReadError;
+use tokio::time::timeout;
+use utoipa::IntoResponses;
+
+use super::failure::{Answer, Failure};
+use super::{Api, lines};
+
+/// The store keeps at least this many of the newest entries in memory.
+const RECENT_ENTRIES: u64 = 8_192;
+
+/// What any read may answer instead. It serves only the OpenAPI document.
+#[derive(IntoResponses)]
+#[expect(dead_code)]
+enum Otherwise {
+    /// The request is malformed
+    #[response(status = 400)]
+    Malformed(Problem),
+    /// The node is not serving yet, is too busy, or is mending that part of its log
+    #[response(status = 503, headers(("Retry-After" = u32)))]
+    Unavailable(Problem),
+}
+
+/// Read a stretch of the log, with its proof
+#[utoipa::path(get, path = path::LOG, tag = "read", params(LogQuery), responses(
+    (status = 200, description = "The entries: none if the log ends at or before `from`", body = Page), Otherwise,
+))]
+pub(super) async fn log(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<LogQuery>, QueryRejection>,
+) -> Answer<Page> {
+    let Query(LogQuery { from, limit }) = query?;
+    page(&api, from.unwrap_or(0), limit.unwrap_or(PAGE_ENTRIES_MAX).min(PAGE_ENTRIES_MAX)).await.map(Json)
+}
+
+/// Follow the log from any index
+///
+/// An endless stream of pages, one a line, each starting where the last ended. There is a page for every new
+/// seal, even if it has no entries. While no seal comes, an empty page is sent now and then.
+#[utoipa::path(get, path = path::FOLLOW, tag = "read", params(FollowQuery), responses(
+    (status = 200, description = "The pages", body = Page, content_type = "application/x-ndjson"), Otherwise,
+))]
+pub(super) async fn follow(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<FollowQuery>, QueryRejection>,
+) -> Result<Response, Failure> {
+    let from = query?.from.unwrap_or(api.seal()?.head.size);
+    let first = page(&api, from, PAGE_ENTRIES_MAX).await?;
+    let later = stream::unfold((api, Place::after(&first)), async |(api, place)| {
+        if place.next >= place.size {
+            let mut seals = api.bridge.sealed_round.subscribe();
+            // Running out of time only means an empty page, which keeps the connection from looking idle.
+            let _ = timeout(api.limits.idle() / 3, seals.wait_for(|&round| round > place.round)).await;
+        }
+        // At damage the stream ends, and the follower's next request is told why.
+        let page = page(&api, place.next, PAGE_ENTRIES_MAX).await.ok()?;
+        let place = Place::after(&page);
+        Some((page, (api, place)))
+    });
+    Ok(lines(stream::iter([first]).chain(later)))
+}
+
+/// The receipt of the entry at an index
+#[utoipa::path(get, path = path::RECEIPT, tag = "read", params(("index" = u64, Path)), responses(
+    (status = 200, description = "The receipt, under the newest seal", body = Object),
+    (status = 404, description = "The log is not that long yet", body = Problem), Otherwise,
+))]
+pub(super) async fn receipt(
+    State(api): State<Arc<Api>>,
+    index: Result<Path<u64>, PathRejection>,
+) -> Answer<Receipt> {
+    let Path(index) = index?;
+    api.seal()?;
+    api.on_disk(move |api| Ok(Json(api.log.receipt(index)?))).await
+}
+
+/// Every sensor's newest reading
+#[utoipa::path(get, path = path::LATEST, tag = "read", responses(
+    (status = 200, description = "One for each sensor whose last entry is a reading", body = Readings), Otherwise,
+))]
+pub(super) async fn latest(State(api): State<Arc<Api>>) -> Answer<Readings> {
+    api.seal()?;
+    api.on_disk(|api| {
+        let sensors = (0..).map(SensorId).take(api.roster.sensors().len());
+        let newest: Result<_, _> = sensors.filter_map(|sensor| api.log.latest(sensor).transpose()).collect();
+        Ok(readings(api, newest?))
+    })
+    .await
+}
+
+/// A sensor's last number, with its receipt
+#[utoipa::path(get, path = path::SENSOR, tag = "read", params(("sensor" = u32, Path)), responses(
+    (status = 200, description = "Its last number: 0 if the log holds none", body = SensorLast),
+    (status = 404, description = "The roster has no such sensor", body = Problem), Otherwise,
+))]
+pub(super) async fn sensor(
+    State(api): State<Arc<Api>>,
+    sensor: Result<Path<SensorId>, PathRejection>,
+) -> Answer<SensorLast> {
+    let sensor = known(&api, sensor?.0)?;
+    api.seal()?;
+    api.on_disk(move |api| {
+        let last = api.log.last_number(sensor);
+        let index = if last == 0 { None } else { api.log.find(sensor, last)? };
+        let receipt = index.map(|index| api.log.receipt(index)).transpose()?;
+        Ok(Json(SensorLast { sensor, last, receipt }))
+    })
+    .await
+}
+
+/// A sensor's newest readings
+#[utoipa::path(get, path = path::RECENT, tag = "read", params(("sensor" = u32, Path), RecentQuery), responses(
+    (status = 200, description = "The readings, oldest first", body = Readings),
+    (status = 404, description = "The roster has no such sensor", body = Problem), Otherwise,
+))]
+pub(super) async fn recent(
+    State(api): State<Arc<Api>>,
+    sensor: Result<Path<SensorId>, PathRejection>,
+    query: Result<Query<RecentQuery>, QueryRejection>,
+) -> Answer<Readings> {
+    let limit = query?.limit.unwrap_or(RECENT_READINGS_MAX).min(RECENT_READINGS_MAX);
+    let sensor = known(&api, sensor?.0)?;
+    api.seal()?;
+    api.on_disk(move |api| Ok(readings(api, api.log.recent(sensor, limit as usize)?))).await
+}
+
+/// The proof that the log at one size is a prefix of the log at another
+#[utoipa::path(get, path = path::CONSISTENCY, tag = "read", params(ConsistencyQuery), responses(
+    (status = 200, description = "The proof", body = Consistency),
+    (status = 404, description = "The log is not that long yet, or `from` is past `to`", body = Problem), Otherwise,
+))]
+pub(super) async fn consistency(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<ConsistencyQuery>, QueryRejection>,
+) -> Answer<Consistency> {
+    let Query(ConsistencyQuery { from, to }) = query?;
+    let seal = api.seal()?;
+    if to.is_some_and(|to| from > to) {
+        return Err(Failure::lasting(StatusCode::NOT_FOUND, "there is no such proof: `from` is past `to`"));
+    }
+    let to = to.unwrap_or(seal.head.size);
+    if from.max(to) > seal.head.size {
+        return Err(ReadError::NotSealed.into());
+    }
+    api.on_disk(move |api| Ok(Json(Consistency { from, to, proof: api.log.consistency(from, to)?, seal })))
+        .await
+}
+
+/// The node's newest seal, signed together with a nonce
+#[utoipa::path(get, path = path::FRESH, tag = "read", params(FreshQuery), responses(
+    (status = 200, description = "The node's signed word", body = Fresh), Otherwise,
+))]
+pub(super) async fn fresh(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<FreshQuery>, QueryRejection>,
+) -> Answer<Fresh> {
+    let nonce = query?.nonce;
+    Ok(Json(Fresh::sign(&api.roster.charter(), api.me, &api.secret, &nonce, api.seal()?)))
+}
+
+/// How far a follower has come, and the seal that it was last sent.
+struct Place {
+    next: u64,
+    size: u64,
+    round: Round,
+}
+
+impl Place {
+    fn after(page: &Page) -> Self {
+        Self {
+            next: page.from + page.entries.len() as u64,
+            size: page.seal.head.size,
+            round: page.seal.head.round,
+        }
+    }
+}
+
+async fn page(api: &Arc<Api>, from: u64, limit: u32) -> Result<Page, Failure> {
+    let seal = api.seal()?;
+    if from >= seal.head.size || limit == 0 {
+        return Ok(Page { from, entries: Vec::new(), proof: Vec::new(), seal });
+    }
+    let read = move |api: &Api| {
+        let excerpt = api.log.range(from..from + u64::from(limit))?;
+        Ok(Page { from, entries: excerpt.entries, proof: excerpt.proof, seal: excerpt.seal })
+    };
+    if seal.head.size - from <= RECENT_ENTRIES { read(api) } else { api.on_disk(read).await }
+}
+
+fn known(api: &Api, sensor: SensorId) -> Result<SensorId, Failure> {
+    let unknown = || Failure::lasting(StatusCode::NOT_FOUND, "the roster has no such sensor");
+    api.roster.sensor(sensor).map(|_| sensor).ok_or_else(unknown)
+}
+
+fn readings(api: &Api, entries: Vec<(u64, Entry)>) -> Json<Readings> {
+    let readings = entries.into_iter().filter_map(|(index, entry)| match entry.payload() {
+        Payload::Reading(reading) => Some(LoggedReading { index, reading }),
+        Payload::Gap(_) => None,
+    });
+    Json(Readings { size: api.log.size(), readings: readings.collect() })
+}

@@ -1,0 +1,150 @@
+//! How the node is doing. Nothing here is worked out until someone asks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use tidewatch_client::api::{self, Problem, path};
+use tidewatch_protocol::Phase;
+use tokio::time::timeout;
+use utoipa::ToSchema;
+
+use super::failure::{Answer, Failure};
+use super::{Api, Waits};
+use crate::bridge::Request;
+use crate::{Condition, Counts};
+
+/// A protocol thread that takes longer than this to answer is taken to be stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// All that a node says of itself. None of it can be checked.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// The part that clients rely on.
+    #[serde(flatten)]
+    pub status: api::Status,
+    /// Its state in a word.
+    pub condition: Condition,
+    /// The same in a sentence or two.
+    pub summary: String,
+    /// The valley's name.
+    pub valley: String,
+    /// The version of the node's program.
+    pub version: String,
+    /// The nodes in the roster.
+    pub nodes: usize,
+    /// How many of them make a quorum.
+    pub quorum: usize,
+    /// How many more live nodes could be lost: below 0, there is no quorum.
+    pub margin: i64,
+    /// Its wall clock, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// Time since its start.
+    pub uptime_ms: u64,
+    /// How long entries have waited here; null if none was saved in the last minute.
+    pub waits: Option<Waits>,
+    /// The protocol's own picture: rounds, authors, live peers, the DAG.
+    #[schema(value_type = Object)]
+    pub protocol: tidewatch_protocol::Status,
+    /// Its traffic.
+    pub counts: Counts,
+    /// Its disk.
+    pub disk: DiskCounts,
+}
+
+/// What a node's store has done since its start. A piece is 512 entries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskCounts {
+    /// Bytes written, to journal and log.
+    pub written_bytes: u64,
+    /// Bytes of entries added to the log.
+    pub logged_bytes: u64,
+    /// Syncs.
+    pub syncs: u64,
+    /// Pieces read back and checked.
+    pub scrubbed_pieces: u64,
+    /// Pieces that are damaged now.
+    pub damaged_pieces: u64,
+    /// Pieces that were damaged, and have been fetched again.
+    pub mended_pieces: u64,
+}
+
+/// The node's status
+///
+/// It is answered in every condition, also while the node starts or catches up.
+#[utoipa::path(get, path = path::STATUS, tag = "operate", responses(
+    (status = 200, description = "The status", body = NodeStatus),
+    (status = 503, description = "The node is stuck, or too busy", body = Problem),
+))]
+pub(super) async fn status(State(api): State<Arc<Api>>) -> Answer<NodeStatus> {
+    api.status().await.map(Json)
+}
+
+/// Liveness: does the protocol's thread answer?
+///
+/// A restart is no cure for a lost quorum, so this does not fail for want of one.
+#[utoipa::path(get, path = "/livez", tag = "operate", responses(
+    (status = 200, description = "It answers", body = String),
+    (status = 503, description = "It is stuck, or too busy", body = Problem),
+))]
+pub(super) async fn livez(State(api): State<Arc<Api>>) -> Result<&'static str, Failure> {
+    api.status().await.map(|_| "live\n")
+}
+
+/// Readiness: is the node serving, and its log fresh?
+#[utoipa::path(get, path = "/readyz", tag = "operate", responses(
+    (status = 200, description = "It is healthy", body = String),
+    (status = 503, description = "It is not, and this says why", body = Problem),
+))]
+pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str, Failure> {
+    match api.status().await? {
+        NodeStatus { condition: Condition::Healthy, .. } => Ok("ready\n"),
+        NodeStatus { summary, .. } => Err(Failure::unavailable(summary)),
+    }
+}
+
+impl Api {
+    pub(super) async fn status(&self) -> Result<NodeStatus, Failure> {
+        let stuck = |_| Failure::unavailable("the protocol's thread does not answer: check the node's disk");
+        let snapshot = timeout(STUCK_AFTER, self.bridge.ask(Request::Snapshot)).await.map_err(stuck)?;
+        let snapshot = snapshot.ok_or_else(Failure::busy)?;
+
+        let charter = self.roster.charter();
+        let mut protocol = snapshot.status.clone();
+        protocol.equivocating_sensors = self.tally.equivocators_with(&protocol.equivocating_sensors);
+        let condition = Condition::of(&protocol, &charter);
+        let health = self.log.health();
+        Ok(NodeStatus {
+            status: api::Status {
+                node: self.me,
+                network: charter.network,
+                serving: protocol.phase == Phase::Serving,
+                log_size: protocol.log_size,
+                sealed_round: protocol.sealed_round,
+                seal_age_ms: protocol.seal_age_ms,
+            },
+            condition,
+            summary: condition.explain(&protocol, &charter),
+            valley: self.roster.name().into(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            nodes: charter.nodes,
+            quorum: charter.quorum(),
+            margin: protocol.live.len() as i64 - charter.quorum() as i64,
+            time_ms: self.clock.wall_ms(),
+            uptime_ms: self.clock.now().as_millis() as u64,
+            waits: self.tally.waits(),
+            protocol,
+            counts: snapshot.counts.clone(),
+            disk: DiskCounts {
+                written_bytes: health.bytes_written,
+                logged_bytes: health.bytes_logged,
+                syncs: health.syncs,
+                scrubbed_pieces: health.scrubbed_pieces,
+                damaged_pieces: health.damaged_pieces,
+                mended_pieces: health.mended_pieces,
+            },
+        })
+    }
+}

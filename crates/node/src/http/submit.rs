@@ -1,0 +1,230 @@
+//! From a submitted entry to its receipt.
+//!
+//! The engine only ever says "waiting" or "refused". "Saved" comes from the sealed log alone, by the same
+//! look-up whether the entry was sealed a moment or a year ago.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::header::ACCEPT;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use futures_util::{StreamExt, stream};
+use tidewatch_client::api::{
+    BODY_BYTES_MAX, Inclusion, LINES, Outcome, Problem, RUN_ENTRIES_MAX, Reason, Submission, SubmitQuery,
+    Submitted, WAIT_MS_DEFAULT, WAIT_MS_MAX, path,
+};
+use tidewatch_proof::{Entry, Seal};
+use tidewatch_protocol::Refusal;
+use tidewatch_store::ReadError;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::failure::{Failure, RETRY_AFTER_S, with_status};
+use super::{Api, lines};
+use crate::bridge::Request;
+
+/// Submit entries, and wait for their receipts
+///
+/// Handing in the same entries again is harmless, and gives their receipts however old they are. The status
+/// code follows the worst outcome. With `Accept: application/x-ndjson` it is always 200, and the answer comes
+/// as lines: one at once, and one whenever more entries are settled.
+#[utoipa::path(post, path = path::SUBMIT, tag = "submit", params(SubmitQuery), request_body = Submission, responses(
+    (status = 200, description = "All are saved", content((Submitted = "application/json"), (Submitted = "application/x-ndjson"))),
+    (status = 202, description = "Some are still waiting: keep them, and ask again", body = Submitted),
+    (status = 400, description = "The request is malformed", body = Problem),
+    (status = 408, description = "The body came too slowly", body = Problem),
+    (status = 413, description = "The body is too large", body = Problem),
+    (status = 422, description = "Some are refused for good", body = Submitted),
+    (status = 503, description = "Some are refused for now (a `Submitted`), or the node is too busy to read the request (a `Problem`)",
+        body = Object, headers(("Retry-After" = u32))),
+))]
+pub(super) async fn submit(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<SubmitQuery>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Failure> {
+    let wait = Duration::from_millis(query?.wait_ms.unwrap_or(WAIT_MS_DEFAULT).min(WAIT_MS_MAX).into());
+    // A connection that is silent for too long is closed, so the body and the wait must both fit in that time.
+    let (patience, wait) = (api.limits.idle() / 5, wait.min(api.limits.idle() * 3 / 4));
+    let entries = read_entries(body, patience).await?;
+    let mut run = Run::hand_in(api, entries, wait).await;
+
+    if headers
+        .get(ACCEPT)
+        .and_then(|accept| accept.to_str().ok())
+        .is_some_and(|accept| accept.contains(LINES))
+    {
+        let first = run.answer().await;
+        let later = stream::unfold(run, async |mut run| {
+            if run.more_settled().await { Some((run.answer().await, run)) } else { None }
+        });
+        return Ok(lines(stream::iter([first]).chain(later)));
+    }
+    while run.more_settled().await {}
+    let answer = run.answer().await;
+    Ok(with_status(StatusCode::from_u16(answer.status_code()).expect("it is a status code"), answer))
+}
+
+async fn read_entries(body: Body, patience: Duration) -> Result<Vec<Entry>, Failure> {
+    let too_slow = |_| Failure::passing(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
+    let too_large = |_| {
+        Failure::lasting(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            format!("a body holds {BODY_BYTES_MAX} bytes at most"),
+        )
+    };
+    let malformed = |problem: String| Failure::lasting(StatusCode::BAD_REQUEST, problem);
+
+    let bytes =
+        timeout(patience, to_bytes(body, BODY_BYTES_MAX)).await.map_err(too_slow)?.map_err(too_large)?;
+    let Submission { entries } =
+        serde_json::from_slice(&bytes).map_err(|error| malformed(error.to_string()))?;
+    if !(1..=RUN_ENTRIES_MAX).contains(&entries.len()) {
+        return Err(malformed(format!("a submission holds 1 to {RUN_ENTRIES_MAX} entries")));
+    }
+    Ok(entries)
+}
+
+/// One submission, for as long as its client waits.
+struct Run {
+    api: Arc<Api>,
+    entries: Vec<(Entry, Standing)>,
+    arrived: Instant,
+    deadline: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Waiting,
+    Refused(Reason),
+    /// Its number was in the sealed log when it came, perhaps from long ago.
+    LoggedBefore,
+    /// Its number was sealed while it waited, so the store has it in memory.
+    LoggedSince,
+}
+
+impl Run {
+    async fn hand_in(api: Arc<Api>, entries: Vec<Entry>, wait: Duration) -> Self {
+        let arrived = Instant::now();
+        let serving = api.seal().is_ok();
+        let standing = |entry: &Entry| match serving {
+            false => Standing::Refused(Reason::NotReady),
+            true if is_logged(&api, entry) => Standing::LoggedBefore,
+            true => Standing::Waiting,
+        };
+        let mut entries: Vec<_> =
+            entries.into_iter().map(|entry| (entry.clone(), standing(&entry))).collect();
+
+        let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
+        if !new.is_empty() {
+            let handed = new.iter().map(|(entry, _)| entry.clone()).collect();
+            let answers = api.bridge.ask(|reply| Request::Submit(handed, reply)).await;
+            let answers = answers.unwrap_or_else(|| vec![Err(Refusal::Overloaded); new.len()]);
+            for ((_, standing), answer) in new.into_iter().zip(answers) {
+                *standing = answer.err().and_then(reason).map_or(Standing::Waiting, Standing::Refused);
+            }
+        }
+        for (_, standing) in &entries {
+            api.tally.note_submitted(if let Standing::Refused(reason) = *standing {
+                Some(reason)
+            } else {
+                None
+            });
+        }
+        Self { api, entries, arrived, deadline: arrived + wait }
+    }
+
+    /// Waits until the log holds the number of one more entry. False if none is left, or time is up.
+    async fn more_settled(&mut self) -> bool {
+        // Subscribed before the first look, so that no seal can slip between the two.
+        let mut growth = self.api.bridge.sealed_size.subscribe();
+        while self.entries.iter().any(|(_, standing)| *standing == Standing::Waiting) {
+            let mut settled = false;
+            for (entry, standing) in &mut self.entries {
+                if *standing == Standing::Waiting && is_logged(&self.api, entry) {
+                    (*standing, settled) = (Standing::LoggedSince, true);
+                    self.api.tally.note_wait(self.arrived.elapsed());
+                }
+            }
+            if settled {
+                return true;
+            }
+            if timeout_at(self.deadline, growth.changed()).await.is_err() {
+                break;
+            }
+        }
+        false
+    }
+
+    async fn answer(&self) -> Submitted {
+        if self.entries.iter().all(|(_, standing)| *standing != Standing::LoggedBefore) {
+            return answer(&self.api, &self.entries);
+        }
+        let entries = self.entries.clone();
+        let answered = self.api.on_disk(move |api| Ok(answer(api, &entries))).await;
+        answered
+            .unwrap_or_else(|_| submitted(vec![Outcome::refused(Reason::NotReady); self.entries.len()], None))
+    }
+}
+
+fn is_logged(api: &Api, entry: &Entry) -> bool {
+    entry.number() <= api.log.last_number(entry.sensor())
+}
+
+/// `None` if the log will give the answer.
+fn reason(refusal: Refusal) -> Option<Reason> {
+    match refusal {
+        Refusal::AlreadyLogged => None,
+        Refusal::UnknownSensor => Some(Reason::UnknownSensor),
+        Refusal::BadSignature => Some(Reason::BadSignature),
+        Refusal::TooFarAhead { .. } => Some(Reason::TooFarAhead),
+        Refusal::Overloaded => Some(Reason::Overloaded),
+        Refusal::NotReady => Some(Reason::NotReady),
+    }
+}
+
+fn answer(api: &Api, entries: &[(Entry, Standing)]) -> Submitted {
+    // Taken after the standings were, so it covers every entry that they call logged.
+    let seal = api.seal().ok();
+    let outcomes = entries.iter().map(|(entry, standing)| match *standing {
+        Standing::Waiting => Outcome::Waiting,
+        Standing::Refused(reason) => Outcome::refused(reason),
+        Standing::LoggedBefore | Standing::LoggedSince => {
+            // Damage is the same to a client as a node that is not ready: it should ask another.
+            let outcome = seal.as_ref().and_then(|seal| look_up(api, entry, seal).ok());
+            outcome.unwrap_or_else(|| Outcome::refused(Reason::NotReady))
+        }
+    });
+    submitted(outcomes.collect(), seal)
+}
+
+/// What the log says of an entry whose number it holds.
+fn look_up(api: &Api, entry: &Entry, seal: &Seal) -> Result<Outcome, ReadError> {
+    let index = api.log.find(entry.sensor(), entry.number())?.ok_or(ReadError::NotSealed)?;
+    let (logged, path) = api.log.inclusion(index, seal.head.size)?;
+    if logged != *entry {
+        // The engine may never have seen this one. Unchecked, anyone could frame a sensor as two-faced.
+        if !api.roster.check_entries(std::slice::from_ref(entry)) {
+            return Ok(Outcome::refused(Reason::BadSignature));
+        }
+        if !logged.is_gap() && !entry.is_gap() && logged.payload_bytes() != entry.payload_bytes() {
+            api.tally.note_equivocation(entry.sensor());
+        }
+    }
+    Ok(Outcome::from_log(entry, Inclusion { entry: logged, index, path }))
+}
+
+fn submitted(outcomes: Vec<Outcome>, seal: Option<Seal>) -> Submitted {
+    let has_path =
+        |outcome: &Outcome| matches!(outcome, Outcome::Saved(_) | Outcome::Refused { logged: Some(_), .. });
+    let may_retry = outcomes.iter().any(|outcome| matches!(outcome, Outcome::Refused { retry: true, .. }));
+    Submitted {
+        seal: seal.filter(|_| outcomes.iter().any(has_path)),
+        retry_after_ms: may_retry.then_some(RETRY_AFTER_S * 1000),
+        outcomes,
+    }
+}

@@ -1,0 +1,30 @@
+//! A Tidewatch node: a socket, a clock, a disk and an HTTP API around the protocol.
+//!
+//! The protocol has one thread to itself (`driver`), and HTTP has another (`http`). They meet in two
+//! places only. Entries go to the protocol over the `bridge`; receipts and all else that clients learn
+//! are read from the store's sealed log. So no client can be told more than a quorum has signed.
+
+mod bridge;
+mod clock;
+mod condition;
+mod config;
+mod diary;
+mod driver;
+mod error;
+mod http;
+pub mod install;
+mod layout;
+mod node;
+mod transport;
+
+pub use bridge::Stop;
+pub use clock::Clock;
+pub use condition::{Condition, STALE_MS};
+pub use config::{Config, HTTP_DEFAULT, Limits};
+pub use diary::init_logging;
+pub use driver::Counts;
+pub use error::{Error, Result};
+pub use http::{DiskCounts, NodeStatus, Waits};
+pub use layout::{Layout, free_addresses};
+pub use node::{Node, Parts};
+pub use transport::{Transport, Udp};

@@ -1,0 +1,152 @@
+//! Putting a node together from its parts, and running it.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidewatch_proof::{NodeId, NodeSecret, Roster, secret_file};
+use tidewatch_protocol::{Engine, RosterKeys, Setup};
+use tidewatch_store::{Disk, FolderDisk, Reader, Store};
+use tracing::{info, warn};
+
+use crate::bridge::Bridge;
+use crate::driver::Driver;
+use crate::{Clock, Config, Error, Result, Stop, Transport, Udp, http};
+
+/// A node that knows who it is, and has opened nothing yet.
+///
+/// ```no_run
+/// # use tidewatch_node::{Node, Parts};
+/// let node = Node::load("node.toml".as_ref())?;
+/// let transport = node.bind()?;
+/// let (engine, log) = node.start(node.disk()?)?;
+/// node.run(Parts::new(Box::new(transport), engine, log))?;
+/// # Ok::<(), tidewatch_node::Error>(())
+/// ```
+pub struct Node {
+    /// Its config.
+    pub config: Config,
+    /// Its valley.
+    pub roster: Arc<Roster>,
+    /// Its place in the roster.
+    pub me: NodeId,
+    /// Its keys.
+    pub secret: NodeSecret,
+    /// The time that its engine and its transport are told.
+    pub clock: Clock,
+    /// Secret randomness for its engine.
+    pub entropy: [u8; 32],
+    pub(crate) bridge: Arc<Bridge>,
+}
+
+/// What a node runs on. Each part can be wrapped or replaced.
+pub struct Parts {
+    /// The way to its peers.
+    pub transport: Box<dyn Transport>,
+    /// The protocol.
+    pub engine: Box<dyn Engine>,
+    /// The log that the engine writes.
+    pub log: Reader,
+    /// Served beside the node's own routes.
+    pub routes: axum::Router,
+}
+
+impl Node {
+    /// Reads a config file, and the secret and the roster that it names.
+    pub fn load(config: &Path) -> Result<Self> {
+        let config = Config::load(config)?;
+        let secret = NodeSecret::from_seed(secret_file::read(&config.secret).map_err(Error::Secret)?);
+        let roster = Roster::load_remembering(&config.roster, &memo_path(&config.roster))
+            .map_err(Error::file(&config.roster))?;
+        Self::new(config, Arc::new(roster), secret)
+    }
+
+    /// The node of `roster` that holds `secret`.
+    pub fn new(config: Config, roster: Arc<Roster>, secret: NodeSecret) -> Result<Self> {
+        let me = roster.find_node(&secret.public()).ok_or(Error::NotInRoster)?;
+        let bridge = Arc::new(Bridge::new().map_err(Error::System)?);
+        Ok(Self { config, roster, me, secret, clock: Clock::start(), entropy: rand::random(), bridge })
+    }
+
+    /// Opens its socket.
+    pub fn bind(&self) -> Result<Udp> {
+        let peers: Vec<_> = self.roster.nodes().iter().map(|node| node.udp).collect();
+        let address = self.config.udp.unwrap_or(peers[self.me.index()]);
+        Udp::bind(address, peers).map_err(|cause| Error::Listen { key: "udp", address, cause })
+    }
+
+    /// Opens and locks its data folder.
+    pub fn disk(&self) -> Result<FolderDisk> {
+        FolderDisk::open(&self.config.data).map_err(Error::file(&self.config.data))
+    }
+
+    /// What its engine is given at the start.
+    pub fn setup(&self) -> Setup {
+        Setup {
+            charter: self.roster.charter(),
+            me: self.me,
+            keys: Arc::new(RosterKeys::new(self.roster.clone(), self.secret.clone())),
+            entropy: self.entropy,
+            trust_lost_journal: self.config.trust_lost_journal,
+        }
+    }
+
+    /// Recovers what is on `disk`, and starts the protocol on it.
+    pub fn start(&self, disk: impl Disk + 'static) -> Result<(Box<dyn Engine>, Reader)> {
+        let (store, recovered) =
+            Store::open(disk, &self.roster.charter(), self.me).map_err(Error::file(&self.config.data))?;
+        drop((store, recovered));
+        Err(Error::System(std::io::Error::other("this build has no protocol")))
+    }
+
+    /// A handle that stops this node.
+    pub fn stopper(&self) -> Stop {
+        Stop(self.bridge.clone())
+    }
+
+    /// Runs the protocol on this thread and HTTP on another, until SIGTERM, SIGINT, a [`Stop`] or an error.
+    ///
+    /// There is nothing to put away at the end: all that matters was synced before anyone heard of it.
+    pub fn run(self, parts: Parts) -> Result<()> {
+        allow_all_descriptors();
+        let address = self.config.http;
+        let listener =
+            TcpListener::bind(address).map_err(|cause| Error::Listen { key: "http", address, cause })?;
+        let http = http::spawn(&self, listener, parts.log.clone(), parts.routes).map_err(Error::System)?;
+
+        info!("Node {} of {} has started, with its API at http://{address}", self.me, self.roster.name());
+        if self.config.trust_lost_journal {
+            warn!(
+                "`trust_lost_journal` is set, which risks a fork. Remove it as soon as this node is serving."
+            );
+        }
+        let outcome = Driver::new(&self, parts.transport, parts.engine, parts.log).run();
+
+        self.bridge.set_serving(false);
+        self.bridge.stop();
+        if let Err(panic) = http.join() {
+            std::panic::resume_unwind(panic);
+        }
+        outcome
+    }
+}
+
+impl Parts {
+    /// With no extra routes.
+    pub fn new(transport: Box<dyn Transport>, engine: Box<dyn Engine>, log: Reader) -> Self {
+        Self { transport, engine, log, routes: axum::Router::new() }
+    }
+}
+
+/// Where it is noted that a roster's keys have been checked: beside the roster, and so as well guarded.
+pub(crate) fn memo_path(roster: &Path) -> PathBuf {
+    roster.with_extension("checked")
+}
+
+/// The usual soft limit is 1,024 descriptors. Clients' connections must not use up those that the store needs.
+fn allow_all_descriptors() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If this is refused, the node serves as many clients as it can.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

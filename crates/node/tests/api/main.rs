@@ -1,0 +1,8 @@
+//! The node's runtime, store and HTTP, around an engine that a test can steer.
+#![allow(clippy::unwrap_used)]
+
+mod limits;
+mod operate;
+mod read;
+mod rig;
+mod submit;

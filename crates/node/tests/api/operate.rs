@@ -1,0 +1,102 @@
+use std::net::UdpSocket;
+use std::sync::Arc;
+
+use tidewatch_client::api::Problem;
+use tidewatch_node::Condition;
+use tidewatch_proof::NodeId;
+use tidewatch_protocol::link::Links;
+use tidewatch_protocol::{Phase, Status};
+
+use crate::rig::{PATIENCE, Rig, decode, until, well};
+
+#[test]
+fn status_and_readiness_say_plainly_what_is_wrong() {
+    let rig = Rig::serving();
+    rig.script().sealing = false;
+    assert_eq!((rig.status().condition, rig.status().margin), (Condition::Healthy, 1));
+    assert_eq!(rig.get("/readyz").status(), 200);
+
+    let asking = |peers_lost| Status { phase: Phase::Asking, journal_lost: true, peers_lost, ..well() };
+    for (status, condition, words) in [
+        (Status { seal_age_ms: 12_400, ..well() }, Condition::Stale, "stale: no seal for 12 s"),
+        (asking(0), Condition::Asking, "0 of the 3 answers"),
+        (asking(1), Condition::JournalsLost, "Too many journals are lost: 2, where the valley can spare 1"),
+        (
+            Status { phase: Phase::CatchingUp, log_size: 999, sealed_size: 1000, ..well() },
+            Condition::CatchingUp,
+            "999 of 1000 entries (99%)",
+        ),
+    ] {
+        rig.script().status = status;
+        assert_eq!(rig.status().condition, condition);
+        let (code, problem) = decode::<Problem>(rig.get("/readyz"));
+        assert!(code == 503 && problem.error.contains(words), "{problem:?}");
+        assert_eq!(rig.get("/livez").status(), 200);
+    }
+}
+
+#[test]
+fn a_stuck_protocol_fails_liveness() {
+    let rig = Rig::serving();
+    let _stuck = rig.script();
+    assert_eq!(rig.get("/livez").status(), 503);
+}
+
+#[test]
+fn a_full_disk_stops_the_node_with_advice() {
+    let mut rig = Rig::serving();
+    rig.disk.set_capacity(Some(0));
+    let entry = rig.reading(0, 1, 0);
+    rig.script().waiting.push(entry);
+    let message = rig.outcome().unwrap_err().to_string();
+    assert!(message.contains("Free some space") && message.contains("start the node again"), "{message}");
+    assert!(std::net::TcpStream::connect(rig.address).is_err());
+}
+
+#[test]
+fn only_a_peers_datagrams_reach_the_engine_and_the_rest_are_counted() {
+    let rig = Rig::serving();
+    let roster = Arc::new(rig.valley.roster.clone());
+    let socket = UdpSocket::bind(roster.nodes()[2].udp).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut links = Links::new(roster, NodeId(2), rig.valley.nodes[2].clone());
+    let mut true_one = Vec::new();
+    links.wrap(NodeId(0), b"hello", &mut true_one);
+    let tampered = [&true_one[..], b"!"].concat();
+    for datagram in [&[][..], &[0xff; 9_000], &tampered, &true_one] {
+        socket.send_to(datagram, rig.address).unwrap();
+    }
+
+    let mut buffer = [0; 1500];
+    let length = socket.recv(&mut buffer).unwrap();
+    assert_eq!(links.unwrap(&buffer[..length]), Ok((NodeId(0), &b"hello"[..])));
+    until(|| rig.status().counts.received_datagrams == 4);
+    let counts = rig.status().counts;
+    assert_eq!((counts.rejected.values().sum::<u64>(), counts.sent_datagrams), (3, 1));
+}
+
+#[test]
+fn alerts_and_dashboard_use_only_metrics_that_exist() {
+    let rig = Rig::serving();
+    rig.submit(&[rig.reading(0, 1, 0)], 30_000);
+    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"junk", rig.address).unwrap();
+    until(|| !rig.status().counts.rejected.is_empty());
+    let metrics = rig.get("/metrics").into_body().read_to_string().unwrap();
+    assert!(metrics.contains("\ntidewatch_wait_seconds_count 1\n"), "{metrics}");
+
+    let words = |text: &str| -> Vec<String> {
+        let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+        words
+            .filter(|word| word.starts_with("tidewatch_") || word.starts_with("process_"))
+            .map(Into::into)
+            .collect()
+    };
+    let served = words(&metrics);
+    for file in
+        [include_str!("../../../../deploy/alerts.yml"), include_str!("../../../../deploy/dashboard.json")]
+    {
+        let used = words(file);
+        assert!(used.len() > 10);
+        used.iter().for_each(|name| assert!(served.contains(name), "{name} is not served"));
+    }
+}

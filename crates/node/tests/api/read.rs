@@ -1,0 +1,129 @@
+use tidewatch_client::api::{Consistency, Fresh, Outcome, Page, Problem, Readings, Reason, SensorLast};
+use tidewatch_proof::{Entry, Receipt, merkle};
+use tidewatch_protocol::Phase;
+
+use crate::rig::{Rig, decode, lines, until};
+
+fn check(rig: &Rig, page: &Page) {
+    page.seal.verify(&rig.valley.roster).unwrap();
+    let (leaves, head) = (page.entries.iter().map(Entry::leaf).collect::<Vec<_>>(), page.seal.head);
+    assert!(
+        leaves.is_empty() || merkle::verify_range(page.from, &leaves, &page.proof, head.size, &head.root)
+    );
+}
+
+#[test]
+fn any_stretch_of_the_log_comes_with_its_proof() {
+    let rig = Rig::serving();
+    let entries = rig.fill(10_000);
+    for (query, expected) in [
+        ("", 0..2048),
+        ("?from=7&limit=5", 7..12),
+        ("?from=9990&limit=4000000000", 9990..10_000),
+        ("?from=3&limit=0", 0..0),
+        ("?from=18446744073709551615", 0..0),
+    ] {
+        let (_, page) = decode::<Page>(rig.get(&format!("/v1/log{query}")));
+        assert_eq!(page.entries, entries[expected], "{query}");
+        check(&rig, &page);
+    }
+}
+
+#[test]
+fn a_follower_gets_every_entry_once_through_history_and_on() {
+    let rig = Rig::serving();
+    let mut expected = rig.fill(5_000).split_off(10);
+    let mut pages = lines::<Page>(rig.get("/v1/follow?from=10"));
+    let mut ahead = lines::<Page>(rig.get("/v1/follow?from=5001"));
+    let later = [rig.reading(1, 1, 0), rig.reading(1, 2, 0)];
+    rig.submit(&later, 0);
+    expected.extend(later.clone());
+
+    let mut seen = Vec::new();
+    while seen.len() < expected.len() {
+        let page = pages.next().unwrap();
+        assert_eq!(page.from, 10 + seen.len() as u64);
+        check(&rig, &page);
+        seen.extend(page.entries);
+    }
+    assert_eq!(seen, expected);
+    assert_eq!(ahead.find(|page| !page.entries.is_empty()).unwrap().entries, later[1..]);
+    assert!(pages.next().unwrap().seal.head.round < pages.next().unwrap().seal.head.round);
+}
+
+#[test]
+fn sensors_receipts_and_proofs_can_be_looked_up() {
+    let rig = Rig::serving();
+    let roster = &rig.valley.roster;
+    let entries = rig.fill(9);
+
+    let (_, last) = decode::<SensorLast>(rig.get("/v1/sensors/0"));
+    assert_eq!((last.last, &last.receipt.unwrap().entry), (9, &entries[8]));
+    let (_, silent) = decode::<SensorLast>(rig.get("/v1/sensors/1"));
+    assert_eq!((silent.last, silent.receipt), (0, None));
+    let indices =
+        |path| decode::<Readings>(rig.get(path)).1.readings.iter().map(|r| r.index).collect::<Vec<_>>();
+    assert_eq!(indices("/v1/sensors"), [8]);
+    assert_eq!(indices("/v1/sensors/0/readings?limit=3"), [6, 7, 8]);
+
+    let (_, receipt) = decode::<Receipt>(rig.get("/v1/receipts/4"));
+    assert_eq!((receipt.verify(roster), &receipt.entry), (Ok(()), &entries[4]));
+    let (_, Consistency { proof, seal, .. }) = decode(rig.get("/v1/consistency?from=3"));
+    let old_root = merkle::root(&entries[..3].iter().map(Entry::leaf).collect::<Vec<_>>());
+    assert!(merkle::verify_consistency(3, &old_root, &proof, 9, &seal.head.root));
+    assert!(
+        decode::<Fresh>(rig.get(&format!("/v1/fresh?nonce={}", hex::encode([5; 32]))))
+            .1
+            .answers(roster, &[5; 32])
+    );
+
+    for (path, code) in [
+        ("/v1/receipts/9", 404),
+        ("/v1/receipts/-1", 400),
+        ("/v1/sensors/3", 404),
+        ("/v1/consistency?from=10", 404),
+        ("/v1/consistency?from=5&to=4", 404),
+        ("/v1/fresh?nonce=00", 400),
+        ("/v1/entries", 405),
+        ("/v2", 404),
+    ] {
+        assert_eq!(decode::<Problem>(rig.get(path)).0, code, "{path}");
+    }
+}
+
+#[test]
+fn nothing_from_the_log_is_served_before_the_node_is_level() {
+    let rig = Rig::serving();
+    let entries = rig.fill(3);
+    let fresh = format!("fresh?nonce={}", hex::encode([0; 32]));
+    let paths =
+        ["log", "follow", "follow?from=0", "receipts/0", "sensors", "sensors/0", "sensors/0/readings"];
+    for phase in [Phase::Asking, Phase::CatchingUp, Phase::Rejoining] {
+        rig.script().status.phase = phase;
+        until(|| rig.get("/v1/log").status() == 503);
+        for path in paths.into_iter().chain(["consistency?from=1", &fresh]) {
+            let response = rig.get(&format!("/v1/{path}"));
+            assert_eq!(response.headers()["retry-after"], "1", "{path}");
+            assert!(matches!(decode(response), (503, Problem { retry: true, .. })), "{path}");
+        }
+        assert_eq!(rig.submit(&entries[..1], 0).1.outcomes, [Outcome::refused(Reason::NotReady)]);
+
+        rig.script().status.phase = Phase::Serving;
+        until(|| rig.get("/v1/log").status() == 200);
+    }
+}
+
+#[test]
+fn rot_is_found_unasked_and_never_served() {
+    let rig = Rig::serving();
+    let entries = rig.fill(20_000);
+    let (file, _) = rig.disk.files().into_iter().find(|(name, _)| name.ends_with(".entries")).unwrap();
+    rig.disk.flip(&file, 2_000);
+
+    until(|| rig.status().disk.damaged_pieces == 1);
+    for path in ["/v1/log?from=0", "/v1/follow?from=0", "/v1/receipts/20"] {
+        assert!(matches!(decode(rig.get(path)), (503, Problem { retry: true, .. })), "{path}");
+    }
+    assert_eq!(rig.submit(&entries[20..21], 0).1.outcomes, [Outcome::refused(Reason::NotReady)]);
+    assert_eq!(decode::<Page>(rig.get("/v1/log?from=512&limit=9")).1.entries, entries[512..521]);
+}

@@ -1,0 +1,240 @@
+//! One node in this process. Its engine holds every key of the valley, and so seals by itself, when let.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use serde::de::DeserializeOwned;
+use tidewatch_client::api::{Submission, Submitted, path};
+use tidewatch_node::{Config, Limits, Node, NodeStatus, Parts, Stop, free_addresses};
+use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, SensorId, Valley};
+use tidewatch_protocol::{Engine, Log, Phase, Refusal, Rejected, Status, Time, Wire};
+use tidewatch_store::{MemoryDisk, Store};
+use ureq::http::Response;
+
+/// Only a broken test waits this long.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Rig {
+    pub(crate) valley: Valley,
+    pub(crate) address: SocketAddr,
+    pub(crate) disk: MemoryDisk,
+    script: Arc<Mutex<Script>>,
+    stop: Stop,
+    thread: Option<JoinHandle<tidewatch_node::Result<()>>>,
+}
+
+/// The engine's state, which tests change at will.
+pub(crate) struct Script {
+    pub(crate) status: Status,
+    /// Whether there is a quorum.
+    pub(crate) sealing: bool,
+    pub(crate) refusal: Option<Refusal>,
+    pub(crate) waiting: Vec<Entry>,
+    /// Each payload that arrives is sent back.
+    echoes: Vec<(NodeId, Vec<u8>)>,
+}
+
+struct Scripted {
+    valley: Valley,
+    store: Store,
+    script: Arc<Mutex<Script>>,
+    stepped_at: Time,
+}
+
+impl Rig {
+    pub(crate) fn serving() -> Self {
+        Self::with(Limits::default())
+    }
+
+    pub(crate) fn with(limits: Limits) -> Self {
+        let addresses = free_addresses(4).unwrap();
+        let valley = Valley::with([7; 32], 4, 3, |file| {
+            for (node, address) in file.nodes.iter_mut().zip(&addresses) {
+                (node.udp, node.http) = (*address, format!("http://{address}"));
+            }
+        });
+        let (valley, address, disk) = (valley.unwrap(), addresses[0], MemoryDisk::new());
+        let config = Config { limits, data: std::env::temp_dir(), ..Config::new(address) };
+        let node = Node::new(config, Arc::new(valley.roster.clone()), valley.nodes[0].clone()).unwrap();
+        let store = Store::create(disk.clone(), &valley.roster.charter(), node.me).unwrap();
+
+        let script = Script { status: well(), sealing: true, refusal: None, waiting: vec![], echoes: vec![] };
+        let (script, stop, log) = (Arc::new(Mutex::new(script)), node.stopper(), store.reader());
+        let engine =
+            Scripted { valley: valley.clone(), store, script: script.clone(), stepped_at: Time::ZERO };
+        let thread = thread::spawn(move || {
+            let transport = Box::new(node.bind()?);
+            node.run(Parts::new(transport, Box::new(engine), log))
+        });
+        let rig = Self { valley, address, disk, script, stop, thread: Some(thread) };
+        until(|| ureq::get(rig.url(path::LOG)).call().is_ok());
+        rig
+    }
+
+    pub(crate) fn script(&self) -> MutexGuard<'_, Script> {
+        self.script.lock().unwrap()
+    }
+
+    pub(crate) fn reading(&self, sensor: u32, number: u64, value: i32) -> Entry {
+        let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: -3, value }];
+        self.sign(
+            sensor,
+            &Payload::Reading(Reading { sensor: SensorId(sensor), number, time_ms: 1, measurements }),
+        )
+    }
+
+    pub(crate) fn sign(&self, sensor: u32, payload: &Payload) -> Entry {
+        self.valley.sensors[sensor as usize % 3].sign(&self.valley.roster.charter().network, payload).unwrap()
+    }
+
+    /// Seals sensor 0's readings from 1 to `count`, without HTTP.
+    pub(crate) fn fill(&self, count: u64) -> Vec<Entry> {
+        let entries: Vec<_> = (1..=count).map(|number| self.reading(0, number, 0)).collect();
+        self.script().waiting.extend(entries.clone());
+        until(|| self.status().status.log_size >= count);
+        entries
+    }
+
+    pub(crate) fn url(&self, path: &str) -> String {
+        format!("http://{}{path}", self.address)
+    }
+
+    pub(crate) fn get(&self, path: &str) -> Response<ureq::Body> {
+        agent().get(self.url(path)).call().unwrap()
+    }
+
+    pub(crate) fn post(&self, query: &str, accept: &str, body: &str) -> Response<ureq::Body> {
+        agent()
+            .post(self.url(&format!("{}{query}", path::SUBMIT)))
+            .header("accept", accept)
+            .send(body)
+            .unwrap()
+    }
+
+    pub(crate) fn submit(&self, entries: &[Entry], wait_ms: u32) -> (u16, Submitted) {
+        decode(self.post(&format!("?wait_ms={wait_ms}"), "*/*", &submission(entries)))
+    }
+
+    pub(crate) fn status(&self) -> NodeStatus {
+        decode(self.get(path::STATUS)).1
+    }
+
+    /// Waits for the node to stop by itself.
+    pub(crate) fn outcome(&mut self) -> tidewatch_node::Result<()> {
+        self.thread.take().map_or(Ok(()), |thread| thread.join().unwrap())
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.stop.stop();
+        self.outcome().unwrap();
+    }
+}
+
+pub(crate) fn submission(entries: &[Entry]) -> String {
+    serde_json::to_string(&Submission { entries: entries.to_vec() }).unwrap()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(response: Response<ureq::Body>) -> (u16, T) {
+    let (code, text) = (response.status().as_u16(), response.into_body().read_to_string().unwrap());
+    (code, serde_json::from_str(&text).unwrap_or_else(|error| panic!("{code} {text}: {error}")))
+}
+
+/// The values of an answer that comes as lines.
+pub(crate) fn lines<T: DeserializeOwned>(response: Response<ureq::Body>) -> impl Iterator<Item = T> {
+    let lines = io::BufRead::lines(io::BufReader::new(response.into_body().into_reader()));
+    lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap())
+}
+
+#[track_caller]
+pub(crate) fn until(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < PATIENCE, "it never came about");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn agent() -> ureq::Agent {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    config.timeout_global(Some(PATIENCE)).build().into()
+}
+
+/// The status of a node with an empty log, in a valley where all is well.
+pub(crate) fn well() -> Status {
+    Status {
+        phase: Phase::Serving,
+        journal_lost: false,
+        answers: 0,
+        answers_needed: 3,
+        peers_lost: 0,
+        fence: None,
+        round: 0,
+        sealed_round: 0,
+        sealed_size: 0,
+        log_size: 0,
+        seal_age_ms: 0,
+        waiting: 0,
+        authors: vec![],
+        terms: vec![],
+        live: (0..4).map(NodeId).collect(),
+        banned: vec![],
+        equivocating_sensors: vec![],
+        round_trip_ms: 0.0,
+        shard_yield: 1.0,
+        dag: vec![],
+    }
+}
+
+impl Engine for Scripted {
+    fn receive(&mut self, _: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
+        self.script.lock().unwrap().echoes.push((from, payload.to_vec()));
+        Ok(())
+    }
+
+    fn submit(&mut self, _: Time, entry: Entry) -> Result<(), Refusal> {
+        let mut script = self.script.lock().unwrap();
+        script.refusal.map_or(Ok(()), Err)?;
+        self.valley.roster.sensor(entry.sensor()).ok_or(Refusal::UnknownSensor)?;
+        if !self.valley.roster.check_entries(std::slice::from_ref(&entry)) {
+            return Err(Refusal::BadSignature);
+        }
+        script.waiting.push(entry);
+        Ok(())
+    }
+
+    fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
+        let mut script = self.script.lock().unwrap();
+        self.stepped_at = now;
+        script.echoes.drain(..).for_each(|(to, payload)| wire.send(to, &payload));
+        if !script.sealing {
+            return Ok(());
+        }
+        for entry in script.waiting.drain(..) {
+            if entry.follows(self.store.last_number(entry.sensor())) {
+                self.store.append(std::slice::from_ref(&entry), &[entry.leaf()])?;
+            }
+        }
+        let (size, root) = (self.store.frontier().size(), self.store.frontier().root());
+        let Status { sealed_round, sealed_size, log_size, .. } = &mut script.status;
+        (*sealed_round, *sealed_size, *log_size) = (*sealed_round + 1, size, size);
+        self.store.publish(self.valley.seal(Head { round: *sealed_round, size, root }))?;
+        self.store.checkpoint()
+    }
+
+    fn deadline(&self) -> Time {
+        self.stepped_at + Duration::from_millis(10)
+    }
+
+    fn phase(&self) -> Phase {
+        self.script.lock().unwrap().status.phase
+    }
+
+    fn status(&self, _: Time) -> Status {
+        self.script.lock().unwrap().status.clone()
+    }
+}

@@ -1,0 +1,148 @@
+use std::sync::Arc;
+
+use tidewatch_client::api::{BODY_BYTES_MAX, LINES, Outcome, Problem, Reason, Submitted};
+use tidewatch_client::{Client, Http, SealCache, Submitter};
+use tidewatch_proof::{Entry, Gap, NodeId, Payload, Receipt, SensorId};
+use tidewatch_protocol::Refusal;
+
+use crate::rig::{Rig, decode, lines, submission, until};
+
+const LONG: u32 = 30_000;
+
+/// The receipts in an answer, each of them verified: for what was saved, or for what holds the number.
+fn receipts(rig: &Rig, answer: &Submitted) -> Vec<Receipt> {
+    let inclusions = answer.outcomes.iter().filter_map(|outcome| match outcome {
+        Outcome::Saved(inclusion) | Outcome::Refused { logged: Some(inclusion), .. } => {
+            Some(inclusion.clone())
+        }
+        _ => None,
+    });
+    let receipts = inclusions.map(|inclusion| inclusion.with_seal(answer.seal.clone().unwrap()));
+    receipts.inspect(|receipt| receipt.verify(&rig.valley.roster).unwrap()).collect()
+}
+
+fn forged(entry: &Entry) -> Entry {
+    Entry::new(&entry.payload(), [1; 64]).unwrap()
+}
+
+#[test]
+fn a_run_is_saved_under_one_seal() {
+    let rig = Rig::serving();
+    let run: Vec<_> = (1..=64).map(|number| rig.reading(1, number, 5)).collect();
+    let (code, answer) = rig.submit(&run, LONG);
+    assert_eq!(code, 200);
+    assert_eq!(receipts(&rig, &answer).into_iter().map(|receipt| receipt.entry).collect::<Vec<_>>(), run);
+    assert_eq!(rig.status().waits.unwrap().count, 64);
+}
+
+#[test]
+fn without_a_seal_an_entry_is_only_ever_waiting() {
+    let rig = Rig::serving();
+    rig.script().sealing = false;
+    let entry = [rig.reading(0, 1, 5)];
+    let waiting = Submitted { outcomes: vec![Outcome::Waiting], seal: None, retry_after_ms: None };
+    assert_eq!(rig.submit(&entry, 0), (202, waiting.clone()));
+    assert_eq!(rig.submit(&entry, 100), (202, waiting.clone()));
+
+    let mut answers = lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &submission(&entry)));
+    assert_eq!(answers.next(), Some(waiting));
+    rig.script().sealing = true;
+    assert_eq!(receipts(&rig, &answers.next().unwrap())[0].entry, entry[0]);
+    assert_eq!(answers.next(), None);
+}
+
+#[test]
+fn an_entry_from_long_ago_still_gets_its_receipt() {
+    let rig = Rig::serving();
+    let entries = rig.fill(20_000);
+    rig.script().refusal = Some(Refusal::Overloaded);
+    let (code, answer) = rig.submit(&[entries[2].clone(), entries[19_999].clone()], 0);
+    assert_eq!(code, 200);
+    assert_eq!(receipts(&rig, &answer).iter().map(|receipt| receipt.index).collect::<Vec<_>>(), [2, 19_999]);
+}
+
+#[test]
+fn a_second_payload_is_refused_with_proof_of_the_first() {
+    let rig = Rig::serving();
+    rig.script().sealing = false;
+    let (first, second) = ([rig.reading(2, 1, 5)], [rig.reading(2, 1, 6)]);
+    rig.submit(&first, 0);
+    let mut while_both_wait = lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &submission(&second)));
+    assert!(while_both_wait.next().unwrap().is_waiting());
+    rig.script().sealing = true;
+
+    for answer in [while_both_wait.next().unwrap(), rig.submit(&second, LONG).1] {
+        assert!(matches!(
+            answer.outcomes[0],
+            Outcome::Refused { reason: Reason::NumberTaken, retry: false, .. }
+        ));
+        assert_eq!(receipts(&rig, &answer)[0].entry, first[0]);
+    }
+    assert_eq!(rig.status().protocol.equivocating_sensors, [SensorId(2)]);
+}
+
+#[test]
+fn a_number_given_up_by_a_gap_is_taken() {
+    let rig = Rig::serving();
+    let gap = rig.sign(1, &Payload::Gap(Gap { sensor: SensorId(1), from: 1, to: 9 }));
+    assert_eq!(rig.submit(std::slice::from_ref(&gap), LONG).0, 200);
+    let (code, answer) = rig.submit(&[rig.reading(1, 4, 0)], LONG);
+    assert_eq!((code, &receipts(&rig, &answer)[0].entry), (422, &gap));
+    assert_eq!(rig.status().protocol.equivocating_sensors, []);
+}
+
+#[test]
+fn a_forgery_is_refused_and_frames_nobody() {
+    let rig = Rig::serving();
+    let logged = rig.fill(1).remove(0);
+    let forgeries = [forged(&logged), forged(&rig.reading(0, 1, 99)), forged(&rig.reading(0, 2, 0))];
+    let (code, answer) = rig.submit(&forgeries, LONG);
+    assert_eq!((code, answer.outcomes), (422, vec![Outcome::refused(Reason::BadSignature); 3]));
+    assert_eq!(
+        rig.submit(&[rig.reading(3, 1, 0)], LONG).1.outcomes,
+        [Outcome::refused(Reason::UnknownSensor)]
+    );
+    assert_eq!((rig.status().protocol.equivocating_sensors, rig.status().status.log_size), (vec![], 1));
+}
+
+#[test]
+fn a_refusal_that_may_pass_says_when_to_retry() {
+    let rig = Rig::serving();
+    rig.script().refusal = Some(Refusal::Overloaded);
+    let response = rig.post("", "*/*", &submission(&[rig.reading(0, 1, 0)]));
+    assert_eq!(response.headers()["retry-after"], "1");
+    let outcomes = vec![Outcome::refused(Reason::Overloaded)];
+    assert_eq!(decode(response), (503, Submitted { outcomes, seal: None, retry_after_ms: Some(1000) }));
+}
+
+#[test]
+fn a_malformed_request_is_told_what_is_wrong() {
+    let rig = Rig::serving();
+    let good = submission(&[rig.reading(0, 1, 0)]);
+    for (query, body, code, words) in [
+        ("", "", 400, "EOF"),
+        ("", "{\"entries\": []}", 400, "1 to 64 entries"),
+        ("", &submission(&vec![rig.reading(0, 1, 0); 65]), 400, "1 to 64 entries"),
+        ("", "{\"entries\": [\"0100\"]}", 400, "cut short"),
+        ("", &" ".repeat(BODY_BYTES_MAX + 1), 413, "at most"),
+        ("?wait_ms=soon", &good, 400, "wait_ms"),
+    ] {
+        let (got, problem) = decode::<Problem>(rig.post(query, "*/*", body));
+        assert!(got == code && problem.error.contains(words) && !problem.retry, "{got} {problem:?}");
+    }
+    assert_eq!(rig.status().status.log_size, 0);
+}
+
+#[tokio::test]
+async fn the_client_library_gets_its_receipts_over_http_2() {
+    let rig = Rig::serving();
+    let roster = Arc::new(rig.valley.roster.clone());
+    let submitter = Submitter::new(&roster.charter(), NodeId(0), 1);
+    let client =
+        Client::spawn(submitter, Arc::new(Http::new(roster.clone())), Arc::new(SealCache::new(roster)));
+    let pending: Vec<_> = (1..=200).map(|number| client.submit(rig.reading(0, number, 0))).collect();
+    for (pending, index) in pending.into_iter().zip(0..) {
+        assert_eq!(pending.await.unwrap().index, index);
+    }
+    until(|| rig.status().status.log_size == 200);
+}
