@@ -1,0 +1,82 @@
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tidewatch_node::{HTTP_DEFAULT, Layout, Node, install};
+use tidewatch_proof::{NodeId, Valley};
+
+use super::roster::{Settings, describe, summary};
+
+/// Make a valley for one machine: keys, a roster and configs. Or prepare one node for its first start
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// A new or empty folder for the valley
+    #[arg(required_unless_present = "config")]
+    folder: Option<PathBuf>,
+    /// How many nodes
+    #[arg(long, default_value_t = 4)]
+    nodes: u16,
+    /// How many sensors
+    #[arg(long, default_value_t = 16)]
+    sensors: u32,
+    /// The first node's port on loopback, for both UDP and HTTP; the others follow it
+    #[arg(long, default_value_t = HTTP_DEFAULT.port(), value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
+    #[command(flatten)]
+    settings: Settings,
+    /// Instead, give this config's node its first journal. Only for a node that has never run: after a
+    /// disk is lost, just start the node
+    #[arg(long, short, value_name = "FILE", conflicts_with_all = ["folder", "nodes", "sensors", "port", "Settings"])]
+    config: Option<PathBuf>,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        match (&self.config, &self.folder) {
+            (Some(config), _) => self.prepare_node(config),
+            (None, folder) => self.make_valley(folder.as_deref().context("name a folder")?),
+        }
+    }
+
+    fn prepare_node(&self, config: &Path) -> anyhow::Result<()> {
+        let node = Node::load(config)?;
+        install::first_boot(&node)?;
+        if self.json {
+            println!("{}", json!({ "node": node.me, "data": node.config.data.display().to_string() }));
+        } else {
+            println!("Node {} of {} is ready for its first start.", node.me, node.roster.name());
+        }
+        Ok(())
+    }
+
+    fn make_valley(&self, folder: &Path) -> anyhow::Result<()> {
+        let in_use = folder.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(!in_use, "{} is not empty, and keys are never overwritten", folder.display());
+        ensure!(self.port.checked_add(self.nodes).is_some(), "the nodes' ports would pass 65535");
+
+        let valley = Valley::with(rand::random(), self.nodes.into(), self.sensors as usize, |file| {
+            self.settings.apply(file);
+            for (node, port) in file.nodes.iter_mut().zip(self.port..) {
+                node.udp = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+                node.http = format!("http://{}", node.udp);
+            }
+        })?;
+        let layout = Layout::new(folder);
+        layout.write_valley(&valley)?;
+
+        if self.json {
+            println!("{}", summary(&valley.roster, &layout.roster()));
+        } else {
+            println!("{}", describe(&valley.roster, &layout.roster()));
+            println!(
+                "\nStart each node like this:\n  tidewatch node --config {}",
+                layout.config(NodeId(0)).display()
+            );
+        }
+        Ok(())
+    }
+}

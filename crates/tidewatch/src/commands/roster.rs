@@ -1,0 +1,111 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use serde_json::json;
+use tidewatch_node::install;
+use tidewatch_proof::{Roster, RosterFile};
+
+/// Put a roster together from devices' public parts, or check one
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a roster from the parts that `tidewatch keygen` printed
+    Assemble {
+        /// The public parts, in any order
+        #[arg(required = true, value_name = "PART")]
+        parts: Vec<PathBuf>,
+        /// The file to write, which must not exist
+        #[arg(long, short, default_value = "roster.toml", value_name = "FILE")]
+        out: PathBuf,
+        #[command(flatten)]
+        settings: Settings,
+    },
+    /// Check that a roster is sound, and print its network's identity
+    Check {
+        /// The roster
+        #[arg(default_value = "roster.toml")]
+        roster: PathBuf,
+    },
+}
+
+/// What a roster holds apart from its devices.
+#[derive(clap::Args)]
+pub(super) struct Settings {
+    /// The valley's name
+    #[arg(long, default_value = "valley")]
+    name: String,
+    /// How many authors write in each round [default: 3]
+    #[arg(long)]
+    lanes: Option<u8>,
+    /// The least time between rounds [default: by the valley's size, 250 at most]
+    #[arg(long)]
+    pace_ms: Option<u32>,
+}
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        let (roster, path) = match self.action {
+            Action::Check { roster } => (Roster::load(&roster)?, roster),
+            Action::Assemble { parts, out, settings } => {
+                ensure!(
+                    !out.exists(),
+                    "{} exists already: move it away, or give another --out",
+                    out.display()
+                );
+                let mut file = install::assemble(&settings.name, &parts)?;
+                settings.apply(&mut file);
+                let roster = Roster::new(file)?;
+                install::write_roster(&roster, &out)?;
+                (roster, out)
+            }
+        };
+        println!(
+            "{}",
+            if self.json { summary(&roster, &path).to_string() } else { describe(&roster, &path) }
+        );
+        Ok(())
+    }
+}
+
+impl Settings {
+    pub(super) fn apply(&self, file: &mut RosterFile) {
+        file.name.clone_from(&self.name);
+        file.lanes = self.lanes.unwrap_or(file.lanes);
+        file.pace_ms = self.pace_ms.unwrap_or(file.pace_ms);
+    }
+}
+
+pub(super) fn describe(roster: &Roster, path: &Path) -> String {
+    let charter = roster.charter();
+    format!(
+        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nNetwork: {}",
+        path.display(),
+        roster.name(),
+        charter.nodes,
+        charter.sensors,
+        charter.quorum(),
+        charter.faults(),
+        hex::encode(charter.network)
+    )
+}
+
+pub(super) fn summary(roster: &Roster, path: &Path) -> serde_json::Value {
+    let charter = roster.charter();
+    json!({
+        "roster": path.display().to_string(),
+        "name": roster.name(),
+        "network": hex::encode(charter.network),
+        "nodes": charter.nodes,
+        "sensors": charter.sensors,
+        "quorum": charter.quorum(),
+        "faults": charter.faults(),
+    })
+}

@@ -1,0 +1,122 @@
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use futures_util::{StreamExt, stream};
+use serde_json::json;
+use tidewatch_client::api::path;
+use tidewatch_client::{Http, HttpError};
+use tidewatch_node::{Condition, HTTP_DEFAULT, NodeStatus};
+use tidewatch_proof::{NodeId, Roster};
+
+/// Nodes asked at once, well under the usual limit on open files.
+const ASKED_AT_ONCE: usize = 256;
+
+/// Show how a node, or a whole valley, is doing. It fails unless every node asked is healthy
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The nodes to ask [default: the one on this machine, at port 7700]
+    #[arg(value_name = "URL", conflicts_with = "roster")]
+    urls: Vec<String>,
+    /// Ask every node of this roster
+    #[arg(long, value_name = "FILE")]
+    roster: Option<PathBuf>,
+    /// Print each node's whole status, as a line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+type Asked = (String, Result<NodeStatus, HttpError>);
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        let with_scheme =
+            |url: &String| if url.contains("://") { url.clone() } else { format!("http://{url}") };
+        let urls = match &self.roster {
+            Some(roster) => Roster::load(roster)?.nodes().iter().map(|node| node.http.clone()).collect(),
+            None if self.urls.is_empty() => vec![format!("http://{HTTP_DEFAULT}")],
+            None => self.urls.iter().map(with_scheme).collect(),
+        };
+        let asked = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(ask(urls));
+
+        let lines = match &asked[..] {
+            _ if self.json => asked.iter().map(as_json).collect(),
+            [(_, Ok(status))] => in_full(status),
+            _ => as_table(&asked),
+        };
+        for line in lines {
+            // A node's words are not to steer the terminal.
+            writeln!(std::io::stdout(), "{}", line.replace(char::is_control, " "))?;
+        }
+        let is_healthy =
+            |(_, status): &&Asked| status.as_ref().is_ok_and(|s| s.condition == Condition::Healthy);
+        let healthy = asked.iter().filter(is_healthy).count();
+        ensure!(healthy == asked.len(), "healthy nodes: {healthy} of {}", asked.len());
+        Ok(())
+    }
+}
+
+async fn ask(urls: Vec<String>) -> Vec<Asked> {
+    let ask_one = async |url: String| {
+        let status = Http::at([url.clone()]).get(NodeId(0), path::STATUS).await;
+        (url, status)
+    };
+    stream::iter(urls).map(ask_one).buffered(ASKED_AT_ONCE).collect().await
+}
+
+fn as_json((url, status): &Asked) -> String {
+    match status {
+        Ok(status) => json!(status).to_string(),
+        Err(error) => json!({ "url": url, "error": error.to_string() }).to_string(),
+    }
+}
+
+fn in_full(status: &NodeStatus) -> Vec<String> {
+    let NodeStatus { protocol, disk, .. } = status;
+    let mut lines = vec![
+        format!("Node {} of {}: {}", status.status.node, status.valley, status.condition.name()),
+        status.summary.clone(),
+        String::new(),
+        format!("log       {} entries, and {} waiting", protocol.log_size, protocol.waiting),
+        format!("seal      round {}, {} ms ago", protocol.sealed_round, protocol.seal_age_ms),
+        format!("margin    {:+} over the quorum", status.margin),
+        format!("authors   {}", list(&protocol.authors)),
+        format!("peers     {:.1} ms away", protocol.round_trip_ms),
+        format!("up        {} s, version {}", status.uptime_ms / 1000, status.version),
+    ];
+    if let Some(waits) = status.waits {
+        lines.push(format!("waits     p50 {} ms, p99 {} ms, of {}", waits.p50_ms, waits.p99_ms, waits.count));
+    }
+    if disk.damaged_pieces + disk.mended_pieces > 0 {
+        lines
+            .push(format!("disk      {} pieces damaged, {} mended", disk.damaged_pieces, disk.mended_pieces));
+    }
+    if !protocol.banned.is_empty() {
+        lines.push(format!("banned    nodes {}", list(&protocol.banned)));
+    }
+    if !protocol.equivocating_sensors.is_empty() {
+        lines.push(format!("two-faced sensors {}", list(&protocol.equivocating_sensors)));
+    }
+    lines
+}
+
+fn as_table(asked: &[Asked]) -> Vec<String> {
+    let width = asked.iter().map(|(url, _)| url.len()).max().unwrap_or(0);
+    let header = format!("{:width$}  node  condition          entries  seal age  margin", "url");
+    let rows = asked.iter().map(|(url, status)| match status {
+        Ok(NodeStatus { status, condition, margin, summary, .. }) => format!(
+            "{url:width$}  {:>4}  {:13}  {:>11}  {:>6.1} s  {margin:>+6}{}",
+            status.node.0,
+            condition.name(),
+            status.log_size,
+            status.seal_age_ms as f64 / 1000.0,
+            if *condition == Condition::Healthy { String::new() } else { format!("  {summary}") }
+        ),
+        Err(error) => format!("{url:width$}     -  no answer: {error}"),
+    });
+    std::iter::once(header).chain(rows).collect()
+}
+
+fn list(ids: &[impl ToString]) -> String {
+    ids.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}
