@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewatch_proof::{NodeId, NodeSecret, Roster, secret_file};
-use tidewatch_protocol::{Engine, RosterKeys, Setup};
+use tidewatch_protocol::{Engine, Machine, RosterKeys, Setup};
 use tidewatch_store::{Disk, FolderDisk, Reader, Store};
 use tracing::{info, warn};
 
@@ -96,8 +96,9 @@ impl Node {
     pub fn start(&self, disk: impl Disk + 'static) -> Result<(Box<dyn Engine>, Reader)> {
         let (store, recovered) =
             Store::open(disk, &self.roster.charter(), self.me).map_err(Error::file(&self.config.data))?;
-        drop((store, recovered));
-        Err(Error::System(std::io::Error::other("this build has no protocol")))
+        let log = store.reader();
+        let machine = Machine::start(self.setup(), Box::new(store), recovered, self.clock.now());
+        Ok((Box::new(machine.map_err(Error::Disk)?), log))
     }
 
     /// A handle that stops this node.
