@@ -103,9 +103,7 @@ impl Pool {
         let run = self.runs.get(&entry.sensor());
         let (held, reach) = run.map_or((0, last), |run| (run.len(), reach(run, last)));
         let room = if self.len < ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
-        if run.is_some_and(|run| run.contains_key(&key(entry)))
-            || entry.follows(last) && held < 2 * RUN_ENTRIES_MAX
-        {
+        if run.is_some_and(|run| run.contains_key(&key(entry))) || reach == last && entry.follows(last) {
             Ok(())
         } else if entry.number() > reach + AHEAD_MAX && !entry.follows(reach) {
             Err(Refusal::TooFarAhead { next: reach + 1 })
