@@ -166,10 +166,23 @@ pub struct Status {
     pub equivocating_sensors: Vec<SensorId>,
     /// The median round trip to peers.
     pub round_trip_ms: f64,
+    /// How long it waits before it votes nil, which follows that round trip.
+    pub patience: Patience,
     /// The share of pushed shards that arrive.
     pub shard_yield: f64,
     /// The newest rounds, oldest first.
     pub dag: Vec<RoundStatus>,
+}
+
+/// The times from a round's start at which a node gives up.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patience {
+    /// On an author that it has not heard from.
+    pub silent_ms: u64,
+    /// On a vertex that has begun to arrive.
+    pub late_ms: u64,
+    /// On the slot.
+    pub lapsed_ms: u64,
 }
 
 /// One round of the DAG, as a node sees it.

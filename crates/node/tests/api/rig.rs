@@ -185,6 +185,7 @@ pub(crate) fn well() -> Status {
         banned: vec![],
         equivocating_sensors: vec![],
         round_trip_ms: 0.0,
+        patience: Default::default(),
         shard_yield: 1.0,
         dag: vec![],
     }

@@ -4,7 +4,7 @@ use tidewatch_proof::Round;
 
 use super::Machine;
 use crate::vote::{Certificate, Slot};
-use crate::{RoundStatus, SlotState, SlotStatus, Status, Time};
+use crate::{Patience, RoundStatus, SlotState, SlotStatus, Status, Time};
 
 const ROUNDS_SHOWN: Round = 24;
 
@@ -34,6 +34,11 @@ impl Machine {
             banned: cx.peers.all().filter(|&peer| cx.peers.is_banned(peer, now)).collect(),
             equivocating_sensors: self.pool.equivocators.iter().copied().collect(),
             round_trip_ms: cx.timers.round_trip().as_secs_f64() * 1e3,
+            patience: Patience {
+                silent_ms: cx.timers.silent().as_millis() as u64,
+                late_ms: cx.timers.late().as_millis() as u64,
+                lapsed_ms: cx.timers.lapsed().as_millis() as u64,
+            },
             shard_yield: self.spread.shard_yield(),
             dag: shown.map(round_status).collect(),
         }
