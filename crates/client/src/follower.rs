@@ -145,6 +145,11 @@ impl Follower {
         self.reader.order[self.source.turn]
     }
 
+    /// The index of the next entry that will be reported, once that is known.
+    pub fn position(&self) -> Option<u64> {
+        self.next
+    }
+
     /// Waits for the next event. Nothing is lost if the wait is cancelled.
     pub async fn next(&mut self) -> Event {
         loop {

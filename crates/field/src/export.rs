@@ -1,0 +1,160 @@
+//! The log in the forms that other systems read. Every form carries each entry's index.
+
+use std::io::{self, Write};
+use std::str::FromStr;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use serde_json::{Value, json};
+use tidewatch_proof::{Entry, Payload, Reading, Roster, SensorId};
+
+/// The last millisecond of the year 9999. A sensor can sign a later time, which no date format can write.
+const TIME_MS_MAX: u64 = 253_402_300_799_999;
+const CSV_HEADER: [&str; 8] = ["index", "sensor", "gauge", "number", "time", "kind", "value", "unit"];
+
+/// A way to write entries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    /// A line for people.
+    Text,
+    /// A JSON object a line, with the signed bytes.
+    Json,
+    /// A row for each measurement.
+    Csv,
+    /// A SenML pack (RFC 8428) a line.
+    Senml,
+}
+
+impl FromStr for Format {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "text" => Ok(Self::Text),
+            "json" => Ok(Self::Json),
+            "csv" => Ok(Self::Csv),
+            "senml" => Ok(Self::Senml),
+            _ => Err("use text, json, csv or senml"),
+        }
+    }
+}
+
+/// An entry at its place in the log.
+#[derive(Clone, Copy)]
+pub struct Logged<'a> {
+    /// The roster, for the gauges' names.
+    pub roster: &'a Roster,
+    /// The index.
+    pub index: u64,
+    /// The entry.
+    pub entry: &'a Entry,
+}
+
+#[derive(Serialize)]
+struct JsonLine<'a> {
+    index: u64,
+    sensor: SensorId,
+    gauge: &'a str,
+    number: u64,
+    #[serde(flatten)]
+    content: Value,
+    entry: &'a Entry,
+}
+
+impl Format {
+    /// Writes what comes before the first entry.
+    pub fn write_header(self, out: &mut dyn Write) -> io::Result<()> {
+        if self == Self::Csv { writeln!(out, "{}", CSV_HEADER.join(",")) } else { Ok(()) }
+    }
+
+    /// Writes one entry, as whole lines.
+    pub fn write(self, out: &mut dyn Write, logged: Logged<'_>) -> io::Result<()> {
+        match self {
+            Self::Text => writeln!(out, "{}", logged.text()),
+            Self::Json => writeln!(out, "{}", logged.json()),
+            Self::Csv => out.write_all(&logged.csv()?),
+            Self::Senml => writeln!(out, "{}", logged.senml()),
+        }
+    }
+}
+
+impl Logged<'_> {
+    /// One line for people.
+    pub fn text(&self) -> String {
+        let content = match self.entry.payload() {
+            Payload::Gap(gap) => format!("gap from #{}", gap.from),
+            Payload::Reading(reading) => {
+                let measurements: Vec<_> = reading.measurements.iter().map(ToString::to_string).collect();
+                format!("{}  {}", timestamp(reading.time_ms), measurements.join(" "))
+            }
+        };
+        format!("{:>8}  {} #{}  {content}", self.index, self.gauge(), self.entry.number())
+    }
+
+    /// One JSON object.
+    pub fn json(&self) -> String {
+        let content = match self.entry.payload() {
+            Payload::Gap(gap) => json!({ "gap": { "from": gap.from, "to": gap.to } }),
+            Payload::Reading(Reading { time_ms, measurements, .. }) => {
+                let measurements = measurements.iter().map(|measured| {
+                    let kind = measured.kind;
+                    json!({ "kind": kind.to_string(), "value": measured.to_f64(), "unit": kind.unit() })
+                });
+                json!({ "time": timestamp(time_ms), "measurements": measurements.collect::<Value>() })
+            }
+        };
+        let (index, entry, gauge) = (self.index, self.entry, self.gauge());
+        let line = JsonLine { index, sensor: entry.sensor(), gauge, number: entry.number(), content, entry };
+        serde_json::to_string(&line).expect("every field has a form in JSON")
+    }
+
+    /// A gap is one row of kind `gap`, whose value is the first lost number.
+    fn csv(&self) -> io::Result<Vec<u8>> {
+        let (index, sensor, gauge, number) = (self.index, self.entry.sensor(), self.gauge(), self.entry.number());
+        let mut rows = csv::Writer::from_writer(Vec::new());
+        match self.entry.payload() {
+            Payload::Gap(gap) => rows.serialize((index, sensor, gauge, number, "", "gap", gap.from, ""))?,
+            Payload::Reading(reading) => {
+                let time = timestamp(reading.time_ms);
+                for measured in &reading.measurements {
+                    let (kind, value, unit) = (measured.kind.to_string(), measured.decimal(), measured.kind.unit());
+                    rows.serialize((index, sensor, gauge, number, &time, kind, value, unit))?;
+                }
+            }
+        }
+        rows.into_inner().map_err(|error| error.into_error())
+    }
+
+    /// The index and the number are records like the measurements, since SenML has no other place for them.
+    fn senml(&self) -> Value {
+        let name = |c: char| if c.is_ascii_alphanumeric() || "-._".contains(c) { c } else { '_' };
+        let base = format!("tidewatch:{}:", self.gauge().chars().map(name).collect::<String>());
+        let mut pack =
+            vec![json!({ "bn": base, "n": "index", "v": self.index }), json!({ "n": "number", "v": self.entry.number() })];
+        match self.entry.payload() {
+            Payload::Gap(gap) => pack.push(json!({ "n": "gap_from", "v": gap.from })),
+            Payload::Reading(reading) => {
+                pack[0]["bt"] = json!(reading.time_ms as f64 / 1000.0);
+                for measured in &reading.measurements {
+                    let mut record = json!({ "n": measured.kind.to_string(), "v": measured.to_f64() });
+                    measured.kind.unit().into_iter().for_each(|unit| record["u"] = json!(unit));
+                    pack.push(record);
+                }
+            }
+        }
+        pack.into()
+    }
+
+    fn gauge(&self) -> &str {
+        gauge_name(self.roster, self.entry.sensor())
+    }
+}
+
+pub(crate) fn gauge_name(roster: &Roster, sensor: SensorId) -> &str {
+    roster.sensor(sensor).map_or("unknown", |record| &record.name)
+}
+
+/// RFC 3339, in UTC, to the millisecond.
+pub(crate) fn timestamp(time_ms: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms.min(TIME_MS_MAX))).to_string()
+}

@@ -1,0 +1,9 @@
+//! What runs at the edges of a valley, off the protocol's path: gauges, followers, alerts and exports.
+
+mod broker;
+pub mod cap;
+pub mod export;
+pub mod follow;
+pub mod rules;
+
+pub use broker::Broker;
