@@ -35,7 +35,8 @@ impl FromStr for Broker {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         const FORM: &str = "a broker is written as mqtt://[user:password@]host[:port]";
         let text = text.strip_prefix("mqtt://").unwrap_or(text);
-        let (login, place) = text.rsplit_once('@').map_or((None, text), |(login, place)| (Some(login), place));
+        let (login, place) =
+            text.rsplit_once('@').map_or((None, text), |(login, place)| (Some(login), place));
         let login = login.map(|login| login.split_once(':').ok_or(FORM)).transpose()?;
         let (host, port) = match place.rsplit_once(':').filter(|_| !place.ends_with(']')) {
             Some((host, port)) => (host, port.parse().map_err(|_| FORM)?),
@@ -44,7 +45,11 @@ impl FromStr for Broker {
         if host.is_empty() || text.contains("://") || host.contains('/') {
             return Err(FORM);
         }
-        Ok(Self { host: host.into(), port, login: login.map(|(user, password)| (user.into(), password.into())) })
+        Ok(Self {
+            host: host.into(),
+            port,
+            login: login.map(|(user, password)| (user.into(), password.into())),
+        })
     }
 }
 

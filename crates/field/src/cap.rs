@@ -101,7 +101,8 @@ pub fn message(roster: &Roster, rules: &Rules, alert: &Alert, receipts: &[Receip
     let headline = if cleared { format!("All clear: {headline}") } else { headline.into() };
     let summary = format!("{headline}. {description}");
     let receipts = serde_json::to_vec(receipts).expect("a receipt has a form in JSON");
-    let parameters = [("network", network.clone()), ("index", alert.at.index.to_string()), ("rule", rule.name.clone())];
+    let parameters =
+        [("network", network.clone()), ("index", alert.at.index.to_string()), ("rule", rule.name.clone())];
     let info = Info {
         category: "Met",
         event: &rule.event,

@@ -110,14 +110,16 @@ impl Logged<'_> {
 
     /// A gap is one row of kind `gap`, whose value is the first lost number.
     fn csv(&self) -> io::Result<Vec<u8>> {
-        let (index, sensor, gauge, number) = (self.index, self.entry.sensor(), self.gauge(), self.entry.number());
+        let (index, sensor, gauge, number) =
+            (self.index, self.entry.sensor(), self.gauge(), self.entry.number());
         let mut rows = csv::Writer::from_writer(Vec::new());
         match self.entry.payload() {
             Payload::Gap(gap) => rows.serialize((index, sensor, gauge, number, "", "gap", gap.from, ""))?,
             Payload::Reading(reading) => {
                 let time = timestamp(reading.time_ms);
                 for measured in &reading.measurements {
-                    let (kind, value, unit) = (measured.kind.to_string(), measured.decimal(), measured.kind.unit());
+                    let (kind, value, unit) =
+                        (measured.kind.to_string(), measured.decimal(), measured.kind.unit());
                     rows.serialize((index, sensor, gauge, number, &time, kind, value, unit))?;
                 }
             }
@@ -129,8 +131,10 @@ impl Logged<'_> {
     fn senml(&self) -> Value {
         let name = |c: char| if c.is_ascii_alphanumeric() || "-._".contains(c) { c } else { '_' };
         let base = format!("tidewatch:{}:", self.gauge().chars().map(name).collect::<String>());
-        let mut pack =
-            vec![json!({ "bn": base, "n": "index", "v": self.index }), json!({ "n": "number", "v": self.entry.number() })];
+        let mut pack = vec![
+            json!({ "bn": base, "n": "index", "v": self.index }),
+            json!({ "n": "number", "v": self.entry.number() }),
+        ];
         match self.entry.payload() {
             Payload::Gap(gap) => pack.push(json!({ "n": "gap_from", "v": gap.from })),
             Payload::Reading(reading) => {

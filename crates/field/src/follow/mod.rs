@@ -30,6 +30,7 @@ const KEEP_EVERY: Duration = Duration::from_secs(5);
 /// How long a stop waits for what is half sent.
 const STOP_GRACE: Duration = Duration::from_secs(2);
 const RECEIPTS_AT_ONCE: usize = 16;
+const STARTING: &str = "the follower is starting";
 
 /// What to follow, and where it goes.
 pub struct Plan {
@@ -124,7 +125,12 @@ struct Gate {
 }
 
 /// Follows the log as planned, until `stop` is ready.
-pub async fn run(reader: Reader, plan: Plan, notify: Notify, stop: impl Future<Output = ()>) -> Result<(), FollowError> {
+pub async fn run(
+    reader: Reader,
+    plan: Plan,
+    notify: Notify,
+    stop: impl Future<Output = ()>,
+) -> Result<(), FollowError> {
     let mut gate = Gate::open(reader, plan, notify)?;
     let stop = stop.shared();
     tokio::select! {
@@ -158,7 +164,7 @@ impl Gate {
             format.write_header(out)?;
         }
         let publisher = plan.mqtt.take().map(|mqtt| Publisher::connect(mqtt, notify.clone())).transpose()?;
-        let (kept, stale) = ((Instant::now(), bookmark.next), Some("the follower is starting".into()));
+        let (kept, stale) = ((Instant::now(), bookmark.next), Some(STARTING.into()));
         Ok(Self { reader, plan, publisher, notify, bookmark, kept, stale })
     }
 
@@ -187,6 +193,8 @@ impl Gate {
     async fn take(&mut self, event: Event) -> Result<(), FollowError> {
         match event {
             Event::Entries { from, entries, .. } => return self.take_entries(from, &entries).await,
+            // In an outage every node fails in turn, and saying once that the view is stale is enough.
+            Event::Left { .. } if self.stale.as_deref().is_some_and(|why| why != STARTING) => return Ok(()),
             Event::Left { node, why } => {
                 (self.notify)(Notice::Left(node, why));
                 return Ok(());
@@ -211,10 +219,14 @@ impl Gate {
         if let Some(rules) = &self.plan.rules {
             let apply = |logged: Logged| rules.apply(&mut self.bookmark.memory, logged.index, logged.entry);
             for alert in logged().flat_map(apply).collect::<Vec<_>>() {
-                let receipts = fetch_receipts(&self.reader, &alert, &self.notify, self.publisher.as_ref()).await?;
+                let receipts =
+                    fetch_receipts(&self.reader, &alert, &self.notify, self.publisher.as_ref()).await?;
                 let message = cap::message(&roster, rules, &alert, &receipts);
                 if let Some(folder) = &self.plan.alerts {
-                    bookmark::replace(&folder.join(format!("{}.xml", message.identifier)), message.xml.as_bytes())?;
+                    bookmark::replace(
+                        &folder.join(format!("{}.xml", message.identifier)),
+                        message.xml.as_bytes(),
+                    )?;
                 }
                 let topic = format!("alerts/{}", rules.rules[alert.rule].name);
                 (self.notify)(Notice::Alert(message.clone()));

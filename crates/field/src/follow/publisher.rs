@@ -30,8 +30,15 @@ impl Publisher {
         }
         let mut options = mqtt.broker.options(&format!("tidewatch-follow-{}", mqtt.prefix));
         let will = r#"{"view":"stale","why":"the follower has stopped"}"#;
-        options.set_last_will(LastWill::new(format!("{}/view", mqtt.prefix), will, QoS::AtLeastOnce, true, None));
-        let (client, events) = AsyncClient::builder(options).capacity(QUEUED_MAX).try_build().map_err(refused)?;
+        options.set_last_will(LastWill::new(
+            format!("{}/view", mqtt.prefix),
+            will,
+            QoS::AtLeastOnce,
+            true,
+            None,
+        ));
+        let (client, events) =
+            AsyncClient::builder(options).capacity(QUEUED_MAX).try_build().map_err(refused)?;
         let mut connection = JoinSet::new();
         connection.spawn(stay_connected(events, notify));
         Ok(Self { client, prefix: mqtt.prefix, _connection: connection })

@@ -146,7 +146,9 @@ impl Rules {
     /// Reads a rules file, and checks it against the roster.
     pub fn from_toml(text: &str, roster: &Roster) -> Result<Self, RulesError> {
         let file: WrittenFile = toml::from_str(text).map_err(|error| RulesError(error.to_string()))?;
-        if file.sender.is_empty() || file.sender.contains(|c: char| !c.is_ascii_graphic() || ",<&".contains(c)) {
+        if file.sender.is_empty()
+            || file.sender.contains(|c: char| !c.is_ascii_graphic() || ",<&".contains(c))
+        {
             return Err(RulesError("`sender` must be an identifier with no space, comma, < or &".into()));
         }
         let mut rules: Vec<Rule> = Vec::new();
@@ -217,7 +219,8 @@ impl WrittenRule {
             (_, window) => {
                 let window = window.as_deref().and_then(|text| humantime::parse_duration(text).ok());
                 let window = window.filter(|window| (Duration::from_secs(1)..=WINDOW_MAX).contains(window));
-                Ok(window.ok_or("it needs a `window` from a second to a year, such as \"15m\"")?.as_millis() as u64)
+                Ok(window.ok_or("it needs a `window` from a second to a year, such as \"15m\"")?.as_millis()
+                    as u64)
             }
         }
     }

@@ -89,7 +89,9 @@ impl Window {
         let earlier: Vec<_> = match take {
             Take::Latest => Vec::new(),
             Take::Rise => vec![self.least()],
-            Take::Sum => self.buckets.iter().map(|bucket| bucket.most).filter(|most| most.value != 0).collect(),
+            Take::Sum => {
+                self.buckets.iter().map(|bucket| bucket.most).filter(|most| most.value != 0).collect()
+            }
         };
         let earlier = earlier.into_iter().filter(|sample| *sample != self.latest);
         [self.latest].into_iter().chain(earlier).map(|sample| sample.index).collect()
