@@ -1,0 +1,65 @@
+//! What the commands that talk to a valley have in common.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use tidewatch_client::{Http, Reader, SealCache};
+use tidewatch_proof::{NodeId, Roster};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(clap::Args)]
+pub(crate) struct Connect {
+    /// The valley's roster: the one thing that is trusted
+    #[arg(long, value_name = "FILE", env = "TIDEWATCH_ROSTER")]
+    roster: PathBuf,
+    /// The node to try first [default: a sensor's nearest, or else any]
+    #[arg(long, value_name = "ID")]
+    node: Option<u16>,
+    /// How many nodes must say how far the log has come [default: a quorum, or 16 if that is fewer]
+    #[arg(long, value_name = "COUNT")]
+    witnesses: Option<usize>,
+}
+
+impl Connect {
+    pub(crate) fn roster(&self) -> anyhow::Result<Arc<Roster>> {
+        Ok(Arc::new(Roster::load(&self.roster)?))
+    }
+
+    /// A reader whose home is the node asked for, or else the nearest to `km`, or else any.
+    pub(crate) fn reader(&self, roster: Arc<Roster>, km: Option<f64>) -> anyhow::Result<Reader> {
+        let nodes = roster.nodes();
+        let distance = |node: usize, km: f64| (nodes[node].km - km).abs();
+        let nearest = |km| (0..nodes.len()).min_by(|a, b| distance(*a, km).total_cmp(&distance(*b, km)));
+        let chosen = self.node.map(usize::from).or_else(|| km.and_then(nearest));
+        let home = chosen.unwrap_or_else(|| rand::random_range(0..nodes.len()));
+        ensure!(home < nodes.len(), "the roster has no node {home}: its nodes are 0 to {}", nodes.len() - 1);
+        let seals = Arc::new(SealCache::new(roster.clone()));
+        let reader = Reader::new(Http::new(roster), seals, NodeId(home as u16));
+        Ok(match self.witnesses {
+            Some(witnesses) => reader.with_witnesses(witnesses),
+            None => reader,
+        })
+    }
+}
+
+/// Runs a command's work. The connections have a thread of their own, so a full pipe does not stall them.
+pub(crate) fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    // A reader that has had enough, as `head` does, is no failure.
+    let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    result.or_else(
+        |error| if error.root_cause().downcast_ref().is_some_and(closed) { Ok(()) } else { Err(error) },
+    )
+}
+
+/// Ready at the first SIGINT or SIGTERM from now on.
+pub(crate) fn interrupted() -> io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    })
+}

@@ -1,0 +1,86 @@
+use std::fs;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tidewatch_client::FollowOptions;
+use tidewatch_field::Broker;
+use tidewatch_field::export::Format;
+use tidewatch_field::follow::{self, Mqtt, Plan};
+use tidewatch_field::rules::Rules;
+
+use super::connect::{Connect, block_on, interrupted};
+
+/// Hold the log without trusting any node: export it, raise alerts, and say when it is stale
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    connect: Connect,
+    /// Keep the place in this file, and go on from there after a restart
+    #[arg(long, value_name = "FILE")]
+    bookmark: Option<PathBuf>,
+    /// Where to start if there is no bookmark yet: an index, or `end`
+    #[arg(long, value_name = "INDEX", default_value = "0", value_parser = parse_start)]
+    from: Start,
+    /// Print entries as text, json, csv or senml [default: json, unless there are rules or a broker]
+    #[arg(long)]
+    format: Option<Format>,
+    /// The same as --format json
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
+    /// Raise alerts by the rules in this file
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+    /// Write each alert to this folder, as CAP 1.2 with its receipts
+    #[arg(long, value_name = "FOLDER", requires = "rules")]
+    alerts: Option<PathBuf>,
+    /// Publish entries, alerts and staleness to this broker: mqtt://[user:password@]host[:port]
+    #[arg(long, value_name = "BROKER", env = "TIDEWATCH_MQTT", hide_env_values = true)]
+    mqtt: Option<Broker>,
+    /// What the topics begin with; each follower of a broker needs its own
+    #[arg(long, value_name = "TOPIC", default_value = "tidewatch")]
+    prefix: String,
+    /// Call the view stale when it is this old
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_age)]
+    stale_after: Duration,
+}
+
+#[derive(Clone)]
+struct Start(Option<u64>);
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        let roster = self.connect.roster()?;
+        let load = |path: &Path| {
+            let rules = || anyhow::Ok(Rules::from_toml(&fs::read_to_string(path)?, &roster)?);
+            rules().with_context(|| format!("cannot use the rules in {}", path.display()))
+        };
+        let print = self.json || self.rules.is_none() && self.mqtt.is_none();
+        let out: Box<dyn Write + Send> = Box::new(BufWriter::new(io::stdout()));
+        let plan = Plan {
+            options: FollowOptions { from: self.from.0, stale_after: self.stale_after },
+            bookmark: self.bookmark,
+            export: self.format.or(print.then_some(Format::Json)).map(|format| (format, out)),
+            rules: self.rules.as_deref().map(load).transpose()?,
+            alerts: self.alerts,
+            mqtt: self.mqtt.map(|broker| Mqtt { broker, prefix: self.prefix }),
+        };
+        block_on(async {
+            let reader = self.connect.reader(roster, None)?;
+            Ok(follow::run(reader, plan, Arc::new(|notice| eprintln!("{notice}")), interrupted()?).await?)
+        })
+    }
+}
+
+fn parse_start(text: &str) -> Result<Start, &'static str> {
+    let index = (text != "end").then(|| text.parse()).transpose();
+    index.map(Start).map_err(|_| "give an index, or `end`")
+}
+
+fn parse_age(text: &str) -> anyhow::Result<Duration> {
+    let age = humantime::parse_duration(text)?;
+    ensure!((1..=86_400).contains(&age.as_secs()), "it must be between a second and a day");
+    Ok(age)
+}

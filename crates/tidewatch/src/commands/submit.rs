@@ -1,0 +1,85 @@
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, bail};
+use tidewatch_client::{Client, Pending, Sensor};
+use tidewatch_proof::{Entry, Measurement, SensorSecret, secret_file};
+use tokio::time::timeout;
+
+use super::connect::{Connect, block_on};
+
+/// Sign one reading, wait until it is saved, and print its receipt
+///
+/// The reading takes the number after the sensor's last in the log. Do not use a key that a running
+/// gauge also uses.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    connect: Connect,
+    /// The sensor's secret key
+    #[arg(long, value_name = "FILE", required_unless_present = "entry")]
+    key: Option<PathBuf>,
+    /// What was measured, such as level=1.25 rain=0.2
+    #[arg(value_name = "KIND=VALUE", required_unless_present = "entry")]
+    measurements: Vec<Measurement>,
+    /// Hand in an entry that is signed already
+    #[arg(long, value_name = "HEX", value_parser = parse_entry, conflicts_with_all = ["key", "measurements"])]
+    entry: Option<Entry>,
+    /// How long to wait for the receipt
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        block_on(async {
+            let (client, entry, pending) = match (&self.key, &self.entry) {
+                (Some(key), _) => self.sign(key).await?,
+                (None, entry) => self.resend(entry.clone().context("there is nothing to submit")?)?,
+            };
+            let started = Instant::now();
+            let Ok(result) = timeout(self.timeout, pending).await else {
+                let why =
+                    client.state().trouble.map_or("no receipt came".into(), |trouble| trouble.to_string());
+                let hex = hex::encode(entry.bytes());
+                bail!(
+                    "still waiting: {why}.\nIt may yet be saved, so sign no other reading. Try again with --entry {hex}"
+                );
+            };
+            let receipt = result.context("refused")?;
+            let (number, index, ms) = (entry.number(), receipt.index, started.elapsed().as_millis());
+            eprintln!(
+                "saved: number {number} of sensor {} is at index {index}, after {ms} ms",
+                entry.sensor()
+            );
+            Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&receipt)?)?)
+        })
+    }
+
+    async fn sign(&self, key: &Path) -> anyhow::Result<(Client, Entry, Pending)> {
+        let seed =
+            secret_file::read(key).with_context(|| format!("cannot read the key {}", key.display()))?;
+        let (secret, roster) = (SensorSecret::from_seed(seed), self.connect.roster()?);
+        let id = roster.find_sensor(&secret.public()).context("the roster has no sensor with this key")?;
+        let km = roster.sensor(id).map(|sensor| sensor.km);
+        let reader = self.connect.reader(roster, km)?;
+        let sensor = Sensor::resume(&reader, id, secret).await;
+        let mut sensor = sensor.context("cannot learn the sensor's last number, so nothing was signed")?;
+        let time_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        let (entry, pending) = sensor.report(time_ms, self.measurements.clone())?;
+        Ok((sensor.client().clone(), entry, pending))
+    }
+
+    fn resend(&self, entry: Entry) -> anyhow::Result<(Client, Entry, Pending)> {
+        let roster = self.connect.roster()?;
+        let km = roster.sensor(entry.sensor()).map(|sensor| sensor.km);
+        let client = self.connect.reader(roster, km)?.client();
+        let pending = client.submit(entry.clone());
+        Ok((client, entry, pending))
+    }
+}
+
+fn parse_entry(text: &str) -> anyhow::Result<Entry> {
+    Ok(Entry::parse(&hex::decode(text)?)?)
+}
