@@ -1,5 +1,6 @@
 //! The verdict on a drill, drawn from the records of all its machines.
 
+mod html;
 mod judge;
 mod spans;
 mod summary;

@@ -54,7 +54,7 @@ impl Display for NodeCost {
     }
 }
 
-struct Wait(Millis);
+pub(super) struct Wait(pub(super) Millis);
 
 impl Display for Wait {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
