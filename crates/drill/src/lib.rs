@@ -5,7 +5,8 @@
 //! simulator suffer the same things.
 //!
 //! The [`load`] says what sensors sign. On each machine, [`check`] holds what clients saw against the
-//! promises and leaves a [`record`]; the [`report`] judges all the records together.
+//! promises and leaves a [`record`]; the [`report`] judges all the records together. [`run`] does
+//! all this to real processes.
 
 pub mod check;
 pub mod load;
@@ -13,4 +14,5 @@ pub mod network;
 pub mod plan;
 pub mod record;
 pub mod report;
+pub mod run;
 pub mod scenario;

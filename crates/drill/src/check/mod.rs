@@ -55,7 +55,7 @@ pub fn watched(nodes: usize, is_liar: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
 }
 
 /// What a node used since it was last measured.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct Usage {
     /// For how long it was up.
     pub up: Duration,

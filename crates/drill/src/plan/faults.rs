@@ -54,6 +54,11 @@ impl Faults {
         self.on(node).any(Effect::stops)
     }
 
+    /// Whether a power cut is among the faults that keep the node down.
+    pub fn is_losing_power(&self, node: NodeId) -> bool {
+        self.on(node).any(|effect| *effect == Effect::PowerCut)
+    }
+
     /// Whether the node is frozen.
     pub fn is_paused(&self, node: NodeId) -> bool {
         self.on(node).any(|effect| *effect == Effect::Pause)

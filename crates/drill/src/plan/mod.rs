@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Charter, NodeId};
+use tidewatch_protocol::schedule::Schedule;
+use tidewatch_protocol::vote::Slot;
 
 use crate::scenario::{Act, Choice, Effect, Scenario};
 pub use faults::{Fault, Faults};
@@ -155,6 +157,12 @@ impl Plan {
         order.truncate(choice.count(nodes, spare));
         order
     }
+}
+
+/// The authors of a valley's first round.
+pub fn first_authors(charter: Charter) -> Vec<NodeId> {
+    let schedule = Schedule::new(charter);
+    (0..charter.lanes).map(|lane| schedule.author(Slot { round: 1, lane }, 0)).collect()
 }
 
 /// Ranks nodes by how much their loss would hurt: the authors, then the rest by the bytes that each

@@ -2,14 +2,17 @@
 
 mod completions;
 mod connect;
+mod drill;
 mod follow;
 mod init;
+mod judge;
 mod keygen;
 mod node;
 mod roster;
 mod status;
 mod submit;
 mod tail;
+mod verdict;
 mod verify;
 
 /// Each variant's help is the doc comment of its arguments.
@@ -22,9 +25,13 @@ pub(crate) enum Command {
     Tail(tail::Args),
     Verify(verify::Args),
     Follow(follow::Args),
+    Drill(drill::Args),
+    Judge(judge::Args),
     Keygen(keygen::Args),
     Roster(roster::Args),
     Completions(completions::Args),
+    #[command(name = tidewatch_drill::run::node::COMMAND, hide = true)]
+    DrillNode,
 }
 
 impl Command {
@@ -37,9 +44,12 @@ impl Command {
             Self::Tail(args) => args.run(),
             Self::Verify(args) => args.run(),
             Self::Follow(args) => args.run(),
+            Self::Drill(args) => args.run(),
+            Self::Judge(args) => args.run(),
             Self::Keygen(args) => args.run(),
             Self::Roster(args) => args.run(),
             Self::Completions(args) => args.run(),
+            Self::DrillNode => tidewatch_drill::run::node::main(),
         }
     }
 }

@@ -1,0 +1,263 @@
+//! The course of a drill on one machine: inject the faults, let the valley settle, read its logs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::NodeId;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use super::Stage;
+use super::host::CoreTime;
+use super::readers::{Authors, Readers};
+use super::witness::Witness;
+use crate::plan::{self, Fault, Faults, Plan, Step};
+use crate::record::Record;
+use crate::scenario::Scenario;
+
+/// How often costs are collected and progress is shown.
+const TICK: Duration = Duration::from_secs(1);
+/// How long the valley has to settle once the load has ended.
+const SETTLE_PATIENCE: Duration = Duration::from_secs(120);
+/// For how many ticks in a row all must be settled at one size. A lying sensor's last entry may still be on its way.
+const QUIET_TICKS: usize = 4;
+/// How many of a machine's nodes are asked who the authors are.
+const NODES_ASKED_MAX: usize = 3;
+
+pub(super) struct Conductor {
+    plan: Plan,
+    stage: Stage,
+    witness: Witness,
+    readers: Readers,
+    nodes: usize,
+    load_end: Duration,
+    next_tick: Duration,
+    /// The liars that still behave, latest first.
+    sleepers: Vec<(Duration, NodeId)>,
+    /// Each of this machine's nodes, with its bytes a second as of the last tick.
+    send_rates: BTreeMap<NodeId, u64>,
+}
+
+/// A machine's note on whose loss would hurt most.
+#[derive(Serialize, Deserialize)]
+struct KeyNote {
+    authors: Authors,
+    send_rates: BTreeMap<NodeId, u64>,
+}
+
+/// A machine's note on whether the valley is at rest.
+#[derive(Serialize, Deserialize)]
+struct SettleNote {
+    /// The size of all its correct nodes' logs, if they are level and its sensors have nothing unsaved.
+    settled_at: Option<u64>,
+    has_nodes: bool,
+    out_of_time: bool,
+}
+
+impl Conductor {
+    pub(super) fn new(
+        scenario: &Scenario,
+        plan: Plan,
+        stage: Stage,
+        witness: Witness,
+        readers: Readers,
+    ) -> Self {
+        let liars =
+            plan.liars().iter().zip(0..).filter_map(|(liar, id)| Some((liar.as_ref()?.from, NodeId(id))));
+        let mut sleepers: Vec<_> = liars.collect();
+        sleepers.sort_unstable_by(|a, b| b.cmp(a));
+        let (nodes, load_end) = (scenario.nodes, scenario.duration());
+        Self {
+            plan,
+            stage,
+            witness,
+            readers,
+            nodes,
+            load_end,
+            next_tick: Duration::ZERO,
+            sleepers,
+            send_rates: BTreeMap::new(),
+        }
+    }
+
+    /// Follows the plan to the load's end, and keeps the sensors told of it.
+    pub(super) fn inject(&mut self, sensors: watch::Sender<Faults>) -> Result<()> {
+        let cores = CoreTime::now();
+        loop {
+            let due = self.plan.next_at().unwrap_or(self.load_end);
+            self.wait_until(due)?;
+            let key_nodes = if self.plan.needs_key_nodes() { self.key_nodes()? } else { Vec::new() };
+            let Some(step) = self.plan.advance(&key_nodes) else { break };
+            sensors.send_replace(self.plan.faults().clone());
+            match step {
+                Step::Snapshot { id } => self.stage.fleet.snapshot(id)?,
+                Step::Begin(fault) => self.begin(fault)?,
+                Step::End(fault) => self.end(&fault)?,
+            }
+        }
+        let busy = CoreTime::now().busy_since(cores);
+        self.witness.tell(move |checker, _| checker.host_cpu_busy(busy));
+        Ok(())
+    }
+
+    /// Waits until every machine's readings are saved and all logs have come to rest at one size, or time is up.
+    pub(super) fn settle(&mut self, sensors: JoinHandle<()>) -> Result<()> {
+        self.stage.progress.say("the load has ended: waiting for the valley to settle");
+        let (mut size, mut quiet_ticks) = (None, 0);
+        while quiet_ticks < QUIET_TICKS {
+            self.wait_until(self.next_tick)?;
+            let all_handed_in = sensors.is_finished();
+            let settled_at =
+                self.witness.ask(|checker| checker.is_settled().then(|| checker.progress().log_size));
+            let notes = self.stage.bulletin.exchange(SettleNote {
+                settled_at: settled_at.filter(|_| all_handed_in),
+                has_nodes: !self.stage.correct.is_empty(),
+                out_of_time: self.witness.now() > self.load_end + SETTLE_PATIENCE,
+            })?;
+            let common = common_size(&notes);
+            quiet_ticks = usize::from(common.is_some()) + if common == size { quiet_ticks } else { 0 };
+            size = common;
+            if notes.iter().any(|note| note.out_of_time) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the whole log of every correct node here.
+    pub(super) fn read_logs(&mut self) -> Result<()> {
+        self.stage.progress.say("reading every correct node's whole log");
+        let read = |&node| self.stage.runtime.spawn(self.readers.clone().read_all(node));
+        let reads: Vec<_> = self.stage.correct.iter().map(read).collect();
+        while !reads.iter().all(JoinHandle::is_finished) {
+            self.wait_until(self.witness.now() + TICK / 10)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the nodes up until all machines are done, since a damaged log is mended from peers.
+    pub(super) fn finish(mut self) -> Result<Record> {
+        let checker = self.witness.finish();
+        self.stage.bulletin.exchange("done".to_owned())?;
+        drop(self.stage);
+        Ok(checker.finish())
+    }
+
+    fn begin(&mut self, fault: Fault) -> Result<()> {
+        let struck: Vec<_> = self.here(&fault).collect();
+        for &node in struck.iter().filter(|_| fault.effect.makes_absent()) {
+            self.witness.tell(move |checker, now| checker.left(node, now));
+        }
+        self.stage.fleet.align(self.plan.faults())?;
+        self.stage.fleet.damage(&fault)?;
+        self.announce(&fault, "");
+        self.witness.tell(move |checker, _| checker.fired(&fault, struck.len()));
+        Ok(())
+    }
+
+    fn end(&mut self, fault: &Fault) -> Result<()> {
+        self.note_deaths()?;
+        for node in self.here(fault).filter(|_| fault.effect.makes_absent()) {
+            self.note_return(node);
+        }
+        self.announce(fault, " undone");
+        Ok(self.stage.fleet.align(self.plan.faults())?)
+    }
+
+    /// Sleeps, but for ticks and for liars whose time comes.
+    fn wait_until(&mut self, due: Duration) -> Result<()> {
+        loop {
+            let next = self.sleepers.last().map_or(self.next_tick, |&(from, _)| from.min(self.next_tick));
+            self.stage.interrupt.sleep(next.min(due).saturating_sub(self.witness.now()))?;
+            if next > due {
+                return Ok(());
+            }
+            while let Some((_, node)) = self.sleepers.pop_if(|(from, _)| *from <= next) {
+                self.stage.fleet.begin_lying(node);
+            }
+            if next == self.next_tick {
+                self.tick()?;
+            }
+            self.stage.fleet.align(self.plan.faults())?;
+        }
+    }
+
+    fn tick(&mut self) -> Result<()> {
+        // What nodes used before the load is handed in at time zero, where only its memory counts.
+        let at = if self.next_tick.is_zero() { Duration::ZERO } else { self.witness.now() };
+        self.next_tick = TICK * (at.div_duration_f64(TICK) as u32 + 1);
+        self.note_deaths()?;
+        for (node, beat) in self.stage.fleet.take_beats() {
+            let rate = beat.usage.sent_bytes as f64 / beat.usage.up.as_secs_f64();
+            self.send_rates.insert(node, rate as u64);
+            match self.plan.liars()[node.index()] {
+                Some(liar) => self.witness.tell(move |checker, _| checker.fault(liar.act.name(), beat.lies)),
+                None => self.witness.tell(move |checker, _| checker.usage(node, at, beat.usage)),
+            }
+        }
+        let up = self.send_rates.keys().filter(|&&node| !self.plan.faults().is_absent(node)).count();
+        let progress = self.stage.progress.clone();
+        self.witness.tell(move |checker, now| progress.show(now, up, checker.progress()));
+        Ok(())
+    }
+
+    /// Only a full disk may stop a node. Either way it is started again, as a service manager would.
+    fn note_deaths(&mut self) -> Result<()> {
+        for death in self.stage.fleet.deaths()? {
+            let (node, when) = (death.node, self.witness.now().as_secs());
+            self.witness.tell(move |checker, now| checker.left(node, now));
+            self.note_return(node);
+            if !death.lacked_room {
+                let what = format!("node {node} died unasked by {when} s, with {}", death.last_words);
+                self.stage.progress.say(&what);
+                self.witness.tell(|checker, _| checker.failure(what));
+            }
+        }
+        Ok(())
+    }
+
+    fn note_return(&self, node: NodeId) {
+        let restarted = !self.stage.fleet.is_running(node);
+        if !self.plan.faults().is_absent(node) {
+            self.witness.tell(move |checker, now| checker.returned(node, now, restarted));
+        }
+    }
+
+    /// Every machine ranks the nodes from the same notes, so all choose the same ones.
+    fn key_nodes(&mut self) -> Result<Vec<NodeId>> {
+        let present = self.stage.correct.iter().filter(|&&node| !self.plan.faults().is_absent(node));
+        let asked = join_all(present.take(NODES_ASKED_MAX).map(|&node| self.readers.authors(node)));
+        let authors = self.stage.runtime.block_on(asked).into_iter().flatten().max().unwrap_or_default();
+        let notes = self.stage.bulletin.exchange(KeyNote { authors, send_rates: self.send_rates.clone() })?;
+        let rate =
+            |node| notes.iter().find_map(|note| note.send_rates.get(&node)).copied().unwrap_or_default();
+        let rates: Vec<_> = super::fleet::ids(0..self.nodes).map(rate).collect();
+        let newest = notes.iter().map(|note| &note.authors).max();
+        Ok(plan::key_nodes(newest.map_or(&[], |newest| &newest.authors), &rates))
+    }
+
+    fn here<'a>(&'a self, fault: &'a Fault) -> impl Iterator<Item = NodeId> + 'a {
+        fault.nodes.iter().copied().filter(|node| self.send_rates.contains_key(node))
+    }
+
+    fn announce(&self, fault: &Fault, suffix: &str) {
+        let ids: Vec<_> = fault.nodes.iter().map(NodeId::to_string).collect();
+        let whom = match ids.len() {
+            1 => format!("node {}", ids[0]),
+            2..=8 => format!("nodes {}", ids.join(", ")),
+            count => format!("{count} nodes"),
+        };
+        let now = self.witness.now().as_secs_f64();
+        self.stage.progress.say(&format!("{now:6.1} s  {}{suffix}: {whom}", fault.effect.name()));
+    }
+}
+
+/// The size at which every machine is settled, if there is one.
+fn common_size(notes: &[SettleNote]) -> Option<u64> {
+    let size = notes.iter().map(|note| note.settled_at).max()??;
+    let agrees = |note: &SettleNote| note.settled_at.is_some_and(|theirs| theirs == size || !note.has_nodes);
+    notes.iter().all(agrees).then_some(size)
+}

@@ -1,0 +1,230 @@
+//! This machine's node processes, kept in line with the faults in force.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use anyhow::Result;
+use rand::Rng;
+use tidewatch_node::Layout;
+use tidewatch_proof::{NodeId, Valley};
+use tidewatch_store::TearableDisk;
+
+use super::folder::{self, Scratch};
+use super::machines::Machines;
+use super::node::{Beat, Part, Situation, notes_folder};
+use super::process::{Process, Tally};
+use crate::plan::{Fault, Faults};
+use crate::scenario::{Act, Effect, Scenario};
+
+/// For this long before a power cut no sync completes, so that it catches nodes in mid-write.
+const POWER_FAILING: Duration = Duration::from_millis(50);
+
+/// The nodes of one machine. It must stay on one thread, whose end they do not outlive.
+pub struct Fleet {
+    /// Declared first, so that the processes are gone before their folder.
+    members: BTreeMap<NodeId, Member>,
+    program: PathBuf,
+    layout: Layout,
+    /// The same for every node, but for its config and start count.
+    part: Part,
+    faults: Faults,
+    scratch: Scratch,
+}
+
+#[derive(Default)]
+struct Member {
+    process: Option<Process>,
+    start_count: u64,
+    lying: bool,
+    /// Its disk was full at some time in this life, which gives it the right to stop.
+    lacked_room: bool,
+    tally: Arc<Tally>,
+}
+
+/// A node that ended without being killed.
+pub struct Death {
+    /// Which node.
+    pub node: NodeId,
+    /// Whether a full disk explains it.
+    pub lacked_room: bool,
+    /// Its exit status, and the end of its log.
+    pub last_words: String,
+}
+
+impl Fleet {
+    /// Lays out this machine's nodes in `scratch`. The first [`Fleet::align`] starts them.
+    pub fn new(
+        scenario: &Scenario,
+        valley: &Valley,
+        machines: &Machines,
+        acts: Vec<Option<Act>>,
+        scratch: Scratch,
+    ) -> Result<Self> {
+        let layout = Layout::new(scratch.path());
+        layout.write_roster(&valley.roster)?;
+        let mut members = BTreeMap::new();
+        for node in ids(machines.here()) {
+            layout.write_node(
+                &valley.roster,
+                node,
+                &valley.nodes[node.index()],
+                machines.listen_address(node),
+            )?;
+            members.insert(node, Member::default());
+        }
+        let machine = (machines.index(), machines.count());
+        let part = Part { scenario: scenario.clone(), config: PathBuf::new(), machine, start_count: 0, acts };
+        Ok(Self {
+            members,
+            program: std::env::current_exe()?,
+            layout,
+            part,
+            faults: Faults::default(),
+            scratch,
+        })
+    }
+
+    /// The folder that holds the nodes' files.
+    pub fn folder(&self) -> &std::path::Path {
+        self.scratch.path()
+    }
+
+    /// Whether the node has a process here.
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(|member| member.process.is_some())
+    }
+
+    /// Tells a liar that its time has come, at the next [`Fleet::align`].
+    pub fn begin_lying(&mut self, node: NodeId) {
+        self.members.entry(node).and_modify(|member| member.lying = true);
+    }
+
+    /// Kills, freezes, wakes and starts nodes as `faults` demand, and tells the rest what has changed.
+    pub fn align(&mut self, faults: &Faults) -> io::Result<()> {
+        self.faults = faults.clone();
+        let mut dying = Vec::new();
+        for (&node, member) in self.members.iter_mut().filter(|(node, _)| faults.is_down(**node)) {
+            dying.extend(member.process.take().map(|process| (node, process)));
+        }
+        self.kill(dying);
+        for (&node, member) in &mut self.members {
+            let situation = Situation { faults: felt_by(node, faults), lying: member.lying };
+            if let Some(process) = &mut member.process {
+                member.lacked_room |= faults.is_disk_full(node);
+                process.set_paused(faults.is_paused(node))?;
+                process.tell(situation);
+            } else if !(faults.is_down(node) || faults.is_paused(node) || faults.is_disk_full(node)) {
+                (self.part.config, self.part.start_count) = (self.layout.config(node), member.start_count);
+                member.process =
+                    Some(Process::start(&self.program, &self.part, situation, member.tally.clone())?);
+                (member.start_count, member.lacked_room) = (member.start_count + 1, false);
+            }
+        }
+        Ok(())
+    }
+
+    /// Does to the disks what a fault does, once [`Fleet::align`] has killed its nodes.
+    pub fn damage(&mut self, fault: &Fault) -> io::Result<()> {
+        for &node in self.members.keys() {
+            let (data, snapshot) = (self.layout.data(node), self.snapshot_folder(node, fault.id));
+            let mut rng = self.part.scenario.rng("damage", (fault.id as u64) << 16 | u64::from(node.0));
+            match fault.effect {
+                Effect::RollBack { .. } if !fault.hits(node) => folder::remove(&snapshot)?,
+                _ if !fault.hits(node) => {}
+                Effect::PowerCut => TearableDisk::power_cut(&data, &notes_folder(&data), rng.random())?,
+                Effect::Rot => folder::rot(&data, &mut rng)?,
+                Effect::Wipe | Effect::RollBack { .. } => {
+                    folder::remove(&notes_folder(&data))?;
+                    folder::remove(&data)?;
+                    if fault.effect == Effect::Wipe {
+                        fs::create_dir(data)
+                    } else {
+                        fs::rename(snapshot, data)
+                    }?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies each node's disk for a later roll-back. The node is frozen meanwhile, so that the copy
+    /// is of one instant.
+    pub fn snapshot(&mut self, id: usize) -> io::Result<()> {
+        for node in self.members.keys().copied().collect::<Vec<_>>() {
+            let (data, snapshot) = (self.layout.data(node), self.snapshot_folder(node, id));
+            let mut process = self.members.get_mut(&node).and_then(|member| member.process.as_mut());
+            if let Some(process) = &mut process {
+                process.set_paused(true)?;
+                process.wait_until_still()?;
+            }
+            folder::copy(&data, &snapshot)?;
+            process.map_or(Ok(()), |process| process.set_paused(self.faults.is_paused(node)))?;
+        }
+        Ok(())
+    }
+
+    /// The nodes that have ended by themselves. The next [`Fleet::align`] starts them again if it may.
+    pub fn deaths(&mut self) -> io::Result<Vec<Death>> {
+        let mut deaths = Vec::new();
+        for (&node, member) in &mut self.members {
+            if let Some(last_words) = member.process.as_mut().map_or(Ok(None), Process::last_words)? {
+                member.process = None;
+                deaths.push(Death { node, lacked_room: member.lacked_room, last_words });
+            }
+        }
+        Ok(deaths)
+    }
+
+    /// What each node has used and done since the last call.
+    pub fn take_beats(&self) -> Vec<(NodeId, Beat)> {
+        self.members.iter().map(|(&node, member)| (node, member.tally.take())).collect()
+    }
+
+    fn kill(&self, mut dying: Vec<(NodeId, Process)>) {
+        let mut power_fails = false;
+        for (node, process) in &mut dying {
+            if self.faults.is_losing_power(*node) {
+                process.tell(Situation {
+                    faults: felt_by(*node, &self.faults),
+                    lying: self.members[node].lying,
+                });
+                power_fails = true;
+            }
+        }
+        if power_fails {
+            thread::sleep(POWER_FAILING);
+        }
+        dying.iter_mut().for_each(|(_, process)| process.kill());
+    }
+
+    fn snapshot_folder(&self, node: NodeId, id: usize) -> PathBuf {
+        self.layout.node(node).join(format!("snapshot-{id}"))
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        self.members.values_mut().filter_map(|member| member.process.as_mut()).for_each(Process::kill);
+    }
+}
+
+pub(super) fn ids(indices: Range<usize>) -> impl Iterator<Item = NodeId> {
+    indices.map(|index| NodeId(index as u16))
+}
+
+/// The faults that a node's shim, disk and clock need to know of.
+fn felt_by(node: NodeId, faults: &Faults) -> Faults {
+    let on_links =
+        |effect| matches!(effect, Effect::Cut { .. } | Effect::CutLinks { .. } | Effect::Weather(_));
+    let mut felt = Faults::default();
+    faults
+        .iter()
+        .filter(|fault| on_links(fault.effect) || fault.hits(node))
+        .for_each(|fault| felt.begin(fault.clone()));
+    felt
+}

@@ -1,0 +1,97 @@
+//! Which machine runs which nodes, and at what addresses.
+
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use tidewatch_proof::{NodeId, Valley};
+
+use crate::scenario::Scenario;
+
+/// A host's first port, unless its name carries another. It serves the bulletin; the nodes take those after it.
+const PORT_DEFAULT: u16 = 7800;
+
+/// The machines of a drill, as one of them sees them. Each runs one stretch of the valley.
+#[derive(Debug, Clone)]
+pub struct Machines {
+    /// Each machine's bulletin. Empty for a drill on one machine.
+    hosts: Vec<SocketAddr>,
+    index: usize,
+    /// Each node's address, for UDP and HTTP both.
+    addresses: Vec<SocketAddr>,
+}
+
+impl Machines {
+    /// This machine alone, on free loopback ports.
+    pub fn alone(nodes: usize) -> Result<Self> {
+        Ok(Self { hosts: Vec::new(), index: 0, addresses: tidewatch_node::free_addresses(nodes)? })
+    }
+
+    /// The machine at `index` among `hosts`, each a `NAME` or `NAME:PORT`.
+    pub fn among(hosts: &[String], index: usize, nodes: usize) -> Result<Self> {
+        ensure!(index < hosts.len(), "there is no machine {index} among {} hosts: count from 0", hosts.len());
+        ensure!(hosts.len() <= nodes, "{} hosts are too many for {nodes} nodes", hosts.len());
+        let hosts = hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
+        let mut addresses = Vec::new();
+        for (machine, host) in hosts.iter().enumerate() {
+            for place in 1..=share(machine, hosts.len(), nodes).len() as u16 {
+                let port =
+                    host.port().checked_add(place).with_context(|| format!("too few ports follow {host}"))?;
+                addresses.push(SocketAddr::new(host.ip(), port));
+            }
+        }
+        Ok(Self { hosts, index, addresses })
+    }
+
+    /// This machine's place in the list.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// How many machines there are.
+    pub fn count(&self) -> usize {
+        self.hosts.len().max(1)
+    }
+
+    /// The indices of this machine's nodes.
+    pub fn here(&self) -> Range<usize> {
+        share(self.index, self.count(), self.addresses.len())
+    }
+
+    /// The scenario's keys and roster, with these addresses.
+    pub fn valley(&self, scenario: &Scenario) -> Result<Valley> {
+        Ok(Valley::with(scenario.key_seed(), scenario.nodes, scenario.load.sensors, |file| {
+            file.lanes = scenario.lanes.unwrap_or(file.lanes);
+            file.pace_ms = scenario.pace_ms.unwrap_or(file.pace_ms);
+            for (node, &address) in file.nodes.iter_mut().zip(&self.addresses) {
+                (node.udp, node.http) = (address, format!("http://{address}"));
+            }
+        })?)
+    }
+
+    pub(super) fn hosts(&self) -> &[SocketAddr] {
+        &self.hosts
+    }
+
+    pub(super) fn listen_address(&self, node: NodeId) -> SocketAddr {
+        self.listen_at(self.addresses[node.index()].port())
+    }
+
+    /// On every interface only if another machine must reach it: a machine's own name often means loopback to it.
+    pub(super) fn listen_at(&self, port: u16) -> SocketAddr {
+        let is_local = self.hosts.iter().all(|host| host.ip().is_loopback());
+        (if is_local { self.addresses[self.here().start].ip() } else { Ipv4Addr::UNSPECIFIED.into() }, port)
+            .into()
+    }
+}
+
+fn share(machine: usize, machines: usize, nodes: usize) -> Range<usize> {
+    machine * nodes / machines..(machine + 1) * nodes / machines
+}
+
+fn resolve(host: &str) -> Result<SocketAddr> {
+    let found =
+        if host.contains(':') { host.to_socket_addrs() } else { (host, PORT_DEFAULT).to_socket_addrs() };
+    let mut found = found.with_context(|| format!("cannot find the host {host}"))?;
+    found.find(SocketAddr::is_ipv4).with_context(|| format!("the host {host} has no IPv4 address"))
+}

@@ -1,0 +1,206 @@
+//! A drill on real processes, on one machine or as one of many.
+//!
+//! The main thread is the `conductor`: it keeps the [`Fleet`] of node processes in line with the plan.
+//! Beside it the `sensors` submit and the `readers` read, both over HTTP, and all hand what they see
+//! to the checker through a `witness`. Machines meet only on each other's `bulletin`.
+
+mod bulletin;
+mod conductor;
+mod fleet;
+mod folder;
+mod host;
+mod interrupt;
+mod machines;
+pub mod node;
+mod process;
+mod progress;
+mod readers;
+mod sensors;
+mod witness;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
+use tidewatch_client::{Http, SealCache};
+use tidewatch_proof::{NodeId, Payload, Valley};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use self::bulletin::Bulletin;
+use self::conductor::Conductor;
+pub use self::fleet::{Death, Fleet};
+pub use self::folder::Scratch;
+use self::interrupt::Interrupt;
+pub use self::machines::Machines;
+use self::progress::Progress;
+use self::readers::Readers;
+use self::sensors::Sensors;
+use self::witness::Witness;
+use crate::check::{self, Checker};
+use crate::load::{Load, Sign};
+use crate::plan::{Faults, Plan, first_authors};
+use crate::record::Record;
+use crate::scenario::Scenario;
+
+/// How long a cold valley may take to serve.
+const BOOT_PATIENCE: Duration = Duration::from_secs(240);
+/// From the moment when all are ready until the load starts: time for the readers to connect.
+const RUN_UP: Duration = Duration::from_millis(500);
+/// Threads for sensors and readers, at most. More would only take cores from the nodes.
+const WORKERS_MAX: usize = 4;
+
+/// Where and when a drill runs.
+#[derive(Debug, Clone, clap::Args)]
+pub struct Options {
+    /// Span these machines (NAME or NAME:PORT, by commas), each running this command with its own --index
+    #[arg(long, value_name = "LIST", value_delimiter = ',', requires_all = ["index", "record"])]
+    pub hosts: Vec<String>,
+    /// This machine's place in --hosts, from 0
+    #[arg(long, value_name = "N", requires = "hosts")]
+    pub index: Option<usize>,
+    /// Start the load no sooner than this, in seconds since 1970 [default: once every node serves]
+    #[arg(long, value_name = "TIME")]
+    pub start: Option<u32>,
+    /// Put the nodes' files under this folder, whose disk then takes their syncs
+    #[arg(long, value_name = "FOLDER", default_value_os_t = std::env::temp_dir())]
+    pub data: PathBuf,
+    /// Leave the nodes' files and logs behind
+    #[arg(long)]
+    pub keep: bool,
+}
+
+/// What a drill needs in all its stages.
+struct Stage {
+    /// Declared first, so that no client outlives the nodes and reports their end.
+    runtime: Runtime,
+    fleet: Fleet,
+    bulletin: Bulletin,
+    interrupt: Interrupt,
+    progress: Progress,
+    http: Http,
+    /// This machine's nodes that do not lie.
+    correct: Vec<NodeId>,
+}
+
+/// Runs this machine's share of a drill, and returns what it saw. The program must answer to
+/// [`node::COMMAND`]. An error means that the drill could not be held, not that a promise was broken.
+pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
+    let machines = match options.index {
+        Some(index) => Machines::among(&options.hosts, index, scenario.nodes)?,
+        None => Machines::alone(scenario.nodes)?,
+    };
+    let valley = machines.valley(scenario)?;
+    let plan = Plan::new(scenario, &first_authors(valley.roster.charter()));
+    let mut stage = Stage::set(scenario, options, &machines, &valley, &plan)?;
+    stage.boot()?;
+    let start = stage.await_start(options.start)?;
+
+    let roster = Arc::new(valley.roster.clone());
+    let seals = Arc::new(SealCache::new(roster.clone()));
+    let watched = check::watched(scenario.nodes, |node| plan.liars()[node.index()].is_some());
+    let witness = Witness::spawn(Checker::new(scenario, roster, &stage.correct, &watched), start);
+    let readers = Readers::new(stage.http.clone(), seals.clone(), witness.clone());
+    for &node in &stage.correct {
+        stage.runtime.spawn(readers.clone().poll(node));
+        if watched.contains(&node) {
+            stage.runtime.spawn(readers.clone().follow(node));
+        }
+    }
+
+    let epoch = since_1970() + start.saturating_duration_since(Instant::now());
+    let load = Load::new(scenario, machines.here(), signer(valley), epoch.as_millis() as u64);
+    let sensors = Sensors::new(scenario, stage.http.clone(), seals, witness.clone());
+    stage.interrupt.sleep(start.saturating_duration_since(Instant::now()))?;
+    let (faults, felt) = watch::channel(Faults::default());
+    let sensors = stage.runtime.spawn(sensors.run(load, felt));
+
+    let mut conductor = Conductor::new(scenario, plan, stage, witness, readers);
+    conductor.inject(faults)?;
+    conductor.settle(sensors)?;
+    conductor.read_logs()?;
+    conductor.finish()
+}
+
+impl Stage {
+    fn set(
+        scenario: &Scenario,
+        options: &Options,
+        machines: &Machines,
+        valley: &Valley,
+        plan: &Plan,
+    ) -> Result<Self> {
+        host::allow_all_descriptors();
+        let workers = std::thread::available_parallelism()?.get().min(WORKERS_MAX);
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+        let interrupt = Interrupt::listen(&runtime)?;
+        let progress = Progress::new(scenario);
+
+        let (here, machine) = (machines.here(), machines.index());
+        progress.say(&format!(
+            "{}: starting nodes {} to {} on machine {machine}",
+            scenario.name,
+            here.start,
+            here.end - 1
+        ));
+        let mut bulletin = Bulletin::join(machines, interrupt.clone())?;
+        let terms = (scenario.to_toml()?, options.hosts.clone());
+        if let Some(other) = bulletin.exchange(terms.clone())?.iter().position(|theirs| *theirs != terms) {
+            bail!("machine {other} was given another scenario, or another list of hosts");
+        }
+
+        let acts: Vec<_> = plan.liars().iter().map(|liar| liar.map(|liar| liar.act)).collect();
+        let correct = fleet::ids(machines.here()).filter(|node| acts[node.index()].is_none()).collect();
+        let fleet = Fleet::new(scenario, valley, machines, acts, Scratch::new(&options.data, options.keep)?)?;
+        if options.keep {
+            progress.say(&format!("keeping their files in {}", fleet.folder().display()));
+        }
+        let http = Http::new(Arc::new(valley.roster.clone()));
+        Ok(Self { runtime, fleet, bulletin, interrupt, progress, http, correct })
+    }
+
+    /// Starts the nodes, and waits until the correct ones serve.
+    fn boot(&mut self) -> Result<()> {
+        self.fleet.align(&Faults::default())?;
+        let (began, mut waiting) = (Instant::now(), self.correct.clone());
+        while let Some(node) = waiting.first() {
+            ensure!(began.elapsed() < BOOT_PATIENCE, "node {node} has not come to serve");
+            self.interrupt.sleep(Duration::from_millis(200))?;
+            if let Some(death) = self.fleet.deaths()?.first() {
+                bail!("node {} could not start: {}", death.node, death.last_words);
+            }
+            let answers =
+                self.runtime.block_on(join_all(waiting.iter().map(|&node| self.http.page(node, 0, 0))));
+            let mut answers = answers.iter();
+            waiting.retain(|_| answers.next().is_some_and(Result::is_err));
+        }
+        Ok(())
+    }
+
+    /// Returns the load's start. The last machine's note reaches all the others within one real trip,
+    /// so their starts agree that closely, whatever their wall clocks say.
+    fn await_start(&mut self, earliest: Option<u32>) -> Result<Instant> {
+        let earliest = Duration::from_secs(earliest.unwrap_or_default().into());
+        self.interrupt.sleep(earliest.saturating_sub(since_1970()))?;
+        self.bulletin.exchange("ready".to_owned())?;
+        Ok(Instant::now() + RUN_UP)
+    }
+}
+
+fn signer(valley: Valley) -> Sign {
+    let network = valley.roster.charter().network;
+    Arc::new(move |payload| {
+        let sensor = match payload {
+            Payload::Reading(reading) => reading.sensor,
+            Payload::Gap(gap) => gap.sensor,
+        };
+        valley.sensors[sensor.index()].sign(&network, payload).expect("the load makes well-formed payloads")
+    })
+}
+
+fn since_1970() -> Duration {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}

@@ -1,0 +1,138 @@
+//! One node of a drill: the ordinary runtime, with the shim for its socket and a disk that can fail.
+//!
+//! It takes lines of JSON from the drill that started it: a [`Part`], then a [`Situation`] at each
+//! change. It answers with a [`Beat`] a few times a second, and dies when the drill does.
+
+mod disk;
+mod meter;
+mod shim;
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{process, thread};
+
+use anyhow::{Context, Result};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewatch_node::{Clock, Node, Parts};
+use tidewatch_proof::NodeId;
+use tidewatch_store::{Disk, FolderDisk, TearableDisk};
+use tokio::sync::watch;
+
+use self::disk::Faulty;
+use self::meter::{Mark, Meter};
+use self::shim::Shim;
+use crate::check::Usage;
+use crate::network::{Network, Uplink};
+use crate::plan::Faults;
+use crate::scenario::{Act, Effect, Scenario};
+
+/// The hidden command that runs [`main`].
+pub const COMMAND: &str = "drill-node";
+
+const BEAT_PERIOD: Duration = Duration::from_millis(250);
+
+/// What a node is told once, at its start.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Part {
+    pub(super) scenario: Scenario,
+    pub(super) config: PathBuf,
+    /// This machine's place, and how many machines there are.
+    pub(super) machine: (usize, usize),
+    /// How often the node has been started before.
+    pub(super) start_count: u64,
+    /// Every node's act, if it has one: liars know each other.
+    pub(super) acts: Vec<Option<Act>>,
+}
+
+/// What changes while a node runs.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Situation {
+    pub(super) faults: Faults,
+    /// Whether a liar's time has come.
+    pub(super) lying: bool,
+}
+
+/// What a node used and did since its last beat.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Beat {
+    /// What it used.
+    pub usage: Usage,
+    /// How often it lied.
+    pub lies: u64,
+}
+
+/// The handles by which a situation reaches the node's parts.
+struct Levers {
+    me: NodeId,
+    network: watch::Sender<Network>,
+    faults: watch::Sender<Faults>,
+    clock: Clock,
+}
+
+/// Runs the node until it is killed, or stops itself.
+pub fn main() -> Result<()> {
+    // The end of its input tells a running node that the drill is gone. This reaches a frozen one too.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    tidewatch_node::init_logging(false);
+    let (meter, mark) = (Arc::new(Meter::default()), Mark::start());
+    let part: Part = read_line()?;
+    let mut node = Node::load(&part.config)?;
+    node.config.udp = Some(node.config.http);
+
+    let (network, shim_network) = watch::channel(Network::new(&part.scenario));
+    let levers = Levers { me: node.me, network, faults: watch::Sender::default(), clock: node.clock.clone() };
+    levers.pull(&read_line()?);
+    let uplink = Uplink::new(&part.scenario, node.me, part.start_count);
+    let shim = Shim::new(node.bind()?, &part.scenario, shim_network, uplink, meter.clone(), part.machine)?;
+
+    let (inner, faults) = (open_disk(&part.scenario, &node.config.data)?, levers.faults.subscribe());
+    let (engine, log) = node.start(Faulty { inner, me: node.me, faults, meter: meter.clone() })?;
+
+    thread::spawn(move || beat(&meter, mark));
+    thread::spawn(move || {
+        while let Ok(situation) = read_line() {
+            levers.pull(&situation);
+        }
+        process::exit(0);
+    });
+    Ok(node.run(Parts::new(Box::new(shim), engine, log))?)
+}
+
+impl Levers {
+    fn pull(&self, situation: &Situation) {
+        let faults = &situation.faults;
+        self.network.send_modify(|network| network.set_faults(faults));
+        self.faults.send_replace(faults.clone());
+        self.clock.set_wall_offset_ms((faults.skew_s(self.me) * 1e3) as i64);
+    }
+}
+
+/// Where it is noted how to undo the unsynced writes to a data folder.
+pub(super) fn notes_folder(data: &Path) -> PathBuf {
+    data.with_extension("unsynced")
+}
+
+/// The notes that a power cut needs cost time, so they are kept only if one may come.
+fn open_disk(scenario: &Scenario, data: &Path) -> io::Result<Arc<dyn Disk>> {
+    if scenario.events.iter().any(|event| event.effect == Effect::PowerCut) {
+        return Ok(Arc::new(TearableDisk::open(data, &notes_folder(data))?));
+    }
+    Ok(Arc::new(FolderDisk::open(data)?))
+}
+
+fn beat(meter: &Meter, mut mark: Mark) -> io::Result<()> {
+    loop {
+        thread::sleep(BEAT_PERIOD);
+        let beat = Beat { usage: meter.read(&mut mark), lies: 0 };
+        writeln!(io::stdout(), "{}", serde_json::to_string(&beat)?)?;
+    }
+}
+
+fn read_line<T: DeserializeOwned>() -> Result<T> {
+    let line = io::stdin().lines().next().context("only a drill can run this command")??;
+    Ok(serde_json::from_str(&line)?)
+}

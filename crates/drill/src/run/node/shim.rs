@@ -1,0 +1,181 @@
+//! Bad weather between real sockets.
+//!
+//! The sender's [`Uplink`] decides a datagram's fate. If it is to arrive, it leaves at once, with a
+//! stamp that says how long the receiver must hold it. Holding it there keeps the sender's batches
+//! whole, and lets what is in flight outlive a sender that is killed or frozen.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::time::{ClockId, clock_gettime};
+use tidewatch_node::Transport;
+use tidewatch_proof::NodeId;
+use tidewatch_protocol::Time;
+use tokio::sync::watch;
+
+use super::meter::Meter;
+use crate::network::{Network, Uplink};
+use crate::scenario::{Effect, Scenario};
+
+/// Datagrams that may be in flight toward one node. Any more are dropped.
+const HELD_MAX: usize = 1 << 15;
+
+/// Two machines' clocks are taken to drift apart by at most one part in this many.
+const DRIFT_PARTS: i64 = 5000;
+
+/// A transport that suffers the scenario's network.
+pub(super) struct Shim<T> {
+    inner: T,
+    network: watch::Receiver<Network>,
+    uplink: Uplink,
+    meter: Arc<Meter>,
+    machine: u16,
+    stamped: Vec<u8>,
+    held: BinaryHeap<Reverse<Held>>,
+    arrivals: u64,
+    /// By the sender's machine.
+    leads: Vec<Option<Lead>>,
+    least_delay: Duration,
+    last_read: Time,
+    /// Never has input.
+    silence: OwnedFd,
+}
+
+/// A datagram in flight. Those due together keep the order in which they came.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Held {
+    due: Time,
+    arrival: u64,
+    datagram: Box<[u8]>,
+}
+
+/// What goes before each datagram. It is not counted as traffic.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stamp {
+    machine: u16,
+    /// On that machine's steady clock.
+    sent_us: i64,
+    hold_us: u32,
+}
+
+/// How far this machine's clock is ahead of another's, plus the quickest real trip from there. It is
+/// the least difference seen lately, so no datagram is released early, and no clocks need agree.
+#[derive(Clone, Copy)]
+struct Lead {
+    least_us: i64,
+    seen_us: i64,
+}
+
+impl<T: Transport> Shim<T> {
+    /// `machine` is this one's place among `machines`.
+    pub(super) fn new(
+        inner: T,
+        scenario: &Scenario,
+        network: watch::Receiver<Network>,
+        uplink: Uplink,
+        meter: Arc<Meter>,
+        (machine, machines): (usize, usize),
+    ) -> io::Result<Self> {
+        Ok(Self {
+            inner,
+            network,
+            uplink,
+            meter,
+            machine: machine as u16,
+            stamped: Vec::new(),
+            held: BinaryHeap::new(),
+            arrivals: 0,
+            leads: vec![None; machines],
+            least_delay: least_delay(scenario),
+            last_read: Time::ZERO,
+            silence: eventfd(0, EventfdFlags::CLOEXEC)?,
+        })
+    }
+}
+
+impl<T: Transport> Transport for Shim<T> {
+    fn send(&mut self, now: Time, to: NodeId, datagram: &[u8]) {
+        self.meter.sent_bytes.fetch_add(datagram.len() as u64, Relaxed);
+        self.meter.sent_packets.fetch_add(1, Relaxed);
+        let deliveries = self.uplink.send(&self.network.borrow(), now, to, datagram.len());
+        for delivery in deliveries {
+            let hold_us = u32::try_from((delivery.at - now).as_micros()).unwrap_or(u32::MAX);
+            let stamp = Stamp { machine: self.machine, sent_us: machine_time_us(), hold_us };
+            self.stamped.clear();
+            stamp.serialize(&mut self.stamped).expect("a vector takes any write");
+            let start = self.stamped.len();
+            self.stamped.extend_from_slice(datagram);
+            delivery.damage(&mut self.stamped[start..]);
+            self.inner.send(now, to, &self.stamped);
+        }
+    }
+
+    fn flush(&mut self, now: Time) {
+        self.inner.flush(now);
+    }
+
+    fn receive(&mut self, now: Time, deliver: &mut dyn FnMut(&[u8])) {
+        let now_us = machine_time_us();
+        self.last_read = now;
+        self.inner.receive(now, &mut |mut datagram| {
+            let Ok(stamp) = Stamp::deserialize(&mut datagram) else { return };
+            let Some(lead) = self.leads.get_mut(usize::from(stamp.machine)) else { return };
+            let sent_us = Lead::translate(lead, stamp.sent_us, machine_time_us());
+            let wait_us = sent_us.saturating_add(stamp.hold_us.into()).saturating_sub(now_us);
+            if self.held.len() < HELD_MAX {
+                self.arrivals += 1;
+                let due = now + Duration::from_micros(wait_us.max(0) as u64);
+                self.held.push(Reverse(Held { due, arrival: self.arrivals, datagram: datagram.into() }));
+            }
+        });
+        while self.deadline().is_some_and(|due| due <= now)
+            && let Some(Reverse(Held { datagram, .. })) = self.held.pop()
+        {
+            deliver(&datagram);
+        }
+    }
+
+    fn deadline(&self) -> Option<Time> {
+        self.held.peek().map(|Reverse(held)| held.due)
+    }
+
+    /// A datagram that arrives now cannot fall due before one that is nearly so. Waking for it too
+    /// would charge the node twice for each datagram.
+    fn socket(&self) -> BorrowedFd<'_> {
+        let wakes_in_time = self.deadline().is_some_and(|due| due <= self.last_read + self.least_delay);
+        if wakes_in_time { self.silence.as_fd() } else { self.inner.socket() }
+    }
+}
+
+impl Lead {
+    /// When, on this machine's clock, a datagram was sent. It is never later than `read_us`.
+    fn translate(lead: &mut Option<Self>, sent_us: i64, read_us: i64) -> i64 {
+        let sample = Self { least_us: read_us.saturating_sub(sent_us), seen_us: read_us };
+        let aged = |known: Self| known.least_us.saturating_add((read_us - known.seen_us) / DRIFT_PARTS);
+        let best = lead.filter(|&known| aged(known) < sample.least_us).unwrap_or(sample);
+        *lead = Some(best);
+        sent_us.saturating_add(aged(best))
+    }
+}
+
+/// A steady clock that all processes of a machine share.
+fn machine_time_us() -> i64 {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec * 1_000_000 + time.tv_nsec / 1000
+}
+
+fn least_delay(scenario: &Scenario) -> Duration {
+    let changes = scenario.events.iter().filter_map(|event| match event.effect {
+        Effect::Weather(change) => change.delay_ms,
+        _ => None,
+    });
+    let ms = changes.map(|[near, _]| near).fold(scenario.network.delay_ms[0], f64::min);
+    Duration::from_secs_f64(ms / 1e3)
+}

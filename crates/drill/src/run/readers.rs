@@ -1,0 +1,116 @@
+//! Reading what the correct nodes serve, through the same API as anyone.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use futures_util::StreamExt;
+use serde::{Deserialize, Serialize};
+use tidewatch_client::api::{PAGE_ENTRIES_MAX, Page, path};
+use tidewatch_client::{Http, SealCache};
+use tidewatch_node::NodeStatus;
+use tidewatch_proof::{NodeId, Round};
+use tokio::time::{sleep, timeout};
+
+use super::witness::Witness;
+use crate::check::Promise;
+
+/// How often a node that keeps up is asked for its seal.
+const POLL_LEVEL: Duration = Duration::from_secs(1);
+/// How often one that is away or behind is.
+const POLL_BEHIND: Duration = Duration::from_millis(200);
+/// How soon a watched node's stream is opened again.
+const RECONNECT: Duration = Duration::from_millis(50);
+/// How long a node may take to mend a damaged stretch of its log.
+const MEND_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a node may take to say who the authors are.
+const STATUS_PATIENCE: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub(super) struct Readers {
+    http: Http,
+    seals: Arc<SealCache>,
+    witness: Witness,
+    /// The largest log that any node here has shown.
+    size: Arc<AtomicU64>,
+}
+
+/// Who writes the vertices, by one node's status.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Authors {
+    round: Round,
+    pub(super) authors: Vec<NodeId>,
+}
+
+impl Readers {
+    pub(super) fn new(http: Http, seals: Arc<SealCache>, witness: Witness) -> Self {
+        Self { http, seals, witness, size: Arc::default() }
+    }
+
+    /// Asks a node for its seal, again and again.
+    pub(super) async fn poll(self, node: NodeId) {
+        let mut known = 0;
+        loop {
+            let size = self.http.page(node, 0, 0).await.ok().map(|page| self.take(node, page));
+            // It need only have come as far as the rest had when it was last asked.
+            let is_level = size.is_some_and(|size| size >= known);
+            known = self.size.load(Ordering::Relaxed);
+            sleep(if is_level { POLL_LEVEL } else { POLL_BEHIND }).await;
+        }
+    }
+
+    /// Takes each entry from a watched node as soon as it serves it.
+    pub(super) async fn follow(self, node: NodeId) {
+        let mut next = 0;
+        loop {
+            let mut pages = self.http.follow(node, Some(next));
+            while let Some(Ok(page)) = pages.next().await {
+                next = page.from + page.entries.len() as u64;
+                self.take(node, page);
+            }
+            sleep(RECONNECT).await;
+        }
+    }
+
+    /// Reads a node's whole log, up to the seal that it shows.
+    pub(super) async fn read_all(self, node: NodeId) {
+        let (mut next, mut size, mut progressed) = (0, 1, Instant::now());
+        while next < size {
+            let why = match self.http.page(node, next, PAGE_ENTRIES_MAX).await {
+                Ok(page) if page.entries.is_empty() && page.seal.head.size > next => "an empty page".into(),
+                Ok(page) => {
+                    (next, progressed) = (next + page.entries.len() as u64, Instant::now());
+                    size = self.take(node, page);
+                    continue;
+                }
+                Err(error) => error.to_string(),
+            };
+            if progressed.elapsed() > MEND_PATIENCE {
+                let what = format!("node {node} cannot serve its log from index {next}: {why}");
+                return self.witness.tell(|checker, _| checker.violation(Promise::Durable, what));
+            }
+            sleep(POLL_BEHIND).await;
+        }
+    }
+
+    pub(super) async fn authors(&self, node: NodeId) -> Option<Authors> {
+        let status =
+            timeout(STATUS_PATIENCE, self.http.get::<NodeStatus>(node, path::STATUS)).await.ok()?.ok()?;
+        Some(Authors { round: status.protocol.round, authors: status.protocol.authors })
+    }
+
+    /// Hands a page to the checker, and returns the size of its seal.
+    fn take(&self, node: NodeId, page: Page) -> u64 {
+        let (size, seals) = (page.seal.head.size, self.seals.clone());
+        self.size.fetch_max(size, Ordering::Relaxed);
+        self.witness.tell(move |checker, now| {
+            if page.verify(&*seals).is_none() {
+                let what = format!("node {node} serves entries from index {} without proof", page.from);
+                checker.violation(Promise::Certified, what);
+            }
+            checker.sealed(node, now, &page.seal);
+            checker.served(node, page.from, &page.entries);
+        });
+        size
+    }
+}

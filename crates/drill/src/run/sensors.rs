@@ -1,0 +1,152 @@
+//! This machine's sensors: the ordinary client, over HTTP, behind the same weather as the nodes.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use futures_util::{FutureExt, StreamExt, stream};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use tidewatch_client::api::{Outcome, Submitted};
+use tidewatch_client::{
+    Answers, Client, Http, Request, RequestId, SealCache, Submitter, Transport, Verifier,
+};
+use tidewatch_proof::{Entry, NodeId, SensorId};
+use tokio::sync::watch;
+use tokio::time::{sleep, sleep_until};
+
+use super::witness::Witness;
+use crate::load::{Load, Submission};
+use crate::network::Network;
+use crate::plan::Faults;
+use crate::scenario::Scenario;
+
+/// How long a lying sensor waits to see whether its lie earns a receipt.
+const LIE_WAIT: Duration = Duration::from_secs(3);
+
+pub(super) struct Sensors {
+    scenario: Scenario,
+    http: Http,
+    seals: Arc<SealCache>,
+    witness: Witness,
+    network: watch::Sender<Network>,
+    clients: HashMap<SensorId, Client>,
+}
+
+/// One sensor's ways to the nodes.
+#[derive(Clone)]
+struct Paths {
+    http: Http,
+    home: NodeId,
+    network: watch::Receiver<Network>,
+    rng: Arc<Mutex<ChaCha8Rng>>,
+}
+
+impl Sensors {
+    pub(super) fn new(scenario: &Scenario, http: Http, seals: Arc<SealCache>, witness: Witness) -> Self {
+        let network = watch::Sender::new(Network::new(scenario));
+        Self { scenario: scenario.clone(), http, seals, witness, network, clients: HashMap::new() }
+    }
+
+    /// Hands in the load as it falls due. Returns once `faults` has ended and all is handed in.
+    pub(super) async fn run(mut self, mut load: Load, mut faults: watch::Receiver<Faults>) {
+        let mut is_open = true;
+        while is_open || load.deadline().is_some() {
+            let due = load.deadline().map(|due| self.witness.instant(due).into());
+            tokio::select! {
+                changed = faults.changed(), if is_open => {
+                    is_open = changed.is_ok();
+                    let faults = faults.borrow_and_update();
+                    load.set_faults(self.witness.now(), &faults);
+                    self.network.send_modify(|network| network.set_faults(&faults));
+                }
+                Some(()) = async { due.map(sleep_until)?.map(Some).await } => {
+                    while let Some(submission) = load.poll(self.witness.now()) {
+                        match submission {
+                            Submission::Honest { due, entry } => self.submit(due, entry),
+                            Submission::Lie { to, entry } => self.lie(to, entry),
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn submit(&mut self, due: Duration, entry: Entry) {
+        let (sensor, signed) = (entry.sensor(), entry.clone());
+        self.witness.tell(move |checker, _| checker.signed(due, &signed));
+        if !self.clients.contains_key(&sensor) {
+            self.clients.insert(sensor, self.client(sensor));
+        }
+        let (pending, witness) = (self.clients[&sensor].submit(entry.clone()), self.witness.clone());
+        tokio::spawn(async move {
+            match pending.await {
+                Ok(receipt) => witness.tell(move |checker, now| checker.receipt(now, &receipt)),
+                Err(why) => witness.tell(move |checker, _| checker.refused(&entry, &why.to_string())),
+            }
+        });
+    }
+
+    fn client(&self, sensor: SensorId) -> Client {
+        let home = NodeId(self.scenario.home(sensor.index()) as u16);
+        let mut rng = self.scenario.rng("client", sensor.0.into());
+        let submitter = Submitter::new(&self.seals.roster().charter(), home, rng.random());
+        let (http, network) = (self.http.clone(), self.network.subscribe());
+        let paths = Paths { http, home, network, rng: Arc::new(Mutex::new(rng)) };
+        Client::spawn(submitter, Arc::new(paths), self.seals.clone())
+    }
+
+    /// Sends a lie once. Any true receipt that it earns is evidence like the rest.
+    fn lie(&self, to: NodeId, entry: Entry) {
+        self.witness.tell(|checker, _| checker.fault("lying-sensor", 1));
+        let request = Request { id: RequestId(0), to, entries: vec![entry], wait: LIE_WAIT };
+        let mut answers = self.http.submit(request);
+        let (seals, witness) = (self.seals.clone(), self.witness.clone());
+        tokio::spawn(tokio::time::timeout(2 * LIE_WAIT, async move {
+            while let Some(Submitted { mut outcomes, seal, .. }) = answers.next().await {
+                if let (
+                    Some(Outcome::Saved(logged) | Outcome::Refused { logged: Some(logged), .. }),
+                    Some(seal),
+                ) = (outcomes.pop(), seal)
+                    && let Some(receipt) = seals.receipt(logged.with_seal(seal))
+                {
+                    witness.tell(move |checker, now| checker.receipt(now, &receipt));
+                }
+            }
+        }));
+    }
+}
+
+impl Paths {
+    /// Takes as long as the way between the sensor and `node`. False if the message was lost on it.
+    async fn travel(&self, node: NodeId) -> bool {
+        let trip = {
+            let mut rng = self.rng.lock().unwrap_or_else(PoisonError::into_inner);
+            self.network.borrow().client_trip(self.home, node, &mut *rng)
+        };
+        sleep(trip.unwrap_or_default()).await;
+        trip.is_some()
+    }
+}
+
+impl Transport for Paths {
+    /// The request, each line of the answer, and its end each make the trip. What is lost leaves silence.
+    fn submit(&self, request: Request) -> Answers {
+        let (paths, node) = (self.clone(), request.to);
+        if node == self.home {
+            return self.http.submit(request);
+        }
+        let exchange = async move {
+            if !paths.travel(node).await {
+                return stream::pending().boxed();
+            }
+            let replies = paths.http.submit(request).map(Some).chain(stream::iter([None]));
+            let arrivals = replies.filter_map(move |reply| {
+                let paths = paths.clone();
+                async move { paths.travel(node).await.then_some(reply) }
+            });
+            arrivals.chain(stream::pending()).scan((), |(), reply| std::future::ready(reply)).boxed()
+        };
+        exchange.flatten_stream().boxed()
+    }
+}
