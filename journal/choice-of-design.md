@@ -80,7 +80,7 @@ Then we modelled two minutes of rounds with authors that die or lie. Seconds, at
 | the same, and the liars are late and censor | 14.32 | **3.11** |
 
 The draft gave the liars control of the clock: they chose when a lane failed, so they chose how long everyone waited.
-We put each fix back to see whether it mattered, and each did:
+We took each fix out again to see whether it mattered alone, and each did:
 
 - **Three DAGs run out of step**, so that a slow slot does not hold up the next round's start. With one, late liars gave 4.4 s.
 - **Timers do not grow when a lane fails.** When they did, strikes on the authors gave 6.3 s.

@@ -75,7 +75,7 @@ expected to need both: some parity pushed, and repair that the receiver asks for
 
 We ran CometBFT 0.40.1 and the Mysticeti prototype at 2,000 transactions a second of 100 bytes, on loopback, with no
 signature on the transactions and no client hop. Loss was made by the kernel. Cells are p99 in seconds; most are one run,
-and from 64 nodes up the machine's CPU was the limit.
+and from 64 nodes up the machine's CPU was the limit. Mysticeti at 128 needed its round timeout raised to 10 s.
 
 | System | Network | 4 nodes | 16 | 64 | 128 |
 |---|---|--:|--:|--:|--:|
