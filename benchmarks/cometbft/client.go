@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// Load goes on until every measured reading is saved, but no longer than this.
+	drainMax   = 10 * time.Second
+	retryAfter = 100 * time.Millisecond
+	never      = time.Duration(math.MaxInt64)
+)
+
+// The one client of both systems: CometBFT's validators answer the same two requests as Tidewatch.
+var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
+
+type status struct {
+	Serving bool `json:"serving"`
+	LogSize int  `json:"log_size"`
+}
+
+// offer sends each reading when it is due, whatever became of the earlier ones, and gives the waits of
+// readings[first:end]. A wait runs from the moment a reading was due until its node calls it saved.
+func offer(ctx context.Context, start time.Time, readings [][]byte, first, end, nodes int) []time.Duration {
+	ctx, cancel := context.WithCancel(ctx)
+	waits := make([]time.Duration, len(readings))
+	var all, measured sync.WaitGroup
+	for i := 0; i < len(readings) && ctx.Err() == nil; i++ {
+		if i == end {
+			go func() { measured.Wait(); cancel() }()
+		}
+		due := start.Add(time.Duration(i) * readingEvery)
+		time.Sleep(time.Until(due))
+		if i < end {
+			measured.Add(1)
+		}
+		all.Go(func() {
+			waits[i] = waitUntilSaved(ctx, i%sensors%nodes, readings[i], due)
+			if i < end {
+				measured.Done()
+			}
+		})
+	}
+	cancel()
+	all.Wait()
+	return waits[first:end]
+}
+
+func waitUntilSaved(ctx context.Context, node int, reading []byte, due time.Time) time.Duration {
+	for ctx.Err() == nil {
+		if submit(ctx, node, reading) == http.StatusOK {
+			return time.Since(due)
+		}
+		time.Sleep(retryAfter)
+	}
+	return never
+}
+
+// submit gives the answer's status once the whole answer is read, or 0.
+func submit(ctx context.Context, node int, reading []byte) int {
+	body := strings.NewReader(fmt.Sprintf(`{"entries":["%x"]}`, reading))
+	code, _ := ask(ctx, http.MethodPost, node, "/v1/entries?wait_ms=30000", body)
+	return code
+}
+
+// statusOf gives the zero status for a node that does not answer.
+func statusOf(ctx context.Context, node int) (answer status) {
+	if _, body := ask(ctx, http.MethodGet, node, "/v1/status", nil); json.Unmarshal(body, &answer) != nil {
+		return status{}
+	}
+	return answer
+}
+
+func ask(ctx context.Context, method string, node int, path string, body io.Reader) (int, []byte) {
+	url := fmt.Sprintf("http://127.0.0.1:%d%s", firstHTTPPort+node, path)
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
+	if err != nil {
+		return 0, nil
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, nil
+	}
+	return response.StatusCode, answer
+}
+
+// awaitAll reports whether every node's status came to satisfy `wanted` in time.
+func awaitAll(ctx context.Context, nodes int, patience time.Duration, wanted func(status) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for node := range nodes {
+		for !wanted(statusOf(ctx, node)) {
+			if ctx.Err() != nil {
+				return false
+			}
+			time.Sleep(retryAfter)
+		}
+	}
+	return true
+}

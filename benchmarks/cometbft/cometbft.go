@@ -1,0 +1,138 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/types"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+const validatorFileName = "validator.json"
+
+// tuning holds the settings that were searched for CometBFT's lowest p99.
+type tuning struct {
+	// A validator has up to this many neighbours.
+	Degree   int `json:"degree"`
+	CommitMs int `json:"commit_ms"`
+	GossipMs int `json:"gossip_ms"`
+	FlushMs  int `json:"flush_ms"`
+	// The floor of TCP's retransmission timeout, which is 200 ms unless set.
+	RetransmitMs int `json:"retransmit_ms"`
+	Threads      int `json:"threads"`
+	GCPercent    int `json:"gc_percent"`
+}
+
+func bestTuning(t trial) tuning {
+	best := tuning{Degree: 4, CommitMs: 1, GossipMs: 2, FlushMs: 1, RetransmitMs: 1, Threads: 4, GCPercent: 400}
+	if t.Nodes >= 64 {
+		best.GossipMs, best.FlushMs, best.Threads = 25, 10, 2
+	}
+	return best
+}
+
+// validatorFile is what one validator's process is told.
+type validatorFile struct {
+	Index      int
+	Dial       []string
+	Neighbours int
+	Tuning     tuning
+	Network    []byte
+	SensorKeys []ed25519.PublicKey
+}
+
+func (v validatorFile) settings(home string) *config.Config {
+	ms := func(count int) time.Duration { return time.Duration(count) * time.Millisecond }
+	c := config.DefaultConfig().SetRoot(home)
+	c.RPC.ListenAddress = ""
+	c.TxIndex.Indexer = "null"
+	c.Storage.DiscardABCIResponses = true
+
+	c.Consensus.TimeoutCommit, c.Consensus.SkipTimeoutCommit = ms(v.Tuning.CommitMs), true
+	c.Consensus.PeerGossipSleepDuration = ms(v.Tuning.GossipMs)
+	// No proposer dies here, and giving up on a slow one only makes the next block larger.
+	c.Consensus.TimeoutPropose = 10 * time.Second
+
+	c.Mempool.Size, c.Mempool.CacheSize, c.Mempool.Recheck = 200_000, 200_000, false
+
+	c.P2P.ListenAddress = fmt.Sprint("tcp://127.0.0.1:", firstPeerPort+v.Index)
+	c.P2P.PersistentPeers = strings.Join(v.Dial, ",")
+	c.P2P.PexReactor, c.P2P.AddrBookStrict, c.P2P.AllowDuplicateIP = false, false, true
+	c.P2P.FlushThrottleTimeout = ms(v.Tuning.FlushMs)
+	c.P2P.SendRate, c.P2P.RecvRate = 100<<20, 100<<20
+	return c
+}
+
+// prepareValidators writes keys and a genesis of equal voting power, and gives each validator's command.
+func prepareValidators(folder string, made valley, t trial, changes string) ([][]string, error) {
+	shared := validatorFile{Tuning: bestTuning(t), Network: made.network}
+	decoder := json.NewDecoder(strings.NewReader(changes))
+	decoder.DisallowUnknownFields()
+	program, err := os.Executable()
+	if err = errors.Join(err, decoder.Decode(&shared.Tuning)); err != nil {
+		return nil, err
+	}
+	for _, key := range made.sensorKeys {
+		shared.SensorKeys = append(shared.SensorKeys, key.Public().(ed25519.PublicKey))
+	}
+
+	genesis := types.GenesisDoc{ChainID: "valley", GenesisTime: time.Now(), ConsensusParams: types.DefaultConsensusParams()}
+	genesis.ConsensusParams.Block.MaxBytes, genesis.ConsensusParams.Evidence.MaxBytes = 4<<20, 16<<10
+	var homes []*config.Config
+	var addresses []string
+	for index := range t.Nodes {
+		home := config.DefaultConfig().SetRoot(filepath.Join(folder, fmt.Sprint("validator-", index)))
+		config.EnsureRoot(home.RootDir)
+		signer := privval.GenFilePV(home.PrivValidatorKeyFile(), home.PrivValidatorStateFile())
+		signer.Save()
+		key, err := p2p.LoadOrGenNodeKey(home.NodeKeyFile())
+		if err != nil {
+			return nil, err
+		}
+		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: signer.Key.PubKey, Power: 1})
+		homes, addresses = append(homes, home), append(addresses, fmt.Sprintf("%s@127.0.0.1:%d", key.ID(), firstPeerPort+index))
+	}
+
+	var commands [][]string
+	for index, neighbours := range randomRings(t.Nodes, shared.Tuning.Degree) {
+		own, home := shared, homes[index]
+		own.Index, own.Neighbours = index, len(neighbours)
+		for _, neighbour := range neighbours {
+			if neighbour < index {
+				own.Dial = append(own.Dial, addresses[neighbour])
+			}
+		}
+		text, err := json.Marshal(own)
+		written := os.WriteFile(filepath.Join(home.RootDir, validatorFileName), text, 0o600)
+		if err = errors.Join(err, written, genesis.SaveAs(home.GenesisFile())); err != nil {
+			return nil, err
+		}
+		commands = append(commands, []string{program, "validator", home.RootDir})
+	}
+	return commands, errors.Join(setTCP("rto_min_us", 1000*shared.Tuning.RetransmitMs), setTCP("no_metrics_save", 1))
+}
+
+// randomRings gives each node's neighbours in a union of random rings: connected, and of small diameter.
+func randomRings(nodes, degree int) [][]int {
+	neighbours := make([][]int, nodes)
+	random := rand.New(rand.NewPCG(1, 1))
+	for range degree / 2 {
+		ring := random.Perm(nodes)
+		for place, a := range ring {
+			if b := ring[(place+1)%nodes]; !slices.Contains(neighbours[a], b) {
+				neighbours[a], neighbours[b] = append(neighbours[a], b), append(neighbours[b], a)
+			}
+		}
+	}
+	return neighbours
+}

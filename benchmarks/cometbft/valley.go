@@ -1,0 +1,59 @@
+package main
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// valley is what `tidewatch init` made, never started. Both systems take their sensors from it.
+type valley struct {
+	folder     string
+	nodes      int
+	network    []byte
+	sensorKeys []ed25519.PrivateKey
+}
+
+// makeValley leaves every setting of Tidewatch at its default.
+func makeValley(tidewatch, folder string, nodes int) (valley, error) {
+	made := valley{folder: folder, nodes: nodes}
+	printed, err := command("", tidewatch, "init", folder, "--json",
+		fmt.Sprint("--nodes=", nodes), fmt.Sprint("--sensors=", sensors), fmt.Sprint("--port=", firstHTTPPort))
+	if err != nil {
+		return made, err
+	}
+	var summary struct{ Network string }
+	if err := json.Unmarshal(printed, &summary); err != nil {
+		return made, err
+	}
+	for sensor := range sensors {
+		path := filepath.Join(folder, "sensors", fmt.Sprint(sensor, ".key"))
+		text, unread := os.ReadFile(path)
+		seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
+		if len(seed) != ed25519.SeedSize {
+			return made, errors.Join(fmt.Errorf("%s holds no key", path), unread, err)
+		}
+		made.sensorKeys = append(made.sensorKeys, ed25519.NewKeyFromSeed(seed))
+	}
+	made.network, err = hex.DecodeString(summary.Network)
+	return made, err
+}
+
+// prepareNodes gives Tidewatch's nodes fresh disks in `folder`, and returns each one's command.
+func (v valley) prepareNodes(tidewatch, folder string) ([][]string, error) {
+	var commands [][]string
+	toCopy := []string{"--archive", "--target-directory", folder, filepath.Join(v.folder, "roster.toml")}
+	for node := range v.nodes {
+		name := fmt.Sprint("node-", node)
+		toCopy = append(toCopy, filepath.Join(v.folder, name))
+		commands = append(commands, []string{tidewatch, "node", "--config", filepath.Join(folder, name, "node.toml")})
+	}
+	_, err := command("", "cp", toCopy...)
+	return commands, err
+}
