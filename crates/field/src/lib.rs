@@ -2,8 +2,10 @@
 
 mod broker;
 pub mod cap;
+mod durable;
 pub mod export;
 pub mod follow;
+pub mod gauge;
 pub mod rules;
 
 pub use broker::Broker;

@@ -1,8 +1,7 @@
 //! Where a follower stopped, and what its rules remembered there.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
+use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Hash;
@@ -46,18 +45,8 @@ impl Bookmark {
     }
 }
 
-/// Writes a file so that readers, and a power cut, find either all of it or what was there before.
 pub(super) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FollowError> {
-    let write = || {
-        let draft = path.with_added_extension("part");
-        let mut file = File::create(&draft)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
-        File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
-    };
-    write().map_err(FollowError::file(path))
+    crate::durable::replace(path, bytes).map_err(FollowError::file(path))
 }
 
 fn checksum(body: &[u8]) -> Hash {

@@ -1,7 +1,7 @@
 //! What the commands that talk to a valley have in common.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::ensure;
@@ -25,6 +25,11 @@ pub(crate) struct Connect {
 impl Connect {
     pub(crate) fn roster(&self) -> anyhow::Result<Arc<Roster>> {
         Ok(Arc::new(Roster::load(&self.roster)?))
+    }
+
+    /// The same, for a small board that starts often: `memo` spares it checking the same keys twice.
+    pub(crate) fn roster_remembering(&self, memo: &Path) -> anyhow::Result<Arc<Roster>> {
+        Ok(Arc::new(Roster::load_remembering(&self.roster, memo)?))
     }
 
     /// A reader whose home is the node asked for, or else the nearest to `km`, or else any.

@@ -1,9 +1,11 @@
 //! The commands, in the order that `--help` lists them.
 
+mod backlog;
 mod completions;
 mod connect;
 mod drill;
 mod follow;
+mod gauge;
 mod init;
 mod judge;
 mod keygen;
@@ -24,6 +26,8 @@ pub(crate) enum Command {
     Submit(submit::Args),
     Tail(tail::Args),
     Verify(verify::Args),
+    Gauge(gauge::Args),
+    Backlog(backlog::Args),
     Follow(follow::Args),
     Drill(drill::Args),
     Judge(judge::Args),
@@ -43,6 +47,8 @@ impl Command {
             Self::Submit(args) => args.run(),
             Self::Tail(args) => args.run(),
             Self::Verify(args) => args.run(),
+            Self::Gauge(args) => args.run(),
+            Self::Backlog(args) => args.run(),
             Self::Follow(args) => args.run(),
             Self::Drill(args) => args.run(),
             Self::Judge(args) => args.run(),

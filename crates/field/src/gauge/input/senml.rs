@@ -1,0 +1,72 @@
+//! SenML packs in JSON (RFC 8428). The records of one moment make one reading.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use tidewatch_proof::{Kind, Measurement};
+
+use super::{BadInput, Sample, milliseconds};
+
+/// Times below this count from now, and not from 1970.
+const RELATIVE_S_MAX: f64 = (1u64 << 28) as f64;
+
+/// A base field, whose name starts with b, holds until a later record replaces it.
+#[derive(Default, Deserialize)]
+struct Record {
+    bn: Option<String>,
+    bt: Option<f64>,
+    bu: Option<String>,
+    bv: Option<f64>,
+    n: Option<String>,
+    t: Option<f64>,
+    u: Option<String>,
+    v: Option<f64>,
+    #[serde(flatten)]
+    others: BTreeMap<String, IgnoredAny>,
+}
+
+pub(super) fn parse(text: &str, now_ms: u64) -> Result<Vec<Sample>, BadInput> {
+    let pack: Vec<Record> = serde_json::from_str(text).map_err(|error| BadInput::Senml(error.to_string()))?;
+    let mut moments = BTreeMap::<u64, Vec<Measurement>>::new();
+    let mut last = Record::default();
+    for record in pack {
+        let (bn, bt, bu, bv) =
+            (record.bn.or(last.bn), record.bt.or(last.bt), record.bu.or(last.bu), record.bv.or(last.bv));
+        last = Record { bn, bt, bu, bv, ..record };
+        if let Some(measurement) = last.measurement()? {
+            moments.entry(last.time_ms(now_ms)?).or_default().push(measurement);
+        }
+    }
+    if moments.is_empty() {
+        return Err(BadInput::Count(0));
+    }
+    Ok(moments.into_iter().map(|(time_ms, measurements)| Sample { time_ms, measurements }).collect())
+}
+
+impl Record {
+    /// `None` for a record that only sets base fields.
+    fn measurement(&self) -> Result<Option<Measurement>, BadInput> {
+        // The RFC marks a field that must be understood with a final underscore.
+        let is_unsignable =
+            |field: &&String| field.ends_with('_') || ["vs", "vb", "vd", "s"].contains(&field.as_str());
+        if let Some(field) = self.others.keys().find(is_unsignable) {
+            return Err(BadInput::Senml(format!("the field `{field}` cannot be signed")));
+        }
+        let Some(value) = self.v else { return Ok(None) };
+        let name = [&self.bn, &self.n].map(|part| part.as_deref().unwrap_or_default()).concat();
+        let kind: Kind = name.rsplit([':', '/']).next().unwrap_or_default().parse()?;
+        if let (Some(given), Some(unit)) = (self.u.as_ref().or(self.bu.as_ref()), kind.unit())
+            && given != unit
+        {
+            return Err(BadInput::Senml(format!("{kind} is in {unit}, not {given}")));
+        }
+        Ok(Some(Measurement::from_decimal(kind, &format!("{:e}", self.bv.unwrap_or(0.0) + value))?))
+    }
+
+    fn time_ms(&self, now_ms: u64) -> Result<u64, BadInput> {
+        let seconds = self.bt.unwrap_or(0.0) + self.t.unwrap_or(0.0);
+        let origin = if seconds < RELATIVE_S_MAX { now_ms as f64 / 1000.0 } else { 0.0 };
+        milliseconds(origin + seconds).ok_or_else(|| BadInput::Time(seconds.to_string()))
+    }
+}

@@ -1,0 +1,78 @@
+use super::*;
+
+/// Each sample as its time and measurements, or the error, for lines read one after another.
+fn read(lines: &[&str]) -> Vec<String> {
+    let (mut columns, now) = ("level".parse().unwrap(), Timestamp::from_second(1_800_000_000).unwrap());
+    let show = |sample: &Sample| {
+        sample.measurements.iter().fold(sample.time_ms.to_string(), |text, next| format!("{text} {next}"))
+    };
+    let read = |line: &&str| match parse(line.as_bytes(), &mut columns, now) {
+        Ok(samples) => samples.iter().map(show).collect(),
+        Err(error) => vec![error.to_string()],
+    };
+    lines.iter().flat_map(read).collect()
+}
+
+#[test]
+fn rows_follow_the_last_header_unless_they_name_their_cells() {
+    let lines = [
+        "1.250\r\n",
+        "# a comment",
+        "",
+        "\u{feff}Time, -, level, rain",
+        r#""2027-01-15T09:00:00.5+01:00","a, b",-0.4,NAN"#,
+        "1700000000.25,,,0.2",
+        "battery=12.6, time=5",
+        "flow\n1\n2",
+    ];
+    let expected = [
+        "1800000000000 level=1.250",
+        "1800000000500 level=-0.4",
+        "1700000000250 rain=0.2",
+        "5000 battery=12.6",
+        "1800000000000 flow=1",
+        "1800000000000 flow=2",
+    ];
+    assert_eq!(read(&lines), expected);
+}
+
+#[test]
+fn rows_under_a_bad_header_are_not_misread() {
+    let results = read(&["level,rain", "rain,levle", "1,2"]);
+    assert!(results[0].contains("`levle` is not a kind"), "{results:?}");
+    assert_eq!(results[1], "it has 2 cells, for 0 columns");
+}
+
+#[test]
+fn a_senml_pack_gives_a_reading_for_each_moment_oldest_first() {
+    let absolute = r#"[{"bn":"urn:dev:ow:10e2073a:","bt":1.7e9,"bu":"m"}, {"n":"level","v":1.25,"t":2},
+        {"n":"rain","u":"mm","v":0.2,"t":2,"note":[1]}, {"bv":0.1,"n":"level","v":0.2}]"#;
+    let relative = r#"[{"n":"weir/flow","v":1200,"t":-1.5}]"#;
+    assert_eq!(
+        read(&[absolute, relative]),
+        ["1700000000000 level=0.300000000", "1700000002000 level=1.25 rain=0.2", "1799999998500 flow=1200"]
+    );
+}
+
+#[test]
+fn bad_input_says_what_is_wrong() {
+    let seventeen = ["level=1"; 17].join(",");
+    for (line, reason) in [
+        ("1,2", "2 cells, for 1 columns"),
+        ("high", "`high` is not a decimal"),
+        ("NaN", "not 0"),
+        (&seventeen, "not 17"),
+        ("level=1,time=1800000000000", "not a time"),
+        ("level=1,time=2027-01-15 08:00:00", "not a time"),
+        (r#"{"n":"level","v":1}"#, "bad SenML"),
+        ("[]", "not 0"),
+        (r#"[{"n":"level","u":"cm","v":125}]"#, "level is in m, not cm"),
+        (r#"[{"n":"level","v":1},{"n":"level","vs":"high"}]"#, "`vs` cannot be signed"),
+        (r#"[{"n":"level","v":1,"ct_":1}]"#, "`ct_` cannot be signed"),
+        (r#"[{"n":"level","v":1e300}]"#, "in range"),
+        (r#"[{"n":"level","v":1,"t":-1e300}]"#, "not a time"),
+    ] {
+        let results = read(&[line]);
+        assert!(results.len() == 1 && results[0].contains(reason), "{line} gave {results:?}");
+    }
+}

@@ -1,0 +1,108 @@
+//! Values from an MQTT 5 broker, at least once: a message is acknowledged only when it is on disk.
+
+use std::time::Duration;
+
+use rumqttc::mqttbytes::QoS;
+use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeReasonCode};
+use rumqttc::{AckMode, AsyncClient, BrokerSessionResumePolicy, Event, SubscribeFilterInput};
+use tokio::sync::{mpsc, oneshot};
+
+use super::source::{Delivery, INPUT_BYTES_MAX, deliver};
+use super::{BadInput, Columns, Notice};
+use crate::Broker;
+
+/// How long the broker keeps messages for a gauge that is away.
+const SESSION_EXPIRY_S: u32 = 30 * 24 * 3600;
+/// The most messages that the broker may send ahead of their acknowledgements.
+const UNACKNOWLEDGED_MAX: u16 = 32;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Which messages to take.
+pub struct Subscription {
+    /// Where from.
+    pub broker: Broker,
+    /// The name under which the broker keeps messages while the gauge is away.
+    pub client_id: String,
+    /// The topic, which may have wildcards.
+    pub topic: String,
+}
+
+pub(super) async fn listen(subscription: Subscription, columns: Columns, gauge: mpsc::Sender<Delivery>) {
+    if let Err(why) = receive(subscription, &columns, &gauge).await {
+        gauge.send(Delivery::Failed(why.to_string())).await.ok();
+    }
+}
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+async fn receive(
+    subscription: Subscription,
+    columns: &Columns,
+    gauge: &mpsc::Sender<Delivery>,
+) -> Result<(), Failure> {
+    let Subscription { broker, client_id, topic } = subscription;
+    let mut options = broker.options(&client_id);
+    options
+        .set_clean_start(false)
+        .set_session_expiry_interval(Some(SESSION_EXPIRY_S))
+        .set_broker_session_resume_policy(BrokerSessionResumePolicy::AllowBrokerOnly)
+        .set_ack_mode(AckMode::Manual)
+        .set_receive_maximum(Some(UNACKNOWLEDGED_MAX))
+        .set_max_packet_size(Some(2 * INPUT_BYTES_MAX as u32));
+    // This task also drains the queue of requests, so it must never have to wait for room there.
+    let (client, mut events) = AsyncClient::builder(options).capacity(usize::from(u16::MAX)).build();
+    let mut lost = false;
+    loop {
+        let notice = match events.poll().await {
+            Ok(Event::Incoming(Packet::ConnAck(_))) => {
+                // A retained message is an old value, which would be signed anew at every start.
+                let filter = SubscribeFilterInput::new(&topic, QoS::AtLeastOnce);
+                client.try_subscribe_many([filter.retain_forward_rule(RetainForwardRule::Never)])?;
+                lost = false;
+                continue;
+            }
+            Ok(Event::Incoming(Packet::SubAck(answer))) => match answer.return_codes[..] {
+                [SubscribeReasonCode::Success(_)] => Notice::Listening(topic.clone()),
+                ref codes => return Err(format!("the broker refuses the topic {topic}: {codes:?}").into()),
+            },
+            Ok(Event::Incoming(Packet::Publish(message))) => {
+                store(&message, &topic, columns, gauge).await?;
+                client.try_ack(&message)?;
+                continue;
+            }
+            Ok(_) => continue,
+            Err(_) if lost => {
+                tokio::time::sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            Err(error) => {
+                lost = true;
+                Notice::BrokerLost(error.to_string())
+            }
+        };
+        gauge.send(Delivery::Notice(notice)).await?;
+    }
+}
+
+/// Returns once the message's values are on disk, or it has been skipped.
+async fn store(
+    message: &Publish,
+    topic: &str,
+    columns: &Columns,
+    gauge: &mpsc::Sender<Delivery>,
+) -> Result<(), Failure> {
+    let name = String::from_utf8_lossy(&message.topic);
+    let place = || format!("a message on {name}");
+    let deliveries = if rumqttc::mqttbytes::matches(&name, topic) {
+        // A header holds for its own message only, since a restart would forget it.
+        deliver(&message.payload, &mut columns.clone(), place)
+    } else {
+        vec![Delivery::Notice(Notice::Skipped { place: place(), why: BadInput::OtherTopic })]
+    };
+    let (stored, on_disk) = oneshot::channel();
+    for delivery in deliveries {
+        gauge.send(delivery).await?;
+    }
+    gauge.send(Delivery::Acknowledge(stored)).await?;
+    Ok(on_disk.await?)
+}

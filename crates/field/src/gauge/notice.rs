@@ -1,0 +1,87 @@
+//! What a gauge has to say to whoever runs it.
+
+use std::fmt;
+
+use tidewatch_client::{ReadError, Trouble};
+use tidewatch_proof::Receipt;
+
+use super::BadInput;
+
+/// Something that happened. A healthy gauge gives only [`Notice::Saved`] and [`Notice::Listening`].
+#[derive(Debug)]
+pub enum Notice {
+    /// An entry is saved, as this verified receipt shows. After a restart, one may be reported again.
+    Saved(Box<Receipt>),
+    /// The broker has confirmed the subscription to this topic.
+    Listening(String),
+    /// The broker cannot be reached, for this reason. The gauge keeps trying.
+    BrokerLost(String),
+    /// A line or message was skipped.
+    Skipped {
+        /// Which one.
+        place: String,
+        /// What is wrong with it.
+        why: BadInput,
+    },
+    /// The spool is new, and the valley has not yet said which number comes next.
+    Asking(ReadError),
+    /// No receipt has come for a while.
+    HeldUp {
+        /// The readings in the spool.
+        waiting: u64,
+        /// Whether the spool takes no more.
+        full: bool,
+        /// What the client last ran into.
+        trouble: Option<Trouble>,
+    },
+    /// The spool has lost these numbers, so a gap goes in their place.
+    Lost {
+        /// The first.
+        from: u64,
+        /// The last.
+        to: u64,
+    },
+    /// The log held something else for a reading's number, so it was signed again.
+    Renumbered {
+        /// The number that was taken.
+        from: u64,
+        /// Its new number.
+        to: u64,
+    },
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Saved(receipt) => {
+                let what = if receipt.entry.is_gap() { "a gap up to number" } else { "number" };
+                write!(f, "saved {what} {} at index {}", receipt.entry.number(), receipt.index)
+            }
+            Self::Listening(topic) => write!(f, "listening to {topic}"),
+            Self::BrokerLost(why) => write!(f, "the broker cannot be reached, and is being retried: {why}"),
+            Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
+            Self::Asking(error) => {
+                write!(
+                    f,
+                    "the spool is new, so nothing is signed until the valley gives the last number: {error}"
+                )
+            }
+            Self::HeldUp { waiting, full, trouble } => {
+                write!(
+                    f,
+                    "{waiting} waiting on disk{}",
+                    if *full { ", and input is left unread" } else { "" }
+                )?;
+                trouble.map_or(Ok(()), |trouble| write!(f, ": {trouble}"))
+            }
+            Self::Lost { from, to } => {
+                write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")
+            }
+            Self::Renumbered { from, to } => write!(
+                f,
+                "the log holds something else for number {from}, so that reading is now number {to}: \
+                 is this spool an old copy, or is the key in use elsewhere?"
+            ),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Where a gauge's values come from.
+
+use std::io::{self, BufRead, Read};
+use std::thread;
+
+use tokio::sync::{mpsc, oneshot};
+
+use super::input::{self, BadInput, Columns, Sample};
+use super::{DELIVERIES_MAX, Notice, Subscription, mqtt};
+
+/// The longest line or message.
+pub(super) const INPUT_BYTES_MAX: usize = 64 * 1024;
+
+/// A stream of values. It is read no faster than the gauge can store them.
+pub struct Source {
+    pub(super) deliveries: mpsc::Receiver<Delivery>,
+}
+
+pub(super) enum Delivery {
+    Sample(Sample),
+    Notice(Notice),
+    /// Answered once all that came before it is on disk.
+    Acknowledge(oneshot::Sender<()>),
+    Failed(String),
+}
+
+impl Source {
+    /// Lines of CSV or SenML, read on a thread of their own. `columns` holds until a header replaces it.
+    pub fn lines(mut reader: impl BufRead + Send + 'static, mut columns: Columns) -> Self {
+        let (sender, deliveries) = mpsc::channel(DELIVERIES_MAX);
+        thread::spawn(move || {
+            for number in 1u64.. {
+                let batch = match read_line(&mut reader) {
+                    Ok(None) => return,
+                    Ok(Some(line)) => deliver(&line, &mut columns, || format!("line {number}")),
+                    Err(error) => return drop(sender.blocking_send(Delivery::Failed(error.to_string()))),
+                };
+                if batch.into_iter().any(|delivery| sender.blocking_send(delivery).is_err()) {
+                    return;
+                }
+            }
+        });
+        Self { deliveries }
+    }
+
+    /// The messages of an MQTT topic, without end. It must be called on a Tokio runtime.
+    pub fn mqtt(subscription: Subscription, columns: Columns) -> Self {
+        let (sender, deliveries) = mpsc::channel(DELIVERIES_MAX);
+        tokio::spawn(mqtt::listen(subscription, columns, sender));
+        Self { deliveries }
+    }
+}
+
+/// All the samples of a line or message, or else the notice that it was skipped.
+pub(super) fn deliver(bytes: &[u8], columns: &mut Columns, place: impl FnOnce() -> String) -> Vec<Delivery> {
+    let samples = match bytes.len() {
+        ..=INPUT_BYTES_MAX => input::parse(bytes, columns, jiff::Timestamp::now()),
+        _ => Err(BadInput::TooLong),
+    };
+    match samples {
+        Ok(samples) => samples.into_iter().map(Delivery::Sample).collect(),
+        Err(why) => vec![Delivery::Notice(Notice::Skipped { place: place(), why })],
+    }
+}
+
+/// The next line, of which at most one byte too many is kept.
+fn read_line(reader: &mut impl BufRead) -> io::Result<Option<Vec<u8>>> {
+    let mut line = Vec::new();
+    reader.take(INPUT_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line)?;
+    if line.len() > INPUT_BYTES_MAX && !line.ends_with(b"\n") {
+        reader.skip_until(b'\n')?;
+    }
+    Ok((!line.is_empty()).then_some(line))
+}

@@ -1,0 +1,53 @@
+//! A look into a spool from outside, which takes no lock and writes nothing.
+
+use std::path::Path;
+use std::{fmt, io};
+
+use jiff::Timestamp;
+use serde::Serialize;
+use tidewatch_proof::{Payload, Reading};
+
+use super::{Segments, count_above, read_note, settled};
+
+const LISTED_MAX: usize = 10;
+
+/// What waits in a spool. A running gauge may be a second further on.
+#[derive(Debug, Serialize)]
+pub struct Backlog {
+    /// How many readings have no receipt.
+    pub waiting: u64,
+    /// The oldest few of them.
+    pub oldest: Vec<Reading>,
+}
+
+impl Backlog {
+    /// Looks into the spool in `folder`.
+    pub fn read(folder: &Path) -> io::Result<Self> {
+        let (segments, noted) = (Segments::list(folder)?, read_note(folder)?);
+        if noted.is_none() && segments.end().is_none() {
+            return Err(io::Error::other("no gauge has kept anything there"));
+        }
+        let settled = settled(noted, &segments);
+        let reading = |number| match segments.read(number).ok()??.payload() {
+            Payload::Reading(reading) => Some(reading),
+            Payload::Gap(_) => None,
+        };
+        let oldest = segments.above(settled).flatten().take(LISTED_MAX).filter_map(reading).collect();
+        Ok(Self { waiting: count_above(settled, &segments), oldest })
+    }
+}
+
+impl fmt::Display for Backlog {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} waiting", self.waiting)?;
+        for Reading { number, time_ms, measurements, .. } in &self.oldest {
+            let time = i64::try_from(*time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+            write!(f, "\n  number {number}  {:.0} ", time.unwrap_or(Timestamp::MAX))?;
+            measurements.iter().try_for_each(|measurement| write!(f, " {measurement}"))?;
+        }
+        match self.waiting.saturating_sub(self.oldest.len() as u64) {
+            0 => Ok(()),
+            more => write!(f, "\n  and {more} more"),
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! A gauge's folder: the entries that wait, and a note of how far it has come.
+//!
+//! The entries alone keep a number from being used twice. The note only saves work: without it, all that
+//! is still on disk is handed in again, which is harmless.
+
+mod backlog;
+mod segments;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::{Entry, Gap, Hash, SensorId};
+
+pub use self::backlog::Backlog;
+use self::segments::Segments;
+use crate::durable;
+
+const NOTE: &str = "progress";
+
+pub(super) struct Spool {
+    folder: PathBuf,
+    segments: Segments,
+    progress: Progress,
+    /// What the note on disk says.
+    noted: Option<Progress>,
+    _lock: File,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Progress {
+    #[serde(with = "hex")]
+    network: Hash,
+    sensor: SensorId,
+    /// Nothing in the spool up to this number needs handing in.
+    settled: u64,
+    /// The log was shown to reach this number, whoever signed it.
+    logged: u64,
+}
+
+/// What the spool has for the next number.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Held {
+    Entry(Entry),
+    /// These numbers were used, are not known to be logged, and cannot be read back.
+    Lost {
+        from: u64,
+        to: u64,
+    },
+}
+
+impl Spool {
+    pub(super) fn open(folder: &Path, network: Hash, sensor: SensorId) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        // The folder's own name must survive a power cut too.
+        File::open(folder.join(".."))?.sync_all()?;
+        let lock = File::create(folder.join("lock"))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other("another gauge is running on it"),
+            TryLockError::Error(error) => error,
+        })?;
+        let (segments, noted) = (Segments::list(folder)?, read_note(folder)?);
+        if noted.is_some_and(|noted| (noted.network, noted.sensor) != (network, sensor)) {
+            return Err(io::Error::other("it belongs to another sensor or another roster: use a new folder"));
+        }
+        segments.sync()?;
+        let settled = settled(noted, &segments);
+        let progress = noted.unwrap_or(Progress { network, sensor, settled, logged: settled });
+        Ok(Self { folder: folder.into(), segments, progress, noted, _lock: lock })
+    }
+
+    /// Whether it knows nothing of the sensor's numbers.
+    pub(super) fn is_new(&self) -> bool {
+        self.noted.is_none() && self.segments.end().is_none()
+    }
+
+    pub(super) fn settled(&self) -> u64 {
+        self.progress.settled
+    }
+
+    pub(super) fn logged(&self) -> u64 {
+        self.progress.logged
+    }
+
+    pub(super) fn waiting(&self) -> u64 {
+        count_above(self.settled(), &self.segments)
+    }
+
+    pub(super) fn next_number(&self) -> u64 {
+        self.segments.end().unwrap_or(1).max(self.logged() + 1)
+    }
+
+    /// Stores entries numbered from [`Spool::next_number`]. After an error, the spool must be opened anew.
+    pub(super) fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
+        assert!(entries.iter().zip(self.next_number()..).all(|(entry, next)| entry.number() == next));
+        self.segments.append(entries)
+    }
+
+    /// What to hand in after `number`. Up to the log's last number there is no hole to fill, so only
+    /// what can be read is given.
+    pub(super) fn after(&self, number: u64) -> io::Result<Option<Held>> {
+        for known in self.segments.above(number).flatten().take_while(|&known| known <= self.logged()) {
+            if let Some(entry) = self.segments.read(known)? {
+                return Ok(Some(Held::Entry(entry)));
+            }
+        }
+        let from = number.max(self.logged()) + 1;
+        let end = self.next_number().min(from + Gap::LENGTH_MAX);
+        for next in from..end {
+            match self.segments.read(next)? {
+                Some(entry) if next == from => return Ok(Some(Held::Entry(entry))),
+                Some(_) => return Ok(Some(Held::Lost { from, to: next - 1 })),
+                None => {}
+            }
+        }
+        Ok((from < end).then(|| Held::Lost { from, to: end - 1 }))
+    }
+
+    /// Takes the log's last number for the sensor, as a receipt has shown it.
+    pub(super) fn learn(&mut self, logged: u64) -> io::Result<()> {
+        self.progress.logged = self.logged().max(logged);
+        self.note_progress()
+    }
+
+    /// Lets go of all up to `number`, which the log has reached.
+    pub(super) fn settle(&mut self, number: u64) {
+        self.progress.settled = self.settled().max(number);
+        self.progress.logged = self.logged().max(number);
+    }
+
+    /// Writes the note if it has changed, and then deletes what it makes needless.
+    pub(super) fn note_progress(&mut self) -> io::Result<()> {
+        if self.noted == Some(self.progress) {
+            return Ok(());
+        }
+        let json = serde_json::to_string(&self.progress)?;
+        let note = format!("{json}\n{}\n", blake3::hash(json.as_bytes()));
+        durable::replace(&self.folder.join(NOTE), note.as_bytes())?;
+        self.noted = Some(self.progress);
+        self.segments.prune(self.settled())
+    }
+}
+
+/// A damaged note counts as none: a wrong digit in it would give up readings that are not saved.
+fn read_note(folder: &Path) -> io::Result<Option<Progress>> {
+    let bytes = match fs::read(folder.join(NOTE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let lines = str::from_utf8(&bytes).ok().and_then(|text| text.trim_end().split_once('\n'));
+    let sound = lines.filter(|(json, checksum)| blake3::hash(json.as_bytes()).to_hex().as_str() == *checksum);
+    Ok(sound.and_then(|(json, _)| serde_json::from_str(json).ok()))
+}
+
+/// Segments are deleted only once they are settled, so without a note the first shows where to resume.
+fn settled(noted: Option<Progress>, segments: &Segments) -> u64 {
+    noted.map_or_else(|| segments.first().map_or(0, |first| first - 1), |noted| noted.settled)
+}
+
+fn count_above(number: u64, segments: &Segments) -> u64 {
+    segments.above(number).map(|span| span.end - span.start).sum()
+}

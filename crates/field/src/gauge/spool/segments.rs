@@ -1,0 +1,126 @@
+//! Entries on disk, each in a slot whose place gives its number.
+//!
+//! A segment is a file named after its first number, and holds slots of one size. So the highest number
+//! ever written shows in a file's name and length, however damaged its contents are.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use tidewatch_proof::Entry;
+
+/// A checksum, then the entry, then zeros.
+pub(super) const SLOT_BYTES: usize = 192;
+pub(super) const SEGMENT_SLOTS: u64 = 4096;
+const CHECKSUM_BYTES: usize = 8;
+const SUFFIX: &str = ".entries";
+
+const _: () = assert!(CHECKSUM_BYTES + Entry::BYTES_MAX <= SLOT_BYTES);
+
+pub(super) struct Segments {
+    folder: PathBuf,
+    /// Each segment's first number, and the number after its last. A torn slot counts as used.
+    spans: BTreeMap<u64, u64>,
+}
+
+impl Segments {
+    pub(super) fn list(folder: &Path) -> io::Result<Self> {
+        let mut spans = BTreeMap::new();
+        for file in fs::read_dir(folder)? {
+            let file = file?;
+            let first = file.file_name().to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse().ok());
+            if let Some(first @ 1..=Entry::NUMBER_MAX) = first {
+                spans.insert(first, first + file.metadata()?.len().div_ceil(SLOT_BYTES as u64));
+            }
+        }
+        Ok(Self { folder: folder.into(), spans })
+    }
+
+    /// Makes durable what a killed process wrote and never synced, before any of it can be sent.
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.spans.keys().try_for_each(|&first| File::open(self.path(first))?.sync_all())?;
+        File::open(&self.folder)?.sync_all()
+    }
+
+    pub(super) fn first(&self) -> Option<u64> {
+        self.spans.keys().next().copied()
+    }
+
+    /// The number after the last that was ever written.
+    pub(super) fn end(&self) -> Option<u64> {
+        self.spans.values().next_back().copied()
+    }
+
+    /// The numbers above `number` that have a slot, lowest first.
+    pub(super) fn above(&self, number: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+        let spans = self.spans.iter().map(move |(&first, &end)| first.max(number.saturating_add(1))..end);
+        spans.filter(|span| !span.is_empty())
+    }
+
+    /// Returns once these entries, whose numbers are consecutive and unused, would survive a power cut.
+    pub(super) fn append(&mut self, mut entries: &[Entry]) -> io::Result<()> {
+        while let Some(number) = entries.first().map(Entry::number) {
+            assert!(self.end().is_none_or(|end| end <= number), "a number is written once");
+            let last = self.spans.last_key_value();
+            let open = last.filter(|&(first, end)| *end == number && end - first < SEGMENT_SLOTS);
+            let first = open.map_or(number, |(first, _)| *first);
+            let (now, later) = entries.split_at(entries.len().min((first + SEGMENT_SLOTS - number) as usize));
+
+            let file = File::options().write(true).create(true).truncate(false).open(self.path(first))?;
+            let slots: Vec<_> = now.iter().map(encode).collect();
+            file.write_all_at(slots.as_flattened(), (number - first) * SLOT_BYTES as u64)?;
+            file.sync_data()?;
+            if number == first {
+                File::open(&self.folder)?.sync_all()?;
+            }
+            self.spans.insert(first, number + now.len() as u64);
+            entries = later;
+        }
+        Ok(())
+    }
+
+    /// The entry with this number, unless it is missing or damaged.
+    pub(super) fn read(&self, number: u64) -> io::Result<Option<Entry>> {
+        let Some((&first, _)) = self.spans.range(..=number).next_back().filter(|(_, end)| number < **end)
+        else {
+            return Ok(None);
+        };
+        let mut slot = [0; SLOT_BYTES];
+        match File::open(self.path(first))?.read_exact_at(&mut slot, (number - first) * SLOT_BYTES as u64) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+            result => result?,
+        }
+        let entry = Entry::parse_first(&slot[CHECKSUM_BYTES..]).ok().map(|(entry, _)| entry);
+        Ok(entry.filter(|entry| entry.number() == number && slot[..CHECKSUM_BYTES] == checksum(entry)))
+    }
+
+    /// Deletes the segments that hold nothing above `number`. The last stays, as a record of the count.
+    pub(super) fn prune(&mut self, number: u64) -> io::Result<()> {
+        while let Some((&first, &end)) = self.spans.first_key_value()
+            && end - 1 <= number
+            && self.spans.len() > 1
+        {
+            fs::remove_file(self.path(first))?;
+            self.spans.remove(&first);
+        }
+        Ok(())
+    }
+
+    pub(super) fn path(&self, first: u64) -> PathBuf {
+        self.folder.join(format!("{first:020}{SUFFIX}"))
+    }
+}
+
+fn encode(entry: &Entry) -> [u8; SLOT_BYTES] {
+    let mut slot = [0; SLOT_BYTES];
+    slot[..CHECKSUM_BYTES].copy_from_slice(&checksum(entry));
+    slot[CHECKSUM_BYTES..][..entry.bytes().len()].copy_from_slice(entry.bytes());
+    slot
+}
+
+fn checksum(entry: &Entry) -> [u8; CHECKSUM_BYTES] {
+    let hash = entry.leaf();
+    std::array::from_fn(|at| hash[at])
+}

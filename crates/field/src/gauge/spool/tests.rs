@@ -1,0 +1,129 @@
+use std::ops::RangeInclusive;
+
+use tempfile::{TempDir, tempdir};
+use tidewatch_proof::{Payload, Reading};
+
+use super::segments::{SEGMENT_SLOTS, SLOT_BYTES};
+use super::*;
+
+fn open(folder: &TempDir) -> Spool {
+    Spool::open(folder.path(), [1; 32], SensorId(3)).unwrap()
+}
+
+fn entries(numbers: RangeInclusive<u64>) -> Vec<Entry> {
+    let measurements = vec!["level=1".parse().unwrap()];
+    let reading =
+        |number| Reading { sensor: SensorId(3), number, time_ms: 0, measurements: measurements.clone() };
+    numbers.map(|number| Entry::new(&Payload::Reading(reading(number)), [7; 64]).unwrap()).collect()
+}
+
+/// All that the spool would hand in, as runs such as `1-2 lost 3-3 4-9`.
+fn backlog(spool: &Spool) -> String {
+    let (mut runs, mut last) = (Vec::<(&str, u64, u64)>::new(), spool.settled());
+    while let Some(held) = spool.after(last).unwrap() {
+        let (what, from, to) = match held {
+            Held::Lost { from, to } => ("lost ", from, to),
+            Held::Entry(entry) => {
+                assert_eq!([entry.clone()][..], entries(entry.number()..=entry.number()));
+                ("", entry.number(), entry.number())
+            }
+        };
+        match runs.last_mut() {
+            Some(("", _, end)) if what.is_empty() && *end + 1 == from => *end = to,
+            _ => runs.push((what, from, to)),
+        }
+        last = to;
+    }
+    runs.iter().map(|(what, from, to)| format!("{what}{from}-{to}")).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn a_backlog_survives_a_restart_and_settled_segments_go() {
+    let (folder, last) = (tempdir().unwrap(), 2 * SEGMENT_SLOTS + 5);
+    assert!(open(&folder).is_new());
+    open(&folder).append(&entries(1..=3)).unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(4..=last)).unwrap();
+    spool.settle(SEGMENT_SLOTS);
+    spool.note_progress().unwrap();
+    assert!(!spool.segments.path(1).exists());
+    assert_eq!(Backlog::read(folder.path()).unwrap().waiting, SEGMENT_SLOTS + 5);
+    drop(spool);
+
+    let mut spool = open(&folder);
+    assert_eq!(backlog(&spool), format!("{}-{last}", SEGMENT_SLOTS + 1));
+    spool.settle(last);
+    spool.note_progress().unwrap();
+    assert_eq!((spool.waiting(), backlog(&spool)), (0, String::new()));
+    drop(spool);
+    fs::remove_file(folder.path().join(NOTE)).unwrap();
+    assert_eq!(open(&folder).next_number(), last + 1);
+}
+
+#[test]
+fn a_write_torn_at_any_byte_leaves_no_hole_and_no_number_to_reuse() {
+    let folder = tempdir().unwrap();
+    open(&folder).append(&entries(1..=2)).unwrap();
+    let path = open(&folder).segments.path(1);
+    let whole = fs::read(&path).unwrap();
+    for length in SLOT_BYTES + 1..2 * SLOT_BYTES {
+        fs::write(&path, &whole[..length]).unwrap();
+        let mut spool = open(&folder);
+        spool.append(&entries(3..=3)).unwrap();
+        // The later write pads the torn slot, which is whole again if only padding was cut.
+        let whole_again = whole[length..].iter().all(|&byte| byte == 0);
+        assert_eq!(backlog(&spool), if whole_again { "1-3" } else { "1-1 lost 2-2 3-3" }, "cut at {length}");
+    }
+}
+
+#[test]
+fn damage_costs_only_its_own_readings() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=6)).unwrap();
+    let path = spool.segments.path(1);
+    let whole = fs::read(&path).unwrap();
+    for at in 0..8 + 92 {
+        let mut bytes = whole.clone();
+        [1, 2, 5].iter().for_each(|slot| bytes[slot * SLOT_BYTES + at] ^= 1);
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(backlog(&spool), "1-1 lost 2-3 4-5 lost 6-6");
+    }
+    spool.learn(2).unwrap();
+    assert_eq!(backlog(&spool), "1-1 lost 3-3 4-5 lost 6-6");
+}
+
+#[test]
+fn an_old_copy_goes_on_from_the_logs_last_number() {
+    let folder = tempdir().unwrap();
+    open(&folder).append(&entries(1..=2)).unwrap();
+    open(&folder).learn(1 << 40).unwrap();
+    let (mut spool, next) = (open(&folder), (1 << 40) + 1);
+    spool.append(&entries(next..=next)).unwrap();
+    assert_eq!((spool.waiting(), backlog(&spool)), (3, format!("1-2 {next}-{next}")));
+}
+
+#[test]
+fn a_damaged_note_gives_up_no_reading() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=9)).unwrap();
+    spool.settle(4);
+    spool.note_progress().unwrap();
+    drop(spool);
+    let path = folder.path().join(NOTE);
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(r#""settled":4"#, r#""settled":6"#)).unwrap();
+    assert_eq!(backlog(&open(&folder)), "1-9");
+}
+
+#[test]
+fn a_spool_serves_one_gauge_at_a_time_and_one_sensor_ever() {
+    let folder = tempdir().unwrap();
+    let refusal =
+        |network, sensor| Spool::open(folder.path(), network, SensorId(sensor)).err().unwrap().to_string();
+    let mut spool = open(&folder);
+    spool.learn(0).unwrap();
+    assert!(refusal([1; 32], 3).contains("another gauge"));
+    drop(spool);
+    assert!(refusal([1; 32], 4).contains("another sensor") && refusal([2; 32], 3).contains("another roster"));
+}
