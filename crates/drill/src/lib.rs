@@ -2,13 +2,14 @@
 //!
 //! A [`scenario`] says what to do. Its [`plan`] picks the nodes that each fault hits, and its
 //! [`network`] decides the fate of each datagram. All three are pure, so that real processes and the
-//! simulator suffer the same things.
+//! simulator suffer the same things. Both run the same [`liars`].
 //!
 //! The [`load`] says what sensors sign. On each machine, [`check`] holds what clients saw against the
 //! promises and leaves a [`record`]; the [`report`] judges all the records together. [`run`] does
 //! all this to real processes.
 
 pub mod check;
+pub mod liars;
 pub mod load;
 pub mod network;
 pub mod plan;

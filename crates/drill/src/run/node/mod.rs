@@ -26,6 +26,7 @@ use self::disk::Faulty;
 use self::meter::{Mark, Meter};
 use self::shim::Shim;
 use crate::check::Usage;
+use crate::liars::{self, Band, Cue};
 use crate::network::{Network, Uplink};
 use crate::plan::Faults;
 use crate::scenario::{Act, Effect, Scenario};
@@ -71,6 +72,7 @@ struct Levers {
     network: watch::Sender<Network>,
     faults: watch::Sender<Faults>,
     clock: Clock,
+    cue: Cue,
 }
 
 /// Runs the node until it is killed, or stops itself.
@@ -84,15 +86,17 @@ pub fn main() -> Result<()> {
     node.config.udp = Some(node.config.http);
 
     let (network, shim_network) = watch::channel(Network::new(&part.scenario));
-    let levers = Levers { me: node.me, network, faults: watch::Sender::default(), clock: node.clock.clone() };
+    let (clock, cue) = (node.clock.clone(), Cue::default());
+    let levers = Levers { me: node.me, network, faults: watch::Sender::default(), clock, cue: cue.clone() };
     levers.pull(&read_line()?);
     let uplink = Uplink::new(&part.scenario, node.me, part.start_count);
     let shim = Shim::new(node.bind()?, &part.scenario, shim_network, uplink, meter.clone(), part.machine)?;
 
     let (inner, faults) = (open_disk(&part.scenario, &node.config.data)?, levers.faults.subscribe());
     let (engine, log) = node.start(Faulty { inner, me: node.me, faults, meter: meter.clone() })?;
+    let engine = liars::wrap(engine, &node.setup(), &Arc::new(Band::new(&part.scenario, part.acts)), &cue);
 
-    thread::spawn(move || beat(&meter, mark));
+    thread::spawn(move || beat(&meter, mark, &cue));
     thread::spawn(move || {
         while let Ok(situation) = read_line() {
             levers.pull(&situation);
@@ -108,6 +112,9 @@ impl Levers {
         self.network.send_modify(|network| network.set_faults(faults));
         self.faults.send_replace(faults.clone());
         self.clock.set_wall_offset_ms((faults.skew_s(self.me) * 1e3) as i64);
+        if situation.lying {
+            self.cue.begin();
+        }
     }
 }
 
@@ -124,10 +131,10 @@ fn open_disk(scenario: &Scenario, data: &Path) -> io::Result<Arc<dyn Disk>> {
     Ok(Arc::new(FolderDisk::open(data)?))
 }
 
-fn beat(meter: &Meter, mut mark: Mark) -> io::Result<()> {
+fn beat(meter: &Meter, mut mark: Mark, cue: &Cue) -> io::Result<()> {
     loop {
         thread::sleep(BEAT_PERIOD);
-        let beat = Beat { usage: meter.read(&mut mark), lies: 0 };
+        let beat = Beat { usage: meter.read(&mut mark), lies: cue.take_lies() };
         writeln!(io::stdout(), "{}", serde_json::to_string(&beat)?)?;
     }
 }

@@ -1,0 +1,65 @@
+//! What all the liars of a valley know in advance.
+
+use tidewatch_proof::NodeId;
+
+use crate::scenario::{Act, Scenario};
+
+/// The rate of a flood on a link with no cap.
+const UNCAPPED_MBIT: f64 = 50.0;
+
+/// One of the two halves that the liars try to part the correct nodes into: 0 upstream, 1 downstream.
+pub(super) type Side = usize;
+
+/// Who lies and how. It is the same on every machine of a drill.
+#[derive(Debug)]
+pub struct Band {
+    acts: Vec<Option<Act>>,
+    /// The correct nodes, in order along the valley.
+    correct: Vec<NodeId>,
+    seed: u64,
+    link_mbit: f64,
+}
+
+impl Band {
+    /// The band of a scenario, from each node's act.
+    pub fn new(scenario: &Scenario, acts: Vec<Option<Act>>) -> Self {
+        let correct = (0..).map(NodeId).zip(&acts).filter(|(_, act)| act.is_none());
+        let cap = scenario.network.uplink_mbit;
+        Self {
+            correct: correct.map(|(node, _)| node).collect(),
+            acts,
+            seed: scenario.seed,
+            link_mbit: if cap > 0.0 { cap } else { UNCAPPED_MBIT },
+        }
+    }
+
+    pub(super) fn act(&self, node: NodeId) -> Option<Act> {
+        self.acts.get(node.index()).copied().flatten()
+    }
+
+    pub(super) fn is_liar(&self, node: NodeId) -> bool {
+        self.act(node).is_some()
+    }
+
+    pub(super) fn correct(&self) -> &[NodeId] {
+        &self.correct
+    }
+
+    /// A correct node's side. Neighbours share one, so a side hears its own story before the other's.
+    pub(super) fn side(&self, node: NodeId) -> Option<Side> {
+        let place = self.correct.binary_search(&node).ok()?;
+        Some(Side::from(2 * place >= self.correct.len()))
+    }
+
+    pub(super) fn link_bytes_per_s(&self) -> f64 {
+        self.link_mbit * 1e6 / 8.0
+    }
+
+    /// A number from 0 up to 1 that every liar draws alike.
+    pub(super) fn draw(&self, purpose: &str, about: [u64; 2]) -> f64 {
+        let words = [self.seed, about[0], about[1]].map(u64::to_le_bytes);
+        let hash = blake3::Hasher::new().update(words.as_flattened()).update(purpose.as_bytes()).finalize();
+        let [a, b, c, d, ..] = *hash.as_bytes();
+        f64::from(u32::from_le_bytes([a, b, c, d])) / (f64::from(u32::MAX) + 1.0)
+    }
+}

@@ -1,0 +1,89 @@
+//! A liar's own vertex, which it may rewrite, and hand out when and to whom it likes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidewatch_proof::{Entry, NodeId};
+use tidewatch_protocol::Time;
+use tidewatch_protocol::coding::{self, Coded};
+use tidewatch_protocol::message::{Hop, Message};
+use tidewatch_protocol::vertex::{Body, Header, Vertex};
+use tidewatch_protocol::vote::{Slot, Term};
+
+use super::Kit;
+
+pub(super) struct Draft {
+    vertex: Vertex,
+    coded: Coded,
+}
+
+impl Draft {
+    /// The vertex of a slot, if the messages hold enough of its shards.
+    pub(super) fn rebuild<'a>(slot: Slot, messages: impl Iterator<Item = &'a Message>) -> Option<Self> {
+        let (mut first, mut shards) = (None, BTreeMap::new());
+        for message in messages {
+            if let Message::Shard(_, signed, shard) = message
+                && signed.header.slot == slot
+                && *first.get_or_insert(signed) == signed
+            {
+                shards.insert(shard.index, shard);
+            }
+        }
+        let signed = first?.clone();
+        let bytes = coding::decode(signed.header.shape, shards.into_values())?;
+        let coded = Coded::encode(signed.header.shape, &bytes);
+        Some(Self { vertex: Vertex { signed, body: borsh::from_slice(&bytes).ok()? }, coded })
+    }
+
+    /// Signs any body for any slot.
+    pub(super) fn sign(kit: &Kit, place: (Slot, Term), body: Body) -> Self {
+        let (vertex, coded) = Vertex::build(place, body, kit.status.shard_yield, &kit.charter, &*kit.keys);
+        Self { vertex, coded }
+    }
+
+    /// Another vertex for the same slot.
+    pub(super) fn rewrite(&self, kit: &Kit, change: impl FnOnce(&mut Body)) -> Self {
+        let mut body = self.vertex.body.clone();
+        change(&mut body);
+        Self::sign(kit, (self.header().slot, self.header().term), body)
+    }
+
+    pub(super) fn header(&self) -> &Header {
+        self.vertex.header()
+    }
+
+    pub(super) fn entries(&self) -> &[Entry] {
+        &self.vertex.body.entries
+    }
+
+    pub(super) fn all_shards(&self) -> Range<u16> {
+        0..self.header().shape.total
+    }
+
+    /// Starts some shards on their usual routes, so that correct nodes carry them to everyone.
+    pub(super) fn spread(&self, kit: &mut Kit, at: Time, shards: Range<u16>) {
+        let slot = self.header().slot;
+        let layout = kit.schedule.layout(slot.round);
+        for index in shards {
+            let mut feeders = Vec::from_iter(layout.feeders(slot, index));
+            if layout.is_direct() || feeders.contains(&kit.me) {
+                let group = Vec::from_iter(layout.group_of(kit.me).members());
+                self.post(kit, at, Hop::Push, index, &group);
+            }
+            feeders.retain(|_| !layout.is_direct());
+            self.post(kit, at, Hop::Feed, index, &feeders);
+        }
+    }
+
+    /// Sends every shard straight to these nodes, as a repair, which they do not pass on.
+    pub(super) fn confide(&self, kit: &mut Kit, audience: &[NodeId]) {
+        self.all_shards().for_each(|index| self.post(kit, kit.now, Hop::Repair, index, audience));
+    }
+
+    fn post(&self, kit: &mut Kit, at: Time, hop: Hop, index: u16, audience: &[NodeId]) {
+        if let Some(shard) = self.coded.shard(index) {
+            let message = Message::Shard(hop, self.vertex.signed.clone(), shard);
+            audience.iter().for_each(|&to| kit.send_at(at, to, &message));
+        }
+    }
+}

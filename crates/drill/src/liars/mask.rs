@@ -1,0 +1,115 @@
+//! A correct engine behind a trick.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use tidewatch_proof::{Entry, NodeId};
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::vote::{Slot, Statement};
+use tidewatch_protocol::{Engine, Phase, Refusal, Rejected, Status, Time, Wire};
+
+use super::{Draft, Kit, Trick};
+
+/// The liar's own slots that are remembered.
+const SLOTS_MAX: usize = 256;
+
+pub(super) struct Mask {
+    engine: Box<dyn Engine>,
+    trick: Box<dyn Trick>,
+    kit: Kit,
+    /// The slots that the engine has written, and whether the trick took each over.
+    written: BTreeMap<Slot, bool>,
+    wake: Time,
+}
+
+impl Mask {
+    pub(super) fn new(engine: Box<dyn Engine>, trick: Box<dyn Trick>, kit: Kit) -> Self {
+        Self { engine, trick, kit, written: BTreeMap::new(), wake: Time::MAX }
+    }
+
+    /// Shows the trick each vertex that the engine has just written, rebuilt from its shards.
+    fn show_drafts(&mut self, said: &[(NodeId, Message)]) {
+        for (_, message) in said {
+            if let Some(slot) = self.own_slot(message).filter(|slot| !self.written.contains_key(slot)) {
+                let draft = Draft::rebuild(slot, said.iter().map(|(_, message)| message));
+                let is_taken = draft.is_some_and(|draft| self.trick.take_over(&mut self.kit, draft));
+                self.written.insert(slot, is_taken);
+            }
+        }
+        while self.written.len() > SLOTS_MAX {
+            self.written.pop_first();
+        }
+    }
+
+    fn own_slot(&self, message: &Message) -> Option<Slot> {
+        let Message::Shard(_, signed, _) = message else { return None };
+        let slot = signed.header.slot;
+        (self.kit.schedule.author(slot, signed.header.term) == self.kit.me).then_some(slot)
+    }
+
+    /// Whatever its trick, a liar keeps its vertex's original to itself, and never votes a fellow out.
+    fn is_hushed(&self, message: &Message) -> bool {
+        if let Message::Vote(Statement::Dismiss { lane, term }, _) = *message {
+            let slot = Slot { round: self.kit.status.round, lane };
+            return self.kit.band.is_liar(self.kit.schedule.author(slot, term));
+        }
+        self.own_slot(message).is_some_and(|slot| self.written.get(&slot) == Some(&true))
+    }
+}
+
+impl Engine for Mask {
+    fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
+        if !self.kit.cue.has_begun() {
+            return self.engine.receive(now, from, payload);
+        }
+        self.kit.now = now;
+        let mut messages = Message::decode_all(payload)?;
+        let count = messages.len();
+        messages.retain(|message| self.trick.hear(&mut self.kit, from, message));
+        match messages.len() {
+            0 => Ok(()),
+            kept if kept == count => self.engine.receive(now, from, payload),
+            _ => self.engine.receive(now, from, &Vec::from_iter(messages.iter().flat_map(Message::encode))),
+        }
+    }
+
+    fn submit(&mut self, now: Time, entry: Entry) -> Result<(), Refusal> {
+        self.kit.now = now;
+        let answer = self.kit.cue.has_begun().then(|| self.trick.answer(&mut self.kit, &entry));
+        answer.flatten().unwrap_or_else(|| self.engine.submit(now, entry))
+    }
+
+    fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
+        if !self.kit.cue.has_begun() {
+            return self.engine.step(now, wire);
+        }
+        self.kit.now = now;
+        let mut payloads = Vec::new();
+        self.engine.step(now, &mut payloads)?;
+        self.kit.look(&*self.engine);
+        let mut said = Vec::new();
+        for (to, payload) in payloads {
+            said.extend(Message::decode_all(&payload).into_iter().flatten().map(|message| (to, message)));
+        }
+        self.show_drafts(&said);
+        for (to, message) in said {
+            if !self.is_hushed(&message) {
+                self.trick.say(&mut self.kit, to, message);
+            }
+        }
+        self.wake = self.trick.tick(&mut self.kit).min(self.kit.release(wire));
+        Ok(())
+    }
+
+    fn deadline(&self) -> Time {
+        self.engine.deadline().min(self.wake)
+    }
+
+    fn phase(&self) -> Phase {
+        self.engine.phase()
+    }
+
+    fn status(&self, now: Time) -> Status {
+        self.engine.status(now)
+    }
+}
