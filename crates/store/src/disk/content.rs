@@ -71,6 +71,15 @@ impl Content {
         self.synced_size = self.size;
     }
 
+    /// Lets go of its own copy of each page that `other` has too.
+    pub(super) fn share_pages(&mut self, other: &Content) {
+        for ((number, page), (other_number, other_page)) in self.pages.iter_mut().zip(&other.pages) {
+            if number == other_number && !Arc::ptr_eq(page, other_page) && page == other_page {
+                page.clone_from(other_page);
+            }
+        }
+    }
+
     /// Flips a bit both in what is read now and in what a power cut would go back to.
     pub(super) fn flip(&mut self, offset: u64) {
         let (page, byte) = (offset / PAGE_BYTES as u64, offset as usize % PAGE_BYTES);

@@ -130,6 +130,19 @@ impl MemoryDisk {
         Self(Arc::new(Mutex::new(state)))
     }
 
+    /// Saves memory where a file holds the same bytes as its namesake on `other`. Nothing else changes.
+    pub fn share_pages(&self, other: &Self) {
+        if Arc::ptr_eq(&self.0, &other.0) {
+            return;
+        }
+        let (mut state, other) = (self.0.lock(), other.0.lock());
+        for (name, id) in &other.names {
+            if let Some(content) = state.named(name) {
+                content.share_pages(&other.contents[id]);
+            }
+        }
+    }
+
     /// The work done so far.
     pub fn counts(&self) -> Counts {
         self.0.lock().counts
