@@ -199,7 +199,8 @@ impl Wire for Network {
     }
 }
 
-fn gathering(charter: &Charter) -> Duration {
+/// The least time from one wake-up of the protocol's thread to the next, in which input gathers.
+pub fn gathering(charter: &Charter) -> Duration {
     if charter.nodes < GATHERING_NODES_MIN {
         return Duration::ZERO;
     }

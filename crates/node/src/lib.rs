@@ -22,7 +22,7 @@ pub use clock::Clock;
 pub use condition::{Condition, STALE_MS};
 pub use config::{Config, HTTP_DEFAULT, Limits};
 pub use diary::init_logging;
-pub use driver::Counts;
+pub use driver::{Counts, gathering};
 pub use error::{Error, Result};
 pub use http::{DiskCounts, NodeStatus, Waits};
 pub use layout::{Layout, free_addresses};

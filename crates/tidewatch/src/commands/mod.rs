@@ -11,6 +11,7 @@ mod judge;
 mod keygen;
 mod node;
 mod roster;
+mod sim;
 mod status;
 mod submit;
 mod tail;
@@ -33,6 +34,7 @@ pub(crate) enum Command {
     Judge(judge::Args),
     Keygen(keygen::Args),
     Roster(roster::Args),
+    Sim(sim::Args),
     Completions(completions::Args),
     #[command(name = tidewatch_drill::run::node::COMMAND, hide = true)]
     DrillNode,
@@ -54,6 +56,7 @@ impl Command {
             Self::Judge(args) => args.run(),
             Self::Keygen(args) => args.run(),
             Self::Roster(args) => args.run(),
+            Self::Sim(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::DrillNode => tidewatch_drill::run::node::main(),
         }

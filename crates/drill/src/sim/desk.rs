@@ -1,0 +1,114 @@
+//! A simulated node's side of the submit API: the same answers as over HTTP, as letters.
+
+use std::time::Duration;
+
+use tidewatch_client::Request;
+use tidewatch_client::api::{Outcome, Reason, Submitted};
+use tidewatch_proof::{Entry, NodeId, SensorId};
+use tidewatch_protocol::{Engine, Phase, Refusal};
+use tidewatch_store::Reader;
+
+use super::post::{Content, Post, Reply};
+
+/// A request, and whom to answer.
+pub(super) struct Call {
+    pub(super) site: NodeId,
+    pub(super) sensor: SensorId,
+    pub(super) request: Box<Request>,
+}
+
+/// The requests that wait for a seal.
+#[derive(Default)]
+pub(super) struct Desk(Vec<Waiter>);
+
+struct Waiter {
+    call: Call,
+    /// For each entry, why the engine did not take it.
+    refusals: Vec<Option<Reason>>,
+    /// How many of the entries' numbers were in the log at the last answer.
+    logged: usize,
+    expires: Duration,
+}
+
+impl Desk {
+    /// Hands a request's entries to the engine, and answers at once.
+    pub(super) fn take(
+        &mut self,
+        now: Duration,
+        call: Call,
+        engine: &mut dyn Engine,
+        log: &Reader,
+        post: &mut Post,
+    ) {
+        if engine.phase() != Phase::Serving {
+            let outcomes = vec![Outcome::refused(Reason::NotReady); call.request.entries.len()];
+            return call.reply(now, Some(Submitted { outcomes, seal: None, retry_after_ms: None }), post);
+        }
+        let submit = |entry: &Entry| match engine.submit(now, entry.clone()) {
+            Ok(()) | Err(Refusal::AlreadyLogged) => None,
+            Err(Refusal::UnknownSensor) => Some(Reason::UnknownSensor),
+            Err(Refusal::BadSignature) => Some(Reason::BadSignature),
+            Err(Refusal::TooFarAhead { .. }) => Some(Reason::TooFarAhead),
+            Err(Refusal::Overloaded) => Some(Reason::Overloaded),
+            Err(Refusal::NotReady) => Some(Reason::NotReady),
+        };
+        let refusals = call.request.entries.iter().map(submit).collect();
+        let waiter = Waiter { logged: call.logged(log), expires: now + call.request.wait, call, refusals };
+        if waiter.answer(now, log, post) {
+            self.0.push(waiter);
+        }
+    }
+
+    /// Answers those that a new seal has news for, and lets go of those that have waited long enough.
+    pub(super) fn follow_up(&mut self, now: Duration, log: &Reader, post: &mut Post) {
+        self.0.retain_mut(|waiter| {
+            let logged = waiter.call.logged(log);
+            if std::mem::replace(&mut waiter.logged, logged) < logged {
+                return waiter.answer(now, log, post);
+            }
+            if waiter.expires <= now {
+                waiter.call.reply(now, None, post);
+            }
+            now < waiter.expires
+        });
+    }
+
+    /// The node's death resets every connection.
+    pub(super) fn close(self, now: Duration, post: &mut Post) {
+        self.0.iter().for_each(|waiter| waiter.call.reply(now, None, post));
+    }
+}
+
+impl Waiter {
+    /// Returns whether anything is still waiting.
+    fn answer(&self, now: Duration, log: &Reader, post: &mut Post) -> bool {
+        let outcome = |(entry, refusal): (&Entry, &Option<Reason>)| {
+            let receipt =
+                log.find(entry.sensor(), entry.number()).transpose().map(|index| log.receipt(index?));
+            match (refusal, receipt) {
+                (Some(reason), _) => Outcome::refused(*reason),
+                (None, None) => Outcome::Waiting,
+                (None, Some(Ok(receipt))) => Outcome::from_log(entry, receipt.into()),
+                (None, Some(Err(_))) => Outcome::refused(Reason::NotReady),
+            }
+        };
+        let outcomes = self.call.request.entries.iter().zip(&self.refusals).map(outcome).collect();
+        let line = Submitted { outcomes, seal: log.seal().filter(|_| self.logged > 0), retry_after_ms: None };
+        let is_waiting = line.is_waiting();
+        self.call.reply(now, Some(line), post);
+        is_waiting
+    }
+}
+
+impl Call {
+    /// Sends a line of the answer, or just its end.
+    pub(super) fn reply(&self, now: Duration, line: Option<Submitted>, post: &mut Post) {
+        let is_last = !line.as_ref().is_some_and(Submitted::is_waiting);
+        let reply = Box::new(Reply { id: self.request.id, line, is_last });
+        post.send_for_client(now, self.site, Content::Reply(self.sensor, reply));
+    }
+
+    fn logged(&self, log: &Reader) -> usize {
+        self.request.entries.iter().filter(|entry| entry.number() <= log.last_number(entry.sensor())).count()
+    }
+}

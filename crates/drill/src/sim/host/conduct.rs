@@ -1,0 +1,53 @@
+//! Watches the wire for a correct node that contradicts itself.
+//!
+//! One double vote forks nothing unless liars happen to use it, so the logs alone would show it in
+//! few runs. Here it shows in every run that it happens in. The watch outlives the node's process and
+//! its disk. A vote that was signed but never sent binds nobody, and is not seen.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{Head, NodeId, Round};
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::vote::{Choice, Lane, Stage, Statement};
+
+/// The votes of each kind that the watches of a whole valley remember. The oldest are forgotten.
+const REMEMBERED_MAX: usize = 1 << 20;
+
+pub(super) struct Conduct {
+    me: NodeId,
+    remembered_max: usize,
+    slots: BTreeMap<(Round, Lane, Stage), Choice>,
+    seals: BTreeMap<Round, Head>,
+}
+
+impl Conduct {
+    pub(super) fn new(me: NodeId, nodes: usize) -> Self {
+        Self { me, remembered_max: REMEMBERED_MAX / nodes, slots: BTreeMap::new(), seals: BTreeMap::new() }
+    }
+
+    /// Notes the node's own votes in a message that it sends. Describes one that it should not have cast.
+    pub(super) fn watch(&mut self, message: &Message) -> Option<String> {
+        let statement = match message {
+            Message::Vote(statement, _) => statement,
+            Message::Sum(sum) | Message::Certificate(sum) if sum.signers.contains(self.me) => &sum.statement,
+            _ => return None,
+        };
+        let most = self.remembered_max;
+        match *statement {
+            Statement::Slots { stage, round, ref choices } => choices
+                .iter()
+                .find(|&&(lane, choice)| !agrees(&mut self.slots, (round, lane, stage), choice, most))
+                .map(|(lane, _)| format!("cast two {stage:?} votes in round {round}, lane {lane}")),
+            Statement::Seal(head) => (!agrees(&mut self.seals, head.round, head, most))
+                .then(|| format!("voted for two logs in round {}", head.round)),
+            Statement::Dismiss { .. } => None,
+        }
+    }
+}
+
+fn agrees<K: Ord, V: Copy + Eq>(votes: &mut BTreeMap<K, V>, question: K, vote: V, most: usize) -> bool {
+    if votes.len() > most {
+        votes.pop_first();
+    }
+    *votes.entry(question).or_insert(vote) == vote
+}

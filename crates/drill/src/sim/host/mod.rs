@@ -1,0 +1,258 @@
+//! A simulated machine: its disk, and the node's process while that runs.
+
+mod conduct;
+mod process;
+mod wire;
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use tidewatch_proof::{Charter, NodeId};
+use tidewatch_protocol::{Engine, Keys, Machine, Setup, Status};
+use tidewatch_store::{MemoryDisk, OpenError, Store};
+
+use self::conduct::Conduct;
+use self::process::Process;
+use self::wire::{Line, Sent};
+use super::desk::Call;
+use super::meter::Meter;
+use super::post::{Evidence, Post};
+use super::{Options, Traffic};
+use crate::check::Usage;
+use crate::network::Uplink;
+use crate::plan::{Faults, Liar};
+use crate::scenario::{Effect, Scenario};
+
+/// A node that is killed gets this many more writes and syncs at most, so it dies inside a step.
+const LAST_OPERATIONS_MAX: u64 = 8;
+
+/// The bytes that rot flips, at most.
+const FLIPS_MAX: usize = 4;
+
+/// What a node's process is handed.
+pub(super) enum Input {
+    Datagram(NodeId, Box<[u8]>),
+    Call(Call),
+}
+
+pub(super) struct Host {
+    pub(super) disk: MemoryDisk,
+    pub(super) liar: Option<Liar>,
+    /// Whether a reader fetches the node's whole log, again after each start, and then follows it.
+    pub(super) is_read: bool,
+    me: NodeId,
+    charter: Charter,
+    /// When the load starts.
+    origin: Duration,
+    meter: Arc<Meter>,
+    uplink: Uplink,
+    rng: ChaCha8Rng,
+    healthy_sync: Duration,
+    sync_delay: Duration,
+    is_paused: bool,
+    is_disk_full: bool,
+    process: Option<Process>,
+    /// How the node is about to die, and when at the latest.
+    doom: Option<(Effect, Duration)>,
+    sent: Sent,
+    /// The time up, the processor time and the bytes written, as far as they have been reported.
+    reported: (Duration, Duration, u64),
+}
+
+impl Host {
+    /// A machine after `init`, with its node not yet started.
+    pub(super) fn new(
+        scenario: &Scenario,
+        options: &Options,
+        charter: Charter,
+        me: NodeId,
+        keys: Arc<dyn Keys>,
+        liar: Option<Liar>,
+    ) -> Result<Self, OpenError> {
+        let disk = MemoryDisk::new();
+        Store::create(disk.clone(), &charter, me)?;
+        Ok(Self {
+            disk,
+            liar,
+            is_read: false,
+            me,
+            charter,
+            origin: options.warm_up,
+            meter: Arc::new(Meter::new(keys, options.cpu_factor)),
+            uplink: Uplink::new(scenario, me, 0),
+            rng: scenario.rng("host", me.0.into()),
+            healthy_sync: options.sync,
+            sync_delay: Duration::ZERO,
+            is_paused: false,
+            is_disk_full: false,
+            process: None,
+            doom: None,
+            sent: Sent {
+                conduct: liar.is_none().then(|| Conduct::new(me, charter.nodes)),
+                ..Sent::default()
+            },
+            reported: Default::default(),
+        })
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Whether its reader has all that it serves.
+    pub(super) fn is_read_through(&self) -> bool {
+        !self.is_read || self.process.as_ref().is_some_and(|process| process.read >= process.log.size())
+    }
+
+    pub(super) fn log_size(&self) -> u64 {
+        self.process.as_ref().map_or(0, |process| process.log.size())
+    }
+
+    pub(super) fn status(&self, now: Duration) -> Option<Status> {
+        self.process.as_ref().map(|process| process.engine.status(now.max(process.free_at)))
+    }
+
+    /// When to [`Host::wake`] it.
+    pub(super) fn deadline(&self) -> Duration {
+        let step = self.process.as_ref().filter(|_| !self.is_paused).map_or(Duration::MAX, Process::deadline);
+        self.doom.map_or(step, |(_, death)| step.min(death))
+    }
+
+    pub(super) fn accept(&mut self, now: Duration, input: Input, post: &mut Post) {
+        match (&mut self.process, input) {
+            (Some(process), input) => process.accept(now, input),
+            (None, Input::Call(call)) => call.reply(now, None, post),
+            (None, Input::Datagram(..)) => {}
+        }
+    }
+
+    pub(super) fn wake(&mut self, now: Duration, post: &mut Post) {
+        let Some(process) = self.process.as_mut().filter(|_| self.doom.is_none_or(|(_, death)| now < death))
+        else {
+            return self.stop(now, post);
+        };
+        let sync = self.healthy_sync.mul_f64(self.rng.random_range(0.5..1.5)) + self.sync_delay;
+        let mut line = Line::new(now, sync, &self.meter, &self.disk, &mut self.uplink, &mut self.sent, post);
+        match process.step(&mut line) {
+            Ok(()) if self.liar.is_none() => process.show(self.origin, self.is_read, post),
+            Ok(()) => {}
+            Err(error) => self.fail(now, &error, post),
+        }
+    }
+
+    /// Starts the node on whatever its disk holds.
+    pub(super) fn start(&mut self, now: Duration, post: &mut Post) {
+        let syncs = self.disk.counts().syncs;
+        match self.boot(now) {
+            Ok(mut process) => {
+                process.free_at =
+                    now + (self.healthy_sync + self.sync_delay) * (self.disk.counts().syncs - syncs) as u32;
+                self.process = Some(process);
+                self.reported.0 = now;
+            }
+            Err(error) => self.fail(now, &*error, post),
+        }
+    }
+
+    /// Lets the node die of `effect` after so many more writes and syncs, and at `latest` in any case.
+    pub(super) fn doom(&mut self, effect: Effect, operations: u64, latest: Duration) {
+        self.disk.fail_after(Some(operations));
+        self.doom = Some((effect, latest));
+    }
+
+    /// Strikes the node with one of the events that stop it. The caller has put any old disk in place.
+    pub(super) fn strike(&mut self, now: Duration, effect: Effect, post: &mut Post) {
+        let is_sudden =
+            matches!(effect, Effect::Kill | Effect::PowerCut) && self.is_running() && self.doom.is_none();
+        if is_sudden {
+            let operations = self.rng.random_range(0..LAST_OPERATIONS_MAX);
+            return self.doom(
+                effect,
+                operations,
+                now + Duration::from_millis(self.charter.pace_ms.into()) / 4,
+            );
+        }
+        self.stop(now, post);
+        self.doom = Some((effect, now));
+        self.stop(now, post);
+    }
+
+    /// Ends the process, and does to the disk what its doom holds.
+    pub(super) fn stop(&mut self, now: Duration, post: &mut Post) {
+        if let Some(process) = self.process.take() {
+            process.end(now, post);
+        }
+        match self.doom.take() {
+            Some((Effect::PowerCut, _)) => self.disk.power_cut(self.rng.random()),
+            Some((Effect::Wipe, _)) => self.disk = MemoryDisk::new(),
+            // A node cannot always tell that its disk is old, which is why it then counts as a liar.
+            Some((Effect::RollBack { .. }, _)) => self.sent.conduct = None,
+            Some((Effect::Rot, _)) => {
+                for _ in 0..self.rng.random_range(1..=FLIPS_MAX) {
+                    self.disk.corrupt(self.rng.random());
+                }
+            }
+            _ => {}
+        }
+        self.disk.fail_after(None);
+    }
+
+    /// Brings the machine in line with the faults in force. Returns whether that started the node.
+    pub(super) fn set_faults(&mut self, now: Duration, faults: &Faults, post: &mut Post) -> bool {
+        let was_disk_full = std::mem::replace(&mut self.is_disk_full, faults.is_disk_full(self.me));
+        self.disk.set_capacity(self.is_disk_full.then_some(0));
+        self.sync_delay = faults.sync_delay(self.me);
+        self.is_paused = faults.is_paused(self.me);
+        if let Some(process) = &mut self.process {
+            process.free_at = process.free_at.max(now);
+        }
+        if faults.is_down(self.me) || (self.is_disk_full && was_disk_full) {
+            return false;
+        }
+        if self.doom.is_some() {
+            self.stop(now, post);
+        }
+        let starts = !self.is_running();
+        if starts {
+            self.start(now, post);
+        }
+        starts
+    }
+
+    /// What the node has used and sent since this was last asked, if it is up.
+    pub(super) fn take_usage(&mut self, now: Duration) -> Option<(Usage, Traffic)> {
+        let totals = (now, self.meter.spent(), self.disk.counts().bytes_written);
+        let (since, cpu, disk_bytes) = std::mem::replace(&mut self.reported, totals);
+        let fresh = Sent { conduct: self.sent.conduct.take(), ..Sent::default() };
+        let Sent { bytes, packets, traffic, .. } = std::mem::replace(&mut self.sent, fresh);
+        let usage = Usage {
+            up: now - since,
+            cpu: totals.1 - cpu,
+            sent_bytes: bytes,
+            sent_packets: packets,
+            disk_bytes: totals.2.saturating_sub(disk_bytes),
+            rss_bytes: 0,
+        };
+        self.is_running().then_some((usage, traffic))
+    }
+
+    fn boot(&mut self, now: Duration) -> Result<Process, Box<dyn Error>> {
+        let (store, recovered) = Store::open(self.disk.clone(), &self.charter, self.me)?;
+        let log = store.reader();
+        let (charter, me, keys) = (self.charter, self.me, self.meter.clone());
+        let setup = Setup { charter, me, keys, entropy: self.rng.random(), trust_lost_journal: false };
+        let engine: Box<dyn Engine> = Box::new(Machine::start(setup, Box::new(store), recovered, now)?);
+        Ok(Process::new(engine, log, &charter, now))
+    }
+
+    /// A disk error stops the node. That is wrong only if nothing was wrong with the disk.
+    fn fail(&mut self, now: Duration, error: &dyn Error, post: &mut Post) {
+        if self.doom.is_none() && !self.is_disk_full && self.liar.is_none() {
+            post.evidence.push(Evidence::Misbehaved(format!("stopped: {error}")));
+        }
+        self.stop(now, post);
+    }
+}

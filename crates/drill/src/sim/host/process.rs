@@ -1,0 +1,128 @@
+//! One life of a node. It is driven as the real host drives it: take all input, step, sleep.
+
+use std::io;
+use std::time::Duration;
+
+use tidewatch_proof::{Charter, Round};
+use tidewatch_protocol::{Engine, Phase, Wire};
+use tidewatch_store::Reader;
+
+use super::Input;
+use super::wire::Line;
+use crate::sim::desk::Desk;
+use crate::sim::meter::{DATAGRAM_NS, STEP_NS};
+use crate::sim::post::{Evidence, Post};
+
+/// What a socket's buffer holds. More is dropped.
+const INPUTS_MAX: usize = 2048;
+
+/// No timer is exact, so an engine that is always due cannot stop the clock.
+const STEP_GAP_MIN: Duration = Duration::from_micros(50);
+
+const SCRUB_PERIOD: Duration = Duration::from_millis(500);
+
+pub(super) struct Process {
+    pub(super) engine: Box<dyn Engine>,
+    pub(super) log: Reader,
+    /// When its last step ended.
+    pub(super) free_at: Duration,
+    /// The entries that its reader has fetched.
+    pub(super) read: u64,
+    desk: Desk,
+    inputs: Vec<Input>,
+    /// When it has something to do, and the earliest that it may step again.
+    due: Duration,
+    rested_at: Duration,
+    gathering: Duration,
+    scrub_at: Duration,
+    /// The rounds of the seals that its desk and its readers have seen.
+    answered: Option<Round>,
+    shown: Option<Round>,
+}
+
+impl Process {
+    pub(super) fn new(engine: Box<dyn Engine>, log: Reader, charter: &Charter, now: Duration) -> Self {
+        Self {
+            engine,
+            log,
+            free_at: now,
+            read: 0,
+            desk: Desk::default(),
+            inputs: Vec::new(),
+            due: now,
+            rested_at: now,
+            gathering: tidewatch_node::gathering(charter).max(STEP_GAP_MIN),
+            scrub_at: now,
+            answered: None,
+            shown: None,
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Duration {
+        self.due.max(self.rested_at).max(self.free_at)
+    }
+
+    pub(super) fn accept(&mut self, now: Duration, input: Input) {
+        if self.inputs.len() < INPUTS_MAX {
+            self.inputs.push(input);
+            self.due = self.due.min(now);
+        }
+    }
+
+    pub(super) fn step(&mut self, line: &mut Line) -> io::Result<()> {
+        let woken = line.now();
+        line.meter.charge(STEP_NS);
+        for input in self.inputs.drain(..) {
+            line.meter.charge(DATAGRAM_NS);
+            match input {
+                // A real host only counts what is rejected.
+                Input::Datagram(from, payload) => _ = self.engine.receive(woken, from, &payload),
+                Input::Call(call) => self.desk.take(woken, call, &mut *self.engine, &self.log, line.post),
+            }
+        }
+        let stepped = self.engine.step(line.now(), line);
+        // A host may send as soon as it is handed a payload, so even a step that fails has sent all.
+        line.flush();
+        stepped?;
+        (self.free_at, self.rested_at, self.due) =
+            (line.now(), woken + self.gathering, self.engine.deadline());
+        let round = self.sealed_round();
+        let is_scrub_due = self.scrub_at <= woken;
+        if std::mem::replace(&mut self.answered, round) != round || is_scrub_due {
+            self.desk.follow_up(self.free_at, &self.log, line.post);
+        }
+        if is_scrub_due {
+            self.scrub_at = woken + SCRUB_PERIOD;
+            self.log.scrub();
+        }
+        Ok(())
+    }
+
+    /// Gives the checker what a reader of this node would now get.
+    pub(super) fn show(&mut self, origin: Duration, is_read: bool, post: &mut Post) {
+        if self.shown == self.answered || self.engine.phase() != Phase::Serving {
+            return;
+        }
+        self.shown = self.answered;
+        post.evidence
+            .extend(self.log.seal().map(|seal| Evidence::Sealed(self.free_at.saturating_sub(origin), seal)));
+        // What is damaged is refused until it is mended, and is asked for again at the next seal.
+        while is_read && let Ok(excerpt) = self.log.range(self.read..u64::MAX) {
+            self.read += excerpt.entries.len() as u64;
+            post.evidence.push(Evidence::Served(excerpt.start, excerpt.entries));
+        }
+    }
+
+    pub(super) fn end(self, now: Duration, post: &mut Post) {
+        self.desk.close(now, post);
+        for input in self.inputs {
+            if let Input::Call(call) = input {
+                call.reply(now, None, post);
+            }
+        }
+    }
+
+    fn sealed_round(&self) -> Option<Round> {
+        self.log.seal().map(|seal| seal.head.round)
+    }
+}

@@ -1,0 +1,94 @@
+//! A node's clock and its way to the network during one step.
+
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use tidewatch_proof::NodeId;
+use tidewatch_protocol::Wire;
+use tidewatch_protocol::link::OVERHEAD_BYTES;
+use tidewatch_protocol::message::Message;
+use tidewatch_store::MemoryDisk;
+
+use super::conduct::Conduct;
+use crate::network::Uplink;
+use crate::sim::Traffic;
+use crate::sim::meter::{DATAGRAM_NS, Meter};
+use crate::sim::post::{Content, Evidence, Post};
+
+/// What a node has sent, counted before any of it is lost.
+#[derive(Default)]
+pub(super) struct Sent {
+    pub(super) bytes: u64,
+    pub(super) packets: u64,
+    pub(super) traffic: Traffic,
+    /// Only for a node that is bound to keep its word.
+    pub(super) conduct: Option<Conduct>,
+}
+
+pub(super) struct Line<'a> {
+    pub(super) meter: &'a Meter,
+    pub(super) post: &'a mut Post,
+    disk: &'a MemoryDisk,
+    uplink: &'a mut Uplink,
+    sent: &'a mut Sent,
+    /// The time, the processor time and the count of syncs when the step began.
+    began: (Duration, Duration, u64),
+    sync: Duration,
+    queue: Vec<(NodeId, Box<[u8]>)>,
+}
+
+impl<'a> Line<'a> {
+    /// Begins a step in which each sync takes `sync`.
+    pub(super) fn new(
+        now: Duration,
+        sync: Duration,
+        meter: &'a Meter,
+        disk: &'a MemoryDisk,
+        uplink: &'a mut Uplink,
+        sent: &'a mut Sent,
+        post: &'a mut Post,
+    ) -> Self {
+        let began = (now, meter.spent(), disk.counts().syncs);
+        Self { meter, post, disk, uplink, sent, began, sync, queue: Vec::new() }
+    }
+
+    /// The step's start, and all the work and waiting since.
+    pub(super) fn now(&self) -> Duration {
+        let (at, spent, syncs) = self.began;
+        at + (self.meter.spent() - spent) + self.sync * (self.disk.counts().syncs - syncs) as u32
+    }
+}
+
+impl Wire for Line<'_> {
+    fn send(&mut self, to: NodeId, payload: &[u8]) {
+        assert!(to != self.post.me, "node {to} sends to itself");
+        self.meter.charge(DATAGRAM_NS);
+        self.sent.bytes += (payload.len() + OVERHEAD_BYTES) as u64;
+        self.sent.packets += 1;
+        let mut rest = payload;
+        while let before @ 1.. = rest.len()
+            && let Ok(message) = Message::deserialize(&mut rest)
+        {
+            self.sent.traffic.count(&message, before - rest.len());
+            let lapse = self.sent.conduct.as_mut().and_then(|conduct| conduct.watch(&message));
+            self.post.evidence.extend(lapse.map(Evidence::Misbehaved));
+        }
+        self.queue.push((to, payload.into()));
+    }
+
+    fn flush(&mut self) {
+        if self.queue.is_empty() {
+            return;
+        }
+        let now = self.now();
+        for (to, payload) in self.queue.drain(..) {
+            let arrivals = self.uplink.send(&self.post.network, now, to, payload.len() + OVERHEAD_BYTES);
+            let mut intact = arrivals.filter(|arrival| arrival.flip_bit.is_none());
+            let Some(first) = intact.next() else { continue };
+            for copy in intact {
+                self.post.send(now, to, copy.at, Content::Datagram(payload.clone()));
+            }
+            self.post.send(now, to, first.at, Content::Datagram(payload));
+        }
+    }
+}

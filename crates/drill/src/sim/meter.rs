@@ -1,0 +1,79 @@
+//! Charges a node for its signatures and datagrams what they cost on a real core.
+//!
+//! The prices were measured on one EPYC core. Hashing, coding and bookkeeping are not charged.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tidewatch_proof::{Entry, NodeId, NodeSignature, Signers, VoteSignature};
+use tidewatch_protocol::Keys;
+
+/// To send a datagram, or to receive one.
+pub(super) const DATAGRAM_NS: u64 = 5_000;
+/// To wake up and look around.
+pub(super) const STEP_NS: u64 = 10_000;
+const SIGN_VOTE_NS: u64 = 120_000;
+/// To decompress one vote and add it.
+const SUM_VOTE_NS: u64 = 12_500;
+const PAIRING_NS: u64 = 800_000;
+const ADD_KEY_NS: u64 = 600;
+const SIGN_HEADER_NS: u64 = 15_000;
+const CHECK_ONE_NS: u64 = 25_000;
+const CHECK_IN_BATCH_NS: u64 = 10_000;
+
+/// A node's keys, and a count of the work done with them.
+pub(super) struct Meter {
+    keys: Arc<dyn Keys>,
+    factor: f64,
+    spent_ns: AtomicU64,
+}
+
+impl Meter {
+    pub(super) fn new(keys: Arc<dyn Keys>, factor: f64) -> Self {
+        Self { keys, factor, spent_ns: AtomicU64::new(0) }
+    }
+
+    pub(super) fn charge(&self, nanoseconds: u64) {
+        self.spent_ns.fetch_add(nanoseconds, Relaxed);
+    }
+
+    /// All the processor time used so far.
+    pub(super) fn spent(&self) -> Duration {
+        Duration::from_nanos((self.spent_ns.load(Relaxed) as f64 * self.factor) as u64)
+    }
+}
+
+impl Keys for Meter {
+    fn sign_vote(&self, message: &[u8]) -> VoteSignature {
+        self.charge(SIGN_VOTE_NS);
+        self.keys.sign_vote(message)
+    }
+
+    fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
+        self.charge(SUM_VOTE_NS * parts.len() as u64);
+        self.keys.sum_votes(parts)
+    }
+
+    fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        self.charge(PAIRING_NS + ADD_KEY_NS * signers.count() as u64);
+        self.keys.check_votes(signers, message, signature)
+    }
+
+    fn sign_header(&self, message: &[u8]) -> NodeSignature {
+        self.charge(SIGN_HEADER_NS);
+        self.keys.sign_header(message)
+    }
+
+    fn check_header(&self, author: NodeId, message: &[u8], signature: &NodeSignature) -> bool {
+        self.charge(CHECK_ONE_NS);
+        self.keys.check_header(author, message, signature)
+    }
+
+    fn check_entries(&self, entries: &[Entry]) -> bool {
+        if !entries.is_empty() {
+            self.charge(CHECK_ONE_NS + CHECK_IN_BATCH_NS * (entries.len() as u64 - 1));
+        }
+        self.keys.check_entries(entries)
+    }
+}

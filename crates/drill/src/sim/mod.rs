@@ -1,0 +1,100 @@
+//! A drill in simulated time: the real protocol, the real store and the client's real policy, with
+//! only the clock, the network and the disk replaced. The same seed gives the same run.
+//!
+//! The valley is cut into sites, each a node with the sensors wired to it. Nothing travels between
+//! sites faster than the shortest link, so within a window of that length each site runs alone,
+//! on any thread. Letters are ordered by time, sender and serial number, never by who posted
+//! first, so the number of threads changes nothing.
+//!
+//! A step takes time: the node is busy for its syncs, and for what its signatures and datagrams
+//! would cost on a real core. What it sends leaves when it would have, and input piles up meanwhile.
+
+mod desk;
+mod host;
+mod meter;
+mod post;
+mod sensors;
+mod signatures;
+mod site;
+mod stand_in;
+pub mod swarm;
+#[cfg(test)]
+mod tests;
+mod traffic;
+mod world;
+
+use std::time::Duration;
+
+pub use self::traffic::Traffic;
+use self::world::World;
+use crate::check::Progress;
+use crate::report::Report;
+use crate::scenario::Scenario;
+
+/// How to simulate a scenario.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// Use BLS and Ed25519, not the stand-in.
+    pub real_signatures: bool,
+    /// The threads to run sites on. It changes how long a run takes, and nothing in it.
+    pub threads: usize,
+    /// The mean time of a sync on a healthy disk.
+    pub sync: Duration,
+    /// How many times as long work takes as on the core that was measured. At 0 it takes no time.
+    pub cpu_factor: f64,
+    /// The time from the nodes' first start to the load's.
+    pub warm_up: Duration,
+    /// Keep the last faults in force after the load, and fail unless all is saved within this time.
+    pub freeze: Option<Duration>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            real_signatures: false,
+            threads: 1,
+            sync: Duration::from_millis(1),
+            cpu_factor: 1.0,
+            warm_up: Duration::from_secs(6),
+            freeze: None,
+        }
+    }
+}
+
+/// What a simulated run gives.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Outcome {
+    /// The same report as a drill's.
+    pub report: Report,
+    /// What the correct nodes sent under load, by kind of message.
+    pub traffic: Traffic,
+}
+
+/// Why a simulation could not begin.
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    /// The scenario asks for a valley that cannot exist.
+    #[error(transparent)]
+    Roster(#[from] tidewatch_proof::Error),
+    /// A node's first store could not be made.
+    #[error(transparent)]
+    Store(#[from] tidewatch_store::OpenError),
+    /// The system refused the threads.
+    #[error(transparent)]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+}
+
+/// Runs a scenario to its end. `on_second` is told of each second from the load's start on.
+pub fn run(
+    scenario: &Scenario,
+    options: &Options,
+    on_second: &mut dyn FnMut(Duration, Progress),
+) -> Result<Outcome, SetupError> {
+    let mut world = World::new(scenario, options)?;
+    while world.advance() {
+        if let Some((at, progress)) = world.progress_each_second() {
+            on_second(at, progress);
+        }
+    }
+    Ok(world.finish())
+}

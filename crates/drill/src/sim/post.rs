@@ -1,0 +1,151 @@
+//! All that leaves a site: letters to other sites, and evidence for the checker.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand_chacha::ChaCha8Rng;
+use tidewatch_client::api::Submitted;
+use tidewatch_client::{Request, RequestId};
+use tidewatch_proof::{Entry, NodeId, Receipt, Seal, SensorId};
+
+use crate::network::Network;
+use crate::scenario::{Effect, Scenario};
+
+/// Links that are given as faster than this take this long.
+const LOOKAHEAD_MIN: Duration = Duration::from_micros(200);
+
+/// Something that reaches a site at a certain time.
+pub(super) struct Letter {
+    pub(super) at: Duration,
+    pub(super) from: NodeId,
+    serial: u64,
+    pub(super) content: Content,
+}
+
+pub(super) enum Content {
+    /// For the node. One that was damaged on the way never arrives: its link tag would be wrong.
+    Datagram(Box<[u8]>),
+    /// For the node.
+    Request(SensorId, Box<Request>),
+    /// For a sensor.
+    Reply(SensorId, Box<Reply>),
+    /// A sensor's own alarm.
+    Wake(SensorId),
+}
+
+/// A line of a node's answer, the answer's end, or both.
+pub(super) struct Reply {
+    pub(super) id: RequestId,
+    pub(super) line: Option<Submitted>,
+    pub(super) is_last: bool,
+}
+
+/// What a client or a reader saw at a site.
+pub(super) enum Evidence {
+    Signed(Duration, Entry),
+    Lied,
+    Saved(Duration, Receipt),
+    Refused(Entry, String),
+    Sealed(Duration, Seal),
+    Served(u64, Vec<Entry>),
+    /// What the node did, though it is correct.
+    Misbehaved(String),
+}
+
+/// Each site's letters that it has not collected yet.
+pub(super) type Mailboxes = Arc<[Mutex<Vec<Letter>>]>;
+
+/// One site's means to send.
+pub(super) struct Post {
+    pub(super) me: NodeId,
+    pub(super) network: Arc<Network>,
+    pub(super) evidence: Vec<Evidence>,
+    /// The earliest arrival of all that was posted since this was last reset.
+    pub(super) earliest: Duration,
+    mailboxes: Mailboxes,
+    lookahead: Duration,
+    serial: u64,
+    rng: ChaCha8Rng,
+    /// Letters to this very site.
+    local: Vec<Letter>,
+}
+
+impl Post {
+    pub(super) fn new(scenario: &Scenario, me: NodeId, network: Arc<Network>, mailboxes: Mailboxes) -> Self {
+        Self {
+            me,
+            network,
+            evidence: Vec::new(),
+            earliest: Duration::MAX,
+            mailboxes,
+            lookahead: lookahead(scenario),
+            serial: 0,
+            rng: scenario.rng("client trips", me.0.into()),
+            local: Vec::new(),
+        }
+    }
+
+    /// Posts a letter at `now` that arrives `at`.
+    pub(super) fn send(&mut self, now: Duration, to: NodeId, at: Duration, content: Content) {
+        self.serial += 1;
+        let letter = Letter { at, from: self.me, serial: self.serial, content };
+        if to == self.me {
+            return self.local.push(letter);
+        }
+        let at = at.max(now + self.lookahead);
+        self.earliest = self.earliest.min(at);
+        self.mailboxes[to.index()].lock().push(Letter { at, ..letter });
+    }
+
+    /// Sends a request or a reply between a sensor's site and a node's, unless it is lost.
+    pub(super) fn send_for_client(&mut self, now: Duration, to: NodeId, content: Content) {
+        if let Some(trip) = self.network.client_trip(self.me, to, &mut self.rng) {
+            self.send(now, to, now + trip, content);
+        }
+    }
+
+    /// Hands over what other sites have sent.
+    pub(super) fn collect(&mut self, agenda: &mut impl Extend<Letter>) {
+        agenda.extend(self.mailboxes[self.me.index()].lock().drain(..));
+    }
+
+    /// Hands over what this site has sent itself.
+    pub(super) fn collect_local(&mut self, agenda: &mut impl Extend<Letter>) {
+        if !self.local.is_empty() {
+            agenda.extend(self.local.drain(..));
+        }
+    }
+}
+
+/// The least time in which anything gets from one site to another, in any weather of the scenario.
+pub(super) fn lookahead(scenario: &Scenario) -> Duration {
+    let changes = scenario.events.iter().filter_map(|event| match event.effect {
+        Effect::Weather(change) => change.delay_ms,
+        _ => None,
+    });
+    let least_ms = changes.fold(scenario.network.delay_ms[0], |least, [near, _]| least.min(near));
+    Duration::from_secs_f64(least_ms / 1e3).max(LOOKAHEAD_MIN)
+}
+
+/// The earliest letter is the greatest, so that a heap gives it first.
+impl Ord for Letter {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.at, other.from, other.serial).cmp(&(self.at, self.from, self.serial))
+    }
+}
+
+impl PartialOrd for Letter {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Letter {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Letter {}

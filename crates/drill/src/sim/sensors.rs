@@ -1,0 +1,139 @@
+//! The sensors of one site, each with the client's real policy.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewatch_client::api::Outcome;
+use tidewatch_client::{Action, Request, RequestId, Submitter, Verifier};
+use tidewatch_proof::{Charter, Entry, SensorId};
+
+use super::post::{Content, Evidence, Post, Reply};
+use crate::load::{Load, Submission};
+use crate::plan::Faults;
+
+/// How long a lying sensor listens for receipts.
+const LIE_WAIT: Duration = Duration::from_secs(5);
+
+pub(super) struct Sensors {
+    load: Load,
+    /// When the load starts.
+    origin: Duration,
+    charter: Charter,
+    seed: u64,
+    verifier: Arc<dyn Verifier>,
+    honest: BTreeMap<SensorId, Sensor>,
+}
+
+struct Sensor {
+    submitter: Submitter,
+    /// The earliest alarm that is on its way.
+    alarm: Option<Duration>,
+}
+
+/// Lies come back under this id, which no submitter uses.
+const LIE: RequestId = RequestId(u64::MAX);
+
+impl Sensors {
+    pub(super) fn new(
+        load: Load,
+        origin: Duration,
+        charter: Charter,
+        seed: u64,
+        verifier: Arc<dyn Verifier>,
+    ) -> Self {
+        Self { load, origin, charter, seed, verifier, honest: BTreeMap::new() }
+    }
+
+    /// When the next reading is due.
+    pub(super) fn deadline(&self) -> Duration {
+        self.load.deadline().map_or(Duration::MAX, |due| self.origin + due)
+    }
+
+    pub(super) fn set_faults(&mut self, now: Duration, faults: &Faults) {
+        self.load.set_faults(now - self.origin, faults);
+    }
+
+    /// Signs and submits what is due.
+    pub(super) fn sign(&mut self, now: Duration, post: &mut Post) {
+        let mut loaded = Vec::new();
+        while let Some(submission) = self.load.poll(now - self.origin) {
+            match submission {
+                Submission::Honest { due, entry } => {
+                    loaded.push(entry.sensor());
+                    post.evidence.push(Evidence::Signed(due, entry.clone()));
+                    self.push(entry, post);
+                }
+                Submission::Lie { to, entry } => {
+                    let (sensor, entries) = (entry.sensor(), vec![entry]);
+                    let request = Box::new(Request { id: LIE, to, entries, wait: LIE_WAIT });
+                    post.evidence.push(Evidence::Lied);
+                    post.send_for_client(now, to, Content::Request(sensor, request));
+                }
+            }
+        }
+        loaded.into_iter().for_each(|sensor| self.wake(now, sensor, post));
+    }
+
+    pub(super) fn hear(&mut self, now: Duration, id: SensorId, reply: Reply, post: &mut Post) {
+        let Some(sensor) = self.honest.get_mut(&id).filter(|_| reply.id != LIE) else {
+            return self.keep_receipts(now, reply, post);
+        };
+        if let Some(line) = reply.line {
+            sensor.submitter.answered(now, reply.id, line, &*self.verifier);
+        }
+        if reply.is_last {
+            sensor.submitter.ended(now, reply.id);
+        }
+        self.wake(now, id, post);
+    }
+
+    /// Does what the sensor's policy wants done, and sets its alarm.
+    pub(super) fn wake(&mut self, now: Duration, id: SensorId, post: &mut Post) {
+        let Some(Sensor { submitter, alarm }) = self.honest.get_mut(&id) else { return };
+        while let Some(action) = submitter.poll(now) {
+            match action {
+                Action::Send(request) => {
+                    post.send_for_client(now, request.to, Content::Request(id, request.into()))
+                }
+                Action::Cancel(_) => {}
+                Action::Settled { result: Ok(receipt), .. } => {
+                    post.evidence.push(Evidence::Saved(now - self.origin, receipt));
+                }
+                Action::Settled { entry, result: Err(why) } => {
+                    post.evidence.push(Evidence::Refused(entry, why.to_string()));
+                }
+            }
+        }
+        *alarm = alarm.filter(|&at| at > now);
+        // A real timer is never exact, so a deadline that is already past cannot stop the clock.
+        let deadline = submitter.deadline().map(|deadline| deadline.max(now + Duration::from_micros(100)));
+        if let Some(deadline) = deadline.filter(|&deadline| alarm.is_none_or(|at| deadline < at)) {
+            *alarm = Some(deadline);
+            post.send(now, post.me, deadline, Content::Wake(id));
+        }
+    }
+
+    fn push(&mut self, entry: Entry, post: &mut Post) {
+        let seed = self.seed.rotate_left(32) ^ u64::from(entry.sensor().0);
+        let new = || Sensor { submitter: Submitter::new(&self.charter, post.me, seed), alarm: None };
+        if let Err(full) = self.honest.entry(entry.sensor()).or_insert_with(new).submitter.push(entry.clone())
+        {
+            post.evidence.push(Evidence::Refused(entry, full.to_string()));
+        }
+    }
+
+    /// A liar's receipts are evidence too: two for one number would break a promise.
+    fn keep_receipts(&self, now: Duration, reply: Reply, post: &mut Post) {
+        let Some((outcomes, seal)) = reply.line.and_then(|line| Some((line.outcomes, line.seal?))) else {
+            return;
+        };
+        for outcome in outcomes {
+            if let Outcome::Saved(inclusion) = outcome
+                && let Some(receipt) = self.verifier.receipt(inclusion.with_seal(seal.clone()))
+            {
+                post.evidence.push(Evidence::Saved(now - self.origin, receipt));
+            }
+        }
+    }
+}

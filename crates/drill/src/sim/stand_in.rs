@@ -1,0 +1,118 @@
+//! Signatures of the right sizes and the right algebra that cost nanoseconds. Anyone could forge
+//! them, so they are sound only among nodes that sign through their own [`Keys`] and nothing else.
+//!
+//! A vote is its signer's weight times the message's digest. So votes add up as BLS signatures do,
+//! and a sum verifies for exactly its signers: not with one left out, nor with one counted twice.
+
+use std::sync::Arc;
+
+use tidewatch_proof::{Charter, Entry, NodeId, NodeSignature, Payload, Seal, Signers, VoteSignature};
+use tidewatch_protocol::Keys;
+
+use crate::check;
+
+/// The checks, which anyone can make.
+#[derive(Clone)]
+pub(super) struct StandIn {
+    charter: Charter,
+    weights: Arc<[u64]>,
+}
+
+/// One node's means to sign as well.
+pub(super) struct StandInKeys {
+    pub(super) public: StandIn,
+    pub(super) me: NodeId,
+}
+
+impl StandIn {
+    pub(super) fn new(charter: Charter) -> Self {
+        let weights = (0..charter.nodes as u64).map(|node| digest(node, &charter.network)).collect();
+        Self { charter, weights }
+    }
+
+    pub(super) fn sign_entry(payload: &Payload) -> tidewatch_proof::Result<Entry> {
+        Entry::new(payload, spread(digest(0, Entry::new(payload, [0; 64])?.payload_bytes())))
+    }
+
+    fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        let weight = || signers.iter().fold(0u64, |sum, node| sum.wrapping_add(self.weights[node.index()]));
+        signers.fits(self.charter.nodes)
+            && signers.count() > 0
+            && *signature == vote(weight().wrapping_mul(digest(0, message)))
+    }
+
+    fn check_entry(&self, entry: &Entry) -> bool {
+        entry.sensor().index() < self.charter.sensors
+            && entry.signature() == spread(digest(0, entry.payload_bytes()))
+    }
+}
+
+impl Keys for StandInKeys {
+    fn sign_vote(&self, message: &[u8]) -> VoteSignature {
+        vote(self.public.weights[self.me.index()].wrapping_mul(digest(0, message)))
+    }
+
+    fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
+        let add = |sum: u64, part: &VoteSignature| {
+            let value = u64::from_le_bytes(*part.0.first_chunk()?);
+            (*part == vote(value)).then_some(sum.wrapping_add(value))
+        };
+        parts.iter().try_fold(0, add).filter(|_| !parts.is_empty()).map(vote)
+    }
+
+    fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        self.public.check_votes(signers, message, signature)
+    }
+
+    fn sign_header(&self, message: &[u8]) -> NodeSignature {
+        NodeSignature(spread(digest(self.public.weights[self.me.index()], message)))
+    }
+
+    fn check_header(&self, author: NodeId, message: &[u8], signature: &NodeSignature) -> bool {
+        self.public
+            .weights
+            .get(author.index())
+            .is_some_and(|&weight| signature.0 == spread(digest(weight, message)))
+    }
+
+    fn check_entries(&self, entries: &[Entry]) -> bool {
+        check::Verifier::entries(&self.public, entries)
+    }
+}
+
+impl check::Verifier for StandIn {
+    fn seal(&self, seal: &Seal) -> bool {
+        self.check_votes(&seal.signers, &seal.head.message(&self.charter), &seal.signature)
+    }
+
+    fn entries(&self, entries: &[Entry]) -> bool {
+        entries.iter().all(|entry| self.check_entry(entry))
+    }
+}
+
+impl tidewatch_client::Verifier for StandIn {
+    fn seal(&self, seal: &Seal) -> Option<Seal> {
+        (seal.signers.count() >= self.charter.quorum() && check::Verifier::seal(self, seal))
+            .then(|| seal.clone())
+    }
+
+    fn entry(&self, entry: &Entry) -> bool {
+        self.check_entry(entry)
+    }
+}
+
+/// Always odd, so that multiplying by it loses nothing.
+fn digest(key: u64, bytes: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(bytes, key) | 1
+}
+
+/// Bytes of any other shape stand for what is not a point of the curve.
+fn vote(value: u64) -> VoteSignature {
+    VoteSignature(spread(value))
+}
+
+fn spread<const BYTES: usize>(value: u64) -> [u8; BYTES] {
+    let mut bytes = [0; BYTES];
+    bytes.as_chunks_mut().0.fill(value.to_le_bytes());
+    bytes
+}

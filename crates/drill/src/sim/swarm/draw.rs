@@ -1,0 +1,244 @@
+//! Turns a number into a valley, a load and a history of faults, all within the fault model.
+//!
+//! Crashes, pauses and cuts may hit any number of nodes. But liars, and nodes whose disks are wiped,
+//! rolled back or rotten, are at most f together. Each seed uses only a few kinds of fault, since
+//! with all kinds at once the harsh ones would hide what the mild ones do.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::scenario::{
+    Act, Choice, Effect, Event, Expect, Hot, LiarGroup, Load, Phase, Scenario, Weather, WeatherChange,
+};
+use crate::sim::{Options, Outcome, SetupError};
+
+/// The seconds of load in the freeze.
+const FREEZE_LOAD_S: f64 = 1.0;
+
+/// How long the bare quorum may take to save everything. This is a test of progress, not of speed.
+const FREEZE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// One seed in this many has real signatures, if its valley is small.
+const REAL_SIGNATURES_EVERY: u64 = 200;
+
+/// One run of the swarm.
+#[derive(Debug, Clone)]
+pub struct Trial {
+    /// The valley and its faults.
+    pub scenario: Scenario,
+    /// The machines that it runs on.
+    pub options: Options,
+}
+
+struct Dice {
+    rng: ChaCha8Rng,
+    nodes: usize,
+    storm_s: f64,
+}
+
+impl Trial {
+    /// The same seed always gives the same trial.
+    pub fn draw(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let real_signatures = seed.is_multiple_of(REAL_SIGNATURES_EVERY);
+        let nodes = match rng.random_range(0..100) {
+            _ if real_signatures => rng.random_range(4..=6),
+            0..40 => 4,
+            40..82 => rng.random_range(5..=7),
+            82..96 => rng.random_range(8..=13),
+            96..99 => rng.random_range(14..=24),
+            _ => rng.random_range(25..=40),
+        };
+        let mut dice = Dice { storm_s: rng.random_range(3..=11).into(), rng, nodes };
+        let mut scenario = Scenario {
+            name: "swarm".into(),
+            nodes,
+            seconds: dice.storm_s + FREEZE_LOAD_S,
+            seed,
+            lanes: Some(dice.pick([1, 2, 2, 3, 3, 3, 4, 7]).min(nodes as u8)),
+            pace_ms: if real_signatures {
+                Some(250)
+            } else {
+                dice.pick([None, Some(100), Some(150), Some(250)])
+            },
+            overridden: Vec::new(),
+            load: dice.load(),
+            network: dice.usual_weather(),
+            liars: Vec::new(),
+            events: Vec::new(),
+            expect: Expect { excuse: vec![[0.0, dice.storm_s]], ..Expect::default() },
+        };
+        dice.add_faults(&mut scenario);
+        let options = Options {
+            real_signatures,
+            sync: Duration::from_micros(dice.pick([0, 300, 1000, 1000, 8000])),
+            cpu_factor: dice.pick([0.0, 1.0, 1.0, 3.0]),
+            warm_up: Duration::from_secs(dice.pick([0, 2, 3, 3])),
+            freeze: Some(FREEZE_PATIENCE),
+            ..Options::default()
+        };
+        Self { scenario, options }
+    }
+
+    /// Runs it on this thread.
+    pub fn run(&self) -> Result<Outcome, SetupError> {
+        crate::sim::run(&self.scenario, &self.options, &mut |_, _| {})
+    }
+}
+
+impl Dice {
+    fn load(&mut self) -> Load {
+        let sensors = self.rng.random_range(2..=12);
+        // A few seeds fill whole pieces of the log, so that catch-up and mending have work to do.
+        let hot_period_ms = self.pick([0, 0, 0, 0, 0, 200, 50, 10]);
+        Load {
+            sensors,
+            period_ms: self.pick([300, 500, 1000]),
+            phase: self.pick([Phase::Spread, Phase::Spread, Phase::Aligned]),
+            values: self.pick([1, 2, 2, 16]),
+            hot: (hot_period_ms > 0).then(|| Hot { sensors: self.pick([1, 2]), period_ms: hot_period_ms }),
+            lying_sensors: self.pick([0, 0, 1, 2]).min(sensors - 1),
+        }
+    }
+
+    /// Weather under which progress is promised.
+    fn usual_weather(&mut self) -> Weather {
+        let near = self.pick([0.5, 2.0, 5.0, 5.0, 30.0]);
+        Weather {
+            delay_ms: [near, near + self.pick([0.0, 5.0, 20.0, 60.0])],
+            jitter_ms: self.pick([0.0, 5.0, 5.0, 40.0]),
+            loss: self.pick([0.0, 0.02, 0.1, 0.15, 0.2]),
+            loss_burst: self.pick([1.0, 1.0, 4.0]),
+            duplicate: self.pick([0.0, 0.0, 0.1]),
+            corrupt: self.pick([0.0, 0.0, 0.01]),
+            uplink_mbit: self.pick([0.0, 10.0, 50.0]),
+        }
+    }
+
+    fn add_faults(&mut self, scenario: &mut Scenario) {
+        let f = scenario.faults();
+        let quorum = (self.nodes + f) / 2 + 1;
+        let mut order: Vec<_> = (0..self.nodes).collect();
+        order.shuffle(&mut self.rng);
+        let some = self.rng.random_range(0..=f);
+        let liars = self.pick([0, some, f]);
+        let acts = [(); 3].map(|()| self.pick(Act::ALL));
+        for &node in &order[..liars] {
+            let from = if self.rng.random() { 0.0 } else { self.time(self.storm_s) };
+            scenario.liars.push(LiarGroup { nodes: self.only(node), act: vec![self.pick(acts)], from });
+        }
+        let kinds = [(); 4].map(|()| self.rng.random_range(0..EFFECT_KINDS));
+        for _ in 0..self.rng.random_range(1..=10) {
+            let kind = self.pick(kinds);
+            scenario.events.extend(self.storm_event(kind, &order[liars..f]));
+        }
+        self.pin_crowded_draws(&mut scenario.events);
+        // The liars stay as they are. Those whose journals may be lost are among the rest that go.
+        for &node in &order[liars..self.nodes - quorum] {
+            let one_way = self.rng.random();
+            let effect = self.pick([Effect::Kill, Effect::PowerCut, Effect::Pause, Effect::Cut { one_way }]);
+            let (at, nodes) = (self.storm_s, self.only(node));
+            scenario.events.push(Event { at, nodes, effect, lasts: None, every: None, times: None });
+        }
+    }
+
+    /// An event that is over when the storm ends. It may damage the disks of `fragile` nodes only.
+    fn storm_event(&mut self, kind: usize, fragile: &[usize]) -> Option<Event> {
+        let effect = self.effect(kind);
+        let nodes = match effect {
+            Effect::Wipe | Effect::Rot | Effect::RollBack { .. } => {
+                let node = *fragile.choose(&mut self.rng)?;
+                self.only(node)
+            }
+            _ => self.victims(),
+        };
+        let at = self.time(self.storm_s - 0.01);
+        let lasts: f64 = self.pick([0.005, 0.05, 0.3, 1.0, 3.0, 10.0]) * self.rng.random_range(0.5..1.5);
+        let lasts = round(lasts.min(self.storm_s - at));
+        // A fault that comes back soon strikes a node in the middle of its recovery.
+        let every = round(lasts + self.pick([0.003, 0.03, 0.3, 2.0]) * self.rng.random_range(0.5..1.5));
+        let room = 1 + ((self.storm_s - at - lasts) / every) as u32;
+        let times = self.pick([1, 1, 2, 5]).min(room);
+        Some(Event { at, nodes, effect, lasts: Some(lasts), every: Some(every), times: Some(times) })
+    }
+
+    /// A draw spares the nodes that are absent, so amid other absences it might find nobody, and an
+    /// event that never fires fails a drill. Such an event gets a fixed node instead.
+    fn pin_crowded_draws(&mut self, events: &mut [Event]) {
+        let span = |event: &Event| {
+            event.at..=event.at + event.every.unwrap_or(0.0) * f64::from(event.times.unwrap_or(1))
+        };
+        for place in 0..events.len() {
+            let own = span(&events[place]);
+            let absences = events.iter().filter(|other| other.effect.makes_absent()).map(span);
+            let overlaps =
+                absences.filter(|other| other.start() <= own.end() && own.start() <= other.end()).count();
+            if overlaps > usize::from(events[place].effect.makes_absent())
+                && events[place].nodes.stretch(self.nodes).is_none()
+            {
+                let node = self.rng.random_range(0..self.nodes);
+                events[place].nodes = self.only(node);
+            }
+        }
+    }
+
+    fn effect(&mut self, kind: usize) -> Effect {
+        match kind {
+            0 => Effect::Kill,
+            1..=3 => Effect::PowerCut,
+            4 => Effect::Wipe,
+            5 => Effect::RollBack { age: self.pick([0.05, 0.3, 1.0, 5.0]) },
+            6 => Effect::Rot,
+            7 => Effect::Pause,
+            8 | 9 => Effect::Cut { one_way: self.rng.random() },
+            10 => Effect::CutLinks { share: self.pick([0.2, 0.5, 0.8]) },
+            11 | 12 => Effect::Weather(WeatherChange {
+                delay_ms: self.pick([None, Some([100.0, 100.0]), Some([200.0, 900.0])]),
+                jitter_ms: self.pick([None, Some(300.0), Some(1500.0)]),
+                loss: self.pick([None, Some(0.4), Some(0.7), Some(0.9)]),
+                loss_burst: self.pick([None, Some(10.0)]),
+                duplicate: self.pick([None, Some(0.5)]),
+                corrupt: None,
+                uplink_mbit: self.pick([None, None, Some(0.2)]),
+            }),
+            13 => Effect::Surge { factor: self.pick([3.0, 6.0]) },
+            14 => Effect::Hold,
+            15 => Effect::DiskFull,
+            _ => Effect::SlowDisk { sync_ms: self.pick([10.0, 100.0, 600.0]) },
+        }
+    }
+
+    fn victims(&mut self) -> Choice {
+        let from = self.rng.random_range(0..self.nodes);
+        let to = self.rng.random_range(from..self.nodes) + 1;
+        let (one, stretch, count) = (self.only(from), self.stretch(from, to), self.rng.random_range(1..=3));
+        self.pick([one, stretch, stretch, Choice::All, Choice::Key(count), Choice::Count(count)])
+    }
+
+    fn only(&self, node: usize) -> Choice {
+        self.stretch(node, node + 1)
+    }
+
+    fn stretch(&self, from: usize, to: usize) -> Choice {
+        let share = |index: usize| (index * 1000 / self.nodes) as f64 / 1000.0;
+        Choice::Reach(share(from), share(to))
+    }
+
+    fn time(&mut self, before: f64) -> f64 {
+        round(self.rng.random_range(0.0..before))
+    }
+
+    fn pick<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+        choices[self.rng.random_range(0..N)]
+    }
+}
+
+/// The numbers that [`Dice::effect`] tells apart.
+const EFFECT_KINDS: usize = 17;
+
+fn round(seconds: f64) -> f64 {
+    (seconds * 1e3).round() / 1e3
+}

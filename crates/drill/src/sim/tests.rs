@@ -1,0 +1,120 @@
+use std::num::NonZero;
+
+use rayon::prelude::*;
+
+use super::swarm::Trial;
+use super::*;
+use crate::scenario::{Effect, Overrides};
+
+fn scenario(nodes: usize, seconds: u32, rest: &str) -> Scenario {
+    let text = format!("name = 't'\nnodes = {nodes}\nseconds = {seconds}\n{rest}");
+    Scenario::parse(&text, &Overrides::default()).unwrap()
+}
+
+fn simulate(scenario: &Scenario, options: &Options) -> Outcome {
+    run(scenario, options, &mut |_, _| {}).unwrap()
+}
+
+const BAD_NIGHT: &str = "
+    load = { sensors = 50, lying_sensors = 2 }
+    network = { loss = 0.15, duplicate = 0.02, uplink_mbit = 50 }
+    event = [{ at = 1, do = 'power-cut', nodes = 'key:2', for = 1 }]
+    expect = { p99_ms = 3000 }";
+
+#[test]
+fn a_run_depends_on_its_seed_and_not_on_its_threads() {
+    let scenario = scenario(10, 4, BAD_NIGHT);
+    let alone = simulate(&scenario, &Options::default());
+    assert!(alone.report.passed, "{}", alone.report);
+    assert_eq!(alone, simulate(&scenario, &Options { threads: 3, ..Options::default() }));
+    assert_ne!(alone.traffic, simulate(&Scenario { seed: 2, ..scenario }, &Options::default()).traffic);
+}
+
+#[test]
+fn real_signatures_pass_too_and_the_report_tells_which_were_used() {
+    let scenario = Scenario { pace_ms: Some(200), ..scenario(7, 3, BAD_NIGHT) };
+    for real_signatures in [false, true] {
+        let report = simulate(&scenario, &Options { real_signatures, ..Options::default() }).report;
+        assert!(report.passed, "{report}");
+        assert_eq!(report.notes.iter().any(|note| note.contains("stand-in")), !real_signatures);
+    }
+}
+
+#[test]
+fn slow_disks_and_far_links_cost_time() {
+    let median = |rest: &str| {
+        let scenario = scenario(4, 3, &format!("load = {{ sensors = 40 }}\n{rest}"));
+        simulate(&scenario, &Options::default()).report.saved_ms.p50
+    };
+    let usual = median("");
+    assert!(median("event = [{ at = 0, do = 'slow-disk', nodes = 'all', sync_ms = 50 }]") > usual + 100);
+    assert!(median("network = { delay_ms = [80, 80] }") > usual + 150);
+}
+
+#[test]
+fn a_freeze_fails_one_node_short_of_a_quorum() {
+    let options = Options { freeze: Some(Duration::from_secs(5)), ..Options::default() };
+    for (dead, passes) in [(2, true), (3, false)] {
+        let rest = format!("load = {{ sensors = 7 }}\nevent = [{{ at = 1, do = 'kill', nodes = {dead} }}]");
+        let report = simulate(&scenario(7, 3, &rest), &options).report;
+        assert_eq!((report.passed, report.promises.timely), (passes, passes), "{report}");
+        assert_eq!(report.readings.saved, report.readings.signed);
+    }
+}
+
+#[test]
+fn every_drawn_scenario_is_valid() {
+    (0..5000).for_each(|seed| Trial::draw(seed).scenario.validate().unwrap());
+}
+
+#[test]
+fn the_first_seeds_of_the_swarm_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(4);
+    let tally = swarm::hunt(1..61, threads, None, &|_, _| {}).unwrap();
+    assert_eq!((tally.seeds, &tally.failures), (60, &Default::default()));
+}
+
+/// The whole valley loses power, just as one node reaches each of its writes and syncs in turn. That
+/// node then loses power again, at one of the first writes and syncs of its recovery.
+#[test]
+fn power_cuts_at_every_write_and_sync_lose_nothing() {
+    let scenario =
+        Scenario { pace_ms: Some(250), ..scenario(4, 3, "load = { sensors = 4, period_ms = 400 }") };
+    let options = Options { warm_up: Duration::from_secs(3), ..Options::default() };
+    let victim = |world: &World| world.sites[0].host.disk.counts();
+    let mut world = World::new(&scenario, &options).unwrap();
+    let before = victim(&world);
+    while world.load_time() < scenario.duration() && world.advance() {}
+    let operations = victim(&world).writes + victim(&world).syncs - before.writes - before.syncs;
+    assert!(operations > 100, "only {operations} operations");
+
+    (0..operations).into_par_iter().for_each(|first_cut| {
+        let mut world = World::new(&scenario, &options).unwrap();
+        world.sites[0].host.doom(Effect::PowerCut, first_cut, Duration::MAX);
+        for next_cut in [Some(first_cut % 29), None] {
+            while world.sites[0].host.is_running() {
+                assert!(world.advance(), "the cut after {first_cut} operations never came");
+            }
+            black_out(&mut world, next_cut);
+        }
+        while world.advance() {}
+        let report = world.finish().report;
+        assert!(report.passed, "after {first_cut} operations: {report}");
+    });
+}
+
+/// Cuts every node's power and starts it again, with the first doomed after `next_cut` operations.
+fn black_out(world: &mut World, next_cut: Option<u64>) {
+    let (now, at) = (world.now, world.load_time());
+    for (place, site::Site { host, post, .. }) in world.sites.iter_mut().enumerate() {
+        host.doom(Effect::PowerCut, 0, now);
+        host.stop(now, post);
+        world.checker.left(post.me, at);
+        world.checker.returned(post.me, at, true);
+        if let Some(operations) = next_cut.filter(|_| place == 0) {
+            host.doom(Effect::PowerCut, operations, Duration::MAX);
+        }
+        host.start(now, post);
+    }
+    world.touch();
+}

@@ -1,0 +1,64 @@
+//! Where the bytes go, by kind of message.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
+
+use tidewatch_protocol::message::{Hop, Message};
+
+/// What some nodes sent in some time.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Traffic {
+    /// The messages and their bytes, by kind. A few of them, so a list is quicker than a map.
+    kinds: Vec<(&'static str, u64, u64)>,
+    up: Duration,
+}
+
+impl Traffic {
+    pub(super) fn count(&mut self, message: &Message, bytes: usize) {
+        self.note(kind(message), 1, bytes as u64);
+    }
+
+    /// Takes in what one node sent while it was `up`.
+    pub(super) fn add(&mut self, other: &Traffic, up: Duration) {
+        self.up += up;
+        other.kinds.iter().for_each(|&(kind, messages, bytes)| self.note(kind, messages, bytes));
+    }
+
+    fn note(&mut self, kind: &'static str, messages: u64, bytes: u64) {
+        match self.kinds.iter_mut().find(|sums| sums.0 == kind) {
+            Some(sums) => *sums = (kind, sums.1 + messages, sums.2 + bytes),
+            None => self.kinds.push((kind, messages, bytes)),
+        }
+    }
+}
+
+impl Display for Traffic {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        writeln!(out, "{:<18}{:>12}{:>10}", "a node sends", "messages/s", "kB/s")?;
+        let per_s = |count: u64| count as f64 / self.up.as_secs_f64();
+        let sorted: BTreeMap<_, _> =
+            self.kinds.iter().map(|&(kind, messages, bytes)| (kind, (messages, bytes))).collect();
+        sorted.into_iter().try_for_each(|(kind, (messages, bytes))| {
+            writeln!(out, "  {kind:<16}{:>12.1}{:>10.1}", per_s(messages), per_s(bytes) / 1e3)
+        })
+    }
+}
+
+fn kind(message: &Message) -> &'static str {
+    match message {
+        Message::Vote(..) => "vote",
+        Message::Sum(_) => "sum",
+        Message::Certificate(_) => "certificate",
+        Message::Shard(Hop::Feed, ..) => "shard, fed",
+        Message::Shard(Hop::Port, ..) => "shard, ported",
+        Message::Shard(Hop::Push, ..) => "shard, pushed",
+        Message::Shard(Hop::Repair, ..) => "shard, repair",
+        Message::Want(_) => "want",
+        Message::Offer(_) | Message::Taken(..) => "offer, taken",
+        Message::Plea(_) => "plea",
+        Message::Probe(_) | Message::Probed(_) => "probe, probed",
+        Message::Hello(_) | Message::Answer(_) => "hello, answer",
+        Message::Fetch(..) | Message::Fragment(_) => "fetch, fragment",
+    }
+}

@@ -1,0 +1,286 @@
+//! The whole simulated valley: runs its sites window by window, and between windows strikes them
+//! with the plan's faults and hands their evidence to the checker.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use tidewatch_proof::NodeId;
+use tidewatch_store::MemoryDisk;
+
+use super::host::Host;
+use super::post::{self, Evidence, Mailboxes, Post};
+use super::sensors::Sensors;
+use super::signatures::Signatures;
+use super::site::Site;
+use super::{Options, Outcome, SetupError, Traffic};
+use crate::check::{self, Checker, Progress, Promise};
+use crate::load::Load;
+use crate::network::Network;
+use crate::plan::{self, Fault, Plan, Step};
+use crate::report;
+use crate::scenario::{Effect, Scenario};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// How long the valley gets to settle once every fault is undone.
+const SETTLE_MAX: Duration = Duration::from_secs(120);
+
+/// Up to this size every correct node's log is read. Beyond it, those that are watched or were stopped.
+const ALL_READ_NODES_MAX: usize = 64;
+
+/// The wall time at which the load claims to start: 2030-01-01.
+const EPOCH_MS: u64 = 1_893_456_000_000;
+
+pub(super) struct World {
+    pub(super) sites: Vec<Site>,
+    pub(super) checker: Checker,
+    /// All that was due before this time has been done.
+    pub(super) now: Duration,
+    scenario: Scenario,
+    options: Options,
+    plan: Plan,
+    network: Network,
+    pool: Option<rayon::ThreadPool>,
+    lookahead: Duration,
+    /// No site has anything to do before this time.
+    idle_until: Duration,
+    next_second: Duration,
+    /// When the last faults were undone.
+    calm_from: Option<Duration>,
+    /// Every node's disk as it was, for each roll-back to come.
+    snapshots: BTreeMap<usize, Vec<MemoryDisk>>,
+    sent_last_second: Vec<u64>,
+    traffic: Traffic,
+}
+
+impl World {
+    /// A valley whose nodes have just been started for the first time.
+    pub(super) fn new(scenario: &Scenario, options: &Options) -> Result<Self, SetupError> {
+        let signatures = if options.real_signatures {
+            Signatures::real(scenario)?
+        } else {
+            Signatures::stand_in(scenario)
+        };
+        Self::with(scenario, options, Plan::new(scenario, &[]), signatures)
+    }
+
+    pub(super) fn with(
+        scenario: &Scenario,
+        options: &Options,
+        plan: Plan,
+        signatures: Signatures,
+    ) -> Result<Self, SetupError> {
+        let is_liar = |node: NodeId| plan.liars()[node.index()].is_some();
+        let everyone = || (0..scenario.nodes as u16).map(NodeId);
+        let correct: Vec<_> = everyone().filter(|&node| !is_liar(node)).collect();
+        let watched = check::watched(scenario.nodes, is_liar);
+        let network = Arc::new(Network::new(scenario));
+        let mailboxes: Mailboxes = everyone().map(|_| Default::default()).collect();
+        let Signatures { charter, nodes: keys, sensors: sign, clients, checker: verifier } = signatures;
+        let mut sites = Vec::with_capacity(scenario.nodes);
+        for (node, keys) in everyone().zip(keys) {
+            let mut post = Post::new(scenario, node, network.clone(), mailboxes.clone());
+            let mut host = Host::new(scenario, options, charter, node, keys, plan.liars()[node.index()])?;
+            host.is_read =
+                !is_liar(node) && (scenario.nodes <= ALL_READ_NODES_MAX || watched.contains(&node));
+            host.start(Duration::ZERO, &mut post);
+            let load = Load::new(scenario, node.index()..node.index() + 1, sign.clone(), EPOCH_MS);
+            let sensors = Sensors::new(load, options.warm_up, charter, scenario.seed, clients.clone());
+            sites.push(Site::new(host, sensors, post));
+        }
+        let pool = (options.threads > 1)
+            .then(|| rayon::ThreadPoolBuilder::new().num_threads(options.threads).build());
+        Ok(Self {
+            sites,
+            checker: Checker::new(scenario, verifier, &correct, &watched),
+            now: Duration::ZERO,
+            scenario: scenario.clone(),
+            options: options.clone(),
+            plan,
+            network: Network::clone(&network),
+            pool: pool.transpose()?,
+            lookahead: post::lookahead(scenario),
+            idle_until: Duration::ZERO,
+            next_second: options.warm_up,
+            calm_from: None,
+            snapshots: BTreeMap::new(),
+            sent_last_second: vec![0; scenario.nodes],
+            traffic: Traffic::default(),
+        })
+    }
+
+    /// Runs one window, and does what falls due at its end. Returns false when the run is over.
+    pub(super) fn advance(&mut self) -> bool {
+        let end = (self.idle_until.max(self.now).saturating_add(self.lookahead))
+            .min(self.next_second)
+            .min(self.next_fault());
+        let run = |site: &mut Site| site.run_until(end);
+        let idle_until = match &self.pool {
+            Some(pool) => pool.install(|| self.sites.par_iter_mut().map(run).min()),
+            None => self.sites.iter_mut().map(run).min(),
+        };
+        (self.now, self.idle_until) = (end, idle_until.unwrap_or(end));
+        self.hear_evidence();
+        let goes_on = self.now < self.next_second || self.end_second();
+        while self.next_fault() <= self.now {
+            self.take_step();
+        }
+        goes_on
+    }
+
+    /// How the run is going, if a second of it has just ended.
+    pub(super) fn progress_each_second(&self) -> Option<(Duration, Progress)> {
+        (self.now + SECOND == self.next_second).then(|| (self.load_time(), self.checker.progress()))
+    }
+
+    /// Tells the world that a site was changed from outside, and may have something to do at once.
+    pub(super) fn touch(&mut self) {
+        self.idle_until = self.now;
+    }
+
+    pub(super) fn load_time(&self) -> Duration {
+        self.now.saturating_sub(self.options.warm_up)
+    }
+
+    pub(super) fn finish(mut self) -> Outcome {
+        self.hear_evidence();
+        for site in self.sites.iter().filter(|site| site.host.is_running() && !site.host.is_read_through()) {
+            self.checker
+                .violation(Promise::Durable, format!("node {} does not serve its whole log", site.post.me));
+        }
+        let mut report = report::judge(&self.scenario, &[self.checker.finish()]);
+        report.kind = "sim".into();
+        if !self.options.real_signatures {
+            report
+                .notes
+                .push("signatures are a cheap stand-in of the same sizes, not BLS and Ed25519".into());
+        }
+        report.notes.push("CPU is a model of signatures and datagrams; memory is not measured".into());
+        Outcome { report, traffic: self.traffic }
+    }
+
+    /// When the plan's next step is due. Under a freeze the last ones wait for the readings.
+    fn next_fault(&self) -> Duration {
+        let Some(at) = self.plan.next_at() else { return Duration::MAX };
+        let is_frozen =
+            at == self.scenario.duration() && self.options.freeze.is_some() && self.calm_from.is_none();
+        if is_frozen { Duration::MAX } else { (self.options.warm_up + at).max(self.now) }
+    }
+
+    fn hear_evidence(&mut self) {
+        let checker = &mut self.checker;
+        for Site { post, .. } in self.sites.iter_mut().filter(|site| !site.post.evidence.is_empty()) {
+            for evidence in post.evidence.drain(..) {
+                match evidence {
+                    Evidence::Signed(due, entry) => checker.signed(due, &entry),
+                    Evidence::Lied => checker.fault("lying-sensor", 1),
+                    Evidence::Saved(at, receipt) => checker.receipt(at, &receipt),
+                    Evidence::Refused(entry, why) => checker.refused(&entry, &why),
+                    Evidence::Sealed(at, seal) => checker.sealed(post.me, at, &seal),
+                    Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
+                    Evidence::Misbehaved(how) => checker.failure(format!("node {} {how}", post.me)),
+                }
+            }
+        }
+    }
+
+    /// Takes the second's measures. Returns whether the run goes on.
+    fn end_second(&mut self) -> bool {
+        self.next_second += SECOND;
+        let at = self.load_time();
+        for (site, sent) in self.sites.iter_mut().zip(&mut self.sent_last_second) {
+            let (usage, traffic) = site.host.take_usage(self.now).unwrap_or_default();
+            *sent = usage.sent_bytes;
+            self.checker.usage(site.post.me, at, usage);
+            if site.host.liar.is_none() && !at.is_zero() && at <= self.scenario.duration() {
+                self.traffic.add(&traffic, usage.up);
+            }
+        }
+        if self.scenario.nodes > ALL_READ_NODES_MAX && at.as_secs().is_multiple_of(3) {
+            self.share_pages();
+        }
+        let Some(over) = at.checked_sub(self.scenario.duration()) else { return true };
+        let Some(calm_from) = self.calm_from else {
+            self.thaw(over);
+            return true;
+        };
+        let is_settled =
+            self.checker.is_settled() && self.sites.iter().all(|site| site.host.is_read_through());
+        !is_settled && self.now < calm_from + SETTLE_MAX
+    }
+
+    /// Lets the last faults be undone, unless the valley still has to show progress under them.
+    fn thaw(&mut self, over: Duration) {
+        let unsaved = self.checker.unsaved();
+        match self.options.freeze.filter(|_| unsaved > 0) {
+            Some(patience) if over < patience => return,
+            Some(_) => {
+                let what =
+                    format!("a connected quorum left {unsaved} readings unsaved for {} s", over.as_secs());
+                self.checker.violation(Promise::Timely, what);
+            }
+            None => {}
+        }
+        self.calm_from = Some(self.now);
+    }
+
+    /// All correct logs are the same bytes, so a valley of thousands needs only one copy of them.
+    fn share_pages(&mut self) {
+        let Some(fullest) = self.sites.iter().max_by_key(|site| site.host.log_size()) else { return };
+        let original = fullest.host.disk.snapshot();
+        self.sites.iter().for_each(|site| site.host.disk.share_pages(&original));
+    }
+
+    fn take_step(&mut self) {
+        let key_nodes = if self.plan.needs_key_nodes() { self.key_nodes() } else { Vec::new() };
+        let fault = match self.plan.advance(&key_nodes) {
+            None => return,
+            Some(Step::Snapshot { id }) => {
+                self.snapshots.insert(id, self.sites.iter().map(|site| site.host.disk.snapshot()).collect());
+                return;
+            }
+            Some(Step::Begin(fault)) => {
+                self.begin(&fault);
+                fault
+            }
+            Some(Step::End(fault)) => fault,
+        };
+        let (faults, at) = (self.plan.faults(), self.load_time());
+        self.network.set_faults(faults);
+        let network = Arc::new(self.network.clone());
+        self.sites.iter_mut().for_each(|site| site.post.network = network.clone());
+        for &node in &fault.nodes {
+            let Site { host, sensors, post, .. } = &mut self.sites[node.index()];
+            sensors.set_faults(self.now, faults);
+            let started = host.set_faults(self.now, faults, post);
+            if faults.is_absent(node) {
+                self.checker.left(node, at);
+            } else {
+                self.checker.returned(node, at, started);
+            }
+        }
+        self.touch();
+    }
+
+    fn begin(&mut self, fault: &Fault) {
+        self.checker.fired(fault, fault.nodes.len());
+        let snapshots = self.snapshots.remove(&fault.id);
+        for node in fault.nodes.iter().filter(|_| fault.effect.stops()) {
+            let Site { host, post, .. } = &mut self.sites[node.index()];
+            host.strike(self.now, fault.effect, post);
+            host.is_read = host.liar.is_none();
+            if let (Effect::RollBack { .. }, Some(disks)) = (fault.effect, &snapshots) {
+                host.disk = disks[node.index()].clone();
+            }
+        }
+    }
+
+    /// The authors are those that the correct node with the longest log believes in.
+    fn key_nodes(&self) -> Vec<NodeId> {
+        let correct = self.sites.iter().map(|site| &site.host).filter(|host| host.liar.is_none());
+        let status = correct.max_by_key(|host| host.log_size()).and_then(|host| host.status(self.now));
+        plan::key_nodes(&status.map(|status| status.authors).unwrap_or_default(), &self.sent_last_second)
+    }
+}
