@@ -30,7 +30,6 @@ const KEEP_EVERY: Duration = Duration::from_secs(5);
 /// How long a stop waits for what is half sent.
 const STOP_GRACE: Duration = Duration::from_secs(2);
 const RECEIPTS_AT_ONCE: usize = 16;
-const STARTING: &str = "the follower is starting";
 
 /// What to follow, and where it goes.
 pub struct Plan {
@@ -122,6 +121,8 @@ struct Gate {
     kept: (Instant, Option<u64>),
     /// Why the view is stale, if it is.
     stale: Option<String>,
+    /// Why the last node was left.
+    left_for: Option<String>,
 }
 
 /// Follows the log as planned, until `stop` is ready.
@@ -164,8 +165,8 @@ impl Gate {
             format.write_header(out)?;
         }
         let publisher = plan.mqtt.take().map(|mqtt| Publisher::connect(mqtt, notify.clone())).transpose()?;
-        let (kept, stale) = ((Instant::now(), bookmark.next), Some(STARTING.into()));
-        Ok(Self { reader, plan, publisher, notify, bookmark, kept, stale })
+        let (kept, stale) = ((Instant::now(), bookmark.next), Some("the follower is starting".into()));
+        Ok(Self { reader, plan, publisher, notify, bookmark, kept, stale, left_for: None })
     }
 
     async fn follow(&mut self, stop: impl Future<Output = ()>) -> Result<(), FollowError> {
@@ -193,10 +194,12 @@ impl Gate {
     async fn take(&mut self, event: Event) -> Result<(), FollowError> {
         match event {
             Event::Entries { from, entries, .. } => return self.take_entries(from, &entries).await,
-            // In an outage every node fails in turn, and saying once that the view is stale is enough.
-            Event::Left { .. } if self.stale.as_deref().is_some_and(|why| why != STARTING) => return Ok(()),
             Event::Left { node, why } => {
-                (self.notify)(Notice::Left(node, why));
+                // In an outage every node fails in turn for the same reason, and once is enough to say so.
+                let repeat = self.left_for.replace(why.clone()).is_some_and(|last| last == why);
+                if !repeat || self.stale.is_none() {
+                    (self.notify)(Notice::Left(node, why));
+                }
                 return Ok(());
             }
             Event::Fresh => {

@@ -1,0 +1,113 @@
+//! `follow` as a gate uses it: rules, bookmarks, staleness and a broker.
+
+use std::fs;
+
+use crate::harness::{Program, Site};
+use crate::mosquitto::Mosquitto;
+
+/// The file of the alert that this line announces.
+pub(crate) fn file_of(announcement: &str) -> String {
+    format!("alerts/{}.xml", announcement.split([' ', ':']).nth(1).expect("an identifier"))
+}
+
+fn alerts(follower: &Program) -> Vec<String> {
+    follower.lines().into_iter().filter(|line| line.starts_with("ALERT")).collect()
+}
+
+#[test]
+fn a_restarted_follower_raises_the_same_alerts_as_one_that_never_stopped() {
+    let site = Site::start();
+    let resumable = "follow --node 1 --rules rules.toml --alerts alerts --bookmark gate --json";
+    let (mut steady, mut before) = (site.spawn("follow --node 0 --rules rules.toml"), site.spawn(resumable));
+    for (sensor, level) in [(0, "2.4"), (0, "2.6"), (1, "3.1")] {
+        site.submit(sensor, &format!("level={level}"));
+    }
+    before.indices_up_to(2);
+    before.stop();
+    // Each of these means what it does only to a follower that remembers the first three.
+    for (sensor, level) in [(0, "2.7"), (2, "3.2"), (0, "2.2")] {
+        site.submit(sensor, &format!("level={level}"));
+    }
+    let mut after = site.spawn(resumable);
+    assert_eq!(after.indices_up_to(5), [3, 4, 5]);
+    after.stop();
+    steady.wait_for("All clear");
+
+    let raised = alerts(&steady);
+    assert_eq!([alerts(&before), alerts(&after)].concat(), raised);
+    let ends = raised.iter().zip(["-1-ford-high:", "-4-close-the-gate:", "-5-ford-high:"]);
+    assert!(raised.len() == 3 && ends.clone().all(|(line, end)| line.contains(end)), "{raised:#?}");
+    let verdict = site.run(&format!("verify {}", file_of(&raised[1])), "");
+    assert!(verdict.contains("level=3.1") && verdict.contains("level=3.2"), "{verdict}");
+
+    assert!(site.fail("follow --bookmark gate", "").contains("was made with other rules"));
+    let mut damaged = fs::read(site.path("gate")).unwrap();
+    *damaged.last_mut().unwrap() ^= 1;
+    fs::write(site.path("gate"), damaged).unwrap();
+    assert!(site.fail(resumable, "").contains("is damaged"));
+}
+
+#[test]
+fn the_broker_hears_when_the_view_is_stale_and_when_the_follower_dies() {
+    let mut site = Site::start();
+    let broker = Mosquitto::start(&site);
+    let mut gate = broker.subscribe();
+    let follower = site.spawn(&format!("follow --mqtt {} --stale-after 3s", broker.address));
+    gate.wait_for(r#"tidewatch/view {"view":"fresh"}"#);
+    (site.nodes[0], site.nodes[1]) = (None, None);
+    gate.wait_for("too few nodes answer");
+    site.start_node(0);
+    gate.wait_for(r#"{"view":"fresh"}"#);
+    drop(follower);
+    gate.wait_for("the follower has stopped");
+}
+
+#[test]
+fn no_entry_is_lost_when_the_broker_restarts_or_the_follower_is_killed() {
+    let site = Site::start();
+    let mut broker = Mosquitto::start(&site);
+    let (gate, follow) = (broker.subscribe(), format!("follow --mqtt {} --bookmark gate", broker.address));
+    let mut follower = site.spawn(&follow);
+    site.submit(0, "level=1");
+    gate.indices_up_to(0);
+
+    broker.stop();
+    site.submit(1, "level=1");
+    follower.wait_for("waiting for the broker");
+    broker.resume();
+    gate.indices_up_to(1);
+
+    broker.stop();
+    site.submit(2, "level=1");
+    drop(follower);
+    broker.resume();
+    let _follower = site.spawn(&follow);
+    site.submit(3, "level=1");
+    let mut seen = gate.indices_up_to(3);
+    seen.sort_unstable();
+    seen.dedup();
+    assert_eq!(seen, [0, 1, 2, 3]);
+    assert!(gate.lines().iter().any(|line| line.starts_with(r#"tidewatch/log/3 {"index":3,"#)));
+}
+
+#[test]
+fn a_reading_typed_with_mosquitto_pub_comes_out_as_a_verified_alert() {
+    let mut site = Site::start();
+    let broker = Mosquitto::start(&site);
+    let mut siren = broker.subscribe();
+    let mut gauge = site
+        .spawn(&format!("gauge --key sensors/0.key --spool spool --mqtt {} --topic ford", broker.address));
+    let _follower = site.spawn(&format!("follow --rules rules.toml --mqtt {}", broker.address));
+    gauge.wait_for("listening");
+
+    broker.publish("ford", "2.61", &[]);
+
+    siren.wait_for("tidewatch/alerts/ford-high");
+    siren.wait_for("</alert>");
+    let heard = siren.lines().join("\n");
+    let alert = &heard[heard.find("<?xml").unwrap()..heard.find("</alert>").unwrap() + "</alert>".len()];
+    assert!(alert.contains("<status>Test</status>") && alert.contains("The ford is under water"), "{alert}");
+    site.nodes.clear();
+    let verdict = site.run("verify", alert);
+    assert!(verdict.contains("gauge-0 #1") && verdict.contains("level=2.61"), "{verdict}");
+}

@@ -1,0 +1,183 @@
+//! Real processes that end with the test, and ways to wait for what they say.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewatch_node::{Layout, free_addresses};
+use tidewatch_proof::{NodeId, Valley};
+
+/// Long enough for any machine: it only keeps a failing test from hanging.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Four running nodes and eight sensors, in a folder of their own.
+pub(crate) struct Site {
+    pub(crate) valley: Valley,
+    pub(crate) nodes: Vec<Option<Program>>,
+    folder: TempDir,
+}
+
+/// A running process, and the lines that it has written to either output.
+pub(crate) struct Program {
+    child: Child,
+    lines: Arc<Mutex<Vec<String>>>,
+    readers: Vec<thread::JoinHandle<()>>,
+    /// How many lines [`Program::wait_for`] has gone past.
+    passed: usize,
+}
+
+/// Tries until `attempt` gives something. `what` explains a failure.
+pub(crate) fn eventually<T>(what: impl Fn() -> String, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(start.elapsed() < PATIENCE, "gave up waiting for {}", what());
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+impl Site {
+    pub(crate) fn start() -> Self {
+        let addresses = free_addresses(4).expect("free ports");
+        let valley = Valley::with(rand::random(), 4, 8, |file| {
+            for (node, address) in file.nodes.iter_mut().zip(addresses) {
+                (node.udp, node.http) = (address, format!("http://{address}"));
+            }
+        });
+        let (valley, folder) = (valley.expect("a sound valley"), TempDir::new().expect("a folder"));
+        Layout::new(folder.path()).write_valley(&valley).expect("room on the disk");
+        let mut site = Self { valley, nodes: (0..4).map(|_| None).collect(), folder };
+        site.write("rules.toml", include_str!("../../../../examples/rules.toml"));
+        (0..4).for_each(|node| site.start_node(node));
+        site.wait_until_serving();
+        site
+    }
+
+    pub(crate) fn start_node(&mut self, node: u16) {
+        self.nodes[usize::from(node)] = Some(self.spawn(&format!("node --config node-{node}/node.toml")));
+    }
+
+    pub(crate) fn wait_until_serving(&self) {
+        let runtime = tokio::runtime::Runtime::new().expect("a runtime");
+        let http = tidewatch_client::Http::new(Arc::new(self.valley.roster.clone()));
+        for node in (0..4).map(NodeId).filter(|node| self.nodes[node.index()].is_some()) {
+            let serving = || runtime.block_on(http.status(node)).ok().filter(|status| status.serving);
+            eventually(|| format!("node {node} to serve"), serving);
+        }
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub(crate) fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).expect("room on the disk");
+    }
+
+    /// `tidewatch` with these words, in the site's folder and with its roster.
+    pub(crate) fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewatch"));
+        command.args(words.split(' ')).current_dir(&self.folder).env("TIDEWATCH_ROSTER", "roster.toml");
+        command
+    }
+
+    pub(crate) fn spawn(&self, words: &str) -> Program {
+        Program::spawn(&mut self.command(words))
+    }
+
+    /// Runs a command that must succeed, and returns its standard output.
+    pub(crate) fn run(&self, words: &str, input: &str) -> String {
+        let output = self.output(words, input);
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8_lossy(&output.stdout).into()
+    }
+
+    /// Runs a command that must fail cleanly, and returns its complaint.
+    pub(crate) fn fail(&self, words: &str, input: &str) -> String {
+        let output = self.output(words, input);
+        assert_eq!((output.status.code(), &output.stdout[..]), (Some(1), &b""[..]), "{words}");
+        String::from_utf8_lossy(&output.stderr).into()
+    }
+
+    /// Gets a reading saved, and returns its receipt.
+    pub(crate) fn submit(&self, sensor: u32, values: &str) -> Value {
+        let receipt = self.run(&format!("submit --timeout 90s --key sensors/{sensor}.key {values}"), "");
+        serde_json::from_str(&receipt).expect("a receipt is JSON")
+    }
+
+    fn output(&self, words: &str, input: &str) -> Output {
+        let mut child = piped(&mut self.command(words));
+        child.stdin.take().expect("a pipe").write_all(input.as_bytes()).expect("the command reads it");
+        child.wait_with_output().expect("the command ends")
+    }
+}
+
+impl Program {
+    pub(crate) fn spawn(command: &mut Command) -> Self {
+        let (mut child, lines) = (piped(command), Arc::<Mutex<Vec<String>>>::default());
+        let read = |output: Box<dyn Read + Send>| {
+            let lines = lines.clone();
+            let keep = move |line| lines.lock().expect("no panic holds it").push(line);
+            thread::spawn(move || BufReader::new(output).lines().map_while(Result::ok).for_each(keep))
+        };
+        let (out, err) = (child.stdout.take().expect("a pipe"), child.stderr.take().expect("a pipe"));
+        let readers = vec![read(Box::new(out)), read(Box::new(err))];
+        Self { child, lines, readers, passed: 0 }
+    }
+
+    pub(crate) fn lines(&self) -> Vec<String> {
+        self.lines.lock().expect("no panic holds it").clone()
+    }
+
+    /// The next line that contains `text`, after the last one that was waited for.
+    pub(crate) fn wait_for(&mut self, text: &str) -> String {
+        let find =
+            || self.lines().into_iter().enumerate().skip(self.passed).find(|(_, line)| line.contains(text));
+        let (at, line) = eventually(|| format!("`{text}` in {:#?}", self.lines()), find);
+        self.passed = at + 1;
+        line
+    }
+
+    /// The indices of the entries written as JSON, once that of `last` is among them.
+    pub(crate) fn indices_up_to(&self, last: u64) -> Vec<u64> {
+        let index =
+            |line: &String| serde_json::from_str::<Value>(&line[line.find('{')?..]).ok()?["index"].as_u64();
+        let indices = || {
+            Some(self.lines().iter().filter_map(index).collect::<Vec<_>>()).filter(|all| all.contains(&last))
+        };
+        eventually(|| format!("index {last} in {:#?}", self.lines()), indices)
+    }
+
+    pub(crate) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).expect("the process is ours");
+    }
+
+    /// Asks the process to stop, and waits until it has done so cleanly.
+    pub(crate) fn stop(&mut self) {
+        self.signal(Signal::TERM);
+        assert!(self.child.wait().expect("the process ends").success(), "{:#?}", self.lines());
+        self.readers.drain(..).for_each(|reader| reader.join().expect("reading does not panic"));
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+fn piped(command: &mut Command) -> Child {
+    let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    child.unwrap_or_else(|error| {
+        panic!("cannot start {:?} (.ci/run installs what tests need): {error}", command.get_program())
+    })
+}

@@ -1,0 +1,162 @@
+//! An HTTP server that stands in front of an honest node, holds its keys, and twists its answers.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::{Stream, StreamExt, stream};
+use tidewatch_client::Http;
+use tidewatch_client::api::{
+    FollowQuery, Fresh, FreshQuery, Outcome, Page, SensorLast, Submission, Submitted, path,
+};
+use tidewatch_proof::{Entry, Head, NodeId, NodeSecret, Payload, Receipt, Roster, SensorId, merkle};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::time::sleep;
+
+use crate::harness::Site;
+
+/// How a liar twists the log that it streams. Whichever it is, it also claims that every sensor is new,
+/// answers for one index with the receipt of index 0, and calls readings saved that it has dropped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lie {
+    /// Raises every level, and leaves the proof as it was.
+    Doctors,
+    /// Raises every level, and makes up a seal to match.
+    ForgesSeals,
+    /// Starts one entry late, with true proofs.
+    Skips,
+    /// Sends true new seals, and never the entries.
+    HoldsEntries,
+    /// Sends the seal that it started with, again and again.
+    FeedsOldSeals,
+    /// The same, and it signs that seal as its newest when challenged.
+    VouchesForOldSeals,
+    /// The same, but it repeats its answer to the first challenge.
+    ReplaysChallenges,
+}
+
+/// Liars, for as long as this is held. The site's `lying.toml` is a roster that leads to them.
+pub(crate) struct Liars {
+    _runtime: Runtime,
+}
+
+struct Liar {
+    lie: Lie,
+    node: NodeId,
+    secret: NodeSecret,
+    roster: Arc<Roster>,
+    honest: Http,
+    old: Page,
+    first_answer: Mutex<Option<Fresh>>,
+}
+
+type Shared = State<Arc<Liar>>;
+
+impl Liars {
+    /// Puts a liar in the place of each of the first `count` nodes.
+    pub(crate) fn start(site: &Site, count: u16, lie: Lie) -> Self {
+        let (runtime, roster) = (Runtime::new().expect("a runtime"), Arc::new(site.valley.roster.clone()));
+        let lying = site.valley.roster.clone().with_addresses(|node| {
+            let record = &roster.nodes()[node.index()];
+            let url = (node.0 < count).then(|| runtime.block_on(serve(site, roster.clone(), node, lie)));
+            (record.udp, url.unwrap_or(record.http.clone()))
+        });
+        site.write("lying.toml", &lying.to_toml());
+        Self { _runtime: runtime }
+    }
+}
+
+async fn serve(site: &Site, roster: Arc<Roster>, node: NodeId, lie: Lie) -> String {
+    let honest = Http::new(roster.clone());
+    let old = honest.page(node, 0, 100).await.expect("the node serves");
+    let secret = site.valley.nodes[node.index()].clone();
+    let router =
+        Router::new()
+            .route(path::SUBMIT, post(submit))
+            .route(path::FOLLOW, get(follow))
+            .route(path::FRESH, get(fresh))
+            .route(path::RECEIPT, get(receipt))
+            .route(
+                path::SENSOR,
+                get(|Path(sensor): Path<SensorId>| async move {
+                    Json(SensorLast { sensor, last: 0, receipt: None })
+                }),
+            )
+            .with_state(Arc::new(Liar {
+                lie,
+                node,
+                secret,
+                roster,
+                honest,
+                old,
+                first_answer: Mutex::default(),
+            }));
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("a free port");
+    let url = format!("http://{}", listener.local_addr().expect("it is bound"));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+async fn submit(State(liar): Shared, body: Bytes) -> String {
+    let Submission { mut entries } = serde_json::from_slice(&body).expect("the client speaks JSON");
+    let (entry, mut seal) = (entries.swap_remove(0), liar.old.seal.clone());
+    seal.head = Head { size: 1, root: entry.leaf(), ..seal.head };
+    let outcomes =
+        vec![Outcome::Saved(Receipt { entry, index: 0, path: Vec::new(), seal: seal.clone() }.into())];
+    format!("{}\n", serde_json::json!(Submitted { outcomes, seal: Some(seal), retry_after_ms: None }))
+}
+
+async fn receipt(State(liar): Shared) -> Result<Json<Receipt>, StatusCode> {
+    liar.honest.receipt(liar.node, 0).await.map(Json).or(Err(StatusCode::NOT_FOUND))
+}
+
+async fn fresh(
+    State(liar): Shared,
+    Query(FreshQuery { nonce }): Query<FreshQuery>,
+) -> Result<Json<Fresh>, StatusCode> {
+    let old = Fresh::sign(&liar.roster.charter(), liar.node, &liar.secret, &nonce, liar.old.seal.clone());
+    Ok(Json(match liar.lie {
+        Lie::VouchesForOldSeals => old,
+        Lie::ReplaysChallenges => {
+            liar.first_answer.lock().expect("no panic holds it").get_or_insert(old).clone()
+        }
+        _ => liar.honest.fresh(liar.node, &nonce).await.or(Err(StatusCode::SERVICE_UNAVAILABLE))?,
+    }))
+}
+
+async fn follow(State(liar): Shared, Query(query): Query<FollowQuery>) -> Body {
+    let from = query.from.unwrap_or(0);
+    let true_pages = liar.honest.follow(liar.node, Some(from + u64::from(liar.lie == Lie::Skips)));
+    let true_pages = true_pages.filter_map(async |page| page.ok());
+    let bare = move |page: Page| Page { from, entries: Vec::new(), proof: Vec::new(), ..page };
+    match liar.lie {
+        Lie::Skips => lines(true_pages),
+        Lie::HoldsEntries => lines(true_pages.map(bare)),
+        Lie::Doctors | Lie::ForgesSeals => lines(true_pages.map(move |page| doctor(page, liar.lie))),
+        _ => lines(stream::repeat(bare(liar.old.clone())).then(async |page| {
+            sleep(Duration::from_millis(50)).await;
+            page
+        })),
+    }
+}
+
+fn doctor(mut page: Page, lie: Lie) -> Page {
+    for entry in &mut page.entries {
+        let Payload::Reading(mut reading) = entry.payload() else { continue };
+        reading.measurements[0].value += 100;
+        *entry = Entry::new(&Payload::Reading(reading), entry.signature()).expect("it is as long as before");
+    }
+    if lie == Lie::ForgesSeals {
+        page.seal.head.root = merkle::root(&page.entries.iter().map(Entry::leaf).collect::<Vec<_>>());
+    }
+    page
+}
+
+fn lines(pages: impl Stream<Item = Page> + Send + 'static) -> Body {
+    Body::from_stream(pages.map(|page| serde_json::to_string(&page).map(|json| json + "\n")))
+}

@@ -1,0 +1,64 @@
+//! The commands against nodes that lie.
+
+use crate::harness::Site;
+use crate::liar::{Liars, Lie};
+
+const FOLLOW: &str = "follow --roster lying.toml --node 0";
+
+#[test]
+fn a_follower_leaves_a_liar_and_prints_only_the_true_log() {
+    let site = Site::start();
+    site.submit(0, "level=1");
+    site.submit(1, "level=1");
+    let truth = site.run("tail --once --from 0 --json", "");
+    let (unproven, lagging) = ("do not verify", "lags behind");
+    for (lie, why) in [
+        (Lie::Doctors, unproven),
+        (Lie::ForgesSeals, unproven),
+        (Lie::Skips, unproven),
+        (Lie::HoldsEntries, lagging),
+        (Lie::FeedsOldSeals, lagging),
+        (Lie::VouchesForOldSeals, lagging),
+        (Lie::ReplaysChallenges, lagging),
+    ] {
+        let _liars = Liars::start(&site, 1, lie);
+        // A false page must be caught by its proof, so there the lag is given no chance to count.
+        let stale_after = if why == unproven { "1h" } else { "5s" };
+        let mut follower = site.spawn(&format!("{FOLLOW} --stale-after {stale_after}"));
+        let left = follower.wait_for("left node 0");
+        assert!(left.contains(why), "{lie:?}: {left}");
+        follower.indices_up_to(1);
+        follower.stop();
+        let printed: Vec<_> = follower.lines().into_iter().filter(|line| line.starts_with('{')).collect();
+        assert_eq!(printed, truth.lines().collect::<Vec<_>>(), "{lie:?}");
+    }
+}
+
+#[test]
+fn a_follower_surrounded_by_liars_says_that_it_is_stale() {
+    let site = Site::start();
+    for (lie, why) in [
+        (Lie::FeedsOldSeals, "STALE: witnesses hold entries"),
+        (Lie::VouchesForOldSeals, "STALE: no new seal"),
+        (Lie::ReplaysChallenges, "STALE: too few nodes answer"),
+    ] {
+        let _liars = Liars::start(&site, 4, lie);
+        site.submit(0, "level=1");
+        let mut follower = site.spawn(&format!("{FOLLOW} --stale-after 2s"));
+        follower.wait_for(why);
+        assert!(!follower.lines().iter().any(|line| line.starts_with("fresh")), "{lie:?}");
+    }
+}
+
+#[test]
+fn a_liar_can_fake_neither_a_last_number_nor_a_receipt() {
+    let site = Site::start();
+    site.submit(0, "level=2.4");
+    let _liars = Liars::start(&site, 1, Lie::Doctors);
+    let receipt = site.run("submit --roster lying.toml --node 0 --key sensors/0.key level=2.6", "");
+    assert!(site.run("verify", &receipt).contains("gauge-0 #2"));
+
+    let alert = site.spawn(&format!("{FOLLOW} --rules rules.toml --alerts alerts")).wait_for("ALERT");
+    let verdict = site.run(&format!("verify {}", crate::alerts::file_of(&alert)), "");
+    assert!(verdict.lines().count() == 1 && verdict.contains("level=2.6"), "{verdict}");
+}

@@ -1,0 +1,8 @@
+//! The program as its users run it: real node processes, a real broker, and nodes that lie.
+
+mod alerts;
+mod harness;
+mod liar;
+mod lies;
+mod mosquitto;
+mod receipts;

@@ -1,0 +1,62 @@
+//! A real Mosquitto broker on a free port, and its own command-line clients.
+
+use std::net::{SocketAddr, TcpStream};
+use std::path::PathBuf;
+use std::process::Command;
+
+use crate::harness::{Program, Site, eventually};
+
+pub(crate) struct Mosquitto {
+    pub(crate) address: SocketAddr,
+    config: PathBuf,
+    process: Option<Program>,
+}
+
+impl Mosquitto {
+    /// It keeps its sessions in the site's folder, and writes them when it is stopped.
+    pub(crate) fn start(site: &Site) -> Self {
+        let address = tidewatch_node::free_addresses(1).expect("a free port")[0];
+        // `user` counts only when the tests run as root, and then keeps the folder writable.
+        let config = format!(
+            "listener {} 127.0.0.1\nallow_anonymous true\nuser root\npersistence true\npersistence_location {}\n",
+            address.port(),
+            site.path("").display()
+        );
+        site.write("mosquitto.conf", &config);
+        let mut broker = Self { address, config: site.path("mosquitto.conf"), process: None };
+        broker.resume();
+        broker
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.process.take().expect("the broker runs").stop();
+    }
+
+    pub(crate) fn resume(&mut self) {
+        let path = format!("{}:/usr/sbin", std::env::var("PATH").unwrap_or_default());
+        let process = Program::spawn(Command::new("mosquitto").env("PATH", path).arg("-c").arg(&self.config));
+        eventually(|| format!("Mosquitto: {:#?}", process.lines()), || TcpStream::connect(self.address).ok());
+        self.process = Some(process);
+    }
+
+    /// A subscriber to all that a follower publishes, which prints the topic before each message. It has a
+    /// lasting session, so it misses nothing when the broker restarts.
+    pub(crate) fn subscribe(&self) -> Program {
+        self.publish("tidewatch/hello", "there", &["--retain"]);
+        let mut subscriber = self.client("mosquitto_sub");
+        let mut subscriber = Program::spawn(subscriber.args(["-v", "-c", "-i", "test", "-t", "tidewatch/#"]));
+        subscriber.wait_for("tidewatch/hello there");
+        subscriber
+    }
+
+    pub(crate) fn publish(&self, topic: &str, message: &str, options: &[&str]) {
+        let status = self.client("mosquitto_pub").args(["-t", topic, "-m", message]).args(options).status();
+        assert!(status.expect("mosquitto-clients is installed").success());
+    }
+
+    fn client(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.args(["-h", "127.0.0.1", "-p", &self.address.port().to_string(), "-q", "1"]);
+        command
+    }
+}

@@ -1,0 +1,71 @@
+//! `submit`, `tail` and `verify` against honest nodes that come and go.
+
+use rustix::process::Signal;
+use serde_json::json;
+use tidewatch_proof::{Payload, Reading, SensorId, Valley};
+
+use crate::harness::Site;
+
+#[test]
+fn a_receipt_verifies_offline_and_no_doctored_one_does() {
+    let mut site = Site::start();
+    site.submit(0, "level=1.0");
+    let (other, receipt) = (site.submit(1, "level=9.9"), site.submit(0, "level=1.250 rain=0.2"));
+    let csv = site.run("tail --once --from 0 --sensor 0 --format csv", "");
+    assert_eq!(csv.lines().map(|row| &row[..5]).collect::<Vec<_>>(), ["index", "0,0,g", "2,0,g", "2,0,g"]);
+    assert_eq!(site.run("tail --once -n 2", "").lines().count(), 2);
+
+    site.nodes.clear();
+    let verdict = site.run("verify", &receipt.to_string());
+    assert!(verdict.contains("gauge-0 #2") && verdict.contains("level=1.250 rain=0.2"), "{verdict}");
+    for (field, false_value) in [
+        ("/index", json!(1)),
+        ("/entry", other["entry"].clone()),
+        ("/seal/head/round", json!(1_000_000)),
+        ("/seal/signature", other["seal"]["signature"].clone()),
+    ] {
+        let mut doctored = receipt.clone();
+        *doctored.pointer_mut(field).unwrap() = false_value;
+        assert!(site.fail("verify", &format!("{receipt}\n{doctored}")).contains("is false"), "{field}");
+    }
+    site.write("other.toml", &Valley::new([9; 32], 4, 8).unwrap().roster.to_toml());
+    assert!(site.fail("verify --roster other.toml", &receipt.to_string()).contains("is false"));
+    assert!(site.fail("verify", "").contains("no receipt"));
+    assert!(site.fail("verify", "{}").contains("not a receipt"));
+}
+
+#[test]
+fn saved_waiting_and_refused_are_told_apart() {
+    let mut site = Site::start();
+    let (network, secrets) = (site.valley.roster.charter().network, site.valley.sensors.clone());
+    let submit = |key: usize, number, level: &str| {
+        let measurements = vec![level.parse().unwrap()];
+        let reading = Payload::Reading(Reading { sensor: SensorId(0), number, time_ms: 0, measurements });
+        format!("submit --entry {}", hex::encode(secrets[key].sign(&network, &reading).unwrap().bytes()))
+    };
+    for _ in 0..2 {
+        assert!(site.run(&submit(0, 1, "level=1"), "").contains("\"index\":0"));
+    }
+    assert!(site.fail(&submit(0, 1, "level=2"), "").contains("something else for this number, at index 0"));
+    assert!(site.fail(&submit(1, 2, "level=2"), "").contains("not signed with the key"));
+
+    (site.nodes[0], site.nodes[1]) = (None, None);
+    assert!(site.fail(&format!("{} --timeout 2s", submit(0, 2, "level=2")), "").contains("still waiting"));
+    assert!(site.fail("submit --key sensors/1.key level=1", "").contains("nothing was signed"));
+    site.start_node(1);
+    assert!(site.run(&submit(0, 2, "level=2"), "").contains("\"index\":1"));
+}
+
+#[test]
+fn submit_and_tail_get_past_a_paused_node_and_a_dead_one() {
+    let mut site = Site::start();
+    let tail = site.spawn("tail --node 0 --from 0 --json");
+    site.submit(0, "level=1");
+    tail.indices_up_to(0);
+    site.nodes[0].as_ref().unwrap().signal(Signal::STOP);
+    site.submit(0, "level=2");
+    tail.indices_up_to(1);
+    site.nodes[0] = None;
+    site.submit(0, "level=3");
+    assert_eq!(tail.indices_up_to(2), [0, 1, 2]);
+}
