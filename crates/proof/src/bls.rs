@@ -1,7 +1,9 @@
 //! Votes: BLS12-381 with 48-byte signatures, in the IETF's proof-of-possession scheme.
 
+use std::sync::LazyLock;
+
 use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
-use blst::{BLST_ERROR, MultiPoint};
+use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p2_affine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,14 @@ use crate::{NodeId, Signers};
 
 const VOTE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// The public key of the secret 1, with the sign bit of its encoding flipped.
+static MINUS_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
+    let one: [u8; 32] = std::array::from_fn(|at| u8::from(at == 31));
+    let mut bytes = SecretKey::from_bytes(&one).expect("1 is a scalar").sk_to_pk().compress();
+    bytes[0] ^= 0x20;
+    PublicKey::uncompress(&bytes).expect("a point's negation is a point").into()
+});
 
 /// One node's vote, or the sum of many on one message.
 #[derive(
@@ -72,7 +82,15 @@ impl Voters {
         let (Some(key), Ok(signature)) = (self.key_of(signers), Signature::uncompress(&signature.0)) else {
             return false;
         };
-        signature.verify(true, message, VOTE_SUITE, &[], &key, false) == BLST_ERROR::BLST_SUCCESS
+        // e(hash, key) × e(signature, -generator) = 1. The library's own check runs two Miller loops
+        // one after the other; queued together, they share their squarings.
+        let mut pairing = Pairing::new(true, VOTE_SUITE);
+        let hashed = pairing.aggregate(&blst_p2_affine::from(key), false, &(), false, message, &[]);
+        if hashed != BLST_ERROR::BLST_SUCCESS || signature.validate(true).is_err() {
+            return false;
+        }
+        pairing.raw_aggregate(&MINUS_GENERATOR, &signature.into());
+        pairing.as_fp12().final_exp() == blst_fp12::default()
     }
 
     /// The sum of the signers' keys. A quorum is most of the valley, so it is quicker to take the
