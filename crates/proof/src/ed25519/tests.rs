@@ -37,12 +37,19 @@ impl Case {
     }
 }
 
+/// The verdict, which the two ways of adding up a batch must each reach alone.
 fn accepts(batch: &[Case]) -> bool {
     let Some(keys) = batch.iter().map(|case| Key::decode(&case.key)).collect::<Option<Vec<_>>>() else {
         return false;
     };
     let claims = batch.iter().zip(&keys).map(|(case, key)| Claim::new(key, &case.message, &case.signature));
-    claims.collect::<Option<_>>().is_some_and(all_hold)
+    let Some(mut claims) = claims.collect::<Option<Vec<_>>>() else { return false };
+    let terms = terms(&mut claims);
+    let verdict = sum_has_small_order(&terms);
+    #[cfg(target_arch = "x86_64")]
+    assert_ne!(wide::sum_has_small_order(&terms), Some(!verdict));
+    assert_eq!(all_hold(claims), verdict);
+    verdict
 }
 
 /// Sound signatures, some of which share a key.

@@ -4,11 +4,20 @@
 //! accepted exactly when each of its signatures is. Under other rules a sensor could craft a
 //! signature that only some correct nodes accept.
 
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+#[cfg(test)]
+mod tests;
+#[cfg(target_arch = "x86_64")]
+mod wide;
+
+use curve25519_dalek::constants::{ED25519_BASEPOINT_COMPRESSED, ED25519_BASEPOINT_POINT};
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use sha2::{Digest, Sha512};
+
+/// Below this many terms, the fixed cost of eight lanes is not won back.
+#[cfg(target_arch = "x86_64")]
+const WIDE_TERMS_MIN: usize = 9;
 
 /// A public key, kept decompressed since that costs a third of a batched check.
 #[derive(Clone)]
@@ -36,20 +45,20 @@ impl Key {
 /// The equation `[8]([s]B - R - [k]A) = 0` that a signature claims.
 pub(crate) struct Claim<'a> {
     key: &'a Key,
-    r: EdwardsPoint,
+    r: [u8; 32],
     s: Scalar,
     k: Scalar,
 }
 
 impl<'a> Claim<'a> {
-    /// `None` if the signature does not decode.
+    /// `None` if s is out of range.
     pub(crate) fn new(key: &'a Key, message: &[u8], signature: &[u8; 64]) -> Option<Self> {
         let (r, s) = (signature.first_chunk()?, signature.last_chunk()?);
         let challenge =
             Sha512::new().chain_update(r).chain_update(key.bytes).chain_update(message).finalize();
         Some(Self {
             key,
-            r: CompressedEdwardsY(*r).decompress()?,
+            r: *r,
             s: Scalar::from_canonical_bytes(*s).into_option()?,
             k: Scalar::from_bytes_mod_order_wide(&challenge.into()),
         })
@@ -57,21 +66,39 @@ impl<'a> Claim<'a> {
 
     pub(crate) fn holds(&self) -> bool {
         let r = EdwardsPoint::vartime_double_scalar_mul_basepoint(&self.k, &-self.key.point, &self.s);
-        (r - self.r).is_small_order()
+        CompressedEdwardsY(self.r).decompress().is_some_and(|claimed| (r - claimed).is_small_order())
     }
 }
 
-/// Whether every claim holds, by one sum in which each has a 128-bit weight.
+/// A point and its weight in a batch's sum.
+struct Term<'a> {
+    weight: Scalar,
+    encoding: &'a [u8; 32],
+    /// The same point, if it has been decoded before.
+    point: Option<&'a EdwardsPoint>,
+}
+
+/// Whether every claim holds. It costs far less than asking each.
+pub(crate) fn all_hold(mut claims: Vec<Claim>) -> bool {
+    if claims.len() <= 1 {
+        return claims.iter().all(Claim::holds);
+    }
+    let terms = terms(&mut claims);
+    #[cfg(target_arch = "x86_64")]
+    if terms.len() >= WIDE_TERMS_MIN && wide::sum_has_small_order(&terms) == Some(true) {
+        return true;
+    }
+    sum_has_small_order(&terms)
+}
+
+/// The sum of all the claims' equations, each with a weight of 128 bits.
 ///
 /// The weights are hashed from the whole batch, so a forger cannot choose errors that cancel, and
-/// the check needs no randomness. Claims under one key share a term.
-pub(crate) fn all_hold(mut claims: Vec<Claim>) -> bool {
-    if let [claim] = &claims[..] {
-        return claim.holds();
-    }
+/// the check needs no randomness. Claims under one key share a term, and the short weights come first.
+fn terms<'a>(claims: &'a mut [Claim]) -> Vec<Term<'a>> {
     claims.sort_by_key(|claim| &claim.key.bytes);
     let mut transcript = blake3::Hasher::new_derive_key("tidewatch/1/batch");
-    for claim in &claims {
+    for claim in &*claims {
         // `k` is itself a hash of R, the key and the message.
         transcript.update(claim.k.as_bytes()).update(claim.s.as_bytes());
     }
@@ -79,21 +106,34 @@ pub(crate) fn all_hold(mut claims: Vec<Claim>) -> bool {
     transcript.finalize_xof().fill(weights.as_flattened_mut());
     let mut weights = weights.into_iter().map(|weight| Scalar::from(u128::from_le_bytes(weight)));
 
-    let mut terms = Vec::with_capacity(2 * claims.len() + 1);
+    let (mut terms, mut key_terms) = (Vec::with_capacity(2 * claims.len() + 1), Vec::new());
     let mut base_weight = Scalar::ZERO;
     for run in claims.chunk_by(|a, b| a.key.bytes == b.key.bytes) {
         let mut key_weight = Scalar::ZERO;
         for (claim, weight) in run.iter().zip(&mut weights) {
             base_weight -= weight * claim.s;
             key_weight += weight * claim.k;
-            terms.push((weight, &claim.r));
+            terms.push(Term { weight, encoding: &claim.r, point: None });
         }
-        terms.push((key_weight, &run[0].key.point));
+        key_terms.push(Term {
+            weight: key_weight,
+            encoding: &run[0].key.bytes,
+            point: Some(&run[0].key.point),
+        });
     }
-    terms.push((base_weight, &ED25519_BASEPOINT_POINT));
-    EdwardsPoint::vartime_multiscalar_mul(terms.iter().map(|term| term.0), terms.iter().map(|term| term.1))
-        .is_small_order()
+    terms.append(&mut key_terms);
+    terms.push(Term {
+        weight: base_weight,
+        encoding: &ED25519_BASEPOINT_COMPRESSED.0,
+        point: Some(&ED25519_BASEPOINT_POINT),
+    });
+    terms
 }
 
-#[cfg(test)]
-mod tests;
+fn sum_has_small_order(terms: &[Term]) -> bool {
+    let points = terms
+        .iter()
+        .map(|term| term.point.copied().or_else(|| CompressedEdwardsY(*term.encoding).decompress()));
+    EdwardsPoint::optional_multiscalar_mul(terms.iter().map(|term| term.weight), points)
+        .is_some_and(|sum| sum.is_small_order())
+}

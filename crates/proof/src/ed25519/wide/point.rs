@@ -1,0 +1,138 @@
+//! Eight points of the Edwards curve at once, by the complete formulas of RFC 8032, section 5.1.
+
+use std::arch::x86_64::*;
+
+use super::field::{Field, Product};
+
+const ZERO: [u64; 5] = [0; 5];
+const ONE: [u64; 5] = [1, 0, 0, 0, 0];
+/// The curve's constant, -121665 / 121666.
+const D: [u64; 5] = [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
+/// A square root of -1.
+const I: [u64; 5] = [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
+
+/// The point (x / z, y / z), with t = xy / z.
+#[derive(Clone, Copy)]
+pub(super) struct Point {
+    x: Product,
+    y: Product,
+    z: Product,
+    t: Product,
+}
+
+/// A point in the form that is quickest to add to others.
+#[derive(Clone, Copy)]
+pub(super) struct Addend {
+    y_minus_x: Field,
+    y_plus_x: Field,
+    z_2: Field,
+    t_2d: Field,
+}
+
+/// The multiples of a point, from 0 to 8 times.
+pub(super) struct Multiples([Addend; 9]);
+
+impl Point {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn identity() -> Self {
+        let (zero, one) = (Field::constant(ZERO).loose(), Field::constant(ONE).loose());
+        Self { x: zero, y: one, z: one, t: zero }
+    }
+
+    /// `None` unless all eight are points. As ZIP-215 asks, y may be p or more, and 0 may be negative.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn decode(encodings: &[[u8; 32]; 8]) -> Option<Self> {
+        let (y, one) = (Field::decode(encodings), Field::constant(ONE).loose());
+        let times = |a: Field, b: Field| a.times(&b).carry();
+        // x² = u / v, so x is u (uv)^((p - 5) / 8), or else i times that.
+        let u = y.squared().minus(one);
+        let v = y.squared().carry().times(&Field::constant(D)).plus(one);
+        let x = times(u, times(u, v).root_power());
+        let is_root = |x: Field| x.squared().carry().times(&v).minus(u.loose()).zeros();
+        let x = x.unless(!is_root(x), &times(x, Field::constant(I)));
+        let negative = encodings.iter().rev().fold(0, |mask, bytes| mask << 1 | bytes[31] >> 7);
+        let x = x.unless(x.odds() ^ negative, &x.negated());
+        (is_root(x) == 0xff).then(|| Self { x: x.loose(), y: y.loose(), z: one, t: x.times(&y) })
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn addend(&self) -> Addend {
+        let Self { x, y, z, t } = *self;
+        let t_2d = t.plus(t).times(&Field::constant(D)).carry();
+        Addend { y_minus_x: y.minus(x), y_plus_x: y.plus(x), z_2: z.plus(z), t_2d }
+    }
+
+    /// Adds `other`, but subtracts it in the lanes of `negative`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn add(&mut self, other: &Addend, negative: __mmask8) {
+        let a = self.y.minus(self.x).times(&other.y_minus_x.unless(negative, &other.y_plus_x));
+        let b = self.y.plus(self.x).times(&other.y_plus_x.unless(negative, &other.y_minus_x));
+        let (e, h) = (b.minus(a), b.plus(a));
+        let (c, d) = (self.t.carry().times(&other.t_2d), self.z.carry().times(&other.z_2));
+        let (f, g) = (d.minus(c), d.plus(c));
+        self.complete(e, f.unless(negative, &g), g.unless(negative, &f), h);
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn double(&mut self, times: u32) {
+        for _ in 0..times {
+            let (a, b, zz) = (self.x.carry().squared(), self.y.carry().squared(), self.z.carry().squared());
+            let (g, h) = (a.minus(b), a.plus(b));
+            let e = h.loose().minus(self.x.plus(self.y).squared());
+            self.complete(e, zz.plus(zz).loose().plus(g.loose()), g, h);
+        }
+    }
+
+    /// Whether the eight points add up to one of small order.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn total_has_small_order(mut self) -> bool {
+        for by in [4, 2, 1] {
+            let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|coordinate| coordinate.rotated(by));
+            self.add(&Self { x, y, z, t }.addend(), 0);
+        }
+        self.double(3);
+        // No point has z = 0. It is refused because zeros are what broken arithmetic would most likely leave.
+        self.x.carry().zeros() & self.y.minus(self.z).zeros() & !self.z.carry().zeros() == 0xff
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn complete(&mut self, e: Field, f: Field, g: Field, h: Field) {
+        self.x = e.times(&f);
+        self.y = g.times(&h);
+        self.z = f.times(&g);
+        self.t = e.times(&h);
+    }
+}
+
+impl Multiples {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn of(mut point: Point) -> Self {
+        let once = point.addend();
+        let mut multiples = [once; 9];
+        multiples[0] = Point::identity().addend();
+        for multiple in &mut multiples[2..] {
+            point.add(&once, 0);
+            *multiple = point.addend();
+        }
+        Self(multiples)
+    }
+
+    /// In each lane, the multiple that its digit names.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn pick(&self, digits: __m512i) -> Addend {
+        let mut picked = self.0[0];
+        for (multiple, digit) in self.0[1..].iter().zip(1..) {
+            let chosen = _mm512_cmpeq_epi64_mask(digits, _mm512_set1_epi64(digit));
+            picked = Addend {
+                y_minus_x: picked.y_minus_x.unless(chosen, &multiple.y_minus_x),
+                y_plus_x: picked.y_plus_x.unless(chosen, &multiple.y_plus_x),
+                z_2: picked.z_2.unless(chosen, &multiple.z_2),
+                t_2d: picked.t_2d.unless(chosen, &multiple.t_2d),
+            };
+        }
+        picked
+    }
+}
