@@ -127,8 +127,11 @@ impl Reader {
             return Ok(latest.entry);
         }
         let found = Lookup::new(&self.0).find(sensor, latest.number).ok_or(Damaged)?;
-        // A seal that came meanwhile has left a newer entry, which stays.
-        self.0.view.lock().sensors[sensor.index()].entry.get_or_insert_with(|| found.clone());
+        // A seal may have come meanwhile.
+        let kept = &mut self.0.view.lock().sensors[sensor.index()];
+        if kept.number == latest.number {
+            kept.entry = Some(found.clone());
+        }
         Ok(Some(found))
     }
 
