@@ -7,6 +7,7 @@
 //! - [`Http`] talks to one node at a time, and checks nothing.
 
 pub mod api;
+pub mod audit;
 mod client;
 mod follower;
 mod http;

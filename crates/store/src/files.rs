@@ -97,7 +97,7 @@ fn explain(action: &str, name: &str) -> impl FnOnce(io::Error) -> io::Error {
     move |error| {
         let advice = match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
-                "The disk is full: make room on it, leaving the node's own files alone, and start the node again"
+                "The disk is full: make room, leave the node's own files alone, and start it again"
             }
             ErrorKind::PermissionDenied => "Give the node's user the data folder and all that is in it",
             _ => "Check the disk and the kernel's log, then start the node again",

@@ -37,7 +37,7 @@ pub(crate) struct Register {
 /// One intact copy.
 #[derive(Debug)]
 pub(crate) struct Stored<T> {
-    pub(crate) owner: Owner,
+    owner: Owner,
     pub(crate) value: T,
     version: u64,
 }

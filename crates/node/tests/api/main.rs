@@ -1,6 +1,7 @@
 //! The node's runtime, store and HTTP, around an engine that a test can steer.
 #![allow(clippy::unwrap_used)]
 
+mod audit;
 mod limits;
 mod operate;
 mod read;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewatch_proof::{Charter, Entry, NodeId, Seal};
+use tidewatch_proof::{Charter, Entry, Seal};
 
 use super::archive::Archive;
 use super::checkpoint::{CHECKPOINT, Checkpoint};
@@ -20,7 +20,6 @@ use crate::register::Register;
 pub struct Inspection {
     archive: Archive,
     checkpoint: Checkpoint,
-    node: NodeId,
     next: u64,
     frame_end: u64,
     damaged_cells: u64,
@@ -34,16 +33,10 @@ impl Inspection {
         Ok(Self {
             archive: Archive::new(&files, &charter.network, Geometry::new(charter.sensors)),
             checkpoint: newest.value,
-            node: newest.owner.node,
             next: 0,
             frame_end: 0,
             damaged_cells: 0,
         })
-    }
-
-    /// The node that wrote the folder.
-    pub fn node(&self) -> NodeId {
-        self.node
     }
 
     /// The checkpoint's seal. During catch-up there are entries beyond it.

@@ -26,7 +26,7 @@ fn a_folder_keeps_its_journal_and_log_and_can_be_inspected_in_use() {
     assert_eq!(FolderDisk::open(&path).unwrap_err().kind(), ErrorKind::ResourceBusy);
     let mut inspection = Inspection::open(FolderDisk::read_only(&path).unwrap(), &CHARTER).unwrap();
     assert_eq!(inspection.by_ref().flat_map(Result::unwrap).collect::<Vec<_>>(), HISTORY.entries[..5000]);
-    assert_eq!((inspection.node(), inspection.damaged_cells()), (NodeId(1), 0));
+    assert_eq!(inspection.damaged_cells(), 0);
     drop(store);
 
     let (store, recovered) = Store::open(FolderDisk::open(&path).unwrap(), &CHARTER, NodeId(1)).unwrap();

@@ -124,8 +124,9 @@ fn a_full_disk_stops_the_store_with_advice_and_loses_nothing() {
 }
 
 fn step() -> impl Strategy<Value = Step> {
+    let longer = prop_oneof![9 => Just(0), 1 => 0..40u64];
     prop_oneof![
-        6 => (0..1500usize, prop_oneof![9 => Just(0), 1 => 0..40u64]).prop_map(|(bytes, longer)| Step::Record(bytes, longer)),
+        6 => (0..1500usize, longer).prop_map(|(bytes, longer)| Step::Record(bytes, longer)),
         1 => (0..12_000usize).prop_map(|bytes| Step::Record(bytes, 0)),
         5 => Just(Step::Sync),
         3 => (0..700u64).prop_map(Step::Append),
@@ -135,12 +136,14 @@ fn step() -> impl Strategy<Value = Step> {
     ]
 }
 
+/// Steps, the operations until the disk fails (maybe during recovery), and a power cut or else a kill.
+fn life() -> impl Strategy<Value = (Vec<Step>, u64, Option<u64>)> {
+    (prop::collection::vec(step(), 0..40), 0..70u64, any::<Option<u64>>())
+}
+
 proptest! {
-    /// Each life ends when its disk fails, maybe during recovery, and then by a power cut or a kill.
     #[test]
-    fn many_lives_keep_every_promise(
-        lives in prop::collection::vec((prop::collection::vec(step(), 0..40), 0..70u64, any::<Option<u64>>()), 1..10)
-    ) {
+    fn many_lives_keep_every_promise(lives in prop::collection::vec(life(), 1..10)) {
         let (disk, mut model) = (MemoryDisk::new(), Model::default());
         create(&disk).unwrap();
         for (steps, operations, power_cut) in lives {

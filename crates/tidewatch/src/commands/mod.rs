@@ -1,5 +1,6 @@
 //! The commands, in the order that `--help` lists them.
 
+mod audit;
 mod backlog;
 mod completions;
 mod connect;
@@ -29,6 +30,7 @@ pub(crate) enum Command {
     Verify(verify::Args),
     Gauge(gauge::Args),
     Backlog(backlog::Args),
+    Audit(audit::Args),
     Follow(follow::Args),
     Drill(drill::Args),
     Judge(judge::Args),
@@ -51,6 +53,7 @@ impl Command {
             Self::Verify(args) => args.run(),
             Self::Gauge(args) => args.run(),
             Self::Backlog(args) => args.run(),
+            Self::Audit(args) => args.run(),
             Self::Follow(args) => args.run(),
             Self::Drill(args) => args.run(),
             Self::Judge(args) => args.run(),

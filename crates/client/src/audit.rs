@@ -1,0 +1,177 @@
+//! Checking whole copies of the log against the roster, and against each other.
+//!
+//! A receipt leans on the quorum for the sensors' signatures and order. An audit leans on nobody: it
+//! checks each of those, builds the tree again, and holds every copy's seal against it.
+
+use rayon::prelude::*;
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Entry, Head, NodeId, Roster, Seal, SensorId};
+
+use crate::api::PAGE_ENTRIES_MAX;
+use crate::{Http, HttpError, SealCache};
+
+/// Enough signatures to make a batch check cheap, and few enough to share a page among cores.
+const BATCH_ENTRIES: usize = 128;
+
+/// An audit of several copies. [`Audit::admit`] all their seals first, then check each copy. The
+/// longest should go first: that spares the others' signatures a second check.
+#[derive(Debug)]
+pub struct Audit<'a> {
+    roster: &'a Roster,
+    /// Smallest first.
+    claims: Vec<Claim>,
+}
+
+/// The check of one copy, which is fed its entries in order.
+#[derive(Debug)]
+pub struct Pass<'a, 'b> {
+    audit: &'b mut Audit<'a>,
+    head: Head,
+    frontier: Frontier,
+    numbers: Vec<u64>,
+    /// For each claim reached so far, whether this copy agrees with it.
+    agreed: Vec<bool>,
+    /// The entries before this were checked in another copy, if the seal's root turns out to match.
+    known: u64,
+}
+
+/// What is wrong with a copy.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    /// Its seal does not verify.
+    #[error("its seal is not signed by a quorum of this roster")]
+    FalseSeal,
+    /// The entry at this index is forged.
+    #[error("entry {0} is not signed by its sensor")]
+    Forged(u64),
+    /// A sensor's numbers skip or repeat.
+    #[error("entry {index} is out of order: the last number of sensor {sensor} was {last}")]
+    OutOfOrder {
+        /// The entry's index.
+        index: u64,
+        /// Its sensor.
+        sensor: SensorId,
+        /// The number that it should have followed.
+        last: u64,
+    },
+    /// Its entries are not those that its own seal covers.
+    #[error("its entries do not lead to the root that its seal signs")]
+    WrongRoot,
+    /// Two valid seals contradict each other, which takes more than f liars.
+    #[error("FORK: its first {size} entries are not those that {other} holds a valid seal for")]
+    Fork {
+        /// The other copy.
+        other: String,
+        /// The size of that copy.
+        size: u64,
+    },
+    /// A node sent a page with no entries, other entries, or a false proof.
+    #[error("it could not prove the entries from {0} on")]
+    FalsePage(u64),
+    /// A node did not answer.
+    #[error("it could not be read: {0}")]
+    Unread(#[from] HttpError),
+}
+
+#[derive(Debug)]
+struct Claim {
+    name: String,
+    head: Head,
+    /// Whether a copy that passed begins with the log of this head.
+    confirmed: bool,
+}
+
+impl<'a> Audit<'a> {
+    /// An audit with no copies yet.
+    pub fn new(roster: &'a Roster) -> Self {
+        Self { roster, claims: Vec::new() }
+    }
+
+    /// Checks a copy's seal. Every copy at least as long must then agree with it.
+    pub fn admit(&mut self, name: &str, seal: &Seal) -> Result<Head, Flaw> {
+        seal.verify(self.roster).map_err(|_| Flaw::FalseSeal)?;
+        let place = self.claims.partition_point(|claim| claim.head.size <= seal.head.size);
+        self.claims.insert(place, Claim { name: name.to_owned(), head: seal.head, confirmed: false });
+        Ok(seal.head)
+    }
+
+    /// Starts on the copy whose seal was admitted with this head.
+    pub fn begin(&mut self, head: Head) -> Pass<'a, '_> {
+        let confirmed = self.claims.iter().any(|claim| claim.confirmed && claim.head == head);
+        let numbers = vec![0; self.roster.charter().sensors];
+        let known = if confirmed { head.size } else { 0 };
+        let mut pass =
+            Pass { audit: self, head, frontier: Frontier::default(), numbers, agreed: Vec::new(), known };
+        pass.meet_claims();
+        pass
+    }
+}
+
+impl Pass<'_, '_> {
+    /// Checks the next entries. A folder may hold some beyond its seal.
+    pub fn feed(&mut self, entries: &[Entry]) -> Result<(), Flaw> {
+        let start = self.frontier.size();
+        if start + entries.len() as u64 > self.known
+            && let Some(place) = first_forged(self.audit.roster, entries)
+        {
+            return Err(Flaw::Forged(start + place as u64));
+        }
+        for (index, entry) in (start..).zip(entries) {
+            let sensor = entry.sensor();
+            let last = self.numbers.get_mut(sensor.index()).ok_or(Flaw::Forged(index))?;
+            if !entry.follows(*last) {
+                return Err(Flaw::OutOfOrder { index, sensor, last: *last });
+            }
+            *last = entry.number();
+            self.frontier.push(entry.leaf());
+            self.meet_claims();
+        }
+        Ok(())
+    }
+
+    /// Feeds the pass from a running node, and tells `progress` how many entries each page had.
+    pub async fn fetch(
+        &mut self,
+        http: &Http,
+        seals: &SealCache,
+        node: NodeId,
+        mut progress: impl FnMut(u64),
+    ) -> Result<(), Flaw> {
+        while self.frontier.size() < self.head.size {
+            let from = self.frontier.size();
+            let page = http.page(node, from, PAGE_ENTRIES_MAX).await?;
+            if page.from != from || page.entries.is_empty() || page.verify(seals).is_none() {
+                return Err(Flaw::FalsePage(from));
+            }
+            let wanted = (self.head.size - from).min(page.entries.len() as u64);
+            self.feed(&page.entries[..wanted as usize])?;
+            progress(wanted);
+        }
+        Ok(())
+    }
+
+    /// Judges the copy by its own seal, and by those of all copies that are no longer.
+    pub fn finish(self) -> Result<(), Flaw> {
+        let met = || self.audit.claims.iter().zip(&self.agreed);
+        if !met().any(|(claim, &agreed)| agreed && claim.head == self.head) {
+            return Err(Flaw::WrongRoot);
+        }
+        if let Some((claim, _)) = met().find(|(_, agreed)| !**agreed) {
+            return Err(Flaw::Fork { other: claim.name.clone(), size: claim.head.size });
+        }
+        self.audit.claims[..self.agreed.len()].iter_mut().for_each(|claim| claim.confirmed = true);
+        Ok(())
+    }
+
+    fn meet_claims(&mut self) {
+        let due = self.audit.claims[self.agreed.len()..].iter();
+        let due = due.take_while(|claim| claim.head.size == self.frontier.size());
+        self.agreed.extend(due.map(|claim| claim.head.root == self.frontier.root()));
+    }
+}
+
+fn first_forged(roster: &Roster, entries: &[Entry]) -> Option<usize> {
+    let batch = entries.par_chunks(BATCH_ENTRIES).position_first(|batch| !roster.check_entries(batch))?;
+    let start = batch * BATCH_ENTRIES;
+    Some(start + entries[start..].chunks(1).take_while(|entry| roster.check_entries(entry)).count())
+}

@@ -1,0 +1,140 @@
+use std::cmp::Reverse;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use tidewatch_client::audit::{Audit, Pass};
+use tidewatch_client::{Http, SealCache};
+use tidewatch_proof::{Head, NodeId, Roster, Seal};
+use tidewatch_store::{FolderDisk, Inspection};
+
+use super::connect::block_on;
+
+/// Check whole copies of the log: every signature, each sensor's order, the tree and the seal
+///
+/// Several copies must also be prefixes of one log. A folder is read as of its last checkpoint and is
+/// not changed, so its node may be running.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("copies").required(true).multiple(true))]
+pub(crate) struct Args {
+    /// The valley's roster: the one thing that is trusted
+    #[arg(long, value_name = "FILE", env = "TIDEWATCH_ROSTER")]
+    roster: PathBuf,
+    /// Nodes' data folders
+    #[arg(value_name = "FOLDER", group = "copies")]
+    folders: Vec<PathBuf>,
+    /// Running nodes, by their numbers in the roster, such as 0,1,5
+    #[arg(long, value_name = "ID", value_delimiter = ',', group = "copies")]
+    node: Vec<u16>,
+    /// Print one line of JSON for each copy
+    #[arg(long)]
+    json: bool,
+}
+
+enum Source {
+    Folder(Box<Inspection>),
+    Node(NodeId),
+}
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        block_on(self.audit())
+    }
+
+    async fn audit(self) -> anyhow::Result<()> {
+        let roster = Arc::new(Roster::load(&self.roster)?);
+        let (http, seals) = (Http::new(roster.clone()), SealCache::new(roster.clone()));
+        let mut opened = Vec::new();
+        for folder in &self.folders {
+            opened.push((folder.display().to_string(), open_folder(folder, &roster)));
+        }
+        for node in self.node.iter().copied().map(NodeId) {
+            ensure!(node.index() < roster.charter().nodes, "the roster has no node {node}");
+            let page = http.page(node, 0, 1).await.context("it could not be read");
+            opened.push((format!("node {node}"), page.map(|page| (Source::Node(node), page.seal))));
+        }
+
+        let (mut audit, total, mut passed) = (Audit::new(&roster), opened.len(), 0);
+        let mut copies = Vec::new();
+        for (name, copy) in opened {
+            match copy.and_then(|(source, seal)| Ok((audit.admit(&name, &seal)?, source))) {
+                Ok((head, source)) => copies.push((name, head, source)),
+                Err(error) => self.report(&name, &Err(error)),
+            }
+        }
+        copies.sort_by_key(|(_, head, _)| Reverse(head.size));
+        for (name, head, source) in copies {
+            let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left")?;
+            let bar = ProgressBar::new(head.size).with_style(style).with_message(name.clone());
+            let outcome = check(audit.begin(head), source, &http, &seals, &bar).await;
+            bar.finish_and_clear();
+            passed += usize::from(outcome.is_ok());
+            self.report(&name, &outcome.map(|()| head));
+        }
+        ensure!(passed == total, "{} of {total} copies failed the audit", total - passed);
+        if total > 1 && !self.json {
+            say(&format!("All {total} copies are prefixes of one log."));
+        }
+        Ok(())
+    }
+
+    fn report(&self, name: &str, outcome: &anyhow::Result<Head>) {
+        say(&match (outcome, self.json) {
+            (Ok(head), true) => json!({ "copy": name, "sound": true, "head": head }).to_string(),
+            (Err(flaw), true) => {
+                json!({ "copy": name, "sound": false, "flaw": format!("{flaw:#}") }).to_string()
+            }
+            (Ok(head), false) => {
+                format!("{name}: sound, {} entries sealed by round {}", head.size, head.round)
+            }
+            (Err(flaw), false) => format!("{name}: FAILED: {flaw:#}"),
+        });
+    }
+}
+
+/// A node's words are not to steer the terminal, and a closed pipe is not to change the verdict.
+fn say(line: &str) {
+    let _ = writeln!(io::stdout(), "{}", line.replace(char::is_control, " "));
+}
+
+fn open_folder(folder: &Path, roster: &Roster) -> anyhow::Result<(Source, Seal)> {
+    let inspection = Inspection::open(FolderDisk::read_only(folder)?, &roster.charter())?;
+    let seal = inspection.seal().context("it holds no seal yet, so nothing in it can be confirmed")?.clone();
+    Ok((Source::Folder(Box::new(inspection)), seal))
+}
+
+async fn check(
+    mut pass: Pass<'_, '_>,
+    source: Source,
+    http: &Http,
+    seals: &SealCache,
+    bar: &ProgressBar,
+) -> anyhow::Result<()> {
+    let mut damaged_cells = 0;
+    match source {
+        Source::Node(node) => pass.fetch(http, seals, node, |entries| bar.inc(entries)).await?,
+        Source::Folder(mut inspection) => {
+            for piece in &mut inspection {
+                let entries = piece.map_err(|range| {
+                    anyhow!(
+                        "entries {} to {} are damaged; a running node mends them",
+                        range.start,
+                        range.end - 1
+                    )
+                })?;
+                pass.feed(&entries)?;
+                bar.inc(entries.len() as u64);
+            }
+            damaged_cells = inspection.damaged_cells();
+        }
+    }
+    pass.finish()?;
+    ensure!(
+        damaged_cells == 0,
+        "{damaged_cells} cells of its index are damaged, but no entry; a running node rebuilds them"
+    );
+    Ok(())
+}
