@@ -12,6 +12,9 @@ use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::files::{File, Files};
 
 const NAME: &str = "journal.mark";
+/// A rotten mark looks like a torn one, and has to be forgiven. So rot must hit many copies to tell.
+const COPIES: usize = 8;
+const COPY_BYTES: usize = size_of::<BatchNumber>() + CHECKSUM_BYTES;
 
 #[derive(Debug)]
 pub(super) struct Mark(File);
@@ -21,16 +24,17 @@ impl Mark {
         files.create(NAME).map(Self)
     }
 
-    /// 0 if the mark is missing or torn.
-    pub(super) fn get(&self) -> BatchNumber {
-        let bytes = self.0.read(0, size_of::<BatchNumber>() + CHECKSUM_BYTES).unwrap_or_default();
-        Salt::new(NAME.as_bytes()).check(&bytes).and_then(|body| borsh::from_slice(body).ok()).unwrap_or(0)
+    /// 0 if every copy is torn. `None` if the file is cut or missing, which no power cut can do.
+    pub(super) fn get(&self) -> Option<BatchNumber> {
+        let bytes = self.0.read(0, COPIES * COPY_BYTES)?;
+        let intact = bytes.chunks(COPY_BYTES).filter_map(|copy| Salt::new(NAME.as_bytes()).check(copy));
+        Some(intact.filter_map(|body| borsh::from_slice(body).ok()).max().unwrap_or(0))
     }
 
     pub(super) fn set(&self, synced: BatchNumber) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        Salt::new(NAME.as_bytes()).wrap(&synced.to_le_bytes(), &mut bytes);
-        self.0.write(0, &bytes)
+        let mut copy = Vec::new();
+        Salt::new(NAME.as_bytes()).wrap(&synced.to_le_bytes(), &mut copy);
+        self.0.write(0, &copy.repeat(COPIES))
     }
 
     /// Clears the mark durably, for a journal that counts from 1 again.

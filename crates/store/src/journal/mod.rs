@@ -94,7 +94,8 @@ impl Segments {
         let head = &mut journal.head;
         if !head.lost
             && head.checkpoint <= checkpoint
-            && let Some(replay) = recovery::replay(files, &mut head.segments, journal.mark.get())?
+            && let Some(marked) = journal.mark.get()
+            && let Some(replay) = recovery::replay(files, &mut head.segments, marked)?
         {
             journal.tip = replay.tip;
             journal.mark.set(journal.next_batch() - 1)?;

@@ -21,6 +21,11 @@ fn files(disk: &MemoryDisk, prefix: &str) -> Vec<(String, u64)> {
     disk.files().into_iter().filter(|(name, _)| name.starts_with(prefix)).collect()
 }
 
+/// Leaves noise in all of the mark, which is the worst that a power cut can do to it.
+fn tear_mark(disk: &MemoryDisk) {
+    (0..files(disk, "journal.mark")[0].1).for_each(|offset| disk.flip("journal.mark", offset));
+}
+
 fn log_bytes(disk: &MemoryDisk) -> Vec<Vec<u8>> {
     let read = |(name, size): (String, u64)| {
         let mut bytes = vec![0; size as usize];
@@ -79,7 +84,8 @@ fn a_cut_or_missing_segment_is_a_loss_even_without_the_mark() {
         .repeat(8)
         .into_iter()
         .for_each(|step| model.apply(&mut store, step).unwrap());
-    disk.delete("journal.mark");
+    tear_mark(&disk);
+    model.check_journal(&open(&disk.snapshot()).unwrap().1);
     let segments = files(&disk, "journal-");
     assert_eq!(segments.len(), 3);
     for (name, size) in segments {
@@ -98,17 +104,18 @@ fn the_last_batch_needs_the_mark_as_its_witness_and_earlier_ones_do_not() {
         store.record(1, record).unwrap();
         store.sync().unwrap();
     }
-    let found = |batch: u64, marked: bool| {
+    let found = |batch: u64, harm_mark: fn(&MemoryDisk)| {
         let disk = sound.snapshot();
         disk.flip("journal-0", batch * 512);
-        if !marked {
-            disk.delete("journal.mark");
-        }
+        harm_mark(&disk);
         open(&disk).unwrap().1
     };
-    assert_eq!(found(0, false), Recovered::Lost);
-    assert_eq!(found(1, true), Recovered::Lost);
-    assert_eq!(found(1, false), Recovered::Sound(vec![b"one".to_vec()]));
+    assert_eq!(found(0, tear_mark), Recovered::Lost);
+    assert_eq!(found(1, |_| {}), Recovered::Lost);
+    assert_eq!(found(1, |disk| disk.delete("journal.mark")), Recovered::Lost);
+    assert_eq!(found(1, |disk| disk.truncate("journal.mark", 5)), Recovered::Lost);
+    assert_eq!(found(1, |disk| disk.flip("journal.mark", 5)), Recovered::Lost);
+    assert_eq!(found(1, tear_mark), Recovered::Sound(vec![b"one".to_vec()]));
 }
 
 #[test]
