@@ -32,6 +32,7 @@ const BAD_COUNT: Error = Error::Entry("a reading holds 1 to 16 measurements");
 
 /// What a sensor measured at one moment.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Reading {
     /// Who measured.
     pub sensor: SensorId,
@@ -97,6 +98,8 @@ impl Payload {
 
 /// A well-formed payload and a signature, which may yet be false. Cheap to clone; hex in JSON.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
+#[cfg_attr(feature = "openapi", schema(pattern = "^0[12]([0-9a-fA-F]{2}){84,181}$"))]
 pub struct Entry(Arc<[u8]>);
 
 impl Entry {

@@ -24,6 +24,7 @@ use crate::{Error, Result};
     Deserialize,
 )]
 #[serde(transparent)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Kind(pub u8);
 
 const KNOWN: [(Kind, &str, &str); 6] = [
@@ -86,6 +87,7 @@ impl FromStr for Kind {
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Measurement {
     /// What was measured.
     pub kind: Kind,

@@ -20,13 +20,16 @@ use crate::{Charter, Entry, Error, Hash, Result, Roster, Round, Signers, VoteSig
     Serialize,
     Deserialize,
 )]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Head {
     /// The last round that it takes in.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub round: Round,
     /// How many entries it has.
     pub size: u64,
     /// Its Merkle root.
     #[serde(with = "hex")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub root: Hash,
 }
 
@@ -40,12 +43,15 @@ impl Head {
 
 /// A quorum's votes for one head. Every entry under it is saved. It says nothing of being the newest.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Seal {
     /// What they voted for.
     pub head: Head,
     /// Who voted.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub signers: Signers,
     /// The sum of their votes.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub signature: VoteSignature,
 }
 
@@ -67,6 +73,7 @@ impl Seal {
 
 /// Proof that an entry is saved, which can be checked offline from the roster alone.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Receipt {
     /// What is saved.
     pub entry: Entry,
@@ -74,6 +81,7 @@ pub struct Receipt {
     pub index: u64,
     /// Its audit path to the seal's root.
     #[serde(with = "hex_list")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub path: Vec<Hash>,
     /// A seal of a log that holds it.
     pub seal: Seal,

@@ -35,14 +35,12 @@ pub struct Page {
     /// The index of the first entry.
     pub from: u64,
     /// The entries: none if the log ends at or before `from`.
-    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub entries: Vec<Entry>,
     /// The range proof from the entries to the seal's root: empty if there are none.
     #[serde(with = "tidewatch_proof::hex_list")]
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub proof: Vec<Hash>,
     /// The node's newest seal, which may reach past the last entry.
-    #[cfg_attr(feature = "openapi", schema(value_type = Object))]
     pub seal: Seal,
 }
 
@@ -51,12 +49,10 @@ pub struct Page {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SensorLast {
     /// The sensor.
-    #[cfg_attr(feature = "openapi", schema(value_type = u32))]
     pub sensor: SensorId,
     /// Its last number in the sealed log, or 0.
     pub last: u64,
     /// The receipt of the entry with that number.
-    #[cfg_attr(feature = "openapi", schema(value_type = Option<Object>))]
     pub receipt: Option<Receipt>,
 }
 
@@ -85,7 +81,6 @@ pub struct LoggedReading {
     /// Its index.
     pub index: u64,
     /// What it says.
-    #[cfg_attr(feature = "openapi", schema(value_type = Object))]
     pub reading: Reading,
 }
 
@@ -112,7 +107,6 @@ pub struct Consistency {
     #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
     pub proof: Vec<Hash>,
     /// The node's newest seal.
-    #[cfg_attr(feature = "openapi", schema(value_type = Object))]
     pub seal: Seal,
 }
 
@@ -122,7 +116,7 @@ pub struct Consistency {
 pub struct FreshQuery {
     /// 32 random bytes.
     #[serde(with = "hex")]
-    #[cfg_attr(feature = "openapi", param(value_type = String, pattern = "^[0-9a-f]{64}$"))]
+    #[cfg_attr(feature = "openapi", param(value_type = String, pattern = "^[0-9a-fA-F]{64}$"))]
     pub nonce: [u8; 32],
 }
 
@@ -131,10 +125,8 @@ pub struct FreshQuery {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Fresh {
     /// Who says so.
-    #[cfg_attr(feature = "openapi", schema(value_type = u16))]
     pub node: NodeId,
     /// Its newest seal.
-    #[cfg_attr(feature = "openapi", schema(value_type = Object))]
     pub seal: Seal,
     /// Its signature over the nonce and the seal's head.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
@@ -146,7 +138,6 @@ pub struct Fresh {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Status {
     /// Which node this is.
-    #[cfg_attr(feature = "openapi", schema(value_type = u16))]
     pub node: NodeId,
     /// The identity of its network.
     #[serde(with = "hex")]

@@ -17,7 +17,7 @@ pub const WAIT_MS_MAX: u32 = 30_000;
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Submission {
     /// The signed entries.
-    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>, min_items = 1, max_items = 64))]
+    #[cfg_attr(feature = "openapi", schema(min_items = 1, max_items = 64))]
     pub entries: Vec<Entry>,
 }
 
@@ -36,7 +36,6 @@ pub struct Submitted {
     /// One for each entry, in the submission's order.
     pub outcomes: Vec<Outcome>,
     /// The seal that every path in this answer leads to; null if there is no path.
-    #[cfg_attr(feature = "openapi", schema(value_type = Option<Object>))]
     pub seal: Option<Seal>,
     /// If any refusal may be retried: when. The `Retry-After` header has it in whole seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -71,7 +70,6 @@ pub enum Outcome {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Inclusion {
     /// The entry as it was logged. A payload can have more than one valid signature.
-    #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub entry: Entry,
     /// Its index, from 0.
     pub index: u64,

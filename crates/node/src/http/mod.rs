@@ -24,6 +24,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{Stream, StreamExt};
+use serde_json::{Value, json};
 use tidewatch_client::api::LINES;
 use tidewatch_proof::{NodeId, NodeSecret, Roster, Seal};
 use tidewatch_store::Reader;
@@ -112,7 +113,7 @@ pub(crate) fn spawn(
 
 fn router(api: &Arc<Api>, extra: Router) -> Router {
     Router::from(described_routes(api.limits))
-        .route("/openapi.json", get(async || Json(described_routes(Limits::default()).into_openapi())))
+        .route("/openapi.json", get(async || Json(openapi())))
         .with_state(api.clone())
         .merge(extra)
         .fallback(async || Failure::lasting(StatusCode::NOT_FOUND, "no such path: /openapi.json lists them"))
@@ -146,6 +147,29 @@ fn described_routes(limits: Limits) -> OpenApiRouter<Arc<Api>> {
         .merge(submitting.route_layer(within(limits.submitting_mb.get())))
         .merge(reading.route_layer(within(limits.reading_mb.get())))
         .merge(operating.route_layer(within(OPERATING_MB)))
+}
+
+fn openapi() -> Value {
+    let mut document = json!(described_routes(Limits::default()).into_openapi());
+    state_unsigned_ranges(&mut document);
+    document
+}
+
+/// The generator describes an unsigned integer as a signed one that is not negative, which is half its range.
+fn state_unsigned_ranges(value: &mut Value) {
+    let unsigned = match value["format"].as_str().filter(|_| value["minimum"] == 0) {
+        Some("int32") => Some(("uint32", u32::MAX.into())),
+        Some("int64") => Some(("uint64", u64::MAX)),
+        _ => None,
+    };
+    if let Some((format, maximum)) = unsigned {
+        (value["format"], value["maximum"]) = (format.into(), maximum.into());
+    }
+    match value {
+        Value::Object(fields) => fields.values_mut().for_each(state_unsigned_ranges),
+        Value::Array(items) => items.iter_mut().for_each(state_unsigned_ranges),
+        _ => {}
+    }
 }
 
 impl Api {

@@ -76,7 +76,7 @@ pub(super) async fn follow(
 
 /// The receipt of the entry at an index
 #[utoipa::path(get, path = path::RECEIPT, tag = "read", params(("index" = u64, Path)), responses(
-    (status = 200, description = "The receipt, under the newest seal", body = Object),
+    (status = 200, description = "The receipt, under the newest seal", body = Receipt),
     (status = 404, description = "The log is not that long yet", body = Problem), Otherwise,
 ))]
 pub(super) async fn receipt(
