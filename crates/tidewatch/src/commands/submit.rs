@@ -5,9 +5,12 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, bail};
 use tidewatch_client::{Client, Pending, Sensor};
 use tidewatch_proof::{Entry, Measurement, SensorSecret, secret_file};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::connect::{Connect, block_on};
+
+/// Nodes that are starting or catching up cannot yet say what the sensor's last number is.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// Sign one reading, wait until it is saved, and print its receipt
 ///
@@ -26,7 +29,7 @@ pub(crate) struct Args {
     /// Hand in an entry that is signed already
     #[arg(long, value_name = "HEX", value_parser = parse_entry, conflicts_with_all = ["key", "measurements"])]
     entry: Option<Entry>,
-    /// How long to wait for the receipt
+    /// How long to wait for the sensor's last number, and again for the receipt
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
 }
@@ -64,7 +67,13 @@ impl Args {
         let id = roster.find_sensor(&secret.public()).context("the roster has no sensor with this key")?;
         let km = roster.sensor(id).map(|sensor| sensor.km);
         let reader = self.connect.reader(roster, km)?;
-        let sensor = Sensor::resume(&reader, id, secret).await;
+        let started = Instant::now();
+        let sensor = loop {
+            match Sensor::resume(&reader, id, secret.clone()).await {
+                Err(_) if started.elapsed() + ASK_AGAIN_AFTER < self.timeout => sleep(ASK_AGAIN_AFTER).await,
+                outcome => break outcome,
+            }
+        };
         let mut sensor = sensor.context("cannot learn the sensor's last number, so nothing was signed")?;
         let time_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
         let (entry, pending) = sensor.report(time_ms, self.measurements.clone())?;
