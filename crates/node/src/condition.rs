@@ -67,8 +67,13 @@ impl Condition {
         let sentence = match self {
             Self::Healthy => format!("Serving. {heard}."),
             Self::Stale => format!(
-                "The log is stale: no seal for {} s, so no new reading is being saved here. {heard}.",
-                status.seal_age_ms / 1000
+                "The log is stale: no seal for {} s, so no new reading is being saved here. {heard}.{}",
+                status.seal_age_ms / 1000,
+                if status.live.len() < charter.quorum() {
+                    ""
+                } else {
+                    " Some may be unable to vote: see their status."
+                }
             ),
             Self::Asking => {
                 format!(
