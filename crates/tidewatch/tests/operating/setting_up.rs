@@ -1,0 +1,128 @@
+use std::fs::{self, Permissions};
+use std::net::{TcpListener, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixDatagram;
+use std::process::Command;
+
+use serde_json::Value;
+use tidewatch_node::{Condition, Config};
+
+use crate::site::{PATIENCE, Site, TIDEWATCH};
+
+fn mode(site: &Site, name: &str) -> u32 {
+    fs::metadata(site.path(name)).unwrap().permissions().mode() & 0o777
+}
+
+#[test]
+fn init_makes_a_sound_valley_and_never_overwrites_one() {
+    let site = Site::empty();
+    let made: Value = serde_json::from_str(&site.says("init v --nodes 8 --sensors 3 --json")).unwrap();
+    assert_eq!((&made["quorum"], &made["faults"]), (&6.into(), &2.into()));
+    assert_eq!(made.to_string(), site.says("roster check v/roster.toml --json").trim());
+    assert_eq!((mode(&site, "v/node-7/node.key"), mode(&site, "v/sensors/2.key")), (0o600, 0o600));
+    assert_eq!(Config::load(&site.path("v/node-1/node.toml")).unwrap().http.to_string(), "127.0.0.1:7701");
+
+    site.refuses("init v", "not empty");
+    site.refuses("init --config v/node-0/node.toml", "already holds");
+    site.refuses("init w --nodes 3", "3 nodes, and needs 4");
+    site.refuses("init w --lanes 0", "0 lanes");
+    site.refuses("init w --port 65534", "65535");
+    assert!(!site.path("w").exists());
+}
+
+#[test]
+fn a_valley_is_built_from_public_parts_and_stops_in_good_order() {
+    let mut site = Site::empty();
+    for (id, address) in site.addresses.iter().enumerate() {
+        fs::create_dir(site.path(&format!("node-{id}"))).unwrap();
+        let keygen =
+            format!("keygen node --key node-{id}/node.key --km {id} --udp {address} --http http://{address}");
+        site.write(&format!("{id}.toml"), &site.says(&keygen));
+        assert_eq!(site.says(&keygen), site.read(&format!("{id}.toml")), "a key is made once");
+        site.write(
+            &format!("node-{id}/node.toml"),
+            &format!("roster = '../roster.toml'\nhttp = '{address}'"),
+        );
+    }
+    fs::create_dir(site.path("sensors")).unwrap();
+    site.write("weir.toml", &site.says("keygen sensor --key sensors/0.key --name weir"));
+    assert_eq!((mode(&site, "node-0/node.key"), mode(&site, "sensors/0.key")), (0o600, 0o600));
+
+    site.refuses("roster assemble 0.toml 1.toml 2.toml 2.toml", "node 3 has the same key as node 2");
+    let leaked = site.run("roster assemble node-0/node.key").stderr;
+    assert!(!String::from_utf8(leaked).unwrap().contains(site.read("node-0/node.key").trim()));
+    site.says("roster assemble 3.toml weir.toml 1.toml 0.toml 2.toml --name tyne");
+    site.refuses("roster assemble 0.toml 1.toml 2.toml 3.toml", "exists already");
+    for id in 0..4 {
+        assert!(
+            site.says(&format!("init --config node-{id}/node.toml"))
+                .starts_with(&format!("Node {id} of tyne"))
+        );
+    }
+
+    site.start_all();
+    site.await_logs(&[site.save()]);
+    assert_eq!(site.says("status --roster roster.toml").matches("healthy").count(), 4);
+    assert!(site.signal(0, "TERM").success() && site.signal(1, "INT").success());
+    site.refuses("status --roster roster.toml", "of 4");
+    assert!(!site.read("node-0.log").contains("WARN"), "a healthy node is quiet");
+}
+
+#[test]
+fn a_node_that_cannot_start_says_why() {
+    let site = Site::laid_out();
+    let start = "node --config node-0/node.toml";
+    site.refuses("node --config nowhere.toml", "nowhere.toml: No such file");
+
+    let (config, roster) = (site.read("node-0/node.toml"), site.read("roster.toml"));
+    let possession = |id| roster.split("possession = ").nth(id).unwrap()[..98].to_owned();
+    for (file, broken, words) in [
+        ("node-0/node.toml", "htp = 1".into(), "unknown field `htp`"),
+        ("node-0/node.toml", "http = 'anywhere'".into(), "invalid socket address"),
+        ("node-0/node.toml", config.replace("idle_s = ", "idle_s = 0 #"), "nonzero"),
+        ("node-0/node.toml", config.replace("\"data\"", "'../node-1/data'"), "data of node 1"),
+        ("node-0/node.key", "open sesame".into(), "64 hex digits"),
+        ("node-0/node.key", "0".repeat(64), "no node with this key"),
+        ("roster.toml", roster[..roster.len() / 2].into(), "unsound roster"),
+        ("roster.toml", roster.replace("lanes = 3", "lanes = 2"), "another network"),
+    ] {
+        let sound = site.read(file);
+        site.write(file, &broken);
+        site.refuses(start, words);
+        site.write(file, &sound);
+    }
+    site.write("stolen.toml", &roster.replace(&possession(1), &possession(2)));
+    site.refuses("roster check stolen.toml", "node 0 does not prove possession");
+
+    let taken = TcpListener::bind(site.addresses[0]).unwrap();
+    site.refuses(start, "set `http`");
+    let taken = (taken, UdpSocket::bind(site.addresses[0]).unwrap());
+    site.refuses(start, "set `udp`");
+    drop(taken);
+    fs::set_permissions(site.path("node-0/node.key"), Permissions::from_mode(0o640)).unwrap();
+    site.refuses(start, "chmod 600");
+}
+
+#[test]
+fn systemd_hears_of_the_start_and_the_watchdog_is_fed_without_a_quorum() {
+    let mut site = Site::laid_out();
+    let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
+    systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut program = Command::new("sh");
+    program.args(["-c", "WATCHDOG_PID=$$ exec \"$0\" \"$@\"", TIDEWATCH]);
+    site.start_as(0, program.env("NOTIFY_SOCKET", site.path("notify")).env("WATCHDOG_USEC", "400000"));
+
+    for expected in ["READY=1", "WATCHDOG=1\nSTATUS=Waiting for a quorum", "WATCHDOG=1"] {
+        let mut notice = [0; 512];
+        systemd.recv(&mut notice).unwrap();
+        assert!(notice.starts_with(expected.as_bytes()), "{}", String::from_utf8_lossy(&notice));
+    }
+    site.await_condition(0, Condition::Asking);
+}
+
+#[test]
+fn completions_know_the_commands() {
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(Site::empty().says(&format!("completions {shell}")).contains("assemble"));
+    }
+}
