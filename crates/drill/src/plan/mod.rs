@@ -93,6 +93,11 @@ impl Plan {
         &self.liars
     }
 
+    /// Each node's act, if it has one.
+    pub fn acts(&self) -> Vec<Option<Act>> {
+        self.liars.iter().map(|liar| liar.map(|liar| liar.act)).collect()
+    }
+
     /// The faults in force.
     pub fn faults(&self) -> &Faults {
         &self.faults

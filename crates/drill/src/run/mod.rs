@@ -152,7 +152,7 @@ impl Stage {
             bail!("machine {other} was given another scenario, or another list of hosts");
         }
 
-        let acts: Vec<_> = plan.liars().iter().map(|liar| liar.map(|liar| liar.act)).collect();
+        let acts = plan.acts();
         let correct = fleet::ids(machines.here()).filter(|node| acts[node.index()].is_none()).collect();
         let fleet = Fleet::new(scenario, valley, machines, acts, Scratch::new(&options.data, options.keep)?)?;
         if options.keep {

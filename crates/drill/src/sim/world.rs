@@ -16,6 +16,7 @@ use super::signatures::Signatures;
 use super::site::Site;
 use super::{Options, Outcome, SetupError, Traffic};
 use crate::check::{self, Checker, Progress, Promise};
+use crate::liars::Band;
 use crate::load::Load;
 use crate::network::Network;
 use crate::plan::{self, Fault, Plan, Step};
@@ -63,7 +64,12 @@ impl World {
         } else {
             Signatures::stand_in(scenario)
         };
-        Self::with(scenario, options, Plan::new(scenario, &[]), signatures)
+        Self::with(
+            scenario,
+            options,
+            Plan::new(scenario, &plan::first_authors(signatures.charter)),
+            signatures,
+        )
     }
 
     pub(super) fn with(
@@ -77,12 +83,14 @@ impl World {
         let correct: Vec<_> = everyone().filter(|&node| !is_liar(node)).collect();
         let watched = check::watched(scenario.nodes, is_liar);
         let network = Arc::new(Network::new(scenario));
+        let band = Arc::new(Band::new(scenario, plan.acts()));
         let mailboxes: Mailboxes = everyone().map(|_| Default::default()).collect();
         let Signatures { charter, nodes: keys, sensors: sign, clients, checker: verifier } = signatures;
         let mut sites = Vec::with_capacity(scenario.nodes);
         for (node, keys) in everyone().zip(keys) {
             let mut post = Post::new(scenario, node, network.clone(), mailboxes.clone());
-            let mut host = Host::new(scenario, options, charter, node, keys, plan.liars()[node.index()])?;
+            let mut host =
+                Host::new(scenario, options, charter, node, keys, plan.liars()[node.index()], band.clone())?;
             host.is_read =
                 !is_liar(node) && (scenario.nodes <= ALL_READ_NODES_MAX || watched.contains(&node));
             host.start(Duration::ZERO, &mut post);
@@ -194,7 +202,9 @@ impl World {
             let (usage, traffic) = site.host.take_usage(self.now).unwrap_or_default();
             *sent = usage.sent_bytes;
             self.checker.usage(site.post.me, at, usage);
-            if site.host.liar.is_none() && !at.is_zero() && at <= self.scenario.duration() {
+            if let Some(liar) = site.host.liar {
+                self.checker.fault(liar.act.name(), site.host.cue.take_lies());
+            } else if !at.is_zero() && at <= self.scenario.duration() {
                 self.traffic.add(&traffic, usage.up);
             }
         }

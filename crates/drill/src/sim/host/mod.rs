@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Charter, NodeId};
-use tidewatch_protocol::{Engine, Keys, Machine, Setup, Status};
+use tidewatch_protocol::{Keys, Machine, Setup, Status};
 use tidewatch_store::{MemoryDisk, OpenError, Store};
 
 use self::conduct::Conduct;
@@ -22,6 +22,7 @@ use super::meter::Meter;
 use super::post::{Evidence, Post};
 use super::{Options, Traffic};
 use crate::check::Usage;
+use crate::liars::{self, Band, Cue};
 use crate::network::Uplink;
 use crate::plan::{Faults, Liar};
 use crate::scenario::{Effect, Scenario};
@@ -41,6 +42,8 @@ pub(super) enum Input {
 pub(super) struct Host {
     pub(super) disk: MemoryDisk,
     pub(super) liar: Option<Liar>,
+    pub(super) cue: Cue,
+    band: Arc<Band>,
     /// Whether a reader fetches the node's whole log, again after each start, and then follows it.
     pub(super) is_read: bool,
     me: NodeId,
@@ -71,12 +74,15 @@ impl Host {
         me: NodeId,
         keys: Arc<dyn Keys>,
         liar: Option<Liar>,
+        band: Arc<Band>,
     ) -> Result<Self, OpenError> {
         let disk = MemoryDisk::new();
         Store::create(disk.clone(), &charter, me)?;
         Ok(Self {
             disk,
             liar,
+            cue: Cue::default(),
+            band,
             is_read: false,
             me,
             charter,
@@ -134,6 +140,9 @@ impl Host {
         else {
             return self.stop(now, post);
         };
+        if self.liar.is_some_and(|liar| now >= self.origin + liar.from) {
+            self.cue.begin();
+        }
         let sync = self.healthy_sync.mul_f64(self.rng.random_range(0.5..1.5)) + self.sync_delay;
         let mut line = Line::new(now, sync, &self.meter, &self.disk, &mut self.uplink, &mut self.sent, post);
         match process.step(&mut line) {
@@ -244,8 +253,8 @@ impl Host {
         let log = store.reader();
         let (charter, me, keys) = (self.charter, self.me, self.meter.clone());
         let setup = Setup { charter, me, keys, entropy: self.rng.random(), trust_lost_journal: false };
-        let engine: Box<dyn Engine> = Box::new(Machine::start(setup, Box::new(store), recovered, now)?);
-        Ok(Process::new(engine, log, &charter, now))
+        let engine = Box::new(Machine::start(setup.clone(), Box::new(store), recovered, now)?);
+        Ok(Process::new(liars::wrap(engine, &setup, &self.band, &self.cue), log, &charter, now))
     }
 
     /// A disk error stops the node. That is wrong only if nothing was wrong with the disk.
