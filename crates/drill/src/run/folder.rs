@@ -84,3 +84,25 @@ pub(super) fn rot(folder: &Path, rng: &mut impl Rng) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn rot_flips_bytes_of_the_folder_and_not_of_its_copy() {
+        let scratch = Scratch::new(&std::env::temp_dir(), false).unwrap();
+        let [data, snapshot] = ["data", "snapshot"].map(|name| scratch.path().join(name));
+        fs::create_dir(&data).unwrap();
+        fs::write(data.join("empty"), []).unwrap();
+        fs::write(data.join("log"), vec![0; 1 << 16]).unwrap();
+        copy(&data, &snapshot).unwrap();
+
+        rot(&data, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1)).unwrap();
+        let flipped =
+            |folder: &Path| fs::read(folder.join("log")).unwrap().iter().filter(|&&byte| byte != 0).count();
+        assert_eq!((flipped(&data), flipped(&snapshot)), (ROT_BYTES, 0));
+    }
+}

@@ -6,6 +6,8 @@
 mod disk;
 mod meter;
 mod shim;
+#[cfg(test)]
+mod tests;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

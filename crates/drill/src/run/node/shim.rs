@@ -179,3 +179,21 @@ fn least_delay(scenario: &Scenario) -> Duration {
     let ms = changes.map(|[near, _]| near).fold(scenario.network.delay_ms[0], f64::min);
     Duration::from_secs_f64(ms / 1e3)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_far_clock_is_followed_through_its_drift_and_never_makes_a_datagram_early() {
+        // The sender's clock is an hour behind and loses 100 parts in a million. Trips take 200 to 5,000 µs.
+        let mut lead = None;
+        for count in 0..100_000_i64 {
+            let truly_sent_us = count * 10_000;
+            let stamp_us = truly_sent_us - 3_600_000_000 - truly_sent_us / 10_000;
+            let trip_us = 200 + count * 7 % 25 * 200;
+            let error_us = Lead::translate(&mut lead, stamp_us, truly_sent_us + trip_us) - truly_sent_us;
+            assert!((199..250).contains(&error_us), "{error_us} µs at datagram {count}");
+        }
+    }
+}

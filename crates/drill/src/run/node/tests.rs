@@ -1,0 +1,98 @@
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use tidewatch_node::{Transport, Udp};
+use tidewatch_store::MemoryDisk;
+
+use super::*;
+use crate::network::HEADER_BYTES;
+use crate::plan::Plan;
+use crate::scenario::Overrides;
+
+const DATAGRAM_BYTES: usize = 1000 - HEADER_BYTES;
+
+fn scenario(rest: &str) -> Scenario {
+    Scenario::parse(&format!("name='x'\nnodes=4\nseconds=9\nload.sensors=1\n{rest}"), &Overrides::default())
+        .unwrap()
+}
+
+/// Nodes 0 and 1 on real sockets, as if on two machines.
+fn shims(scenario: &Scenario, meter: &Arc<Meter>) -> [Shim<Udp>; 2] {
+    let addresses: Vec<SocketAddr> = tidewatch_node::free_addresses(2).unwrap();
+    [0, 1].map(|index| {
+        let udp = Udp::bind(addresses[index], addresses.clone()).unwrap();
+        let (network, uplink) =
+            (watch::channel(Network::new(scenario)).1, Uplink::new(scenario, NodeId(index as u16), 0));
+        Shim::new(udp, scenario, network, uplink, meter.clone(), (index, 2)).unwrap()
+    })
+}
+
+/// Sends numbered datagrams, all handed over at one instant, and returns when each one that arrived did.
+fn carry(weather: &str, count: u16) -> Vec<(u16, Duration)> {
+    let meter = Arc::default();
+    let [mut sender, mut receiver] = shims(&scenario(&format!("network={{{weather}}}")), &meter);
+    let (began, mut arrivals) = (Instant::now(), Vec::new());
+    let mut receive = |receiver: &mut Shim<Udp>| {
+        let mut note = |datagram: &[u8]| {
+            assert_eq!(datagram.len(), DATAGRAM_BYTES);
+            arrivals.push((u16::from_le_bytes([datagram[0], datagram[1]]), began.elapsed()));
+        };
+        receiver.receive(began.elapsed(), &mut note);
+    };
+    for number in 0..count {
+        sender.send(Duration::ZERO, NodeId(1), &number.to_le_bytes().repeat(DATAGRAM_BYTES / 2));
+        sender.flush(Duration::ZERO);
+        receive(&mut receiver);
+    }
+    while let Some(due) = receiver.deadline() {
+        assert!(due < began.elapsed() + Duration::from_millis(300), "nothing is held for longer than told");
+        thread::sleep(due.saturating_sub(began.elapsed()));
+        receive(&mut receiver);
+    }
+    assert_eq!(
+        meter.sent_bytes.load(Relaxed),
+        u64::from(count) * DATAGRAM_BYTES as u64,
+        "counted before any loss"
+    );
+    arrivals
+}
+
+#[test]
+fn the_shim_loses_as_told_and_delivers_nothing_early() {
+    let arrivals = carry("loss=0.3, delay_ms=[40, 40], jitter_ms=10", 4000);
+    assert!((2700..2900).contains(&arrivals.len()), "{} arrived", arrivals.len());
+    assert!(arrivals.iter().all(|&(_, at)| at >= Duration::from_millis(40)));
+    assert!(!arrivals.is_sorted_by_key(|&(number, _)| number), "jitter reorders");
+}
+
+#[test]
+fn the_shim_caps_the_rate_and_drops_what_its_queue_cannot_hold() {
+    // Each datagram takes 2 ms of the uplink.
+    let arrivals = carry("uplink_mbit=4, delay_ms=[0, 0], jitter_ms=0", 500);
+    assert_eq!(arrivals.len(), 126, "one on the wire, and 250 ms of queue");
+    assert!(arrivals.iter().all(|&(number, at)| at >= Duration::from_millis(2) * u32::from(number + 1)));
+}
+
+#[test]
+fn the_disk_is_full_and_slow_for_as_long_as_told() {
+    let events =
+        "event=[{at=0, do='disk-full', nodes='all', for=1}, {at=0, do='slow-disk', nodes='all', sync_ms=30}]";
+    let (mut plan, faults) = (Plan::new(&scenario(events), &[]), watch::Sender::default());
+    let mut step = || plan.advance(&[]).map(|_| faults.send_replace(plan.faults().clone()));
+    let (inner, meter): (Arc<dyn Disk>, Arc<Meter>) = (Arc::new(MemoryDisk::new()), Arc::default());
+    let disk = Faulty { inner, me: NodeId(0), faults: faults.subscribe(), meter: meter.clone() };
+    let file = disk.create("file").unwrap();
+
+    step();
+    assert_eq!(file.write_at(0, b"tide").unwrap_err().kind(), ErrorKind::StorageFull);
+    assert_eq!(disk.create("other").unwrap_err().kind(), ErrorKind::StorageFull);
+    step();
+    let began = Instant::now();
+    file.sync().unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(30));
+    step();
+    file.write_at(0, b"tide").unwrap();
+    assert_eq!(meter.disk_bytes.load(Relaxed), 4);
+}

@@ -1,0 +1,149 @@
+//! Drills on real processes. How fast they went is not judged here: the machine may be small and busy.
+
+#![cfg(test)]
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::{TempDir, tempdir};
+use tidewatch_drill::report::{Promises, Report};
+
+#[test]
+fn smoke_keeps_its_promises_and_leaves_nothing() {
+    let (_turn, folder) = take_turn();
+    let (report, page) = (folder.path().join("report.json"), folder.path().join("report.html"));
+    let mut drill = drill(&scenario("smoke"), &folder);
+    let status = drill.arg("--report").arg(&report).arg("--html").arg(&page).status().unwrap();
+
+    let report = kept_promises(&report);
+    assert_eq!(status.success(), report.passed);
+    assert_eq!(report.faults["kill"], 1);
+    assert!(report.faults["lying-sensor"] > 0 && report.faults["equivocate"] > 0);
+    assert!(report.saved_ms.p50 >= 20, "a seal takes at least four hops of 5 ms");
+    assert!(
+        report.node.cpu_ms_per_s > 0.0 && report.node.sent_kb_per_s > 0.0 && report.node.rss_mb_max > 0.0
+    );
+    assert!(fs::read_to_string(page).unwrap().contains("<svg"));
+    assert_eq!(leftovers(&folder), 0);
+}
+
+#[test]
+fn two_machines_inject_every_event_and_are_judged_together() {
+    let (_turn, folder) = take_turn();
+    let (file, hosts) = (scenario("every-event"), free_hosts());
+    let records = [0, 1].map(|index| folder.path().join(format!("record-{index}")));
+    let machines = [0, 1].map(|index| {
+        let mut drill = drill(&file, &folder);
+        drill.args(["--hosts", &hosts, "--index", &index.to_string(), "--record"]).arg(&records[index]);
+        drill.stderr(Stdio::piped()).spawn().unwrap()
+    });
+    let [first, second] = machines.map(|machine| {
+        let output = machine.wait_with_output().unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{log}");
+        let events = log.lines().filter_map(|line| line.split_once(" s  ")).map(|(_, what)| what);
+        events.filter(|what| what.contains(": ")).map(String::from).collect::<Vec<_>>()
+    });
+    assert_eq!(first.len(), 28, "14 events, each done and undone");
+    assert_eq!(first, second, "both machines chose the same nodes");
+
+    let report = folder.path().join("report.json");
+    let judge =
+        |records: &[PathBuf]| tidewatch("judge", &file).args(records).arg("--report").arg(&report).status();
+    assert!(!judge(&records[..1]).unwrap().success(), "half of the evidence passes nothing");
+    judge(&records).unwrap();
+    let report = kept_promises(&report);
+    assert!(report.faults.len() >= 14 && report.faults.values().all(|&count| count > 0), "{report}");
+}
+
+#[test]
+fn a_drill_that_is_interrupted_or_killed_leaves_no_process_and_no_data() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let (_turn, folder) = take_turn();
+        let file = folder.path().join("frozen.toml");
+        let text = "name='frozen'\nnodes=4\nseconds=600\nload.sensors=4\nevent=[{at=0, do='pause', nodes=1}]";
+        fs::write(&file, text).unwrap();
+        let mut drill = drill(&file, &folder).stderr(Stdio::piped()).spawn().unwrap();
+        let mut log = BufReader::new(drill.stderr.take().unwrap()).lines();
+        assert!(log.any(|line| line.unwrap().contains("pause")));
+        let children = living(|parent| parent == drill.id());
+        assert_eq!((children.len(), leftovers(&folder)), (5, 1), "four nodes and the janitor, in one folder");
+
+        kill_process(Pid::from_child(&drill), signal).unwrap();
+        assert!(!drill.wait().unwrap().success());
+        let began = Instant::now();
+        while living(|_| true).iter().any(|pid| children.contains(pid)) {
+            assert!(signal == Signal::KILL && began.elapsed() < Duration::from_secs(60), "a process is left");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert_eq!(leftovers(&folder), 0);
+    }
+}
+
+/// One valley at a time is all that two cores can carry.
+fn take_turn() -> (MutexGuard<'static, ()>, TempDir) {
+    static TURN: Mutex<()> = Mutex::new(());
+    (TURN.lock().unwrap_or_else(PoisonError::into_inner), tempdir().unwrap())
+}
+
+fn scenario(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"))
+}
+
+fn tidewatch(command: &str, file: &Path) -> Command {
+    let mut tidewatch = Command::new(env!("CARGO_BIN_EXE_tidewatch"));
+    tidewatch.arg(command).arg(file);
+    tidewatch
+}
+
+fn drill(file: &Path, folder: &TempDir) -> Command {
+    let mut drill = tidewatch("drill", file);
+    drill.arg("--data").arg(folder.path().join("data"));
+    drill
+}
+
+fn leftovers(folder: &TempDir) -> usize {
+    folder.path().join("data").read_dir().unwrap().count()
+}
+
+/// Reads a report, and demands of it all but speed.
+fn kept_promises(path: &Path) -> Report {
+    let report: Report = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let Promises { certified, durable, one_order, one_payload, sensor_order, no_forgery, timely: _ } =
+        report.promises;
+    assert!(certified && durable && one_order && one_payload && sensor_order && no_forgery, "{report}");
+    assert!(report.readings.signed > 1000 && report.readings.saved == report.readings.signed, "{report}");
+    assert!(
+        report.violations.iter().all(|what| what.contains("p99") || what.contains("catch_up_s_max")),
+        "{report}"
+    );
+    report
+}
+
+/// Two hosts on loopback, each with room for its bulletin and five nodes.
+fn free_hosts() -> String {
+    let is_free =
+        |port| UdpSocket::bind(("127.0.0.1", port)).is_ok() && TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut firsts = std::iter::repeat_with(|| rand::random_range(2000..9000_u16)).take(1000);
+    let first = firsts.find(|&first| (first..first + 12).all(is_free)).unwrap();
+    format!("127.0.0.1:{first},localhost:{}", first + 6)
+}
+
+/// The processes that have not ended, among those whose parent fits.
+fn living(fits: impl Fn(u32) -> bool) -> Vec<String> {
+    let stats = fs::read_dir("/proc")
+        .unwrap()
+        .filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("stat")).ok());
+    let living = stats.filter_map(|stat| {
+        let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+        let is_wanted = fields.next()? != "Z" && fits(fields.next()?.parse().ok()?);
+        stat.split(' ').next().filter(|_| is_wanted).map(String::from)
+    });
+    living.collect()
+}
