@@ -1,0 +1,105 @@
+"""The package against four real nodes. `tidewatch` must be on the path; `python/check` sees to that."""
+
+import json
+import random
+import re
+import socket
+import subprocess
+from contextlib import ExitStack
+from itertools import islice
+from pathlib import Path
+
+import pytest
+
+from tidewatch import Client, Gap, Kind, Measurement, NumberTaken, Receipt, Roster, Sensor
+
+NODES = 4
+LEVEL = Measurement.of(Kind.LEVEL, "1.25")
+
+
+def tidewatch(words, stdin=""):
+    command = ["tidewatch", *words.split()]
+    return subprocess.run(
+        command, input=stdin, stdout=subprocess.PIPE, text=True, check=True, timeout=90
+    ).stdout
+
+
+def free_ports():
+    """The first of a row of ports that are free for TCP and UDP, below those that the kernel hands out."""
+    for first in random.sample(range(20_000, 32_000), 100):
+        with ExitStack() as held:
+            try:
+                for port in range(first, first + NODES):
+                    for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
+                        held.enter_context(socket.socket(type=kind)).bind(("127.0.0.1", port))
+            except OSError:
+                continue
+            return first
+    raise OSError("no free ports")
+
+
+@pytest.fixture
+def nodes(tmp_path, monkeypatch):
+    """The processes of a new valley, whose folder is the working directory."""
+    monkeypatch.chdir(tmp_path)
+    tidewatch(f"init . --nodes {NODES} --port {free_ports()}")
+    nodes = [
+        subprocess.Popen(["tidewatch", "node", "--config", f"node-{node}/node.toml"]) for node in range(NODES)
+    ]
+    yield nodes
+    for node in nodes:
+        node.kill()
+        node.wait()
+
+
+@pytest.fixture
+def roster(nodes):
+    return Roster.load("roster.toml")
+
+
+def test_the_example_in_the_readme_runs(nodes, capsys):
+    [example] = re.findall(
+        r"```python\n(.*?)```", (Path(__file__).parents[1] / "README.md").read_text(), re.S
+    )
+    exec(example, {})
+    assert capsys.readouterr().out == "0 1.250\n"
+
+
+def test_each_language_verifies_the_others_receipts(roster):
+    ours = Client(roster).submit(Sensor.load(roster, "sensors/0.key").reading(1, LEVEL))
+    Path("receipt.json").write_text(json.dumps(ours.to_json()))
+    tidewatch("verify --roster roster.toml receipt.json")
+
+    output = tidewatch("gauge --roster roster.toml --key sensors/1.key --spool spool --json", "level=1.25\n")
+    theirs = Receipt.from_json(json.loads(output))
+    theirs.verify(roster)
+    assert theirs.entry.payload.measurements == (LEVEL,)
+
+
+def test_a_number_is_logged_once(roster):
+    client, sensor = Client(roster), Sensor.load(roster, "sensors/0.key")
+    first = sensor.reading(1, LEVEL, time_ms=1)
+    assert client.submit(first).index == client.submit(first).index == 0
+    assert client.submit(sensor.gap(2, 9)).index == 1
+    for number, holder in [(1, first.payload), (5, Gap(sensor.id, 2, 9))]:
+        with pytest.raises(NumberTaken) as refusal:
+            client.submit(sensor.reading(number, LEVEL, time_ms=2))
+        assert refusal.value.receipt.entry.payload == holder
+    assert client.last_number(sensor.id) == 9
+
+
+def test_submitting_and_following_go_on_when_their_node_dies(nodes, roster):
+    writer, reader, sensor = Client(roster), Client(roster), Sensor.load(roster, "sensors/0.key")
+    entries = [sensor.reading(number, LEVEL) for number in range(1, 7)]
+    log = reader.follow()
+    for entry in entries[:3]:
+        writer.submit(entry)
+    assert list(islice(log, 3)) == list(enumerate(entries[:3]))
+
+    dead = reader.node
+    nodes[dead].kill()
+    nodes[dead].wait()
+    writer = Client(roster, node=dead)
+    assert [writer.submit(entry).index for entry in entries[3:]] == [3, 4, 5]
+    assert list(islice(log, 3)) == list(enumerate(entries[3:], 3))
+    assert dead not in (reader.node, writer.node)
