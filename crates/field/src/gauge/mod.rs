@@ -110,8 +110,20 @@ impl Gauge {
         format!("tidewatch-{}-{}", hex::encode(&self.network[..4]), self.sensor)
     }
 
-    /// Runs until the source has ended and all is saved. Stopping it at any moment is safe.
-    pub async fn run(mut self, mut source: Source) -> Result<(), Error> {
+    /// Runs until the source has ended and all is saved, or until `stop`. Killing it is safe too.
+    pub async fn run(mut self, source: Source, stop: impl Future<Output = ()>) -> Result<(), Error> {
+        tokio::select! {
+            result = self.drain(source) => result?,
+            () = stop => {}
+        }
+        // A new spool that has not heard from the valley must still be new at the next start.
+        if !self.spool.is_new() {
+            self.spool.note_progress()?;
+        }
+        Ok(())
+    }
+
+    async fn drain(&mut self, mut source: Source) -> Result<(), Error> {
         self.find_last_number().await?;
         let (mut deliveries, mut open) = (Vec::new(), true);
         let (mut notes, mut held_up_at) = (interval(NOTE_PERIOD), Instant::now() + HELD_UP.0);
@@ -120,7 +132,7 @@ impl Gauge {
             if self.sent.is_empty() {
                 held_up_at = Instant::now() + HELD_UP.0;
                 if !open {
-                    return Ok(self.spool.note_progress()?);
+                    return Ok(());
                 }
             }
             let (idle, has_room) = (self.sent.is_empty(), self.spool.waiting() < WAITING_MAX);

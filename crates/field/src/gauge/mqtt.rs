@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeReasonCode};
-use rumqttc::{AckMode, AsyncClient, BrokerSessionResumePolicy, Event, SubscribeFilterInput};
+use rumqttc::{
+    AckMode, AsyncClient, Event, PersistedAckMode, PersistedSession, SessionStore, SessionStoreError,
+    SessionStoreKey, SubscribeFilterInput,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use super::source::{Delivery, INPUT_BYTES_MAX, deliver};
@@ -45,7 +49,7 @@ async fn receive(
     options
         .set_clean_start(false)
         .set_session_expiry_interval(Some(SESSION_EXPIRY_S))
-        .set_broker_session_resume_policy(BrokerSessionResumePolicy::AllowBrokerOnly)
+        .set_session_store(NothingInFlight)
         .set_ack_mode(AckMode::Manual)
         .set_receive_maximum(Some(UNACKNOWLEDGED_MAX))
         .set_max_packet_size(Some(2 * INPUT_BYTES_MAX as u32));
@@ -105,4 +109,38 @@ async fn store(
     }
     gauge.send(Delivery::Acknowledge(stored)).await?;
     Ok(on_disk.await?)
+}
+
+/// The client's half of a lasting session, which for a subscriber at QoS 1 is always empty. With no
+/// store at all, the library resumes the broker's half but then drops any request to subscribe.
+#[derive(Debug)]
+struct NothingInFlight;
+
+type Stored<'a, T> = BoxFuture<'a, Result<T, SessionStoreError>>;
+
+impl SessionStore for NothingInFlight {
+    fn load<'a>(&'a self, key: &'a SessionStoreKey) -> Stored<'a, Option<PersistedSession>> {
+        Box::pin(async {
+            Ok(Some(PersistedSession {
+                format_version: 1,
+                client_id: key.client_id().into(),
+                clean_start: false,
+                session_expiry_interval: Some(SESSION_EXPIRY_S),
+                outgoing_inflight_upper_limit: None,
+                ack_mode: PersistedAckMode::Manual,
+                last_pkid: 0,
+                last_puback: 0,
+                replay: Vec::new(),
+                incoming_qos2: Vec::new(),
+            }))
+        })
+    }
+
+    fn save<'a>(&'a self, _: &'a SessionStoreKey, _: &'a PersistedSession) -> Stored<'a, ()> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn clear<'a>(&'a self, _: &'a SessionStoreKey) -> Stored<'a, ()> {
+        Box::pin(async { Ok(()) })
+    }
 }

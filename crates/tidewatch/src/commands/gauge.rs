@@ -61,18 +61,16 @@ impl Args {
             let stop = interrupted()?;
             let gauge = Gauge::open(self.connect.reader(roster, km)?, secret, &self.spool, tell)
                 .with_context(|| format!("cannot start on {}", self.spool.display()))?;
+            let from_broker = self.mqtt.is_some();
             let source = match self.mqtt.zip(self.topic) {
                 Some((broker, topic)) => {
                     Source::mqtt(Subscription { broker, client_id: gauge.client_id(), topic }, self.columns)
                 }
                 None => Source::lines(BufReader::new(io::stdin()), self.columns),
             };
-            tokio::select! {
-                result = gauge.run(source) => result?,
-                () = stop => return Ok(()),
-            }
+            gauge.run(source, stop).await?;
             let skipped = skipped.load(Ordering::Relaxed);
-            ensure!(skipped == 0, "skipped {skipped} of the lines, and saved the rest");
+            ensure!(from_broker || skipped == 0, "skipped {skipped} of the lines");
             Ok(())
         })
     }
