@@ -1,6 +1,7 @@
 //! The program as its users run it: real node processes, a real broker, and nodes that lie.
 
 mod alerts;
+mod gauges;
 mod harness;
 mod liar;
 mod lies;
