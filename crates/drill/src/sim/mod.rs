@@ -25,6 +25,9 @@ mod world;
 
 use std::time::Duration;
 
+use tidewatch_proof::NodeId;
+use tidewatch_protocol::Status;
+
 pub use self::traffic::Traffic;
 use self::world::World;
 use crate::check::Progress;
@@ -84,16 +87,36 @@ pub enum SetupError {
     Threads(#[from] rayon::ThreadPoolBuildError),
 }
 
-/// Runs a scenario to its end. `on_second` is told of each second from the load's start on.
+/// The valley at the end of one second.
+pub struct Scene<'a>(&'a World);
+
+impl Scene<'_> {
+    /// The time since the load's start.
+    pub fn time(&self) -> Duration {
+        self.0.load_time()
+    }
+
+    /// What the checker has seen so far.
+    pub fn progress(&self) -> Progress {
+        self.0.checker.progress()
+    }
+
+    /// What each node that runs says of itself. It explains a failure, and never decides one.
+    pub fn statuses(&self) -> impl Iterator<Item = (NodeId, Status)> {
+        self.0.sites.iter().filter_map(|site| Some((site.post.me, site.host.status(self.0.now)?)))
+    }
+}
+
+/// Runs a scenario to its end. `on_second` is shown each second from the load's start on.
 pub fn run(
     scenario: &Scenario,
     options: &Options,
-    on_second: &mut dyn FnMut(Duration, Progress),
+    on_second: &mut dyn FnMut(Scene),
 ) -> Result<Outcome, SetupError> {
     let mut world = World::new(scenario, options)?;
     while world.advance() {
-        if let Some((at, progress)) = world.progress_each_second() {
-            on_second(at, progress);
+        if world.is_on_the_second() {
+            on_second(Scene(&world));
         }
     }
     Ok(world.finish())

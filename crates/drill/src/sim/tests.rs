@@ -12,7 +12,7 @@ fn scenario(nodes: usize, seconds: u32, rest: &str) -> Scenario {
 }
 
 fn simulate(scenario: &Scenario, options: &Options) -> Outcome {
-    run(scenario, options, &mut |_, _| {}).unwrap()
+    run(scenario, options, &mut |_| {}).unwrap()
 }
 
 const BAD_NIGHT: &str = "

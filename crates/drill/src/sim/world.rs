@@ -15,7 +15,7 @@ use super::sensors::Sensors;
 use super::signatures::Signatures;
 use super::site::Site;
 use super::{Options, Outcome, SetupError, Traffic};
-use crate::check::{self, Checker, Progress, Promise};
+use crate::check::{self, Checker, Promise};
 use crate::liars::Band;
 use crate::load::Load;
 use crate::network::Network;
@@ -138,9 +138,8 @@ impl World {
         goes_on
     }
 
-    /// How the run is going, if a second of it has just ended.
-    pub(super) fn progress_each_second(&self) -> Option<(Duration, Progress)> {
-        (self.now + SECOND == self.next_second).then(|| (self.load_time(), self.checker.progress()))
+    pub(super) fn is_on_the_second(&self) -> bool {
+        self.now + SECOND == self.next_second
     }
 
     /// Tells the world that a site was changed from outside, and may have something to do at once.

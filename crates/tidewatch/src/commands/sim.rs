@@ -9,7 +9,10 @@ use tidewatch_drill::check::Progress;
 use tidewatch_drill::report::Report;
 use tidewatch_drill::scenario::{Overrides, Scenario};
 use tidewatch_drill::sim::swarm::{self, Tally, Trial};
-use tidewatch_drill::sim::{self, Options, Outcome};
+use tidewatch_drill::sim::{self, Options, Outcome, Scene};
+use tidewatch_protocol::Status;
+
+use super::verdict::{self, Verdict};
 
 /// Run a drill in simulated time, or hunt for broken promises in a swarm of random ones
 #[derive(clap::Args)]
@@ -18,14 +21,16 @@ pub(crate) struct Args {
     /// The scenario
     #[arg(group = "what")]
     file: Option<PathBuf>,
-    /// Write the report, or the swarm's tally, here as JSON
-    #[arg(long, value_name = "FILE")]
-    report: Option<PathBuf>,
+    #[command(flatten)]
+    verdict: Verdict,
     /// Threads to use; the result is the same for any number [default: one a core, or fewer for a small valley]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     #[command(flatten)]
     overrides: Overrides,
+    /// Print where each node stands, every second
+    #[arg(long)]
+    trace: bool,
     /// Use BLS and Ed25519, not a cheap stand-in
     #[arg(long)]
     real_signatures: bool,
@@ -36,7 +41,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "X", default_value = "1", value_parser = non_negative)]
     cpu_factor: f64,
 
-    /// Draw valleys and faults from seeds
+    /// Draw valleys and faults from seeds; --report then gets their tally
     #[arg(long, group = "what", help_heading = "Swarm")]
     #[arg(conflicts_with_all = ["Overrides", "real_signatures", "sync_ms", "cpu_factor"])]
     swarm: bool,
@@ -73,20 +78,13 @@ impl Args {
             cpu_factor: self.cpu_factor,
             ..Options::default()
         };
-        let outcome =
-            sim::run(&scenario, &options, &mut |at, Progress { signed, saved, recent_p99_ms, .. }| {
-                show_progress(&format!(
-                    "{} s: {saved} of {signed} saved, p99 {recent_p99_ms} ms",
-                    at.as_secs()
-                ));
-            })?;
-        self.conclude(&outcome)
+        self.play(&scenario, &options)
     }
 
     fn replay(&self) -> anyhow::Result<()> {
         let trial = Trial::draw(self.seeds.start);
         println!("{}\n# {:?}\n", trial.scenario.to_toml()?, trial.options);
-        self.conclude(&trial.run()?)
+        self.play(&trial.scenario, &trial.options)
     }
 
     fn hunt(&self) -> anyhow::Result<()> {
@@ -103,26 +101,24 @@ impl Args {
         self.conclude_swarm(&swarm::hunt(self.seeds.clone(), self.threads(usize::MAX), until, &on_seed)?)
     }
 
-    fn conclude(&self, Outcome { report, traffic }: &Outcome) -> anyhow::Result<()> {
-        self.write_report(report)?;
+    fn play(&self, scenario: &Scenario, options: &Options) -> anyhow::Result<()> {
+        let Outcome { report, traffic } = sim::run(scenario, options, &mut |scene| {
+            let (second, Progress { signed, saved, recent_p99_ms, .. }) =
+                (scene.time().as_secs(), scene.progress());
+            let line = format!("{second} s: {saved} of {signed} saved, p99 {recent_p99_ms} ms");
+            if self.trace { trace(&line, &scene) } else { show_progress(&line) }
+        })?;
         show_progress("");
-        println!("{traffic}\n{report}");
-        ensure!(report.passed, "the simulated drill failed");
-        Ok(())
+        println!("{traffic}");
+        self.verdict.deliver(&report)
     }
 
     fn conclude_swarm(&self, tally: &Tally) -> anyhow::Result<()> {
-        self.write_report(tally)?;
+        verdict::write(self.verdict.report.as_deref(), || Ok(serde_json::to_string_pretty(tally)? + "\n"))?;
         show_progress("");
         println!("{tally}");
         ensure!(tally.failures.is_empty(), "the swarm found a broken promise");
         Ok(())
-    }
-
-    fn write_report(&self, report: &impl serde::Serialize) -> anyhow::Result<()> {
-        let Some(path) = &self.report else { return Ok(()) };
-        let json = serde_json::to_string_pretty(report)? + "\n";
-        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn threads(&self, useful: usize) -> usize {
@@ -139,6 +135,23 @@ fn add_up(files: &[PathBuf]) -> anyhow::Result<Tally> {
     }
     sum.failures.iter().for_each(|(seed, first)| print_failure(*seed, first));
     Ok(sum)
+}
+
+fn trace(headline: &str, scene: &Scene) {
+    println!("{headline}");
+    for (node, status) in scene.statuses() {
+        let Status { phase, round, sealed_round, log_size, waiting, fence, terms, round_trip_ms, .. } =
+            &status;
+        print!(
+            "  node {node}: {phase:?}, round {round}, sealed {sealed_round}, log {log_size}, {waiting} waiting"
+        );
+        let (fence, lost) =
+            (fence.map_or(String::new(), |round| format!(", fence {round}")), status.journal_lost);
+        println!(
+            ", terms {terms:?}, trip {round_trip_ms:.0} ms{fence}{}",
+            if lost { ", journal lost" } else { "" }
+        );
+    }
 }
 
 fn print_failure(seed: u64, why: &str) {

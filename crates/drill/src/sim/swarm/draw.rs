@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::scenario::{
     Act, Choice, Effect, Event, Expect, Hot, LiarGroup, Load, Phase, Scenario, Weather, WeatherChange,
 };
-use crate::sim::{Options, Outcome, SetupError};
+use crate::sim::Options;
 
 /// The seconds of load in the freeze.
 const FREEZE_LOAD_S: f64 = 1.0;
@@ -81,11 +81,6 @@ impl Trial {
             ..Options::default()
         };
         Self { scenario, options }
-    }
-
-    /// Runs it on this thread.
-    pub fn run(&self) -> Result<Outcome, SetupError> {
-        crate::sim::run(&self.scenario, &self.options, &mut |_, _| {})
     }
 }
 

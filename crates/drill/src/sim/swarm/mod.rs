@@ -30,7 +30,7 @@ pub fn running_seed() -> Option<u64> {
     RUNNING.get()
 }
 
-/// What some seeds came to. Every figure is a sum, so tallies from many machines add up.
+/// What some seeds came to. Tallies from many machines add up.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// Seeds run.
@@ -45,6 +45,8 @@ pub struct Tally {
     pub nodes: BTreeMap<usize, u64>,
     /// Seeds by the longest wait of a reading signed in the freeze, in whole seconds.
     pub freeze_wait_s: BTreeMap<u32, u64>,
+    /// The longest of those waits in milliseconds, and its seed.
+    pub slowest: (u32, u64),
     /// How often each fault took place.
     pub faults: BTreeMap<String, u64>,
     /// Each seed that failed, with its first violation.
@@ -67,7 +69,7 @@ pub fn hunt(
             }
             RUNNING.set(Some(seed));
             let trial = Trial::draw(seed);
-            let report = trial.run()?.report;
+            let report = super::run(&trial.scenario, &trial.options, &mut |_| {})?.report;
             let mut tally = tally.lock();
             tally.count(&trial, &report);
             on_seed(&report, &tally);
@@ -91,6 +93,7 @@ impl Tally {
         self.readings += other.readings;
         merge(&mut self.nodes, other.nodes);
         merge(&mut self.freeze_wait_s, other.freeze_wait_s);
+        self.slowest = self.slowest.max(other.slowest);
         merge(&mut self.faults, other.faults);
         self.failures.extend(other.failures);
     }
@@ -103,6 +106,7 @@ impl Tally {
             readings: report.readings.saved as u64,
             nodes: [(report.nodes, 1)].into(),
             freeze_wait_s: [(report.saved_ms.max / 1000, 1)].into(),
+            slowest: (report.saved_ms.max, report.seed),
             faults: report.faults.clone(),
             failures: report
                 .violations
@@ -132,11 +136,10 @@ impl Display for Tally {
         writeln!(out, "swarm: {seeds} seeds, {least} to {most} nodes, {seconds} simulated seconds")?;
         writeln!(out, "  signatures  real in {real_signatures} seeds, a cheap stand-in in the rest")?;
         writeln!(out, "  readings    {readings} saved")?;
-        let [median, most, all] = [0.5, 0.99, 1.0].map(|share| self.freeze_wait_under_s(share));
-        writeln!(
-            out,
-            "  bare quorum longest wait under {median} s in half, {most} s in 99%, {all} s in all"
-        )?;
+        let ([median, most], (longest, seed)) =
+            ([0.5, 0.99].map(|share| self.freeze_wait_under_s(share)), self.slowest);
+        write!(out, "  bare quorum saves all within {median} s in half of the seeds, {most} s in 99%")?;
+        writeln!(out, ", {longest} ms at worst (seed {seed})")?;
         let faults: Vec<_> = self.faults.iter().map(|(name, count)| format!("{name} {count}")).collect();
         writeln!(out, "  faults      {}", faults.join(", "))?;
         match self.failures.len() {
