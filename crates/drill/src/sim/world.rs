@@ -178,13 +178,14 @@ impl World {
 
     fn hear_evidence(&mut self) {
         let checker = &mut self.checker;
-        for Site { post, .. } in self.sites.iter_mut().filter(|site| !site.post.evidence.is_empty()) {
+        for Site { host, post, .. } in self.sites.iter_mut().filter(|site| !site.post.evidence.is_empty()) {
             for evidence in post.evidence.drain(..) {
                 match evidence {
                     Evidence::Signed(due, entry) => checker.signed(due, &entry),
                     Evidence::Lied => checker.fault("lying-sensor", 1),
                     Evidence::Saved(at, receipt) => checker.receipt(at, &receipt),
                     Evidence::Refused(entry, why) => checker.refused(&entry, &why),
+                    Evidence::Sealed(..) if host.liar.is_some() => {}
                     Evidence::Sealed(at, seal) => checker.sealed(post.me, at, &seal),
                     Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
                     Evidence::Misbehaved(how) => checker.failure(format!("node {} {how}", post.me)),

@@ -143,12 +143,13 @@ impl Host {
         if self.liar.is_some_and(|liar| now >= self.origin + liar.from) {
             self.cue.begin();
         }
+        if process.has_news() {
+            return process.show(self.origin, self.is_read, post);
+        }
         let sync = self.healthy_sync.mul_f64(self.rng.random_range(0.5..1.5)) + self.sync_delay;
         let mut line = Line::new(now, sync, &self.meter, &self.disk, &mut self.uplink, &mut self.sent, post);
-        match process.step(&mut line) {
-            Ok(()) if self.liar.is_none() => process.show(self.origin, self.is_read, post),
-            Ok(()) => {}
-            Err(error) => self.fail(now, &error, post),
+        if let Err(error) = process.step(&mut line) {
+            self.fail(now, &error, post);
         }
     }
 

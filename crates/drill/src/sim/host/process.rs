@@ -59,7 +59,13 @@ impl Process {
     }
 
     pub(super) fn deadline(&self) -> Duration {
-        self.due.max(self.rested_at).max(self.free_at)
+        if self.has_news() { self.free_at } else { self.due.max(self.rested_at).max(self.free_at) }
+    }
+
+    /// Whether its last step gave it a new seal to show. That waits for the step's end, which a node
+    /// that is killed meanwhile never reaches.
+    pub(super) fn has_news(&self) -> bool {
+        self.shown != self.answered && self.engine.phase() == Phase::Serving
     }
 
     pub(super) fn accept(&mut self, now: Duration, input: Input) {
@@ -100,9 +106,6 @@ impl Process {
 
     /// Gives the checker what a reader of this node would now get.
     pub(super) fn show(&mut self, origin: Duration, is_read: bool, post: &mut Post) {
-        if self.shown == self.answered || self.engine.phase() != Phase::Serving {
-            return;
-        }
         self.shown = self.answered;
         post.evidence
             .extend(self.log.seal().map(|seal| Evidence::Sealed(self.free_at.saturating_sub(origin), seal)));
