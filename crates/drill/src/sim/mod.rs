@@ -47,7 +47,7 @@ pub struct Options {
     pub cpu_factor: f64,
     /// The time from the nodes' first start to the load's.
     pub warm_up: Duration,
-    /// Keep the last faults in force after the load, and fail unless all is saved within this time.
+    /// Keep the last faults in force after the load until all is saved. Fail if none is for this long.
     pub freeze: Option<Duration>,
 }
 

@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_client::api::Submitted;
 use tidewatch_client::{Request, RequestId};
-use tidewatch_proof::{Entry, NodeId, Receipt, Seal, SensorId};
+use tidewatch_proof::{Entry, Head, NodeId, Receipt, Seal, SensorId};
+use tidewatch_protocol::Rejected;
 
 use crate::network::Network;
 use crate::scenario::{Effect, Scenario};
@@ -42,7 +43,7 @@ pub(super) struct Reply {
     pub(super) is_last: bool,
 }
 
-/// What a client or a reader saw at a site.
+/// What a client or a reader saw at a site, or what showed on its node's wire.
 pub(super) enum Evidence {
     Signed(Duration, Entry),
     Lied,
@@ -52,6 +53,10 @@ pub(super) enum Evidence {
     Served(u64, Vec<Entry>),
     /// What the node did, though it is correct.
     Misbehaved(String),
+    /// The node voted for this log.
+    Ordered(Head),
+    /// The node took this peer for a liar.
+    Accused(NodeId, Rejected),
 }
 
 /// Each site's letters that it has not collected yet.

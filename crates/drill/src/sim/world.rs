@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Head, NodeId, Round};
 use tidewatch_store::MemoryDisk;
 
 use super::host::Host;
@@ -52,6 +52,10 @@ pub(super) struct World {
     calm_from: Option<Duration>,
     /// Every node's disk as it was, for each roll-back to come.
     snapshots: BTreeMap<usize, Vec<MemoryDisk>>,
+    /// The log that correct nodes vote for after each round.
+    ordered: BTreeMap<Round, Head>,
+    /// Under a freeze: the readings left, and since when.
+    unsaved: (usize, Duration),
     sent_last_second: Vec<u64>,
     traffic: Traffic,
 }
@@ -114,6 +118,8 @@ impl World {
             next_second: options.warm_up,
             calm_from: None,
             snapshots: BTreeMap::new(),
+            ordered: BTreeMap::new(),
+            unsaved: (0, Duration::ZERO),
             sent_last_second: vec![0; scenario.nodes],
             traffic: Traffic::default(),
         })
@@ -185,7 +191,19 @@ impl World {
                     Evidence::Lied => checker.fault("lying-sensor", 1),
                     Evidence::Saved(at, receipt) => checker.receipt(at, &receipt),
                     Evidence::Refused(entry, why) => checker.refused(&entry, &why),
-                    Evidence::Sealed(..) if host.liar.is_some() => {}
+                    Evidence::Sealed(..) | Evidence::Accused(..) if host.liar.is_some() => {}
+                    Evidence::Accused(peer, _) if self.plan.liars()[peer.index()].is_some() => {}
+                    Evidence::Accused(peer, why) => {
+                        checker.failure(format!("node {} rejects correct node {peer}: {why}", post.me))
+                    }
+                    // A seal keeps such a quarrel from readers, so it would show nowhere else.
+                    Evidence::Ordered(head) if *self.ordered.entry(head.round).or_insert(head) == head => {}
+                    Evidence::Ordered(Head { round, .. }) => {
+                        checker.violation(
+                            Promise::OneOrder,
+                            format!("correct nodes vote for two logs in round {round}"),
+                        );
+                    }
                     Evidence::Sealed(at, seal) => checker.sealed(post.me, at, &seal),
                     Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
                     Evidence::Misbehaved(how) => checker.failure(format!("node {} {how}", post.me)),
@@ -224,11 +242,13 @@ impl World {
     /// Lets the last faults be undone, unless the valley still has to show progress under them.
     fn thaw(&mut self, over: Duration) {
         let unsaved = self.checker.unsaved();
+        if unsaved != self.unsaved.0 {
+            self.unsaved = (unsaved, over);
+        }
         match self.options.freeze.filter(|_| unsaved > 0) {
-            Some(patience) if over < patience => return,
-            Some(_) => {
-                let what =
-                    format!("a connected quorum left {unsaved} readings unsaved for {} s", over.as_secs());
+            Some(patience) if over < self.unsaved.1 + patience => return,
+            Some(patience) => {
+                let what = format!("a connected quorum saved none of {unsaved} readings in {patience:?}");
                 self.checker.violation(Promise::Timely, what);
             }
             None => {}

@@ -10,6 +10,8 @@ use tidewatch_proof::{Head, NodeId, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Lane, Stage, Statement};
 
+use crate::sim::post::Evidence;
+
 /// The votes of each kind that the watches of a whole valley remember. The oldest are forgotten.
 const REMEMBERED_MAX: usize = 1 << 20;
 
@@ -25,8 +27,9 @@ impl Conduct {
         Self { me, remembered_max: REMEMBERED_MAX / nodes, slots: BTreeMap::new(), seals: BTreeMap::new() }
     }
 
-    /// Notes the node's own votes in a message that it sends. Describes one that it should not have cast.
-    pub(super) fn watch(&mut self, message: &Message) -> Option<String> {
+    /// Notes the node's own votes in a message that it sends. Gives evidence of one that it should not
+    /// have cast, and of each new vote for a log, which all correct nodes must agree on.
+    pub(super) fn watch(&mut self, message: &Message) -> Option<Evidence> {
         let statement = match message {
             Message::Vote(statement, _) => statement,
             Message::Sum(sum) | Message::Certificate(sum) if sum.signers.contains(self.me) => &sum.statement,
@@ -37,9 +40,14 @@ impl Conduct {
             Statement::Slots { stage, round, ref choices } => choices
                 .iter()
                 .find(|&&(lane, choice)| !agrees(&mut self.slots, (round, lane, stage), choice, most))
-                .map(|(lane, _)| format!("cast two {stage:?} votes in round {round}, lane {lane}")),
-            Statement::Seal(head) => (!agrees(&mut self.seals, head.round, head, most))
-                .then(|| format!("voted for two logs in round {}", head.round)),
+                .map(|(lane, _)| {
+                    Evidence::Misbehaved(format!("cast two {stage:?} votes in round {round}, lane {lane}"))
+                }),
+            Statement::Seal(head) => {
+                let is_new = !self.seals.contains_key(&head.round);
+                (!agrees(&mut self.seals, head.round, head, most) || is_new)
+                    .then_some(Evidence::Ordered(head))
+            }
             Statement::Dismiss { .. } => None,
         }
     }

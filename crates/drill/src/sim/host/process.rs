@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use tidewatch_proof::{Charter, Round};
-use tidewatch_protocol::{Engine, Phase, Wire};
+use tidewatch_protocol::{Engine, Phase, Rejected, Wire};
 use tidewatch_store::Reader;
 
 use super::Input;
@@ -81,8 +81,10 @@ impl Process {
         for input in self.inputs.drain(..) {
             line.meter.charge(DATAGRAM_NS);
             match input {
-                // A real host only counts what is rejected.
-                Input::Datagram(from, payload) => _ = self.engine.receive(woken, from, &payload),
+                Input::Datagram(from, payload) => match self.engine.receive(woken, from, &payload) {
+                    Ok(()) | Err(Rejected::OverBudget) => {}
+                    Err(why) => line.post.evidence.push(Evidence::Accused(from, why)),
+                },
                 Input::Call(call) => self.desk.take(woken, call, &mut *self.engine, &self.log, line.post),
             }
         }

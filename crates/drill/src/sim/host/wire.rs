@@ -13,7 +13,7 @@ use super::conduct::Conduct;
 use crate::network::Uplink;
 use crate::sim::Traffic;
 use crate::sim::meter::{DATAGRAM_NS, Meter};
-use crate::sim::post::{Content, Evidence, Post};
+use crate::sim::post::{Content, Post};
 
 /// What a node has sent, counted before any of it is lost.
 #[derive(Default)]
@@ -70,8 +70,8 @@ impl Wire for Line<'_> {
             && let Ok(message) = Message::deserialize(&mut rest)
         {
             self.sent.traffic.count(&message, before - rest.len());
-            let lapse = self.sent.conduct.as_mut().and_then(|conduct| conduct.watch(&message));
-            self.post.evidence.extend(lapse.map(Evidence::Misbehaved));
+            let evidence = self.sent.conduct.as_mut().and_then(|conduct| conduct.watch(&message));
+            self.post.evidence.extend(evidence);
         }
         self.queue.push((to, payload.into()));
     }

@@ -43,9 +43,9 @@ pub struct Tally {
     pub readings: u64,
     /// Seeds by the size of their valley.
     pub nodes: BTreeMap<usize, u64>,
-    /// Seeds by the longest wait of a reading signed in the freeze, in whole seconds.
-    pub freeze_wait_s: BTreeMap<u32, u64>,
-    /// The longest of those waits in milliseconds, and its seed.
+    /// Seeds by their longest stall from the freeze on, in whole seconds.
+    pub stall_s: BTreeMap<u32, u64>,
+    /// The longest of those stalls in milliseconds, and its seed.
     pub slowest: (u32, u64),
     /// How often each fault took place.
     pub faults: BTreeMap<String, u64>,
@@ -92,7 +92,7 @@ impl Tally {
         self.seconds += other.seconds;
         self.readings += other.readings;
         merge(&mut self.nodes, other.nodes);
-        merge(&mut self.freeze_wait_s, other.freeze_wait_s);
+        merge(&mut self.stall_s, other.stall_s);
         self.slowest = self.slowest.max(other.slowest);
         merge(&mut self.faults, other.faults);
         self.failures.extend(other.failures);
@@ -105,8 +105,8 @@ impl Tally {
             seconds: report.series.len() as u64,
             readings: report.readings.saved as u64,
             nodes: [(report.nodes, 1)].into(),
-            freeze_wait_s: [(report.saved_ms.max / 1000, 1)].into(),
-            slowest: (report.saved_ms.max, report.seed),
+            stall_s: [(report.longest_stall_ms / 1000, 1)].into(),
+            slowest: (report.longest_stall_ms, report.seed),
             faults: report.faults.clone(),
             failures: report
                 .violations
@@ -117,10 +117,10 @@ impl Tally {
         });
     }
 
-    /// The least whole number of seconds that this share of the seeds' waits in the freeze stayed under.
-    fn freeze_wait_under_s(&self, share: f64) -> u32 {
+    /// The least whole number of seconds that this share of the seeds' stalls stayed under.
+    fn stall_under_s(&self, share: f64) -> u32 {
         let mut seeds = 0;
-        let reached = self.freeze_wait_s.iter().find(|(_, count)| {
+        let reached = self.stall_s.iter().find(|(_, count)| {
             seeds += **count;
             seeds as f64 >= share * self.seeds as f64
         });
@@ -137,8 +137,8 @@ impl Display for Tally {
         writeln!(out, "  signatures  real in {real_signatures} seeds, a cheap stand-in in the rest")?;
         writeln!(out, "  readings    {readings} saved")?;
         let ([median, most], (longest, seed)) =
-            ([0.5, 0.99].map(|share| self.freeze_wait_under_s(share)), self.slowest);
-        write!(out, "  bare quorum saves all within {median} s in half of the seeds, {most} s in 99%")?;
+            ([0.5, 0.99].map(|share| self.stall_under_s(share)), self.slowest);
+        write!(out, "  bare quorum stalls under {median} s in half of the seeds, {most} s in 99%")?;
         writeln!(out, ", {longest} ms at worst (seed {seed})")?;
         let faults: Vec<_> = self.faults.iter().map(|(name, count)| format!("{name} {count}")).collect();
         writeln!(out, "  faults      {}", faults.join(", "))?;
