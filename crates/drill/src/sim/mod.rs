@@ -47,7 +47,8 @@ pub struct Options {
     pub cpu_factor: f64,
     /// The time from the nodes' first start to the load's.
     pub warm_up: Duration,
-    /// Keep the last faults in force after the load until all is saved. Fail if none is for this long.
+    /// Keep the last faults in force after the load until all is saved. Fail if that takes this long,
+    /// or if nothing is saved for half as long.
     pub freeze: Option<Duration>,
 }
 

@@ -245,10 +245,13 @@ impl World {
         if unsaved != self.unsaved.0 {
             self.unsaved = (unsaved, over);
         }
+        let stall = over - self.unsaved.1;
         match self.options.freeze.filter(|_| unsaved > 0) {
-            Some(patience) if over < self.unsaved.1 + patience => return,
-            Some(patience) => {
-                let what = format!("a connected quorum saved none of {unsaved} readings in {patience:?}");
+            Some(patience) if over < patience && stall < patience / 2 => return,
+            Some(_) => {
+                let what = format!(
+                    "a connected quorum left {unsaved} readings for {over:?}, and saved none for {stall:?}"
+                );
                 self.checker.violation(Promise::Timely, what);
             }
             None => {}

@@ -18,8 +18,8 @@ use crate::sim::Options;
 /// The seconds of load in the freeze.
 const FREEZE_LOAD_S: f64 = 1.0;
 
-/// How long the bare quorum may save nothing. This is a test of progress, not of speed.
-const FREEZE_PATIENCE: Duration = Duration::from_secs(30);
+/// How long the bare quorum may take to save everything. This is a test of progress, not of speed.
+const FREEZE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One seed in this many has real signatures, if its valley is small.
 const REAL_SIGNATURES_EVERY: u64 = 200;
