@@ -100,8 +100,7 @@ impl View {
             if entry.number() < number {
                 return later;
             }
-            // A gap may overlap what came before it, so only a reading settles the matter.
-            if entry.number() == number && !entry.is_gap() {
+            if entry.number() == number {
                 return Some(index);
             }
             later = Some(index);

@@ -132,6 +132,28 @@ fn a_power_cut_and_then_rot_in_one_copy_never_hides_a_segment() {
 }
 
 #[test]
+fn a_restart_repairs_a_rotten_copy_before_the_other_can_rot() {
+    let (disk, mut model) = used_disk();
+    for copy in ["a", "b"] {
+        disk.flip(&format!("journal.head.{copy}"), 20);
+        disk.flip(&format!("checkpoint.{copy}"), 20);
+        let (store, recovered) = open(&disk).unwrap();
+        model.restarted(&store, &recovered);
+    }
+}
+
+#[test]
+fn a_new_journal_inherits_nothing_from_a_lost_one() {
+    let disk = MemoryDisk::new();
+    let mut store = create(&disk).unwrap();
+    (1..5).try_for_each(|round| store.record(round, b"old").and_then(|()| store.sync())).unwrap();
+    disk.flip("journal-0", 0);
+    let (mut store, recovered) = open(&disk).unwrap();
+    store.record(1, b"new").and_then(|()| store.sync()).unwrap();
+    assert_eq!([recovered, open(&disk).unwrap().1], [Recovered::Lost, Recovered::Sound(vec![b"new".into()])]);
+}
+
+#[test]
 fn a_checkpoint_older_than_the_pruning_is_a_loss() {
     let (disk, mut model) = used_disk();
     let old = disk.snapshot();

@@ -80,6 +80,26 @@ fn what_a_restart_found_after_a_kill_survives_a_power_cut() {
 }
 
 #[test]
+fn halves_of_two_torn_batches_never_make_a_whole() {
+    let fresh = MemoryDisk::new();
+    let mut store = create(&fresh).unwrap();
+    store.record(1, &[0; 600]).and_then(|()| store.sync()).unwrap();
+    for seed in 0..5000 {
+        let disk = fresh.snapshot();
+        for life in 1..=2 {
+            let mut store = open(&disk).unwrap().0;
+            disk.fail_after(Some(1));
+            store.record(1, &[life; 600]).and_then(|()| store.sync()).unwrap_err();
+            disk.power_cut(2 * seed + u64::from(life));
+        }
+        let Recovered::Sound(records) = open(&disk).unwrap().1 else {
+            panic!("seed {seed} lost the journal")
+        };
+        assert!(records.iter().all(|record| *record == [record[0]; 600]), "seed {seed} mixed two records");
+    }
+}
+
+#[test]
 fn a_loss_is_reported_until_a_new_record_is_synced() {
     let (worn, _, _) = run_until_failure(&short_run(), u64::MAX);
     worn.delete("journal-0");

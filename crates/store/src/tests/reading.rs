@@ -95,9 +95,8 @@ fn a_seal_of_other_entries_is_refused() {
 fn fresh_receipts_never_touch_the_disk() {
     let (disk, store) = sealed_store(45 * PIECE_ENTRIES + 300);
     let (reader, head) = (store.reader(), HISTORY.seal(45 * PIECE_ENTRIES + 300).head);
-    let readings = (43 * PIECE_ENTRIES..head.size).filter(|&index| !HISTORY.entries[index as usize].is_gap());
     let work = cost(&disk, || {
-        for index in readings {
+        for index in 43 * PIECE_ENTRIES..head.size {
             let receipt = reader.receipt(index).unwrap();
             assert!(merkle::verify_inclusion(
                 index,
