@@ -81,6 +81,7 @@ impl Readers {
                 Ok(page) => {
                     (next, progressed) = (next + page.entries.len() as u64, Instant::now());
                     size = self.take(node, page);
+                    self.witness.caught_up().await;
                     continue;
                 }
                 Err(error) => error.to_string(),
@@ -101,16 +102,17 @@ impl Readers {
 
     /// Hands a page to the checker, and returns the size of its seal.
     fn take(&self, node: NodeId, page: Page) -> u64 {
-        let (size, seals) = (page.seal.head.size, self.seals.clone());
+        let (size, shown) = (page.seal.head.size, page.clone());
         self.size.fetch_max(size, Ordering::Relaxed);
         self.witness.tell(move |checker, now| {
-            if page.verify(&*seals).is_none() {
-                let what = format!("node {node} serves entries from index {} without proof", page.from);
-                checker.violation(Promise::Certified, what);
-            }
-            checker.sealed(node, now, &page.seal);
-            checker.served(node, page.from, &page.entries);
+            checker.sealed(node, now, &shown.seal);
+            checker.served(node, shown.from, &shown.entries);
         });
+        // The checker has one thread for all nodes, so the hashing is done here.
+        if !page.entries.is_empty() && page.verify(&*self.seals).is_none() {
+            let what = format!("node {node} serves entries from index {} without proof", page.from);
+            self.witness.tell(|checker, _| checker.violation(Promise::Certified, what));
+        }
         size
     }
 }

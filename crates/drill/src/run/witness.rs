@@ -47,6 +47,13 @@ impl Witness {
         self.errands.send(Box::new(errand)).expect("the checker outlives its witnesses");
     }
 
+    /// Waits until all evidence so far has been looked at, so that bulky evidence does not pile up.
+    pub(super) async fn caught_up(&self) {
+        let (done, ended) = tokio::sync::oneshot::channel::<()>();
+        self.tell(|_, _| drop(done));
+        ended.await.ok();
+    }
+
     /// Asks a question, once all evidence so far is in.
     pub(super) fn ask<T: Send + 'static>(&self, question: impl FnOnce(&Checker) -> T + Send + 'static) -> T {
         self.call(|checker| checker.as_ref().map(question))
