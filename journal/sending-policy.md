@@ -1,0 +1,58 @@
+# When a sensor sends, and to whom
+
+The project's headline figure runs from signing to a verified receipt, so the client is inside it. With a quarter of the nodes dead, a
+quarter of the sensors are on a lossy path to some other node, and the p99 is their p96. With a third lying, a third of the sensors
+begin at a liar. The policy is in `crates/client/src/policy`.
+
+Figures are from `cargo test -p tidewatch-client --test policy -- --nocapture` unless marked. It runs the real policy for 400
+sensors of 60 readings each, against 1,000 scripted nodes in virtual time, in two worlds:
+
+- **Dead:** a quarter dead, 15% loss each way on any path but the one home, and seals that take 450 to 700 ms.
+- **Lying:** a third swallow, censor or never answer; 20% loss; seals that take 700 to 1,500 ms.
+
+## Choices made by reasoning
+
+**An answer in two parts.** With one answer at the seal, a lost request, a paused node and a slow round all look alike for a second.
+So a node answers with a line at once, and another at the seal. Silence is now known after three round trips.
+
+**HTTP/2.** A reading leaves without waiting for earlier receipts. Over HTTP/1.1 each would need a connection of its own, and giving up
+on one would close it. Nodes still speak 1.1, for `curl` and small devices.
+
+**One pairing for each head, not for each seal.** Different collectors finish different seals of one head. Remembering only that "this
+head is good" would let a liar's junk signature into a receipt that then fails offline. So the cache hands back the seal that it did verify.
+
+**A receipt does not show who earned it.** The design said to stay with the node that last served the sensor. But a censor drops the
+reading, watches a second node get it saved, and is first with a true receipt, being nearest. It would keep its sensors for ever. Only the
+timing betrays it: the receipt came one usual wait after the second node got the reading. Once can be a slow round, so it takes twice.
+
+## What the test found
+
+| Version | Dead: p99 | Lying: p99 |
+|---|--:|--:|
+| As first written | 1,080 ms | some readings never saved |
+| A probe of home that becomes the only route can time out | 1,080 ms | 3,303 ms |
+| The round trip is not learned from an answer that carries a seal | 778 ms | 2,790 ms |
+| A censoring home is shunned for 4 minutes, not 1 | 778 ms | 2,319 ms |
+| A probe is never taken for the node that cured a delay | 778 ms | 2,256 ms |
+
+The third row was a wrong guess corrected. I had put the 1,080 ms down to lost receipts, and was about to send every request twice. A trace of the
+slow readings showed repeats 800 ms apart instead of 80. When the first line of an answer is lost, the receipt arrives as the first line,
+and the sensor had learned that a round trip takes as long as a seal.
+
+An outage also made a storm: 11.7 requests a second from each sensor with no quorum, and 9.1 with every node paused, because each new node was
+tried as eagerly as the first. Eagerness now ends after two added nodes or five failures, and the test holds every kind of outage under 4 a
+second. A backlog of 300 went out in 237 requests, one for each receipt that made room; it now waits for half a window.
+
+**Tried and dropped:** asking a second node sooner once the first is under suspicion. The p99 with liars went from 2,319 to 2,408 ms, and
+requests from 2.24 to 2.53 for each reading.
+
+## On real processes
+
+`valley.toml` cut to 16 nodes and 40 s, with four killed at 15 s and all 4,000 sensors, in one run on a busy machine: the p99 was 497 ms to a
+verified receipt, and 472 ms to the reading being in a watched node's log. So failing over, lost answers and verifying added about 25 ms.
+
+## What is left
+
+With liars the p99.9 is 4.7 s: a sensor that draws several liars in a row pays an overdue timer for each. Asking more nodes at once would
+shorten that, and would also multiply the load just when a slow valley can least bear it. A liar that delays each receipt by just under the
+timer, which is 1.8 s at most, keeps its sensors.
