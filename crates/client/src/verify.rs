@@ -96,3 +96,27 @@ impl Page {
         proven.then(|| verifier.seal(&self.seal)).flatten()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Head, Valley};
+
+    use super::*;
+
+    #[test]
+    fn a_false_seal_neither_passes_nor_condemns_a_true_one_of_its_head() {
+        let valley = Valley::new([1; 32], 4, 1).unwrap();
+        let seal = |round| valley.seal(Head { round, size: 0, root: [0; 32] });
+        let (true_seal, cache) = (seal(1), SealCache::new(Arc::new(valley.roster.clone())));
+        let false_seal = Seal { signature: seal(2).signature, ..true_seal.clone() };
+
+        assert_eq!(cache.seal(&false_seal), None);
+        assert_eq!(cache.seal(&true_seal), Some(true_seal.clone()));
+        assert_eq!(cache.seal(&false_seal), Some(true_seal.clone()));
+        for round in 2..2 * SEALS_MAX as u64 {
+            let head = Head { round, ..true_seal.head };
+            assert_eq!(cache.seal(&Seal { head, ..true_seal.clone() }), None);
+        }
+        assert_eq!(cache.seal(&false_seal), Some(true_seal), "false seals pushed out the true one");
+    }
+}

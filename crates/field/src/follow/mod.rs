@@ -121,7 +121,7 @@ struct Gate {
     kept: (Instant, Option<u64>),
     /// Why the view is stale, if it is.
     stale: Option<String>,
-    /// Why the last node was left.
+    /// Why the last node was left, unless entries have come since.
     left_for: Option<String>,
 }
 
@@ -196,8 +196,7 @@ impl Gate {
             Event::Entries { from, entries, .. } => return self.take_entries(from, &entries).await,
             Event::Left { node, why } => {
                 // In an outage every node fails in turn for the same reason, and once is enough to say so.
-                let repeat = self.left_for.replace(why.clone()).is_some_and(|last| last == why);
-                if !repeat || self.stale.is_none() {
+                if self.left_for.replace(why.clone()).is_none_or(|last| last != why) {
                     (self.notify)(Notice::Left(node, why));
                 }
                 return Ok(());
@@ -219,6 +218,7 @@ impl Gate {
         let roster = self.reader.roster().clone();
         let logged = || (from..).zip(entries).map(|(index, entry)| Logged { roster: &roster, index, entry });
         let mut alerted = false;
+        self.left_for = None;
         if let Some(rules) = &self.plan.rules {
             let apply = |logged: Logged| rules.apply(&mut self.bookmark.memory, logged.index, logged.entry);
             for alert in logged().flat_map(apply).collect::<Vec<_>>() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::LastWill;
-use rumqttc::{AsyncClient, EventLoop, PublishNoticeError, PublishOptions};
+use rumqttc::{AsyncClient, ConnectionError, EventLoop, PublishNoticeError, PublishOptions};
 use tokio::task::JoinSet;
 
 use super::{FollowError, Mqtt, Notice, Notify};
@@ -72,6 +72,7 @@ async fn stay_connected(mut events: EventLoop, notify: Notify) {
         match events.poll().await {
             Ok(_) if std::mem::take(&mut away) => notify(Notice::BrokerBack),
             Ok(_) => {}
+            Err(ConnectionError::RequestsDone) => return,
             Err(error) => {
                 if !std::mem::replace(&mut away, true) {
                     notify(Notice::BrokerAway(error.to_string()));
