@@ -376,6 +376,11 @@ impl Submitter {
         let age = |route: &Route| route.first_sent(place).map(|sent| now.saturating_sub(sent));
         let typical = self.latency.typical();
         let current = self.routes.iter().find(|route| route.node == self.choice.current());
+        // What was in flight when a late entry was saved came with that one, and says nothing more.
+        let sent = current.and_then(|route| route.first_sent(place));
+        if self.hedged.1 == 0 && sent.is_some_and(|sent| sent < self.hedged.0) {
+            return;
+        }
         let suspect = self.hedged.1 > 0 && current.is_some_and(|route| route.has_taken(place));
         let cure = self.routes.iter().rev().find(|route| {
             let timely = age(route).is_some_and(|age| typical / 2 <= age && age <= typical * 3);

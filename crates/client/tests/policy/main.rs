@@ -87,6 +87,18 @@ fn a_node_that_sits_on_readings_delays_one_and_a_censor_two() {
 }
 
 #[test]
+fn a_censor_is_found_out_by_a_sensor_that_has_many_readings_in_flight() {
+    for seed in 0..10 {
+        let mut world = World::new(seed);
+        world.acts[HOME.index()] = Act::Censors;
+        world.report(100, 100);
+        world.pass(3_000);
+        let waits = world.waits();
+        assert!(waits[60..].iter().all(|wait| *wait < ms(770)), "{seed}: {waits:?}");
+    }
+}
+
+#[test]
 fn a_new_node_gets_the_whole_unsaved_run() {
     let mut world = World::new(1);
     world.acts[HOME.index()] = Act::Swallows;
