@@ -40,8 +40,13 @@ slow readings showed repeats 800 ms apart instead of 80. When the first line of 
 and the sensor had learned that a round trip takes as long as a seal.
 
 An outage also made a storm: 11.7 requests a second from each sensor with no quorum, and 9.1 with every node paused, because each new node was
-tried as eagerly as the first. Eagerness now ends after two added nodes or five failures, and the test holds every kind of outage under 4 a
+tried as eagerly as the first. Eagerness now ends after two added nodes or five silent ones, and the test holds every kind of outage under 4 a
 second. A backlog of 300 went out in 237 requests, one for each receipt that made room; it now waits for half a window.
+
+That cure went too far at first. A drill of `blackout.toml` showed the slowest sensors getting receipts 2 to 3 s after the valley was back. Any five
+failures had made a sensor patient, so one lost request then cost it 2 s. But a refused connection shows that the path works, and only silence
+is a reason to wait. With that, a shorter pause between dead nodes, and asking again at once for receipts that a later one proves to exist, the time from
+the nodes' return to a receipt fell from 1,286 to 839 ms at p50, and from 4,076 to 1,280 ms at p99, of which the seal takes 450 to 700.
 
 **Tried and dropped:** asking a second node sooner once the first is under suspicion. The p99 with liars went from 2,319 to 2,408 ms, and
 requests from 2.24 to 2.53 for each reading.

@@ -63,23 +63,18 @@ impl Choice {
         self.vacant_until
     }
 
-    /// Whether so many nodes have failed in a row that haste would only add to the trouble.
-    pub(super) fn is_outage(&self) -> bool {
-        self.failures > FAILURES_FREE
-    }
-
     /// Between three and five quarters of `span`, so that sensors do not move in step.
     pub(super) fn jitter(&mut self, span: Duration) -> Duration {
         span * self.random.random_range(768..1280) / 1024
     }
 
-    /// Calls for another node: at once at first, and about once a second when all seem to be down.
+    /// Calls for another node: at once at first, and about twice a second when all seem to be down.
     pub(super) fn failed(&mut self, now: Duration, node: NodeId) {
         self.remember(node);
         self.failures = self.failures.saturating_add(1);
         let pause = match self.failures.checked_sub(FAILURES_FREE + 1) {
             None => Duration::ZERO,
-            Some(doublings) => self.jitter(Duration::from_millis(60) * (1 << doublings.min(4))),
+            Some(doublings) => self.jitter(Duration::from_millis(60) * (1 << doublings.min(3))),
         };
         self.vacant_until.get_or_insert(now + pause);
     }

@@ -33,6 +33,8 @@ pub const UNSAVED_MAX: usize = 65_536;
 const ROUTES_MAX: usize = 3;
 /// Nodes added for an overdue receipt before the sensor supposes that there is no quorum, and slows down.
 const EVEN_STEPS: u32 = 2;
+/// Silent nodes in a row before the sensor supposes that its own link is down, and slows down.
+const SILENCES_EAGER: u32 = 5;
 /// The most requests left open. A further one cancels the oldest.
 const OPEN_MAX: usize = 2 * RUN_ENTRIES_MAX;
 /// How long a node is asked to wait for the seal.
@@ -132,6 +134,8 @@ pub struct Submitter {
     latency: Estimate,
     /// When the last node was added for an overdue receipt, and how many such steps were taken in a row.
     hedged: (Duration, u32),
+    /// Nodes that have gone silent since any node last gave a sign of life, even a refused connection.
+    silences: u32,
     trouble: Option<Trouble>,
     actions: VecDeque<Action>,
 }
@@ -162,6 +166,7 @@ impl Submitter {
             round_trip: Estimate::round_trip(),
             latency: Estimate::latency(Duration::from_millis(charter.pace_ms.into())),
             hedged: (Duration::ZERO, 0),
+            silences: 0,
             trouble: None,
             actions: VecDeque::new(),
         }
@@ -209,6 +214,7 @@ impl Submitter {
         if answer.outcomes.len() != entries.len() {
             return self.fail(now, node, Trouble::Lied(node));
         }
+        self.silences = 0;
         if let Some(route) = self.route(node) {
             route.heard();
         }
@@ -304,7 +310,8 @@ impl Submitter {
     }
 
     fn send(&mut self, now: Duration) {
-        let patience = if self.choice.is_outage() { route::REPEAT_MAX } else { self.round_trip.limit() };
+        let patience =
+            if self.silences > SILENCES_EAGER { route::REPEAT_MAX } else { self.round_trip.limit() };
         for route in &mut self.routes {
             // A backlog goes in large runs, not in a trickle as each receipt makes room.
             let trickle = self.unsaved.len() > RUN_ENTRIES_MAX && route.in_flight() > RUN_ENTRIES_MAX / 2;
@@ -314,6 +321,7 @@ impl Submitter {
                 continue;
             }
             if route.has_just_gone_silent() {
+                self.silences = self.silences.saturating_add(1);
                 self.trouble = Some(Trouble::Silent(route.node));
                 self.choice.failed(now, route.node);
             }
@@ -354,6 +362,10 @@ impl Submitter {
             // Only the oldest entry counts as progress, or a liar could hold a sensor with the others.
             if oldest && proven {
                 self.credit(now, node, place);
+            } else if proven {
+                // The log keeps a sensor's order, so the earlier receipts exist, and may have been lost.
+                let soon = now + self.round_trip.limit();
+                self.routes.iter_mut().for_each(|route| route.hasten(place, soon));
             }
         }
         if proven && self.choice.would_return_to(now, node) {
@@ -407,6 +419,11 @@ impl Submitter {
         self.actions.extend(dropped.map(|(id, _)| Action::Cancel(id)));
         let Some(index) = self.routes.iter().position(|route| route.node == node) else { return };
         let route = self.routes.remove(index);
+        self.silences = 0;
+        if self.routes.is_empty() {
+            // No node holds the entries now, so the next to take them deserves a fresh start.
+            self.hedged.1 = 0;
+        }
         if !route.is_probe() || self.routes.is_empty() {
             self.trouble = Some(trouble);
             self.choice.failed(now, node);

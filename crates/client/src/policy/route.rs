@@ -87,6 +87,13 @@ impl Route {
         }
     }
 
+    /// Has the entries before `place` that this node took sent again by `soon`.
+    pub(super) fn hasten(&mut self, place: Place, soon: Duration) {
+        for (_, sent) in self.sent.range_mut(..place).filter(|(_, sent)| sent.taken) {
+            sent.again = sent.again.min(soon);
+        }
+    }
+
     pub(super) fn forget(&mut self, place: Place) {
         self.sent.remove(&place);
     }

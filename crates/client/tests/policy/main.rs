@@ -207,3 +207,22 @@ fn a_third_lying_stays_within_the_promise() {
     let (p99, each) = crowd("lying", 0.2, 700..1_500, act);
     assert!(p99 < ms(3_000) && each < 2.5, "{p99:?}, {each}");
 }
+
+#[test]
+fn sensors_on_lossy_paths_are_served_soon_after_a_blackout() {
+    let recovery = |seed| {
+        let mut world = settled_in(seed);
+        (world.loss, world.acts) = (0.15, vec![Act::Dead; 1000]);
+        world.report(8, 2_000);
+        world.acts = vec![Act::Refuses(Reason::NotReady); 1000];
+        world.report(1, 2_000);
+        world.acts = vec![Act::Well; 1000];
+        world.report(10, 2_000);
+        world.pass(20_000);
+        world.waits()[18] - ms(2_000)
+    };
+    let mut times: Vec<_> = (0..1000).map(recovery).collect();
+    times.sort();
+    println!("blackout: p50 {:?}, p99 {:?}", times[500], times[990]);
+    assert!(times[990] < ms(1_500), "{:?}", times[990]);
+}
