@@ -34,6 +34,7 @@ timing betrays it: the receipt came one usual wait after the second node got the
 | The round trip is not learned from an answer that carries a seal | 778 ms | 2,790 ms |
 | A censoring home is shunned for 4 minutes, not 1 | 778 ms | 2,319 ms |
 | A probe is never taken for the node that cured a delay | 778 ms | 2,256 ms |
+| A run of readings saved late counts as one late reading (found by the simulator) | 778 ms | 2,006 ms |
 
 The third row was a wrong guess corrected. I had put the 1,080 ms down to lost receipts, and was about to send every request twice. A trace of the
 slow readings showed repeats 800 ms apart instead of 80. When the first line of an answer is lost, the receipt arrives as the first line,
@@ -58,6 +59,6 @@ verified receipt, and 472 ms to the reading being in a watched node's log. So fa
 
 ## What is left
 
-With liars the p99.9 is 4.7 s: a sensor that draws several liars in a row pays an overdue timer for each. Asking more nodes at once would
+With liars the p99.9 is 4.1 s: a sensor that draws several liars in a row pays an overdue timer for each. Asking more nodes at once would
 shorten that, and would also multiply the load just when a slow valley can least bear it. A liar that delays each receipt by just under the
 timer, which is 1.8 s at most, keeps its sensors.
