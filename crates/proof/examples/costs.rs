@@ -62,12 +62,21 @@ fn votes(valley: &Valley) {
     let votes: Vec<_> = valley.nodes.iter().map(|node| node.sign_vote(&message)).collect();
     time("sign a vote", 999, 1, || valley.nodes[0].sign_vote(&message) == votes[0]);
     time("add a vote, in a sum of 32", 299, 32, || VoteSignature::sum(&votes[..32]).is_some());
-    for count in [1, 32, 500, 667, 750, 1000] {
-        let signers = Signers::of(NODES, (0..count).map(|id| NodeId((id * 7 % NODES) as u16)));
-        let parts: Vec<_> = signers.iter().map(|node| votes[node.index()]).collect();
-        let sum = VoteSignature::sum(&parts);
-        let check = || sum.is_some_and(|sum| valley.roster.check_votes(&signers, &message, &sum));
-        time(&format!("check a sum of {count} votes"), 299, 1, check);
+    // Each certificate has its own signers, drawn from the nodes that are up.
+    for (count, up) in [(1, 32), (32, 1000), (667, 1000), (667, 750), (667, 667)] {
+        let draw = |seed: u8| {
+            let mut nodes: Vec<_> = (0..up).map(NodeId).collect();
+            nodes.sort_by_cached_key(|node| merkle::leaf_hash(format!("{seed} {node}").as_bytes()));
+            let signers = Signers::of(NODES, nodes.into_iter().take(count));
+            let sum =
+                VoteSignature::sum(&signers.iter().map(|node| votes[node.index()]).collect::<Vec<_>>())?;
+            Some((signers, sum))
+        };
+        let sums: Vec<_> = (0..16).filter_map(draw).collect();
+        let mut sums = sums.iter().cycle();
+        let check =
+            || sums.next().is_some_and(|(signers, sum)| valley.roster.check_votes(signers, &message, sum));
+        time(&format!("check a sum of {count} votes, from {up} nodes"), 299, 1, check);
     }
     time("derive a link's secret", 999, 1, || {
         valley.nodes[0].shared_secret(&valley.roster, NodeId(1)) != [0; 32]

@@ -1,6 +1,6 @@
 //! Votes: BLS12-381 with 48-byte signatures, in the IETF's proof-of-possession scheme.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
 use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p2_affine};
@@ -69,13 +69,24 @@ pub(crate) fn is_possessed(key: &[u8; 96], proof: &[u8; 48]) -> bool {
 #[derive(Clone)]
 pub(crate) struct Voters {
     keys: Vec<PublicKey>,
-    total: AggregatePublicKey,
+    all: KeySum,
+    /// The last set of more than half. When nodes are down, one quorum is much like the next.
+    recent: Arc<Mutex<KeySum>>,
+}
+
+/// Some nodes, and the sum of their keys.
+#[derive(Clone)]
+struct KeySum {
+    signers: Signers,
+    key: AggregatePublicKey,
 }
 
 impl Voters {
     pub(crate) fn decode<'a>(keys: impl Iterator<Item = &'a [u8; 96]>) -> Option<Self> {
         let keys: Vec<_> = keys.map(|key| PublicKey::uncompress(key).ok()).collect::<Option<_>>()?;
-        (!keys.is_empty()).then(|| Self { total: keys.add(), keys })
+        let signers = Signers::of(keys.len(), (0..).map(NodeId).take(keys.len()));
+        let all = KeySum { signers, key: (!keys.is_empty()).then(|| keys.add())? };
+        Some(Self { keys, recent: Arc::new(Mutex::new(all.clone())), all })
     }
 
     pub(crate) fn check(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
@@ -93,24 +104,27 @@ impl Voters {
         pairing.as_fp12().final_exp() == blst_fp12::default()
     }
 
-    /// The sum of the signers' keys. A quorum is most of the valley, so it is quicker to take the
-    /// absent away from the total.
+    /// The sum of the signers' keys, reached from whichever known sum is the fewest keys away.
     fn key_of(&self, signers: &Signers) -> Option<PublicKey> {
-        let count = signers.count();
-        if count == 0 || !signers.fits(self.keys.len()) {
+        if !signers.fits(self.keys.len()) {
             return None;
         }
-        if 2 * count <= self.keys.len() {
-            let present: Vec<_> = signers.iter().map(|node| self.keys[node.index()]).collect();
-            return Some(present.add().to_public_key());
+        if 2 * signers.count() <= self.keys.len() {
+            return self.add_up(signers).map(|sum| sum.to_public_key());
         }
-        let keys = self.keys.iter().zip(0..);
-        let absent: Vec<_> =
-            keys.filter(|&(_, id)| !signers.contains(NodeId(id))).map(|(key, _)| *key).collect();
-        let mut sum = self.total;
-        if !absent.is_empty() {
-            sum.sub_aggregate(&absent.add());
-        }
-        Some(sum.to_public_key())
+        let mut recent = self.recent.lock().unwrap_or_else(PoisonError::into_inner);
+        let steps = [&self.all, &recent]
+            .map(|from| (from.key, signers.without(&from.signers), from.signers.without(signers)));
+        let (mut key, gained, lost) =
+            steps.into_iter().min_by_key(|(_, gained, lost)| gained.count() + lost.count())?;
+        self.add_up(&gained).inspect(|gained| key.add_aggregate(gained));
+        self.add_up(&lost).inspect(|lost| key.sub_aggregate(lost));
+        *recent = KeySum { signers: signers.clone(), key };
+        Some(key.to_public_key())
+    }
+
+    fn add_up(&self, signers: &Signers) -> Option<AggregatePublicKey> {
+        let keys: Vec<_> = signers.iter().map(|node| self.keys[node.index()]).collect();
+        (!keys.is_empty()).then(|| keys.add())
     }
 }

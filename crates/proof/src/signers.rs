@@ -64,6 +64,11 @@ impl Signers {
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
+    /// Its nodes that are not in a set from the same valley.
+    pub(crate) fn without(&self, other: &Self) -> Self {
+        Self(self.0.iter().zip(&other.0).map(|(ours, theirs)| ours & !theirs).collect())
+    }
+
     /// The bitmap.
     pub fn bytes(&self) -> &[u8] {
         &self.0
