@@ -1,0 +1,143 @@
+//! The least that [`Storage`](tidewatch_protocol::Storage) promises. What is pruned is gone at once, and
+//! all that is not synced is gone at a power cut, so no mistake hides behind a kind disk.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tidewatch_proof::merkle::{self, Frontier};
+use tidewatch_proof::{Entry, Hash, Round, Seal, SensorId};
+use tidewatch_protocol::{Journal, Log, Recovered};
+
+/// What survives a power cut.
+#[derive(Clone, Default)]
+pub struct Disk {
+    journal: Vec<(Round, Vec<u8>)>,
+    log: Entries,
+    is_lost: bool,
+    /// The power fails after this many more syncs, checkpoints and prunes.
+    pub fuse: Option<usize>,
+}
+
+#[derive(Clone, Default)]
+struct Entries {
+    entries: Vec<Entry>,
+    frontier: Frontier,
+    seal: Option<Seal>,
+}
+
+/// A disk as one life of a node sees it.
+pub(crate) struct Mounted {
+    disk: Arc<Mutex<Disk>>,
+    unsynced: Vec<(Round, Vec<u8>)>,
+    log: Entries,
+}
+
+impl Disk {
+    /// A disk that has been wiped.
+    pub fn lost() -> Self {
+        Self { is_lost: true, ..Self::default() }
+    }
+}
+
+impl Mounted {
+    pub(crate) fn new(disk: Arc<Mutex<Disk>>) -> (Self, Recovered) {
+        let Disk { journal, log, is_lost, .. } = lock(&disk).clone();
+        let records = journal.into_iter().map(|(_, record)| record).collect();
+        (
+            Self { disk, unsynced: Vec::new(), log },
+            if is_lost { Recovered::Lost } else { Recovered::Sound(records) },
+        )
+    }
+
+    fn persist(&self, change: impl FnOnce(&mut Disk)) -> io::Result<()> {
+        let mut disk = lock(&self.disk);
+        if let Some(fuse) = &mut disk.fuse {
+            *fuse = fuse.checked_sub(1).ok_or_else(|| io::Error::other("the power has failed"))?;
+        }
+        change(&mut disk);
+        Ok(())
+    }
+}
+
+impl Journal for Mounted {
+    fn record(&mut self, round: Round, record: &[u8]) -> io::Result<()> {
+        self.unsynced.push((round, record.to_vec()));
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        let records = std::mem::take(&mut self.unsynced);
+        self.persist(|disk| {
+            disk.is_lost &= records.is_empty();
+            disk.journal.extend(records);
+        })
+    }
+
+    fn prune(&mut self, round: Round) -> io::Result<()> {
+        self.persist(|disk| disk.journal.retain(|&(keep_until, _)| keep_until > round))
+    }
+}
+
+impl Log for Mounted {
+    fn frontier(&self) -> &Frontier {
+        &self.log.frontier
+    }
+
+    fn seal(&self) -> Option<&Seal> {
+        self.log.seal.as_ref()
+    }
+
+    fn last_number(&self, sensor: SensorId) -> u64 {
+        self.log.entries.iter().rfind(|entry| entry.sensor() == sensor).map_or(0, Entry::number)
+    }
+
+    fn append(&mut self, entries: &[Entry], leaves: &[Hash]) -> io::Result<()> {
+        self.log.entries.extend_from_slice(entries);
+        leaves.iter().for_each(|&leaf| self.log.frontier.push(leaf));
+        Ok(())
+    }
+
+    fn publish(&mut self, seal: Seal) -> io::Result<()> {
+        let frontier = &self.log.frontier;
+        assert_eq!(
+            (seal.head.size, seal.head.root),
+            (frontier.size(), frontier.root()),
+            "a seal of another log"
+        );
+        self.log.seal = Some(seal);
+        Ok(())
+    }
+
+    fn checkpoint(&mut self) -> io::Result<()> {
+        self.persist(|disk| disk.log = self.log.clone())
+    }
+
+    fn piece(&mut self, range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)> {
+        piece(&self.log.entries, range, size)
+    }
+
+    fn damage(&self) -> Option<Range<u64>> {
+        None
+    }
+
+    fn mend(&mut self, _: u64, _: &[Entry]) -> io::Result<()> {
+        Err(io::Error::other("nothing is damaged"))
+    }
+}
+
+/// Some entries of a log, and their proof in the tree of its first `size`.
+pub fn piece(log: &[Entry], range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)> {
+    let log = log.get(..usize::try_from(size).ok()?)?;
+    let part = |range: Range<u64>| log.get(range.start as usize..range.end as usize);
+    let proof = merkle::range_proof(range.clone(), size, |subtree| Some(root(part(subtree)?)))?;
+    Some((part(range)?.to_vec(), proof))
+}
+
+pub(crate) fn root(entries: &[Entry]) -> Hash {
+    merkle::root(&Vec::from_iter(entries.iter().map(Entry::leaf)))
+}
+
+pub(crate) fn lock(disk: &Mutex<Disk>) -> MutexGuard<'_, Disk> {
+    disk.lock().expect("only one thread uses a disk")
+}

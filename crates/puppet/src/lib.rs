@@ -1,0 +1,142 @@
+//! One real node whose peers, clock and disk are a script.
+//!
+//! A simulator finds what is likely. Some executions need one message at one instant, so they are
+//! written out here, in `tests/executions`; and a fuzzer writes scripts of its own. Whatever the
+//! script, a [`Puppet`] panics if its node sends what no node can read, or votes twice on one disk.
+
+mod disk;
+mod keys;
+mod peers;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tidewatch_proof::{Charter, Entry, NodeId};
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
+use tidewatch_protocol::{Engine, Machine, Refusal, Rejected, Setup, Status, Time};
+
+use self::disk::Mounted;
+pub use self::disk::{Disk, piece};
+pub use self::peers::{author, certificate, head, reading, shards, slot};
+
+/// The puppet's valley. Its quorum is five.
+pub const CHARTER: Charter =
+    Charter { network: [1; 32], epoch: 0, nodes: 7, sensors: 4, lanes: 2, pace_ms: 100 };
+
+/// A node on strings.
+pub struct Puppet {
+    /// Which node it is: one whose turn as an author comes only after three dismissals.
+    pub me: NodeId,
+    /// All that it has sent, and to whom. A script may clear this.
+    pub said: Vec<(NodeId, Message)>,
+    now: Time,
+    disk: Arc<Mutex<Disk>>,
+    /// `None` once the disk's fuse has blown.
+    node: Option<Machine>,
+    votes: BTreeMap<(Stage, Slot), Choice>,
+    starts: u8,
+}
+
+impl Puppet {
+    /// A node that has just started on this disk.
+    pub fn start(disk: Disk) -> Self {
+        let mut puppet = Self {
+            me: author(slot(1, 1), 3),
+            said: Vec::new(),
+            now: Time::ZERO,
+            disk: Arc::new(Mutex::new(disk)),
+            node: None,
+            votes: BTreeMap::new(),
+            starts: 0,
+        };
+        puppet.power_cut();
+        puppet
+    }
+
+    /// Cuts the power, and starts the node again.
+    pub fn power_cut(&mut self) {
+        self.disk().fuse = None;
+        self.starts = self.starts.wrapping_add(1);
+        let (keys, entropy) = (Arc::new(keys::Credulous), [self.starts; 32]);
+        let setup = Setup { charter: CHARTER, me: self.me, keys, entropy, trust_lost_journal: false };
+        let (storage, recovered) = Mounted::new(self.disk.clone());
+        let node = Machine::start(setup, Box::new(storage), recovered, self.now);
+        self.node = Some(node.expect("a node can read its own journal"));
+        self.said.clear();
+        self.step();
+    }
+
+    /// What would survive a power cut.
+    pub fn disk(&self) -> MutexGuard<'_, Disk> {
+        disk::lock(&self.disk)
+    }
+
+    /// Whether the node still has power.
+    pub fn is_running(&self) -> bool {
+        self.node.is_some()
+    }
+
+    /// Hands the node a payload, and steps it.
+    pub fn receive(&mut self, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
+        let outcome = self.node.as_mut().map_or(Ok(()), |node| node.receive(self.now, from, payload));
+        self.step();
+        outcome
+    }
+
+    /// The same for one message.
+    pub fn hear(&mut self, from: NodeId, message: &Message) -> Result<(), Rejected> {
+        self.receive(from, &message.encode())
+    }
+
+    /// Hands the node a client's entry, and steps it.
+    pub fn submit(&mut self, entry: Entry) -> Result<(), Refusal> {
+        let outcome = self.node.as_mut().map_or(Err(Refusal::NotReady), |node| node.submit(self.now, entry));
+        self.step();
+        outcome
+    }
+
+    /// Lets time pass with no input.
+    pub fn wait_ms(&mut self, ms: u64) {
+        let end = self.now + Time::from_millis(ms);
+        while self.now < end {
+            let deadline = self.node.as_ref().map_or(end, Machine::deadline);
+            self.now = deadline.max(self.now + Time::from_millis(1)).min(end);
+            self.step();
+        }
+    }
+
+    /// The running node's picture of itself.
+    pub fn status(&self) -> Status {
+        self.node.as_ref().expect("the node has power").status(self.now)
+    }
+
+    /// The vote that it has sent in a slot, in any of its lives.
+    pub fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
+        self.votes.get(&(stage, slot)).copied()
+    }
+
+    /// Whether it has sent a vote for this statement.
+    pub fn has_signed(&self, statement: &Statement) -> bool {
+        self.said
+            .iter()
+            .any(|(_, message)| matches!(message, Message::Vote(signed, _) if signed == statement))
+    }
+
+    fn step(&mut self) {
+        let mut wire = Vec::new();
+        self.node.take_if(|node| node.step(self.now, &mut wire).is_err());
+        for (to, payload) in wire {
+            assert!(to != self.me && to.index() < CHARTER.nodes, "a datagram for node {to}");
+            for message in Message::decode_all(&payload).expect("a node sends what nodes can read") {
+                if let Message::Vote(Statement::Slots { stage, round, choices }, _) = &message {
+                    for &(lane, choice) in choices {
+                        let first = *self.votes.entry((*stage, slot(*round, lane))).or_insert(choice);
+                        assert_eq!(first, choice, "two {stage:?} votes in round {round}, lane {lane}");
+                    }
+                }
+                self.said.push((to, message));
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! False readings, edges, certificates and history.
+
+use tidewatch_proof::Entry;
+use tidewatch_protocol::Rejected;
+use tidewatch_protocol::message::{Fragment, Message};
+use tidewatch_protocol::order::{Edges, OVERLAP};
+use tidewatch_protocol::vertex::Body;
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{CHARTER, Puppet, certificate, head, piece, reading, slot};
+
+use crate::{JOINED, NEXT};
+
+#[test]
+fn a_vertex_with_one_forged_reading_is_echoed_nil() {
+    let mut node = Puppet::serving(JOINED);
+    let forged = Entry::new(&reading(1, 1).payload(), [1; 64]).unwrap();
+    assert_eq!(echo_of(&mut node, Puppet::body(NEXT, &[reading(0, 1), forged, reading(2, 1)])), Some(None));
+}
+
+/// A node that is not sealed as far would take this vertex as an anchor, and skip a committed slot.
+#[test]
+fn a_false_omission_is_echoed_nil_though_the_checker_has_sealed_the_round() {
+    let with_links = |links| {
+        let body = Body { edges: Edges { base: NEXT - OVERLAP - 1, links }, ..Puppet::body(NEXT, &[]) };
+        echo_of(&mut Puppet::serving(JOINED), body).unwrap()
+    };
+    assert!(with_links(Some((NEXT - OVERLAP, 0b11))).is_some());
+    assert!(with_links(None).is_none());
+}
+
+#[test]
+fn true_votes_one_short_of_a_quorum_are_no_certificate() {
+    let mut node = Puppet::serving(JOINED);
+    let peers = node.peers();
+    let short = certificate(Statement::Seal(head(NEXT, &[])), &peers[..4]);
+    assert_eq!(node.hear(peers[0], &short), Err(Rejected::Forged));
+    assert_eq!(node.status().sealed_round, JOINED);
+}
+
+#[test]
+fn false_history_is_refused_and_the_true_one_fetched_elsewhere() {
+    let mut node = Puppet::serving(JOINED);
+    let (log, lie) = ([reading(0, 1), reading(1, 1)], [reading(0, 1), reading(2, 1)]);
+    node.certify(Statement::Seal(head(1000, &log)));
+    for (served, outcome, size) in [(lie, Err(Rejected::Forged), 0), (log, Ok(()), 2)] {
+        node.said.clear();
+        node.wait_ms(1000);
+        let asked = node.said.iter().rev().find_map(|(peer, message)| match message {
+            Message::Fetch(span, _) => Some((*peer, *span)),
+            _ => None,
+        });
+        let (peer, span) = asked.unwrap();
+        let bytes = borsh::to_vec(&piece(&served, span.start..span.end, span.size).unwrap()).unwrap();
+        assert_eq!(
+            node.hear(peer, &Message::Fragment(Fragment { span, index: 0, count: 1, bytes })),
+            outcome
+        );
+        assert_eq!(node.status().log_size, size);
+    }
+}
+
+/// The node's echo for a vertex in the next round, once it has had time to make up its mind.
+fn echo_of(node: &mut Puppet, body: Body) -> Option<Option<[u8; 32]>> {
+    node.wait_ms(CHARTER.pace_ms.into());
+    node.propose((slot(NEXT, 0), 0), body);
+    node.wait_ms(node.status().patience.lapsed_ms);
+    node.vote(Stage::Echo, slot(NEXT, 0))
+}

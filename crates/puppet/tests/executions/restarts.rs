@@ -1,0 +1,138 @@
+//! Power cuts, lost journals and old disks.
+
+use tidewatch_protocol::Phase;
+use tidewatch_protocol::message::{Message, Probe};
+use tidewatch_protocol::order::{Known, OVERLAP};
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, reading, slot};
+
+use crate::{JOINED, NEXT};
+
+/// Far longer than any node waits before it lifts a fence or votes nil.
+const STALL_MS: u64 = 30_000;
+
+/// An author that shows another vertex after each power cut would get two certified.
+#[test]
+fn a_vote_outlives_a_power_cut() {
+    let mut node = Puppet::serving(JOINED);
+    node.wait_ms(CHARTER.pace_ms.into());
+    let first = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(0, 1)]));
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(first)));
+
+    node.power_cut();
+    node.welcome(JOINED);
+    node.certify(Statement::Seal(head(JOINED, &[])));
+    node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(1, 1)]));
+    node.wait_ms(STALL_MS);
+    let again = Statement::Slots { stage: Stage::Echo, round: NEXT, choices: vec![(0, Some(first))] };
+    assert!(node.has_signed(&again));
+}
+
+/// If every node dropped the vertex before its log held the reading, one blackout would lose it.
+#[test]
+fn a_saved_reading_outlives_a_power_cut_at_any_point_of_pruning() {
+    let log = [reading(0, 1)];
+    let rounds = NEXT + 1..NEXT + 100;
+    for fuse in 0.. {
+        let mut node = Puppet::serving(JOINED);
+        node.seal_round(NEXT, &[], &log);
+        node.disk().fuse = Some(fuse);
+        rounds.clone().for_each(|round| node.seal_round(round, &log, &[]));
+        let was_cut = !node.is_running();
+
+        node.power_cut();
+        node.certify(Statement::Seal(head(NEXT, &log)));
+        assert_eq!(node.status().log_size, 1, "after {fuse} operations");
+        if !was_cut {
+            break;
+        }
+    }
+}
+
+/// Every later vertex must show them. If a blackout lost all copies, none could be written.
+#[test]
+fn the_certificates_behind_a_vote_outlive_a_blackout() {
+    let mut node = Puppet::serving(JOINED);
+    for round in NEXT..NEXT + OVERLAP {
+        (0..CHARTER.lanes).for_each(|lane| node.certify_slot(Stage::Ready, slot(round, lane), None));
+    }
+    while node.vote(Stage::Echo, slot(NEXT + OVERLAP, 0)).is_none() {
+        node.wait_ms(1);
+    }
+
+    node.power_cut();
+    let (peers, known) = (node.peers(), vec![Known::default()]);
+    let probe = Probe { nonce: 0, sealed: JOINED, terms: vec![0, 0], from: NEXT, known };
+    node.hear(peers[0], &Message::Probe(probe)).unwrap();
+    for lane in 0..CHARTER.lanes {
+        let passed = Statement::Slots { stage: Stage::Ready, round: NEXT, choices: vec![(lane, None)] };
+        assert!(node.said.contains(&(peers[0], certificate(passed, &peers[..CHARTER.quorum()]))));
+    }
+}
+
+/// After a blackout all are fenced, and nobody else could bring the seal past the fence.
+#[test]
+fn a_sound_node_lifts_its_fence_when_the_valley_stalls() {
+    let mut node = Puppet::start(Disk::default());
+    node.welcome(0);
+    node.wait_ms(STALL_MS);
+    assert_eq!(node.vote(Stage::Echo, slot(1, 0)), Some(None));
+}
+
+/// A liar can make the valley stall, and then has a second vote from the wiped node for a fork.
+#[test]
+fn a_wiped_node_keeps_its_fence_however_long_the_valley_stalls() {
+    let mut node = Puppet::start(Disk::lost());
+    node.welcome(0);
+    assert_fenced(&mut node);
+}
+
+/// By its second start the new journal looks sound, though it lacks the votes from before the wipe.
+#[test]
+fn a_wiped_node_keeps_its_fence_through_a_second_crash() {
+    for is_answered_first in [false, true] {
+        let mut node = Puppet::start(Disk::lost());
+        if is_answered_first {
+            node.welcome(0);
+        }
+        node.power_cut();
+        node.welcome(0);
+        assert_fenced(&mut node);
+    }
+}
+
+/// A quorum that counts the node itself, or others that have forgotten, may hold no correct witness.
+#[test]
+fn a_wiped_node_needs_a_quorum_of_other_nodes_that_remember() {
+    let mut node = Puppet::start(Disk::lost());
+    let peers = node.peers();
+    let (few, rest) = peers.split_at(CHARTER.quorum() - 1);
+    node.answer(few, 0, true);
+    node.answer(rest, 0, false);
+    assert_eq!(node.status().phase, Phase::Asking);
+    node.answer(&rest[..1], 0, true);
+    assert_ne!(node.status().phase, Phase::Asking);
+}
+
+/// A node back with an old disk would vote again in a slot where its first vote is already counted.
+#[test]
+fn a_node_that_is_shown_a_forgotten_vote_gives_up_its_journal() {
+    let mut node = Puppet::start(Disk::default());
+    let signers = [&node.peers()[1..CHARTER.quorum()], &[node.me]].concat();
+    let forgotten = Statement::Slots { stage: Stage::Echo, round: 1, choices: vec![(0, Some([9; 32]))] };
+    node.hear(signers[0], &certificate(forgotten, &signers)).unwrap();
+    node.wait_ms(1);
+    node.welcome(0);
+    assert_fenced(&mut node);
+}
+
+fn assert_fenced(node: &mut Puppet) {
+    assert_eq!(node.status().phase, Phase::Rejoining);
+    node.propose((slot(1, 0), 0), Puppet::body(1, &[reading(0, 1)]));
+    node.wait_ms(STALL_MS);
+    assert!(
+        !node.said.iter().any(|(_, message)| matches!(message, Message::Vote(Statement::Slots { .. }, _)))
+    );
+    assert!(node.status().journal_lost);
+}

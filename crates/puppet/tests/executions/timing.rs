@@ -1,0 +1,51 @@
+//! Liars that break no rule, and only slow the valley down.
+
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::OVERLAP;
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{CHARTER, Puppet, head, slot};
+
+use crate::{JOINED, NEXT};
+
+/// With one round at a time, a late author would add its whole delay to every round.
+#[test]
+fn later_rounds_start_while_one_is_still_open() {
+    let mut node = Puppet::serving(JOINED);
+    node.wait_ms(20 * u64::from(CHARTER.pace_ms));
+    assert_eq!(node.status().round, JOINED + OVERLAP);
+}
+
+/// Whoever can make one lane fail could otherwise make every wait as long as it likes.
+#[test]
+fn a_lane_that_keeps_failing_does_not_lengthen_the_waits() {
+    let mut node = Puppet::serving(JOINED);
+    let before = node.status().patience;
+    for round in NEXT..NEXT + 100 {
+        node.wait_ms(CHARTER.pace_ms.into());
+        let digest = node.propose((slot(round, 0), 0), Puppet::body(round, &[]));
+        node.certify_slot(Stage::Ready, slot(round, 0), Some(digest));
+        node.certify_slot(Stage::Echo, slot(round, 1), None);
+        node.certify(Statement::Seal(head(round, &[])));
+    }
+    assert_eq!(node.status().patience, before);
+}
+
+/// A third of the valley is often most of a small sample, and each wait is a multiple of the round trip.
+#[test]
+fn late_replies_to_probes_do_not_lengthen_the_waits() {
+    let mut node = Puppet::serving(JOINED);
+    let (prompt, mut held) = (node.peers()[..2].to_vec(), Vec::new());
+    node.said.clear();
+    for tick in 1..=1000 {
+        node.wait_ms(10);
+        for (peer, message) in std::mem::take(&mut node.said) {
+            if let Message::Probe(probe) = message {
+                held.push((tick + if prompt.contains(&peer) { 1 } else { 300 }, peer, probe.nonce));
+            }
+        }
+        for (_, peer, nonce) in held.iter().filter(|(due, ..)| *due == tick) {
+            node.hear(*peer, &Message::Probed(*nonce)).unwrap();
+        }
+    }
+    assert!(node.status().round_trip_ms < 200.0, "{} ms", node.status().round_trip_ms);
+}
