@@ -78,7 +78,9 @@ impl Timers {
         self.samples.push_front((peer, round_trip));
         let mut sorted: Vec<_> = self.samples.iter().map(|&(_, round_trip)| round_trip).collect();
         sorted.sort_unstable();
-        self.round_trip = sorted[(sorted.len() - 1) / 2];
+        // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
+        let quick = sorted.get(1).unwrap_or(&sorted[0]);
+        self.round_trip = sorted[(sorted.len() - 1) / 2].min(*quick * 3 + Time::from_millis(10));
     }
 
     /// Notes that a round closed. An outage closes none, so it does not lengthen the waits.
