@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::order::{Edges, Known, View};
-use crate::vertex::Vertex;
+use crate::vertex::{Header, Vertex};
 use crate::vote::{Certificate, Choice, Digest, Lane, Slot, Statement, Term};
 
 /// Certificates and checked vertices. It only gains knowledge, apart from pruning behind the seal.
@@ -130,6 +130,11 @@ impl Dag {
         &self.terms
     }
 
+    /// Whether a header is of its lane's present term. Any other may be a decoy that nobody will echo.
+    pub(crate) fn is_in_office(&self, header: &Header) -> bool {
+        header.term == self.term(header.slot.lane)
+    }
+
     /// The certificate that ended the lane's last term.
     pub(crate) fn dismissal(&self, lane: Lane) -> Option<&Certificate> {
         self.dismissals[usize::from(lane)].as_ref()
@@ -198,7 +203,9 @@ impl Dag {
         }
         match self.certified(slot) {
             Some(_) => self.certified_vertex(slot),
-            None => self.vertices(slot).next().map(|(_, vertex)| vertex),
+            None => {
+                self.vertices(slot).map(|(_, vertex)| vertex).find(|held| self.is_in_office(held.header()))
+            }
         }
     }
 

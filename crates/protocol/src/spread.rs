@@ -125,9 +125,15 @@ impl Spread {
         Ok(())
     }
 
-    pub(crate) fn on_want(&mut self, cx: &mut Context, from: NodeId, want: Want) -> Result<(), Rejected> {
-        let mut held = self.slots.get(&want.slot).into_iter().flat_map(|arrival| &arrival.assemblies);
-        let Some(assembly) = held.rfind(|held| want.digest.is_none_or(|digest| digest == held.digest)) else {
+    pub(crate) fn on_want(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        from: NodeId,
+        want: Want,
+    ) -> Result<(), Rejected> {
+        let Some(assembly) = self.slots.get(&want.slot).and_then(|arrival| arrival.find(dag, want.digest))
+        else {
             return Ok(());
         };
         self.repair.admit(from, cx.now)?;
@@ -186,7 +192,7 @@ impl Spread {
             if is_moot || !is_expected && !self.slots.contains_key(&slot) {
                 continue;
             }
-            repairs += usize::from(self.slots.entry(slot).or_default().ask(cx, slot, certified, is_expected));
+            repairs += usize::from(self.slots.entry(slot).or_default().ask(cx, dag, slot, is_expected));
             if repairs == REPAIR_SLOTS_MAX {
                 break;
             }
@@ -252,11 +258,17 @@ impl Arrival {
         Ok(self.assemblies.last_mut())
     }
 
+    /// The assembly with this digest, or with none given, that of the author in office.
+    fn find(&self, dag: &Dag, digest: Choice) -> Option<&Assembly> {
+        let is_it =
+            |held: &&Assembly| digest.map_or(dag.is_in_office(&held.signed.header), |it| it == held.digest);
+        self.assemblies.iter().find(is_it)
+    }
+
     /// Asks peers for shards once they have stopped coming. Returns whether any are missing.
-    fn ask(&mut self, cx: &mut Context, slot: Slot, certified: Choice, is_expected: bool) -> bool {
-        let retry = cx.timers.retry();
-        let assembly =
-            self.assemblies.iter().rfind(|held| certified.is_none_or(|digest| digest == held.digest));
+    fn ask(&mut self, cx: &mut Context, dag: &Dag, slot: Slot, is_expected: bool) -> bool {
+        let (retry, certified) = (cx.timers.retry(), dag.certified(slot));
+        let assembly = self.find(dag, certified);
         let (quiet_at, missing) = match assembly {
             Some(held) => {
                 let Some((missing, _)) = held.shortfall() else { return false };

@@ -23,7 +23,7 @@ impl Machine {
             Message::Shard(hop, signed, shard) => {
                 self.spread.on_shard(cx, (dag, window), from, (hop, signed, shard))?
             }
-            Message::Want(want) => self.spread.on_want(cx, from, want)?,
+            Message::Want(want) => self.spread.on_want(cx, dag, from, want)?,
             Message::Offer(entries) if self.is_author_of(entered + 1) => {
                 self.author.on_offer(
                     &mut self.cx,
