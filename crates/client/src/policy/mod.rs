@@ -29,6 +29,8 @@ use crate::api::{Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
 
 /// The most entries that a submitter holds. More are refused with [`Full`].
 pub const UNSAVED_MAX: usize = 65_536;
+/// The most entries on their way through one node. A backlog drains by this many for each wait for a receipt.
+const IN_FLIGHT_MAX: usize = 4 * RUN_ENTRIES_MAX;
 /// The most nodes in use at once. A further one replaces the oldest but the sensor's own.
 const ROUTES_MAX: usize = 3;
 /// Nodes added for an overdue receipt before the sensor supposes that there is no quorum, and slows down.
@@ -122,7 +124,7 @@ pub enum Trouble {
 ///
 /// After every input, and at [`Submitter::deadline`], call [`Submitter::poll`] until it returns `None`.
 pub struct Submitter {
-    /// Unsettled entries by order of arrival. Only the first run of them is in flight.
+    /// Unsettled entries by order of arrival. Only the first few runs of them are in flight.
     unsaved: BTreeMap<Place, Entry>,
     pushed: u64,
     routes: Vec<Route>,
@@ -313,9 +315,11 @@ impl Submitter {
         let patience =
             if self.silences > SILENCES_EAGER { route::REPEAT_MAX } else { self.round_trip.limit() };
         for route in &mut self.routes {
-            // A backlog goes in large runs, not in a trickle as each receipt makes room.
-            let trickle = self.unsaved.len() > RUN_ENTRIES_MAX && route.in_flight() > RUN_ENTRIES_MAX / 2;
-            let window = self.unsaved.keys().take(if trickle { route.in_flight() } else { RUN_ENTRIES_MAX });
+            // A backlog goes in large runs, not in a trickle as each receipt makes room. Each run waits
+            // until the node has taken the last, so that none overtakes another.
+            let room = (route.taken_count() + RUN_ENTRIES_MAX).min(IN_FLIGHT_MAX);
+            let trickle = self.unsaved.len() > room && route.in_flight() + RUN_ENTRIES_MAX / 2 > room;
+            let window = self.unsaved.keys().take(if trickle { route.in_flight() } else { room });
             let places = route.take_due(now, window.copied(), patience);
             if places.is_empty() {
                 continue;
@@ -325,13 +329,21 @@ impl Submitter {
                 self.trouble = Some(Trouble::Silent(route.node));
                 self.choice.failed(now, route.node);
             }
-            let entries: Vec<_> = places.iter().map(|place| (*place, self.unsaved[place].clone())).collect();
-            self.requests += 1;
-            let id = RequestId(self.requests);
-            let run = entries.iter().map(|(_, entry)| entry.clone()).collect();
-            self.actions.push_back(Action::Send(Request { id, to: route.node, entries: run, wait: WAIT }));
-            let expires = now + WAIT + LINGER;
-            self.open.insert(id, Open { to: route.node, entries, sent: now, expires, waiting: None });
+            for places in places.chunks(RUN_ENTRIES_MAX) {
+                let entries: Vec<_> =
+                    places.iter().map(|place| (*place, self.unsaved[place].clone())).collect();
+                self.requests += 1;
+                let id = RequestId(self.requests);
+                let run = entries.iter().map(|(_, entry)| entry.clone()).collect();
+                self.actions.push_back(Action::Send(Request {
+                    id,
+                    to: route.node,
+                    entries: run,
+                    wait: WAIT,
+                }));
+                let expires = now + WAIT + LINGER;
+                self.open.insert(id, Open { to: route.node, entries, sent: now, expires, waiting: None });
+            }
         }
         while self.open.len() > OPEN_MAX {
             self.actions.extend(self.open.pop_first().map(|(id, _)| Action::Cancel(id)));

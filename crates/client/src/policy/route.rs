@@ -102,6 +102,11 @@ impl Route {
         self.sent.len()
     }
 
+    /// The entries in flight that the node has acknowledged.
+    pub(super) fn taken_count(&self) -> usize {
+        self.sent.values().filter(|sent| sent.taken).count()
+    }
+
     pub(super) fn first_sent(&self, place: Place) -> Option<Duration> {
         self.sent.get(&place).map(|sent| sent.first)
     }
