@@ -398,7 +398,7 @@ impl Submitter {
     /// way of another node, and hands over a true receipt. What gives it away is the timing.
     fn credit(&mut self, now: Duration, node: NodeId, place: Place) {
         let age = |route: &Route| route.first_sent(place).map(|sent| now.saturating_sub(sent));
-        let typical = self.latency.typical();
+        let (soonest, typical) = (self.latency.soonest(), self.latency.typical());
         let current = self.routes.iter().find(|route| route.node == self.choice.current());
         // What was in flight when a late entry was saved came with that one, and says nothing more.
         let sent = current.and_then(|route| route.first_sent(place));
@@ -407,7 +407,7 @@ impl Submitter {
         }
         let suspect = self.hedged.1 > 0 && current.is_some_and(|route| route.has_taken(place));
         let cure = self.routes.iter().rev().find(|route| {
-            let timely = age(route).is_some_and(|age| typical / 2 <= age && age <= typical * 3);
+            let timely = age(route).is_some_and(|age| soonest <= age && age <= typical * 3);
             let added = route.node != self.choice.current() && !route.is_probe();
             suspect && timely && added && route.has_taken(place)
         });

@@ -99,6 +99,20 @@ fn a_censor_is_found_out_by_a_sensor_that_has_many_readings_in_flight() {
 }
 
 #[test]
+fn a_censor_is_found_out_after_a_slow_spell_too() {
+    let mut world = World::new(1);
+    for seal_ms in (600..1_700).step_by(50) {
+        world.seal_ms = seal_ms..seal_ms + 1;
+        world.report(2, 2_000);
+    }
+    assert_eq!(world.submitter.node(), HOME);
+    (world.seal_ms, world.acts[HOME.index()]) = (450..700, Act::Censors);
+    world.report(10, 3_000);
+    let waits = world.waits();
+    assert!(waits.iter().rev().take(5).all(|wait| *wait < ms(770)), "{waits:?}");
+}
+
+#[test]
 fn a_new_node_gets_the_whole_unsaved_run() {
     let mut world = World::new(1);
     world.acts[HOME.index()] = Act::Swallows;
