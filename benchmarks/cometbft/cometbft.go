@@ -35,6 +35,9 @@ type tuning struct {
 
 func bestTuning(t trial) tuning {
 	best := tuning{Degree: 4, CommitMs: 1, GossipMs: 2, FlushMs: 1, RetransmitMs: 1, Threads: 4, GCPercent: 400}
+	if t.Nodes < 16 {
+		best.Degree = 8
+	}
 	if t.Nodes >= 64 {
 		best.GossipMs, best.FlushMs, best.Threads = 25, 10, 2
 	}
