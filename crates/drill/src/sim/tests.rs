@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use super::swarm::Trial;
 use super::*;
-use crate::scenario::{Effect, Overrides};
+use crate::scenario::{Choice, Effect, Overrides};
 
 fn scenario(nodes: usize, seconds: u32, rest: &str) -> Scenario {
     let text = format!("name = 't'\nnodes = {nodes}\nseconds = {seconds}\n{rest}");
@@ -117,4 +117,22 @@ fn black_out(world: &mut World, next_cut: Option<u64>) {
         host.start(now, post);
     }
     world.touch();
+}
+
+#[test]
+fn one_liar_more_than_f_can_fork_the_log_and_the_checker_sees_it() {
+    let forks = |liars| {
+        let mut scenario = scenario(
+            4,
+            4,
+            "load = { sensors = 8, period_ms = 200 }\nliars = [{ nodes = 1, act = ['equivocate'] }]",
+        );
+        scenario.liars[0].nodes = Choice::Count(liars);
+        (1..=6).any(|seed| {
+            let mut world = World::new(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
+            while world.load_time() < scenario.duration() && world.advance() {}
+            world.finish().report.violations.iter().any(|violation| violation.ends_with("has two seals"))
+        })
+    };
+    assert_eq!((forks(1), forks(2)), (false, true));
 }

@@ -199,10 +199,7 @@ impl World {
                     // A seal keeps such a quarrel from readers, so it would show nowhere else.
                     Evidence::Ordered(head) if *self.ordered.entry(head.round).or_insert(head) == head => {}
                     Evidence::Ordered(Head { round, .. }) => {
-                        checker.violation(
-                            Promise::OneOrder,
-                            format!("correct nodes vote for two logs in round {round}"),
-                        );
+                        checker.failure(format!("correct nodes vote for two logs in round {round}"));
                     }
                     Evidence::Sealed(at, seal) => checker.sealed(post.me, at, &seal),
                     Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
