@@ -20,7 +20,8 @@ impl FolderDisk {
     /// Makes the folder if need be, and locks it: two processes on one journal would vote twice.
     pub fn open(path: &Path) -> io::Result<Self> {
         make_durably(path).map_err(|error| about(path, &error))?;
-        let disk = Self { writable: true, ..Self::read_only(path)? };
+        let mut disk = Self::read_only(path)?;
+        disk.writable = true;
         match disk.folder.try_lock() {
             Ok(()) => Ok(disk),
             Err(TryLockError::Error(error)) => Err(about(path, &error)),
@@ -40,6 +41,13 @@ impl FolderDisk {
     fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.path.join(name);
         Ok(Arc::new(OpenOptions::new().read(true).write(self.writable).create(create).open(path)?))
+    }
+}
+
+impl Drop for FolderDisk {
+    /// Closing is not enough: a process that another thread is just starting shares the lock until it runs.
+    fn drop(&mut self) {
+        let _ = self.folder.unlock();
     }
 }
 
@@ -109,4 +117,18 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 fn about(path: &Path, error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("cannot open the folder {}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lock_ends_with_the_disk_though_a_child_shares_it() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let disk = FolderDisk::open(folder.path()).unwrap();
+        let _inherited = disk.folder.try_clone().unwrap();
+        drop(disk);
+        FolderDisk::open(folder.path()).unwrap();
+    }
 }
