@@ -19,9 +19,9 @@ pub enum Error {
         /// What is wrong with it.
         problem: String,
     },
-    /// A secret cannot be read or written.
+    /// The same, from a part that names the file itself.
     #[error("{0}")]
-    Secret(io::Error),
+    Named(io::Error),
     /// A roster cannot be made of these parts.
     #[error(transparent)]
     Roster(#[from] tidewatch_proof::Error),

@@ -49,10 +49,10 @@ impl PublicPart {
 pub fn seed_at(secret: &Path) -> Result<[u8; 32]> {
     if !secret.exists() {
         let folder = secret.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-        let file = secret_file::create(secret, &rand::random()).map_err(Error::Secret)?;
+        let file = secret_file::create(secret, &rand::random()).map_err(Error::Named)?;
         file.sync_all().and_then(|()| fs::File::open(folder)?.sync_all()).map_err(Error::file(secret))?;
     }
-    secret_file::read(secret).map_err(Error::Secret)
+    secret_file::read(secret).map_err(Error::Named)
 }
 
 /// Puts public parts together, not yet checked. Ids go downstream, whatever the order of the files.
@@ -84,6 +84,6 @@ pub fn first_boot(node: &Node) -> Result<()> {
 }
 
 pub(crate) fn first_journal(roster: &Roster, id: NodeId, data: &Path) -> Result<()> {
-    let disk = FolderDisk::open(data).map_err(Error::file(data))?;
+    let disk = FolderDisk::open(data).map_err(Error::Named)?;
     Store::create(disk, &roster.charter(), id).map(drop).map_err(Error::file(data))
 }

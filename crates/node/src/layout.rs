@@ -5,6 +5,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
 
 use tidewatch_proof::{NodeId, NodeSecret, Roster, SensorId, SensorSecret, Valley, secret_file};
 
@@ -67,7 +68,7 @@ impl Layout {
         let folder = self.node(id);
         let config = Config { roster: "../roster.toml".into(), ..Config::new(http) };
         fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
-        secret_file::create(&folder.join(&config.secret), &secret.seed()).map_err(Error::Secret)?;
+        secret_file::create(&folder.join(&config.secret), &secret.seed()).map_err(Error::Named)?;
         config.save(&self.config(id))?;
         install::first_journal(roster, id, &self.data(id))
     }
@@ -75,7 +76,7 @@ impl Layout {
     /// Writes a sensor's secret.
     pub fn write_sensor(&self, id: SensorId, secret: &SensorSecret) -> Result<()> {
         fs::create_dir_all(self.sensors()).map_err(Error::file(&self.sensors()))?;
-        secret_file::create(&self.sensor_secret(id), &secret.seed()).map(drop).map_err(Error::Secret)
+        secret_file::create(&self.sensor_secret(id), &secret.seed()).map(drop).map_err(Error::Named)
     }
 
     /// Writes everything. Each node's API listens where the roster says, if that is a plain address.
@@ -95,8 +96,11 @@ impl Layout {
 
 /// Loopback addresses that are free just now, for both UDP and TCP.
 pub fn free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
-    // From a random start, so that two callers at once are unlikely to be given the same ports.
-    let start = rand::random_range(PORTS);
+    // A port that was given out is still free until its node binds it. So each call goes on from where
+    // the last one ended, and each process starts at random.
+    static LAST: Mutex<Option<u16>> = Mutex::new(None);
+    let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
+    let start = last.map_or_else(|| rand::random_range(PORTS), |last| last + 1);
     let addresses: Vec<_> = (start..PORTS.end)
         .chain(PORTS.start..start)
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
@@ -106,5 +110,6 @@ pub fn free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
     if addresses.len() < count {
         return Err(io::Error::new(io::ErrorKind::AddrInUse, format!("there are not {count} free ports")));
     }
+    *last = addresses.last().map(SocketAddr::port);
     Ok(addresses)
 }

@@ -1,8 +1,10 @@
 //! Putting a node together from its parts, and running it.
 
-use std::net::TcpListener;
+use std::io;
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewatch_proof::{NodeId, NodeSecret, Roster, secret_file};
@@ -13,6 +15,8 @@ use tracing::{info, warn};
 use crate::bridge::Bridge;
 use crate::driver::Driver;
 use crate::{Clock, Config, Error, Result, Stop, Transport, Udp, http};
+
+const LISTEN_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A node that knows who it is, and has opened nothing yet.
 ///
@@ -56,7 +60,7 @@ impl Node {
     /// Reads a config file, and the secret and the roster that it names.
     pub fn load(config: &Path) -> Result<Self> {
         let config = Config::load(config)?;
-        let secret = NodeSecret::from_seed(secret_file::read(&config.secret).map_err(Error::Secret)?);
+        let secret = NodeSecret::from_seed(secret_file::read(&config.secret).map_err(Error::Named)?);
         let roster = Roster::load_remembering(&config.roster, &memo_path(&config.roster))
             .map_err(Error::file(&config.roster))?;
         Self::new(config, Arc::new(roster), secret)
@@ -73,12 +77,12 @@ impl Node {
     pub fn bind(&self) -> Result<Udp> {
         let peers: Vec<_> = self.roster.nodes().iter().map(|node| node.udp).collect();
         let address = self.config.udp.unwrap_or(peers[self.me.index()]);
-        Udp::bind(address, peers).map_err(|cause| Error::Listen { key: "udp", address, cause })
+        listen("udp", address, || Udp::bind(address, peers.clone()))
     }
 
     /// Opens and locks its data folder.
     pub fn disk(&self) -> Result<FolderDisk> {
-        FolderDisk::open(&self.config.data).map_err(Error::file(&self.config.data))
+        FolderDisk::open(&self.config.data).map_err(Error::Named)
     }
 
     /// What its engine is given at the start.
@@ -112,8 +116,7 @@ impl Node {
     pub fn run(self, parts: Parts) -> Result<()> {
         allow_all_descriptors();
         let address = self.config.http;
-        let listener =
-            TcpListener::bind(address).map_err(|cause| Error::Listen { key: "http", address, cause })?;
+        let listener = listen("http", address, || TcpListener::bind(address))?;
         let http = http::spawn(&self, listener, parts.log.clone(), parts.routes).map_err(Error::System)?;
 
         info!("Node {} of {} has started, with its API at http://{address}", self.me, self.roster.name());
@@ -143,6 +146,19 @@ impl Parts {
 /// Where it is noted that a roster's keys have been checked: beside the roster, and so as well guarded.
 pub(crate) fn memo_path(roster: &Path) -> PathBuf {
     roster.with_extension("checked")
+}
+
+/// An address that is in use gets a moment to come free: whoever had it last may still be on the way out.
+fn listen<T>(key: &'static str, address: SocketAddr, bind: impl Fn() -> io::Result<T>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        match bind() {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && start.elapsed() < LISTEN_PATIENCE => {
+                std::thread::sleep(LISTEN_PATIENCE / 40);
+            }
+            bound => return bound.map_err(|cause| Error::Listen { key, address, cause }),
+        }
+    }
 }
 
 /// The usual soft limit is 1,024 descriptors. Clients' connections must not use up those that the store needs.
