@@ -13,7 +13,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Error, Hash, Kind, Measurement, Result, SensorId, charter::tagged, merkle};
+use crate::{Error, Hash, Kind, Measurement, Result, SensorId, charter::tagged, hex_list, merkle};
 
 const READING: u8 = 1;
 const GAP: u8 = 2;
@@ -264,7 +264,7 @@ impl BorshDeserialize for Entry {
 
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(self.bytes(), serializer)
+        hex_list::write::<{ 2 * Self::BYTES_MAX }, S>(self.bytes(), serializer)
     }
 }
 
