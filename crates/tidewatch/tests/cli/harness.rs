@@ -1,6 +1,7 @@
 //! Real processes that end with the test, and ways to wait for what they say.
 
 use std::io::{BufRead, BufReader, Read, Write};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
@@ -10,13 +11,13 @@ use std::{fs, thread};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewatch_node::{Layout, free_addresses};
+use tidewatch_node::{Layout, NodeStatus, free_addresses};
 use tidewatch_proof::{NodeId, Valley};
 
 /// Long enough for any machine: it only keeps a failing test from hanging.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
 
-/// Four running nodes and eight sensors, in a folder of their own.
+/// Four nodes and eight sensors, in a folder of their own.
 pub(crate) struct Site {
     pub(crate) valley: Valley,
     pub(crate) nodes: Vec<Option<Program>>,
@@ -46,6 +47,13 @@ pub(crate) fn eventually<T>(what: impl Fn() -> String, mut attempt: impl FnMut()
 
 impl Site {
     pub(crate) fn start() -> Self {
+        let mut site = Self::laid_out();
+        site.start_all();
+        site
+    }
+
+    /// With no node running.
+    pub(crate) fn laid_out() -> Self {
         let addresses = free_addresses(4).expect("free ports");
         let valley = Valley::with(rand::random(), 4, 8, |file| {
             for (node, address) in file.nodes.iter_mut().zip(addresses) {
@@ -54,11 +62,46 @@ impl Site {
         });
         let (valley, folder) = (valley.expect("a sound valley"), TempDir::new().expect("a folder"));
         Layout::new(folder.path()).write_valley(&valley).expect("room on the disk");
-        let mut site = Self { valley, nodes: (0..4).map(|_| None).collect(), folder };
+        let site = Self { valley, nodes: (0..4).map(|_| None).collect(), folder };
         site.write("rules.toml", include_str!("../../../../examples/rules.toml"));
-        (0..4).for_each(|node| site.start_node(node));
-        site.wait_until_serving();
         site
+    }
+
+    pub(crate) fn start_all(&mut self) {
+        (0..4).for_each(|node| self.start_node(node));
+        self.wait_until_serving();
+    }
+
+    pub(crate) fn node(&mut self, node: usize) -> &mut Program {
+        self.nodes[node].as_mut().expect("it was started")
+    }
+
+    /// Where a node listens, for both UDP and HTTP.
+    pub(crate) fn address(&self, node: usize) -> SocketAddr {
+        self.valley.roster.nodes()[node].udp
+    }
+
+    /// What a node itself serves at a path.
+    pub(crate) fn get(&self, node: usize, path: &str) -> Value {
+        let response = ureq::get(format!("http://{}{path}", self.address(node))).call().expect("an answer");
+        serde_json::from_reader(response.into_body().into_reader()).expect("JSON")
+    }
+
+    pub(crate) fn wait_for_status(&self, node: usize, wanted: impl Fn(&NodeStatus) -> bool) -> NodeStatus {
+        let status = || self.output(&format!("status --json {}", self.address(node)), "").stdout;
+        let explain = || format!("node {node} to change from {}", String::from_utf8_lossy(&status()));
+        eventually(explain, || serde_json::from_slice(&status()).ok().filter(&wanted))
+    }
+
+    /// Every node must come to serve these receipts' entries, in this order, and no others.
+    pub(crate) fn wait_for_logs(&self, receipts: &[Value]) {
+        let entries: Value = receipts.iter().map(|receipt| receipt["entry"].clone()).collect();
+        for node in 0..4 {
+            self.wait_for_status(node, |node| {
+                node.status.serving && node.status.log_size >= receipts.len() as u64
+            });
+            assert_eq!(self.get(node, "/v1/log")["entries"], entries, "node {node}");
+        }
     }
 
     pub(crate) fn start_node(&mut self, node: u16) {
@@ -70,12 +113,17 @@ impl Site {
         let http = tidewatch_client::Http::new(Arc::new(self.valley.roster.clone()));
         for node in (0..4).map(NodeId).filter(|node| self.nodes[node.index()].is_some()) {
             let serving = || runtime.block_on(http.status(node)).ok().filter(|status| status.serving);
-            eventually(|| format!("node {node} to serve"), serving);
+            let lines = || self.nodes[node.index()].as_ref().map(Program::lines);
+            eventually(|| format!("node {node} to serve: {:#?}", lines()), serving);
         }
     }
 
     pub(crate) fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
+    }
+
+    pub(crate) fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).expect("the file is there")
     }
 
     pub(crate) fn write(&self, name: &str, text: &str) {
@@ -86,6 +134,14 @@ impl Site {
     pub(crate) fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewatch"));
         command.args(words.split(' ')).current_dir(&self.folder).env("TIDEWATCH_ROSTER", "roster.toml");
+        command
+    }
+
+    /// Node 0, to be run from a shell after `prelude`.
+    pub(crate) fn first_node_after(&self, prelude: &str) -> Command {
+        let script = format!("{prelude}; exec \"$0\" node --config node-0/node.toml");
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_tidewatch")]).current_dir(&self.folder);
         command
     }
 
@@ -113,7 +169,7 @@ impl Site {
         serde_json::from_str(&receipt).expect("a receipt is JSON")
     }
 
-    fn output(&self, words: &str, input: &str) -> Output {
+    pub(crate) fn output(&self, words: &str, input: &str) -> Output {
         let mut child = piped(&mut self.command(words));
         child.stdin.take().expect("a pipe").write_all(input.as_bytes()).expect("the command reads it");
         child.wait_with_output().expect("the command ends")
@@ -167,8 +223,14 @@ impl Program {
     /// Asks the process to stop, and waits until it has done so cleanly.
     pub(crate) fn stop(&mut self) {
         self.signal(Signal::TERM);
-        assert!(self.child.wait().expect("the process ends").success(), "{:#?}", self.lines());
+        assert_eq!(self.exit_code(), Some(0), "{:#?}", self.lines());
+    }
+
+    /// Waits for the process to end, and for the last of its lines.
+    pub(crate) fn exit_code(&mut self) -> Option<i32> {
+        let status = eventually(|| "a process to end".into(), || self.child.try_wait().expect("it is ours"));
         self.readers.drain(..).for_each(|reader| reader.join().expect("reading does not panic"));
+        status.code()
     }
 }
 

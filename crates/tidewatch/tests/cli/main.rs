@@ -1,9 +1,11 @@
 //! The program as its users run it: real node processes, a real broker, and nodes that lie.
 
 mod alerts;
+mod bad_nights;
 mod gauges;
 mod harness;
 mod liar;
 mod lies;
 mod mosquitto;
 mod receipts;
+mod setting_up;

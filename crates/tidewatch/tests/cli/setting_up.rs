@@ -2,77 +2,86 @@ use std::fs::{self, Permissions};
 use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixDatagram;
-use std::process::Command;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tidewatch_node::{Condition, Config};
 
-use crate::site::{PATIENCE, Site, TIDEWATCH};
+use crate::harness::{PATIENCE, Program, Site};
+
+#[track_caller]
+fn assert_fails(site: &Site, command: &str, words: &str) {
+    let complaint = site.fail(command, "");
+    assert!(complaint.contains(words), "{command}: {complaint}");
+}
 
 fn mode(site: &Site, name: &str) -> u32 {
-    fs::metadata(site.path(name)).unwrap().permissions().mode() & 0o777
+    fs::metadata(site.path(name)).expect("the file is there").permissions().mode() & 0o777
 }
 
 #[test]
 fn init_makes_a_sound_valley_and_never_overwrites_one() {
-    let site = Site::empty();
-    let made: Value = serde_json::from_str(&site.says("init v --nodes 8 --sensors 3 --json")).unwrap();
+    let site = Site::laid_out();
+    let made: Value = serde_json::from_str(&site.run("init v --nodes 8 --sensors 3 --json", "")).unwrap();
     assert_eq!((&made["quorum"], &made["faults"]), (&6.into(), &2.into()));
-    assert_eq!(made.to_string(), site.says("roster check v/roster.toml --json").trim());
+    assert_eq!(made.to_string(), site.run("roster check v/roster.toml --json", "").trim());
     assert_eq!((mode(&site, "v/node-7/node.key"), mode(&site, "v/sensors/2.key")), (0o600, 0o600));
     assert_eq!(Config::load(&site.path("v/node-1/node.toml")).unwrap().http.to_string(), "127.0.0.1:7701");
 
-    site.refuses("init v", "not empty");
-    site.refuses("init --config v/node-0/node.toml", "already holds");
-    site.refuses("init w --nodes 3", "3 nodes, and needs 4");
-    site.refuses("init w --lanes 0", "0 lanes");
-    site.refuses("init w --port 65534", "65535");
+    assert_fails(&site, "init v", "not empty");
+    assert_fails(&site, "init --config v/node-0/node.toml", "already holds");
+    assert_fails(&site, "init w --nodes 3", "3 nodes, and needs 4");
+    assert_fails(&site, "init w --lanes 0", "0 lanes");
+    assert_fails(&site, "init w --port 65534", "65535");
     assert!(!site.path("w").exists());
 }
 
 #[test]
 fn a_valley_is_built_from_public_parts_and_stops_in_good_order() {
-    let mut site = Site::empty();
-    for (id, address) in site.addresses.iter().enumerate() {
-        fs::create_dir(site.path(&format!("node-{id}"))).unwrap();
+    let mut site = Site::laid_out();
+    fs::remove_dir_all(site.path("")).unwrap();
+    for id in 0..4 {
+        let address = site.address(id);
+        fs::create_dir_all(site.path(&format!("node-{id}"))).unwrap();
         let keygen =
             format!("keygen node --key node-{id}/node.key --km {id} --udp {address} --http http://{address}");
-        site.write(&format!("{id}.toml"), &site.says(&keygen));
-        assert_eq!(site.says(&keygen), site.read(&format!("{id}.toml")), "a key is made once");
+        site.write(&format!("{id}.toml"), &site.run(&keygen, ""));
+        assert_eq!(site.run(&keygen, ""), site.read(&format!("{id}.toml")), "a key is made once");
         site.write(
             &format!("node-{id}/node.toml"),
             &format!("roster = '../roster.toml'\nhttp = '{address}'"),
         );
     }
     fs::create_dir(site.path("sensors")).unwrap();
-    site.write("weir.toml", &site.says("keygen sensor --key sensors/0.key --name weir"));
+    site.write("weir.toml", &site.run("keygen sensor --key sensors/0.key --name weir", ""));
     assert_eq!((mode(&site, "node-0/node.key"), mode(&site, "sensors/0.key")), (0o600, 0o600));
 
-    site.refuses("roster assemble 0.toml 1.toml 2.toml 2.toml", "node 3 has the same key as node 2");
-    let leaked = site.run("roster assemble node-0/node.key").stderr;
-    assert!(!String::from_utf8(leaked).unwrap().contains(site.read("node-0/node.key").trim()));
-    site.says("roster assemble 3.toml weir.toml 1.toml 0.toml 2.toml --name tyne");
-    site.refuses("roster assemble 0.toml 1.toml 2.toml 3.toml", "exists already");
+    assert_fails(&site, "roster assemble 0.toml 1.toml 2.toml 2.toml", "node 3 has the same key as node 2");
+    assert!(!site.fail("roster assemble node-0/node.key", "").contains(site.read("node-0/node.key").trim()));
+    site.run("roster assemble 3.toml weir.toml 1.toml 0.toml 2.toml --name tyne", "");
+    assert_fails(&site, "roster assemble 0.toml 1.toml 2.toml 3.toml", "exists already");
     for id in 0..4 {
         assert!(
-            site.says(&format!("init --config node-{id}/node.toml"))
+            site.run(&format!("init --config node-{id}/node.toml"), "")
                 .starts_with(&format!("Node {id} of tyne"))
         );
     }
 
     site.start_all();
-    site.await_logs(&[site.save()]);
-    assert_eq!(site.says("status --roster roster.toml").matches("healthy").count(), 4);
-    assert!(site.signal(0, "TERM").success() && site.signal(1, "INT").success());
-    site.refuses("status --roster roster.toml", "of 4");
-    assert!(!site.read("node-0.log").contains("WARN"), "a healthy node is quiet");
+    site.wait_for_logs(&[site.submit(0, "level=1")]);
+    assert_eq!(site.run("status --roster roster.toml", "").matches("healthy").count(), 4);
+    site.node(0).stop();
+    site.node(1).signal(Signal::INT);
+    assert_eq!(site.node(1).exit_code(), Some(0));
+    assert_eq!(site.output("status --roster roster.toml", "").status.code(), Some(1));
+    assert!(site.node(0).lines().iter().all(|line| line.contains("INFO")), "a healthy node is quiet");
 }
 
 #[test]
 fn a_node_that_cannot_start_says_why() {
     let site = Site::laid_out();
     let start = "node --config node-0/node.toml";
-    site.refuses("node --config nowhere.toml", "nowhere.toml: No such file");
+    assert_fails(&site, "node --config nowhere.toml", "nowhere.toml: No such file");
 
     let (config, roster) = (site.read("node-0/node.toml"), site.read("roster.toml"));
     let possession = |id| roster.split("possession = ").nth(id).unwrap()[..98].to_owned();
@@ -88,41 +97,40 @@ fn a_node_that_cannot_start_says_why() {
     ] {
         let sound = site.read(file);
         site.write(file, &broken);
-        site.refuses(start, words);
+        assert_fails(&site, start, words);
         site.write(file, &sound);
     }
     site.write("stolen.toml", &roster.replace(&possession(1), &possession(2)));
-    site.refuses("roster check stolen.toml", "node 0 does not prove possession");
+    assert_fails(&site, "roster check stolen.toml", "node 0 does not prove possession");
 
-    let taken = TcpListener::bind(site.addresses[0]).unwrap();
-    site.refuses(start, "set `http`");
-    let taken = (taken, UdpSocket::bind(site.addresses[0]).unwrap());
-    site.refuses(start, "set `udp`");
+    let taken = TcpListener::bind(site.address(0)).unwrap();
+    assert_fails(&site, start, "set `http`");
+    let taken = (taken, UdpSocket::bind(site.address(0)).unwrap());
+    assert_fails(&site, start, "set `udp`");
     drop(taken);
     fs::set_permissions(site.path("node-0/node.key"), Permissions::from_mode(0o640)).unwrap();
-    site.refuses(start, "chmod 600");
+    assert_fails(&site, start, "chmod 600");
 }
 
 #[test]
 fn systemd_hears_of_the_start_and_the_watchdog_is_fed_without_a_quorum() {
-    let mut site = Site::laid_out();
+    let site = Site::laid_out();
     let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
     systemd.set_read_timeout(Some(PATIENCE)).unwrap();
-    let mut program = Command::new("sh");
-    program.args(["-c", "WATCHDOG_PID=$$ exec \"$0\" \"$@\"", TIDEWATCH]);
-    site.start_as(0, program.env("NOTIFY_SOCKET", site.path("notify")).env("WATCHDOG_USEC", "400000"));
+    let mut command = site.first_node_after("export WATCHDOG_PID=$$ WATCHDOG_USEC=400000");
+    let _node = Program::spawn(command.env("NOTIFY_SOCKET", site.path("notify")));
 
     for expected in ["READY=1", "WATCHDOG=1\nSTATUS=Waiting for a quorum", "WATCHDOG=1"] {
         let mut notice = [0; 512];
         systemd.recv(&mut notice).unwrap();
         assert!(notice.starts_with(expected.as_bytes()), "{}", String::from_utf8_lossy(&notice));
     }
-    site.await_condition(0, Condition::Asking);
+    site.wait_for_status(0, |status| status.condition == Condition::Asking);
 }
 
 #[test]
 fn completions_know_the_commands() {
     for shell in ["bash", "zsh", "fish"] {
-        assert!(Site::empty().says(&format!("completions {shell}")).contains("assemble"));
+        assert!(Site::laid_out().run(&format!("completions {shell}"), "").contains("assemble"));
     }
 }

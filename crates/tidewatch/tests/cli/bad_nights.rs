@@ -1,0 +1,96 @@
+use std::fs;
+use std::net::UdpSocket;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidewatch_node::Condition;
+use tidewatch_proof::{Entry, Payload};
+
+use crate::harness::{Program, Site};
+
+#[test]
+fn without_a_quorum_nothing_is_saved_and_the_node_says_so() {
+    let mut site = Site::start();
+    let mut saved = vec![site.submit(0, "level=1")];
+    site.nodes[3] = None;
+    saved.push(site.submit(0, "level=2"));
+
+    site.nodes[2] = None;
+    let stale = site.wait_for_status(0, |status| status.condition == Condition::Stale);
+    assert!(stale.summary.starts_with("The log is stale"));
+    site.node(0).wait_for("WARN The log is stale");
+    site.fail("submit --key sensors/1.key --timeout 2s level=9", "");
+    assert_eq!(site.get(0, "/v1/sensors/1")["last"], 0);
+
+    site.start_node(2);
+    site.wait_for_status(0, |status| status.condition == Condition::Healthy);
+    site.wait_for_status(2, |status| status.condition == Condition::Healthy);
+    for receipt in saved {
+        assert_eq!(site.get(2, &format!("/v1/receipts/{}", receipt["index"]))["entry"], receipt["entry"]);
+    }
+}
+
+#[test]
+fn junk_and_forgeries_are_counted_and_leave_no_mark() {
+    let mut site = Site::start();
+    let first = site.submit(0, "level=1");
+
+    let (socket, mut rng) = (UdpSocket::bind("127.0.0.1:0").unwrap(), StdRng::seed_from_u64(1));
+    for length in (0..1400).step_by(14) {
+        let mut junk: Vec<u8> = (0..length).map(|_| rng.random()).collect();
+        junk.iter_mut().zip([1, 0]).for_each(|(byte, claimed_sender)| *byte = claimed_sender);
+        socket.send_to(&junk, site.address(0)).unwrap();
+    }
+    let status = site.wait_for_status(0, |status| status.counts.rejected.values().sum::<u64>() >= 100);
+    assert_eq!(status.protocol.banned, []);
+
+    let entry: Entry = serde_json::from_value(first["entry"].clone()).unwrap();
+    let Payload::Reading(mut next) = entry.payload() else { panic!("a reading was saved") };
+    next.number += 1;
+    let forged = Entry::new(&Payload::Reading(next), entry.signature()).unwrap();
+    let submit = |entry: &Entry| format!("submit --entry {}", hex::encode(entry.bytes()));
+    assert!(site.fail(&submit(&forged), "").contains("refused"));
+    site.run(&submit(&entry), "");
+
+    site.wait_for_logs(&[first, site.submit(0, "level=2")]);
+    assert!(site.node(0).lines().iter().all(|line| line.contains("INFO")));
+}
+
+#[test]
+fn a_node_that_cannot_write_stops_and_returns_once_it_can() {
+    let mut site = Site::start();
+    let mut saved = vec![site.submit(0, "level=1")];
+    site.node(0).stop();
+
+    // The kernel refuses any write past a file's first kilobyte.
+    let mut cramped = Program::spawn(&mut site.first_node_after("trap '' XFSZ; ulimit -f 2"));
+    assert_eq!(cramped.exit_code(), Some(1));
+    cramped.wait_for("cannot write to its disk");
+    cramped.wait_for("start the node again");
+
+    saved.push(site.submit(0, "level=2"));
+    site.start_node(0);
+    site.wait_for_logs(&saved);
+}
+
+#[test]
+fn too_many_lost_journals_stop_the_valley_until_an_operator_trusts_one() {
+    let mut site = Site::start();
+    let mut saved = vec![site.submit(0, "level=1")];
+    site.wait_for_logs(&saved);
+    for node in [2, 3] {
+        site.nodes[node] = None;
+        fs::remove_dir_all(site.path(&format!("node-{node}/data"))).unwrap();
+    }
+    site.start_node(2);
+    site.start_node(3);
+    let status = site.wait_for_status(3, |status| status.condition == Condition::JournalsLost);
+    assert!(status.summary.contains("an operator acts") && !status.status.serving);
+    site.wait_for_status(0, |status| status.condition == Condition::Stale);
+
+    site.node(2).stop();
+    site.write("node-2/node.toml", &format!("trust_lost_journal = true\n{}", site.read("node-2/node.toml")));
+    site.start_node(2);
+    saved.push(site.submit(0, "level=2"));
+    site.wait_for_logs(&saved);
+    site.node(2).wait_for("risks a fork");
+}
