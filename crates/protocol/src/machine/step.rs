@@ -192,8 +192,10 @@ impl Machine {
     }
 
     /// The log's size, and the rounds that the journal can do without once the log is synced. Rounds
-    /// behind the DAG's floor that are not in the log were sealed without this node, and will be fetched.
+    /// that the log lacks may go only during a fetch, which ends in a checkpoint. At any other time the
+    /// node may yet sign a seal that rests on them.
     fn durable_point(&self) -> (u64, Round) {
-        (self.storage.frontier().size(), self.ledger.applied().max(self.dag.floor()))
+        let fetched = self.fetch.target().map_or(0, |_| self.dag.floor());
+        (self.storage.frontier().size(), self.ledger.applied().max(fetched))
     }
 }

@@ -50,6 +50,23 @@ fn a_saved_reading_outlives_a_power_cut_at_any_point_of_pruning() {
     }
 }
 
+/// Liars can hoard seals, and show each node one that it has not quite reached. If that made it prune
+/// rounds that its log lacks, and it went on to sign seals, one blackout would lose what they cover.
+#[test]
+fn a_saved_reading_outlives_a_power_cut_after_a_seal_from_ahead() {
+    let (mut node, log, ahead) = (Puppet::serving(JOINED), [reading(0, 1)], NEXT + 60);
+    node.commit_round(NEXT, &log);
+    (NEXT + 1..ahead).for_each(|round| node.commit_round(round, &[]));
+    node.certify(Statement::Seal(head(ahead, &log)));
+    (ahead..=ahead + 1).for_each(|round| node.commit_round(round, &[]));
+    let newest = Statement::Seal(head(ahead + 1, &log));
+    assert!(node.has_signed(&newest));
+
+    node.power_cut();
+    node.certify(newest);
+    assert_eq!(node.status().log_size, 1);
+}
+
 /// Every later vertex must show them. If a blackout lost all copies, none could be written.
 #[test]
 fn the_certificates_behind_a_vote_outlive_a_blackout() {
