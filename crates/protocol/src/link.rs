@@ -2,7 +2,7 @@
 //!
 //! The tag is a keyed BLAKE3 hash of the payload. Each pair of nodes derives one key for each
 //! direction from the roster, so there is no handshake, and a datagram cannot be reflected, passed
-//! to a third node or carried into another network. It can be replayed: payloads must bear that.
+//! to a third node or carried into another network or epoch. It can be replayed: payloads must bear that.
 
 use std::sync::Arc;
 
@@ -64,10 +64,10 @@ impl Links {
     fn keys(&mut self, peer: NodeId) -> &LinkKeys {
         self.keys[peer.index()].get_or_insert_with(|| {
             let shared = self.secret.shared_secret(&self.roster, peer);
-            let network = self.roster.charter().network;
+            let charter = self.roster.charter();
             let key = |from: NodeId, to: NodeId| {
-                let material = [&shared[..], &network, &from.0.to_le_bytes(), &to.0.to_le_bytes()].concat();
-                blake3::derive_key("tidewatch/1/link", &material)
+                let material = [&shared[..], &from.0.to_le_bytes(), &to.0.to_le_bytes()].concat();
+                blake3::derive_key("tidewatch/1/link", &charter.message("link", &material))
             };
             LinkKeys { outward: key(self.me, peer), inward: key(peer, self.me) }
         })
@@ -87,7 +87,12 @@ mod tests {
     use super::*;
 
     fn links(name: &str, me: u16) -> Links {
-        let valley = Valley::with([1; 32], 4, 1, |file| file.name = name.into()).unwrap();
+        links_in_epoch(name, 1, me)
+    }
+
+    fn links_in_epoch(name: &str, epoch: u32, me: u16) -> Links {
+        let valley =
+            Valley::with([1; 32], 4, 1, |file| (file.name, file.epoch) = (name.into(), epoch)).unwrap();
         Links::new(Arc::new(valley.roster), NodeId(me), valley.nodes[usize::from(me)].clone())
     }
 
@@ -99,6 +104,8 @@ mod tests {
         assert_eq!(receiver.unwrap(&datagram), Ok((NodeId(0), &b"hello"[..])));
         assert_eq!(links("here", 2).unwrap(&datagram), Err(Rejected::Unauthentic));
         assert_eq!(links("there", 1).unwrap(&datagram), Err(Rejected::Unauthentic));
+        // Its votes would be forgeries there, and get their correct sender banned.
+        assert_eq!(links_in_epoch("here", 2, 1).unwrap(&datagram), Err(Rejected::Unauthentic));
         for at in 0..datagram.len() {
             let mut changed = datagram.clone();
             changed[at] ^= 2;
