@@ -3,6 +3,7 @@
 //! Requests go one way through a bounded queue. News goes the other way through channels that wake the
 //! HTTP thread only if someone there is waiting for it. The log itself is read from the store.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -15,8 +16,12 @@ use tokio::sync::{oneshot, watch};
 
 use crate::driver::Counts;
 
-/// Requests beyond this are turned away. It also bounds the time that clients can take from one step.
+/// Requests of one kind beyond this are turned away.
 const REQUESTS_MAX: usize = 1024;
+
+/// Submissions stop being taken for one step once they hold this many entries. Each entry costs a
+/// signature check, and needs no key to make, so a flood of them must not hold up the node's votes.
+const STEP_ENTRIES_MAX: usize = 128;
 
 /// Stops a running node, from any thread.
 #[derive(Clone)]
@@ -42,8 +47,15 @@ pub(crate) struct Snapshot {
     pub(crate) counts: Counts,
 }
 
+/// The two kinds wait apart, so that a flooded node does not look dead to its operator or its watchdog.
+#[derive(Default)]
+struct Queues {
+    submissions: VecDeque<Request>,
+    snapshots: VecDeque<Request>,
+}
+
 pub(crate) struct Bridge {
-    requests: Mutex<Vec<Request>>,
+    requests: Mutex<Queues>,
     /// Readable when the protocol's thread should look at the requests.
     bell: OwnedFd,
     serving: AtomicBool,
@@ -69,22 +81,24 @@ impl Bridge {
     /// Asks the protocol's thread. `None` if its queue is full, or it has stopped.
     pub(crate) async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Option<T> {
         let (reply, answer) = oneshot::channel();
-        let queued_before = {
-            let mut requests = self.requests.lock().unwrap_or_else(PoisonError::into_inner);
-            if requests.len() >= REQUESTS_MAX {
-                return None;
-            }
-            requests.push(request(reply));
-            requests.len() - 1
-        };
-        if queued_before == 0 {
+        if self.queue(request(reply))? == 0 {
             self.ring();
         }
         answer.await.ok()
     }
 
+    /// The requests for one step. If any are left, the bell rings again.
     pub(crate) fn take_requests(&self) -> Vec<Request> {
-        std::mem::take(&mut self.requests.lock().unwrap_or_else(PoisonError::into_inner))
+        let mut queues = self.requests.lock().unwrap_or_else(PoisonError::into_inner);
+        let (mut taken, mut count) = (Vec::from_iter(queues.snapshots.drain(..)), 0);
+        while let Some(request) = queues.submissions.pop_front_if(|_| count < STEP_ENTRIES_MAX) {
+            count += if let Request::Submit(entries, _) = &request { entries.len() } else { 0 };
+            taken.push(request);
+        }
+        if !queues.submissions.is_empty() {
+            self.ring();
+        }
+        taken
     }
 
     pub(crate) fn bell(&self) -> BorrowedFd<'_> {
@@ -116,8 +130,44 @@ impl Bridge {
         self.ring();
     }
 
+    /// Returns how many of its kind were waiting before it, or `None` if there is no room.
+    fn queue(&self, request: Request) -> Option<usize> {
+        let mut queues = self.requests.lock().unwrap_or_else(PoisonError::into_inner);
+        let queue = match request {
+            Request::Submit(..) => &mut queues.submissions,
+            Request::Snapshot(_) => &mut queues.snapshots,
+        };
+        let before = Some(queue.len()).filter(|&waiting| waiting < REQUESTS_MAX)?;
+        queue.push_back(request);
+        Some(before)
+    }
+
     fn ring(&self) {
         // It fails only if the bell is ringing already.
         let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Gap, Payload, SensorId};
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_submissions_is_taken_a_little_at_a_time_and_hides_no_snapshot() {
+        let bridge = Bridge::new().unwrap();
+        let junk = Entry::new(&Payload::Gap(Gap { sensor: SensorId(0), from: 1, to: 1 }), [0; 64]).unwrap();
+        let half_a_step = || Request::Submit(vec![junk.clone(); STEP_ENTRIES_MAX / 2], oneshot::channel().0);
+        while bridge.queue(half_a_step()).is_some() {}
+        assert_eq!(bridge.queue(Request::Snapshot(oneshot::channel().0)), Some(0));
+
+        let first = bridge.take_requests();
+        assert!(matches!(first[..], [Request::Snapshot(_), Request::Submit(..), Request::Submit(..)]));
+        let mut taken = 2;
+        while rustix::io::read(bridge.bell(), &mut [0; 8]).is_ok() {
+            taken += bridge.take_requests().len();
+        }
+        assert_eq!(taken, REQUESTS_MAX);
     }
 }
