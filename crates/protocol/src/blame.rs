@@ -36,9 +36,9 @@ pub(crate) struct Blame {
     plea_at: Time,
 }
 
-/// A sensor's next entry, and how long it has been passed over.
+/// How long a sensor has been passed over. Any entry of its that is logged ends that, whichever waits here.
 struct Grievance {
-    number: u64,
+    last: u64,
     since: Time,
     /// Only rounds after this one could have carried it.
     entered: Round,
@@ -95,13 +95,10 @@ impl Blame {
         let mut earlier = std::mem::take(&mut self.grievances);
         let mut wronged = None;
         for (sensor, run) in pool.runs() {
-            let Some(next) = chain(run.values(), ledger.last(sensor)).next().filter(|held| held.is_mine)
-            else {
-                continue;
-            };
-            let number = next.entry.number();
-            let fresh = Grievance { number, since: cx.now, entered, weight: 0 };
-            let mut grievance = earlier.remove(&sensor).filter(|held| held.number == number).unwrap_or(fresh);
+            let last = ledger.last(sensor);
+            let Some(next) = chain(run.values(), last).next().filter(|held| held.is_mine) else { continue };
+            let fresh = Grievance { last, since: cx.now, entered, weight: 0 };
+            let mut grievance = earlier.remove(&sensor).filter(|held| held.last == last).unwrap_or(fresh);
             grievance.weight += if ledger.decided() > grievance.entered { weight } else { 0 };
             if grievance.weight >= WRONGED_ROUNDS * CROWDED_DISCOUNT
                 && cx.now >= grievance.since + WRONGED_AFTER

@@ -8,6 +8,9 @@ use crate::order::{Edges, Known, View};
 use crate::vertex::{Header, Vertex};
 use crate::vote::{Certificate, Choice, Digest, Lane, Slot, Statement, Term};
 
+/// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
+const DOUBT_ROUNDS: Round = 64;
+
 /// Certificates and checked vertices. It only gains knowledge, apart from pruning behind the seal.
 pub(crate) struct Dag {
     lanes: u8,
@@ -18,6 +21,8 @@ pub(crate) struct Dag {
     sealed: Round,
     dismissals: Vec<Option<Certificate>>,
     terms: Vec<Term>,
+    /// For each lane, the round up to which its author is doubted.
+    doubted: Vec<Round>,
     /// Counts changes, so that the ordering rule runs only when its answer may be new.
     version: u64,
 }
@@ -41,6 +46,7 @@ impl Dag {
             sealed: 0,
             dismissals: vec![None; lanes.into()],
             terms: vec![0; lanes.into()],
+            doubted: vec![0; lanes.into()],
             version: 0,
         }
     }
@@ -67,6 +73,7 @@ impl Dag {
         self.version += 1;
         match certificate.statement() {
             Statement::Slots { stage, round, choices } => {
+                choices.iter().for_each(|&(lane, choice)| self.doubt(Slot { round: *round, lane }, choice));
                 let level = self.rounds.entry(*round).or_default();
                 level.known.add(*stage, choices);
                 for (lane, digest) in choices.iter().filter_map(|&(lane, choice)| Some((lane, choice?))) {
@@ -79,7 +86,7 @@ impl Dag {
                 self.seal = Some(certificate);
             }
             &Statement::Dismiss { lane, term } => {
-                self.terms[usize::from(lane)] = term + 1;
+                (self.terms[usize::from(lane)], self.doubted[usize::from(lane)]) = (term + 1, 0);
                 self.dismissals[usize::from(lane)] = Some(certificate);
             }
         }
@@ -203,9 +210,8 @@ impl Dag {
         }
         match self.certified(slot) {
             Some(_) => self.certified_vertex(slot),
-            None => {
-                self.vertices(slot).map(|(_, vertex)| vertex).find(|held| self.is_in_office(held.header()))
-            }
+            None if slot.round <= self.doubted[usize::from(slot.lane)] => None,
+            None => self.shown(slot).map(|(_, vertex)| vertex),
         }
     }
 
@@ -217,6 +223,19 @@ impl Dag {
     /// The slots of a round, by lane.
     pub(crate) fn slots(&self, round: Round) -> impl Iterator<Item = Slot> + use<> {
         (0..self.lanes).map(move |lane| Slot { round, lane })
+    }
+
+    /// The vertex that the author in office has shown this node.
+    fn shown(&self, slot: Slot) -> Option<(Digest, &Vertex)> {
+        self.vertices(slot).find(|(_, held)| self.is_in_office(held.header()))
+    }
+
+    /// Doubts an author that showed this node one vertex and a quorum another. If it lies to few, it is
+    /// never dismissed, and could go on seeming to carry whatever they wait for.
+    fn doubt(&mut self, slot: Slot, certified: Choice) {
+        if self.shown(slot).zip(certified).is_some_and(|((shown, _), certified)| shown != certified) {
+            self.doubted[usize::from(slot.lane)] = slot.round + DOUBT_ROUNDS;
+        }
     }
 }
 

@@ -114,7 +114,8 @@ impl Pool {
         }
     }
 
-    /// Adds an admitted entry with a valid signature. Of two payloads for one number, the first stays.
+    /// Adds an admitted entry with a valid signature. Of two readings for one number, the first stays.
+    /// Of two gaps that end at one, the longer does, since the log takes it whenever it would the other.
     pub(crate) fn insert(&mut self, entry: Entry, is_mine: bool, now: Time) {
         let held = self.runs.entry(entry.sensor()).or_default().entry(key(&entry)).or_insert_with(|| {
             self.len += 1;
@@ -123,6 +124,9 @@ impl Pool {
         held.is_mine |= is_mine;
         if held.entry.payload_bytes() != entry.payload_bytes() && self.equivocators.len() < EQUIVOCATORS_MAX {
             self.equivocators.insert(entry.sensor());
+        }
+        if entry.first_number() < held.entry.first_number() {
+            (held.entry, held.offer, held.since) = (entry, None, now);
         }
     }
 

@@ -4,6 +4,7 @@
 //! that its test then fails.
 
 mod authors;
+mod censors;
 mod forgeries;
 mod restarts;
 mod timing;

@@ -1,0 +1,58 @@
+//! Keeping a reading out of the log, and making correct authors seem to do so.
+
+use tidewatch_proof::{Entry, Gap, Payload, SensorId};
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::OVERLAP;
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{CHARTER, Puppet, head, reading, shards, slot};
+
+use crate::{JOINED, NEXT};
+
+/// An author can show a few nodes a vertex with the reading, and the rest one without. Too few see
+/// the lie to dismiss it, and it can tell it again every round.
+#[test]
+fn a_reading_is_offered_though_a_two_faced_author_keeps_seeming_to_carry_it() {
+    let (mut node, entry) = (Puppet::serving(JOINED), [reading(0, 1)]);
+    node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &entry));
+    node.submit(entry[0].clone()).unwrap();
+    for round in NEXT..NEXT + OVERLAP {
+        node.propose((slot(round + 1, 0), 0), Puppet::body(round + 1, &entry));
+        let (digest, _) = shards((slot(round, 0), 0), Puppet::body(round, &[]));
+        node.certify_slot(Stage::Ready, slot(round, 0), Some(digest));
+        node.commit_round(round, &[]);
+        node.certify(Statement::Seal(head(round, &[])));
+    }
+    assert!(node.said.iter().any(|(_, message)| *message == Message::Offer(entry.to_vec())));
+}
+
+/// With one sensor's key, a liar could plant the first gap at each author and plead the second to
+/// everyone. No author would ever carry it, and all would be dismissed.
+#[test]
+fn a_gap_that_must_wait_does_not_keep_out_one_that_need_not() {
+    let mut node = Puppet::serving(JOINED);
+    node.submit(gap(10, 20)).unwrap();
+    node.submit(gap(1, 20)).unwrap();
+    node.wait_ms(CHARTER.pace_ms.into());
+    assert!(node.said.iter().any(|(_, message)| *message == Message::Offer(vec![gap(1, 20)])));
+}
+
+/// A sensor can plead a long gap, and fill its share of every vertex with the readings before its end.
+#[test]
+fn no_author_is_blamed_over_a_sensor_whose_entries_are_being_logged() {
+    let dismisses = |logged_a_round: usize| {
+        let mut node = Puppet::serving(JOINED);
+        node.hear(node.peers()[0], &Message::Plea(gap(1, 1000))).unwrap();
+        let log = Vec::from_iter((1..=40).map(|number| reading(0, number)));
+        for (round, at) in (NEXT..).zip(0..log.len()) {
+            let (logged, rest) = log.split_at(at * logged_a_round);
+            node.seal_round(round, logged, &rest[..logged_a_round]);
+        }
+        node.has_signed(&Statement::Dismiss { lane: 0, term: 0 })
+    };
+    assert!(dismisses(0));
+    assert!(!dismisses(1));
+}
+
+fn gap(from: u64, to: u64) -> Entry {
+    Entry::new(&Payload::Gap(Gap { sensor: SensorId(0), from, to }), [0; 64]).expect("numbers start at 1")
+}
