@@ -12,7 +12,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::gather::Gather;
-use crate::ledger::{Ledger, Room};
+use crate::ledger::{Ledger, Logged, Room};
 use crate::message::Message;
 use crate::pool::{Pool, chain};
 use crate::vote::{Lane, Slot, Statement, Term, Topic};
@@ -77,7 +77,7 @@ impl Blame {
         });
     }
 
-    /// Weighs a decided round against the entries that this node answers for. Returns whether one has
+    /// Weighs a logged round against the entries that this node answers for. Returns whether one has
     /// been wronged, having pleaded it.
     pub(crate) fn weigh(
         &mut self,
@@ -85,7 +85,7 @@ impl Blame {
         pool: &Pool,
         ledger: &Ledger,
         entered: Round,
-        room: Room,
+        Logged { round, room, .. }: Logged,
     ) -> bool {
         let weight = match room {
             Room::NoVertex => 0,
@@ -99,7 +99,7 @@ impl Blame {
             let Some(next) = chain(run.values(), last).next().filter(|held| held.is_mine) else { continue };
             let fresh = Grievance { last, since: cx.now, entered, weight: 0 };
             let mut grievance = earlier.remove(&sensor).filter(|held| held.last == last).unwrap_or(fresh);
-            grievance.weight += if ledger.decided() > grievance.entered { weight } else { 0 };
+            grievance.weight += if round > grievance.entered { weight } else { 0 };
             if grievance.weight >= WRONGED_ROUNDS * CROWDED_DISCOUNT
                 && cx.now >= grievance.since + WRONGED_AFTER
             {

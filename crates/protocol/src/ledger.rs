@@ -1,19 +1,20 @@
-//! From decided rounds to the sealed log.
+//! From the DAG to the sealed log.
 //!
-//! Entries that are ordered but not yet sealed stay in memory, in the *tail*. They need no sync of
-//! their own: the journal holds the vertices and certificates that they came from, and a restart
-//! derives them again. So the log on disk holds sealed entries only, and is never cut back.
+//! Rounds that are ordered but not yet sealed stay in memory, in the *tail*: first those that the rule
+//! has decided, then those that are only foreseen, which a later decision may undo. The tail needs no
+//! sync of its own. The journal holds the vertices and certificates that it came from, and a restart
+//! derives it again. So the log on disk holds sealed entries only, and is never cut back.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Charter, Entry, Hash, Head, Round, Seal, SensorId};
 
 use crate::dag::Dag;
-use crate::order::{Verdict, decide};
+use crate::order::{Verdict, decide, foresee, lane_order};
 use crate::vertex::{Vertex, sort_key};
-use crate::vote::Slot;
+use crate::vote::{Lanes, Slot};
 use crate::{Log, Time};
 
 /// Seals kept while the tail has yet to reach them. The newest is always among them.
@@ -22,10 +23,14 @@ const SEALS_MAX: usize = 64;
 pub(crate) struct Ledger {
     /// The round of the log's own seal.
     applied: Round,
-    tail: VecDeque<Decided>,
-    /// The tree and each sensor's last number, as they stand after the tail.
-    frontier: Frontier,
+    /// The round up to which the tail is decided.
+    decided: Round,
+    tail: VecDeque<Ordered>,
+    /// Each sensor's last number in the log, and after the tail.
     last: Vec<u64>,
+    last_foreseen: Vec<u64>,
+    /// The lanes kept in rounds that were sealed before a restart, and then lost from the log.
+    recalled: BTreeMap<Round, Lanes>,
     /// Seals ahead of the log, and when each became known.
     seals: VecDeque<(Seal, Time)>,
     /// Whether the log can only go on by fetching: it stands between two seals, or the tail is wrong.
@@ -33,13 +38,25 @@ pub(crate) struct Ledger {
     dag_version: Option<u64>,
 }
 
-struct Decided {
-    head: Head,
+/// One round of the tail.
+struct Ordered {
+    kept: Lanes,
+    room: Room,
     entries: Vec<Entry>,
     leaves: Vec<Hash>,
+    /// The tree after this round.
+    frontier: Frontier,
+    head: Head,
 }
 
-/// How much room a decided round's kept vertices had left.
+/// A round that has just reached the log.
+pub(crate) struct Logged {
+    pub(crate) round: Round,
+    pub(crate) kept: Lanes,
+    pub(crate) room: Room,
+}
+
+/// How much room a round's kept vertices had left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Room {
     NoVertex,
@@ -50,11 +67,16 @@ pub(crate) enum Room {
 impl Ledger {
     pub(crate) fn new(charter: &Charter, log: &dyn Log) -> Self {
         let head = log.seal().map(|seal| seal.head);
+        let applied = head.map_or(0, |head| head.round);
+        let last: Vec<_> =
+            (0..charter.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect();
         Self {
-            applied: head.map_or(0, |head| head.round),
+            applied,
+            decided: applied,
             tail: VecDeque::new(),
-            frontier: log.frontier().clone(),
-            last: (0..charter.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect(),
+            last_foreseen: last.clone(),
+            last,
+            recalled: BTreeMap::new(),
             seals: VecDeque::new(),
             adrift: log.frontier().size() != head.map_or(0, |head| head.size),
             dag_version: None,
@@ -75,17 +97,39 @@ impl Ledger {
 
     /// The round up to which the order is known.
     pub(crate) fn decided(&self) -> Round {
+        self.decided
+    }
+
+    /// The round up to which it is known or foreseen.
+    pub(crate) fn foreseen(&self) -> Round {
         self.applied + self.tail.len() as Round
     }
 
-    /// A sensor's last number, counting the tail.
+    /// A sensor's last number in the log.
     pub(crate) fn last(&self, sensor: SensorId) -> u64 {
         self.last[sensor.index()]
     }
 
+    /// A sensor's last number after the tail.
+    pub(crate) fn last_foreseen(&self, sensor: SensorId) -> u64 {
+        self.last_foreseen[sensor.index()]
+    }
+
     /// The log's head after a round of the tail.
     pub(crate) fn head(&self, round: Round) -> Option<Head> {
-        Some(self.tail.get(round.checked_sub(self.applied + 1)? as usize)?.head)
+        self.ordered(round).map(|ordered| ordered.head)
+    }
+
+    /// The lanes that a round of the tail keeps.
+    pub(crate) fn kept(&self, round: Round) -> Option<Lanes> {
+        self.ordered(round).map(|ordered| ordered.kept)
+    }
+
+    /// Takes back from the journal how a round was logged.
+    pub(crate) fn recall(&mut self, round: Round, kept: Lanes) {
+        if round > self.applied {
+            self.recalled.insert(round, kept);
+        }
     }
 
     /// Since when a seal has been known that the log has not reached.
@@ -103,51 +147,92 @@ impl Ledger {
         }
     }
 
-    /// Adds the next round to the tail, if it is decided and its kept vertices are here.
-    pub(crate) fn extend(&mut self, charter: &Charter, dag: &Dag) -> Option<Room> {
-        if self.adrift || self.dag_version == Some(dag.version()) {
-            return None;
+    /// Brings the tail into line with the DAG, as far as the kept vertices are here.
+    pub(crate) fn update(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log) {
+        if self.adrift || self.dag_version.replace(dag.version()) == Some(dag.version()) {
+            return;
         }
-        let round = self.decided() + 1;
-        let Some(kept) = kept_vertices(dag, round) else {
-            self.dag_version = Some(dag.version());
-            return None;
+        for round in self.decided + 1.. {
+            let follows_decided = round == self.decided + 1;
+            let decided = follows_decided
+                .then(|| self.recalled.get(&round).copied().or_else(|| decide_all(dag, round)));
+            let kept = decided.flatten().or_else(|| foresee(dag, round));
+            if self.kept(round).is_some_and(|earlier| Some(earlier) != kept) {
+                self.undo_from(round);
+            }
+            let is_ordered =
+                round <= self.foreseen() || kept.is_some_and(|kept| self.extend(charter, dag, log, kept));
+            if !is_ordered {
+                return;
+            }
+            self.decided += Round::from(decided.flatten().is_some());
+        }
+    }
+
+    /// Moves the tail into the log, as far as seals agree with it.
+    pub(crate) fn apply(&mut self, log: &mut dyn Log) -> io::Result<Vec<Logged>> {
+        let mut logged = Vec::new();
+        while let Some((seal, _)) = self.seals.front()
+            && let Some(head) = self.head(seal.head.round)
+        {
+            if head != seal.head {
+                // A wrong guess is undone by the rule. A wrong decision takes a bug, or more than f
+                // liars, and the quorum's log wins.
+                self.adrift = head.round <= self.decided;
+                break;
+            }
+            for Ordered { kept, room, entries, leaves, head, .. } in
+                self.tail.drain(..(head.round - self.applied) as usize)
+            {
+                log.append(&entries, &leaves)?;
+                entries.iter().for_each(|entry| self.last[entry.sensor().index()] = entry.number());
+                self.recalled.remove(&head.round);
+                logged.push(Logged { round: head.round, kept, room });
+            }
+            log.publish(seal.clone())?;
+            (self.applied, self.decided, self.dag_version) = (head.round, self.decided.max(head.round), None);
+            self.seals.pop_front();
+        }
+        Ok(logged)
+    }
+
+    fn ordered(&self, round: Round) -> Option<&Ordered> {
+        self.tail.get(round.checked_sub(self.applied + 1)? as usize)
+    }
+
+    /// Adds the next round to the tail, unless a vertex that it keeps is missing.
+    fn extend(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
+        let round = self.foreseen() + 1;
+        let lanes = lane_order(round, charter.lanes).filter(|lane| kept >> lane & 1 == 1);
+        let Some(vertices) =
+            lanes.map(|lane| dag.certified_vertex(Slot { round, lane })).collect::<Option<Vec<_>>>()
+        else {
+            return false;
         };
         let mut entries = Vec::new();
-        for entry in in_order(kept.iter().flat_map(|vertex| &vertex.body.entries)) {
-            let last = &mut self.last[entry.sensor().index()];
+        for entry in in_order(vertices.iter().flat_map(|vertex| &vertex.body.entries)) {
+            let last = &mut self.last_foreseen[entry.sensor().index()];
             if entry.follows(*last) {
                 *last = entry.number();
                 entries.push(entry.clone());
             }
         }
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
-        leaves.iter().for_each(|&leaf| self.frontier.push(leaf));
-        let head = Head { round, size: self.frontier.size(), root: self.frontier.root() };
-        self.tail.push_back(Decided { head, entries, leaves });
+        let mut frontier = self.tail.back().map_or(log.frontier(), |ordered| &ordered.frontier).clone();
+        leaves.iter().for_each(|&leaf| frontier.push(leaf));
+        let head = Head { round, size: frontier.size(), root: frontier.root() };
         let room = |vertex: &&Vertex| if vertex.is_crowded(charter) { Room::Crowded } else { Room::Plenty };
-        Some(kept.iter().map(room).max().unwrap_or(Room::NoVertex))
+        let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
+        self.tail.push_back(Ordered { kept, room, entries, leaves, frontier, head });
+        true
     }
 
-    /// Moves the tail into the log, as far as seals agree with it.
-    pub(crate) fn apply(&mut self, log: &mut dyn Log) -> io::Result<()> {
-        while let Some((seal, _)) = self.seals.front()
-            && let Some(head) = self.head(seal.head.round)
-        {
-            if head != seal.head {
-                // Only a bug, or more than f liars, leads here. The quorum's log wins.
-                self.tail.clear();
-                self.adrift = true;
-                break;
-            }
-            for decided in self.tail.drain(..(head.round - self.applied) as usize) {
-                log.append(&decided.entries, &decided.leaves)?;
-            }
-            log.publish(seal.clone())?;
-            self.applied = head.round;
-            self.seals.pop_front();
+    fn undo_from(&mut self, round: Round) {
+        self.tail.truncate((round - self.applied - 1) as usize);
+        self.last_foreseen.clone_from(&self.last);
+        for entry in self.tail.iter().flat_map(|ordered| &ordered.entries) {
+            self.last_foreseen[entry.sensor().index()] = entry.number();
         }
-        Ok(())
     }
 }
 
@@ -158,9 +243,11 @@ pub(crate) fn in_order<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<&'a 
     keyed.into_iter().map(|(_, entry)| entry).collect()
 }
 
-fn kept_vertices(dag: &Dag, round: Round) -> Option<Vec<&Vertex>> {
-    let not_skipped = decide(dag, round).into_iter().filter(|&(_, verdict)| verdict != Verdict::Skip);
-    let kept =
-        |(lane, verdict)| dag.certified_vertex(Slot { round, lane }).filter(|_| verdict == Verdict::Keep);
-    not_skipped.map(kept).collect()
+/// The lanes that the rule keeps in a round, once it has decided them all.
+fn decide_all(dag: &Dag, round: Round) -> Option<Lanes> {
+    decide(dag, round).into_iter().try_fold(0, |kept, (lane, verdict)| match verdict {
+        Verdict::Keep => Some(kept | 1 << lane),
+        Verdict::Skip => Some(kept),
+        Verdict::Wait => None,
+    })
 }

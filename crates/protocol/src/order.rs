@@ -160,6 +160,18 @@ pub fn decide(view: &impl View, round: Round) -> Vec<(Lane, Verdict)> {
     verdicts
 }
 
+/// The lanes that a round will keep if nothing goes wrong: all that are certified. `None` unless the
+/// rest are empty, and none is passed.
+///
+/// This is a guess, which a quorum can make true. If q nodes have each readied all these vertices,
+/// none of the slots can ever be passed. No vertex may then omit them, so the rule can only keep them.
+pub fn foresee(view: &impl View, round: Round) -> Option<Lanes> {
+    let known = view.known(round)?;
+    let is_plain =
+        known.certified | known.empty == all_lanes(view.lanes()) && known.certified & known.passed == 0;
+    is_plain.then_some(known.certified)
+}
+
 /// The order of a round's slots. It rotates, so that no lane is always the first anchor.
 pub fn lane_order(round: Round, lanes: u8) -> impl Iterator<Item = Lane> {
     let first = (round / OVERLAP % Round::from(lanes)) as Lane;

@@ -5,12 +5,12 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{NodeId, Round};
+use tidewatch_proof::{Head, NodeId, Round};
 
 use crate::message::{Message, encode};
 use crate::rejoin::Memory;
 use crate::vertex::Vertex;
-use crate::vote::{Choice, Slot, Stage, Sum};
+use crate::vote::{Choice, Lanes, Slot, Stage, Sum};
 use crate::{Journal, PAYLOAD_BYTES_MAX, Wire};
 
 /// What the journal holds.
@@ -24,6 +24,10 @@ pub(crate) enum Record {
     Certificate(Sum),
     /// How much of its past this journal can speak for.
     Memory(Memory),
+    /// The lanes that a sealed round kept. They may only have been foreseen, so the rule alone would not tell.
+    Kept(Round, Lanes),
+    /// The head that this node has voted to seal for a round.
+    Head(Head),
 }
 
 /// Records and messages that have not left yet.

@@ -65,7 +65,7 @@ pub(crate) struct Outlook<'a> {
 impl<'a> Outlook<'a> {
     pub(crate) fn new(dag: &'a Dag, ledger: &'a Ledger) -> Self {
         let likely = |round| dag.slots(round).filter_map(|slot| dag.likely_vertex(slot)).collect();
-        Self { ledger, rounds: dag.rounds_after(ledger.decided()).map(likely).collect() }
+        Self { ledger, rounds: dag.rounds_after(ledger.foreseen()).map(likely).collect() }
     }
 
     /// What the sensor's last number will be if they are all kept.
@@ -73,7 +73,7 @@ impl<'a> Outlook<'a> {
         let by_round =
             self.rounds.iter().map(|round| in_order(round.iter().flat_map(|held| held.entries_of(sensor))));
         let follow = |last, entry: &Entry| if entry.follows(last) { entry.number() } else { last };
-        by_round.flatten().fold(self.ledger.last(sensor), follow)
+        by_round.flatten().fold(self.ledger.last_foreseen(sensor), follow)
     }
 }
 
@@ -130,7 +130,7 @@ impl Pool {
         }
     }
 
-    /// Drops what has been ordered, and what has waited in vain.
+    /// Drops what has been logged, and what has waited in vain.
     pub(crate) fn sweep(&mut self, ledger: &Ledger, now: Time) {
         self.runs.retain(|&sensor, run| {
             let last = ledger.last(sensor);

@@ -1,13 +1,16 @@
-//! This node's own votes: at most one echo and one ready in each slot, ever, each journalled before
-//! it is signed.
+//! This node's own votes: at most one echo and one ready in each slot and one head for each round, ever,
+//! each journalled before it is signed.
 //!
 //! Deciding a vote and signing it are separate. A round's votes are signed together when all are
 //! decided, which takes one certificate however many lanes there are. Only if that does not come is
 //! each signed alone, so that one bad lane cannot hold up the others.
+//!
+//! Readies are seldom signed at all. A node that has readied a whole round votes for its seal at once,
+//! and a quorum of those votes proves as much as the readies would. They are signed if no seal comes.
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::Round;
+use tidewatch_proof::{Head, Round};
 
 use crate::Time;
 use crate::context::Context;
@@ -22,6 +25,9 @@ use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Statement, Term};
 /// Retries that the votes of a whole round get, before each is signed alone.
 const TOGETHER_RETRIES: u32 = 5;
 
+/// Retries that a seal gets, before the readies behind it are signed.
+const SEAL_RETRIES: u32 = 8;
+
 #[derive(Default)]
 pub(crate) struct Voter {
     ballots: BTreeMap<Round, Ballot>,
@@ -32,6 +38,7 @@ pub(crate) struct Voter {
 struct Ballot {
     echo: Votes,
     ready: Votes,
+    head: Option<Head>,
     /// Set when the node becomes free to cast new votes here. Its timers run from then.
     opening: Option<Opening>,
     is_closed: bool,
@@ -48,6 +55,8 @@ struct Opening {
 #[derive(Default)]
 struct Votes {
     choices: BTreeMap<Lane, Choice>,
+    /// When the last of them was decided.
+    complete_at: Option<Time>,
     signed_together_at: Option<Time>,
     signed_alone: Lanes,
 }
@@ -57,6 +66,8 @@ struct Votes {
 pub(crate) struct Sight<'a> {
     pub(crate) dag: &'a Dag,
     pub(crate) spread: &'a Spread,
+    /// The round up to which the order is known or foreseen.
+    pub(crate) foreseen: Round,
 }
 
 /// What a step of voting leaves for others to do.
@@ -74,11 +85,33 @@ impl Voter {
         self.ballots.entry(slot.round).or_default().votes(stage).choices.insert(slot.lane, choice);
     }
 
+    /// Takes back a vote for a seal from the journal.
+    pub(crate) fn recall_head(&mut self, head: Head) {
+        self.ballots.entry(head.round).or_default().head = Some(head);
+    }
+
+    /// Votes for this head if the node is free to. Returns whether it is the node's vote for its round.
+    /// After a wrong guess it is not, and the seal of a later round must cover this one.
+    pub(crate) fn choose_head(&mut self, cx: &mut Context, head: Head) -> bool {
+        let Some(ballot) = self.ballots.get_mut(&head.round) else { return false };
+        if ballot.head.is_none() && ballot.opening.is_some() {
+            ballot.head = Some(head);
+            cx.outbox.record(head.round, &Record::Head(head));
+        }
+        ballot.head == Some(head)
+    }
+
     /// This node's vote, if it has cast one.
     pub(crate) fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
         let ballot = self.ballots.get(&slot.round)?;
         let votes = if stage == Stage::Echo { &ballot.echo } else { &ballot.ready };
         votes.choices.get(&slot.lane).copied()
+    }
+
+    /// The lanes of a round whose vertices it has readied.
+    pub(crate) fn readied(&self, round: Round) -> Lanes {
+        let readies = self.ballots.get(&round).into_iter().flat_map(|ballot| &ballot.ready.choices);
+        readies.fold(0, |lanes, (lane, choice)| lanes | Lanes::from(choice.is_some()) << lane)
     }
 
     /// The newest round that it has voted in.
@@ -126,8 +159,9 @@ impl Voter {
                     ballot.consider(cx, sight, (slot, known), pace.entered(), &mut findings);
                 }
             }
-            for stage in [Stage::Echo, Stage::Ready] {
-                for choices in ballot.sign(cx, stage, known) {
+            let holds = [(Stage::Echo, Time::ZERO), (Stage::Ready, ballot.ready_hold(cx, sight, round))];
+            for (stage, hold) in holds {
+                for choices in ballot.sign(cx, (stage, hold), known) {
                     gather.cast(cx, sight.dag, Statement::Slots { stage, round, choices });
                 }
             }
@@ -192,8 +226,24 @@ impl Ballot {
         }
     }
 
-    /// The sets of votes that should be signed now.
-    fn sign(&mut self, cx: &mut Context, stage: Stage, known: Known) -> Vec<Vec<(Lane, Choice)>> {
+    /// How long a round's readies wait for the seal that would make them needless.
+    fn ready_hold(&self, cx: &Context, sight: Sight, round: Round) -> Time {
+        let is_doubtful = sight.dag.known_in(sight.foreseen + 1).passed != 0
+            || self.ready.choices.values().any(Option::is_none);
+        match (is_doubtful, round <= sight.foreseen) {
+            (true, _) => Time::ZERO,
+            (false, true) => cx.timers.retry() * SEAL_RETRIES,
+            (false, false) => cx.timers.retry() * SEAL_RETRIES / 2,
+        }
+    }
+
+    /// The sets of votes that should be signed now. A complete set is held back for `hold`.
+    fn sign(
+        &mut self,
+        cx: &mut Context,
+        (stage, hold): (Stage, Time),
+        known: Known,
+    ) -> Vec<Vec<(Lane, Choice)>> {
         let opened_at = self.opening.as_ref().map_or(Time::ZERO, |opening| opening.at);
         let votes = self.votes(stage);
         let mut sets = Vec::new();
@@ -202,6 +252,9 @@ impl Ballot {
             (0..cx.charter.lanes).filter(|lane| stage == Stage::Echo || known.empty >> lane & 1 == 0);
         if votes.signed_together_at.is_none() && counted.clone().all(|lane| votes.choices.contains_key(&lane))
         {
+            if !cx.is_due(*votes.complete_at.get_or_insert(cx.now) + hold) {
+                return sets;
+            }
             votes.signed_together_at = Some(cx.now);
             sets.push(counted.map(|lane| (lane, votes.choices[&lane])).collect());
         }
@@ -223,7 +276,7 @@ impl Ballot {
 /// A slot's echo, or `None` while it is too early to say. `term` is the lane's at the round's opening.
 fn echo(
     cx: &mut Context,
-    Sight { dag, spread }: Sight,
+    Sight { dag, spread, .. }: Sight,
     slot: Slot,
     (opened_at, term): (Time, Term),
 ) -> Option<Choice> {

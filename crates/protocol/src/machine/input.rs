@@ -56,14 +56,13 @@ impl Machine {
         if !self.pool.holds(&entry) && !self.cx.keys.check_entries(std::slice::from_ref(&entry)) {
             return Err(Refusal::BadSignature);
         }
-        if entry.number() <= self.storage.last_number(sensor) {
+        let last = self.storage.last_number(sensor);
+        if entry.number() <= last {
             return Err(Refusal::AlreadyLogged);
         }
-        if entry.number() > self.ledger.last(sensor) {
-            self.pool.admits(&entry, self.ledger.last(sensor))?;
-            self.pool.insert(entry, true, self.cx.now);
-            self.courier.hurry(sensor);
-        }
+        self.pool.admits(&entry, last)?;
+        self.pool.insert(entry, true, self.cx.now);
+        self.courier.hurry(sensor);
         Ok(())
     }
 

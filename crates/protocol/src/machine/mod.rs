@@ -56,8 +56,8 @@ pub struct Machine {
 
     /// When the newest seal became known.
     sealed_at: Time,
-    /// The newest round whose seal this node has voted for, and the oldest that it still does.
-    seal_votes: (Round, Round),
+    /// The newest round whose seal this node votes for.
+    seal_voted: Round,
     checkpoint_at: Time,
     /// The log's size and the journal's floor at the last checkpoint.
     checkpointed: (u64, Round),
@@ -95,7 +95,9 @@ impl Machine {
                     certificate.to_seal().into_iter().for_each(|seal| ledger.add_seal(seal, now));
                     dag.add_certificate(certificate);
                 }
+                Record::Head(head) => voter.recall_head(head),
                 Record::Memory(newer) => memory = newer,
+                Record::Kept(round, lanes) => ledger.recall(round, lanes),
                 Record::Vertex(_) | Record::Certificate(_) => {}
             }
         }
@@ -112,7 +114,7 @@ impl Machine {
             blame: Blame::default(),
             prober: Prober::default(),
             sealed_at: now,
-            seal_votes: (0, 0),
+            seal_voted: 0,
             cx,
             storage,
             dag,

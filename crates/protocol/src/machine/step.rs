@@ -49,15 +49,20 @@ impl Machine {
         self.cx.outbox.release(&mut *self.storage, wire)
     }
 
-    /// Orders the rounds that are decided, and logs those that are sealed.
+    /// Orders the rounds that are decided or foreseen, and logs those that are sealed.
     fn order(&mut self) -> io::Result<()> {
         if self.fetch.target().is_some() {
             return Ok(());
         }
         let entered = self.pace.entered();
-        while let Some(room) = self.ledger.extend(&self.cx.charter, &self.dag) {
+        self.ledger.update(&self.cx.charter, &self.dag, &*self.storage);
+        for logged in self.ledger.apply(&mut *self.storage)? {
+            self.cx.outbox.record(logged.round, &Record::Kept(logged.round, logged.kept));
+            if logged.kept != 0 {
+                self.cx.timers.committed(self.cx.now);
+            }
             self.pool.sweep(&self.ledger, self.cx.now);
-            if self.blame.weigh(&mut self.cx, &self.pool, &self.ledger, entered, room)
+            if self.blame.weigh(&mut self.cx, &self.pool, &self.ledger, entered, logged)
                 && self.rejoin.fence().is_some()
             {
                 for slot in self.dag.slots(entered) {
@@ -66,7 +71,8 @@ impl Machine {
                 }
             }
         }
-        self.ledger.apply(&mut *self.storage)
+        self.ledger.update(&self.cx.charter, &self.dag, &*self.storage);
+        Ok(())
     }
 
     /// Fetches the log when the DAG cannot bring it up to the seal, and takes a starting node through its phases.
@@ -74,7 +80,7 @@ impl Machine {
         let newest = self.dag.seal().and_then(Certificate::to_seal);
         if let Some(since) = self.ledger.behind_since()
             && self.fetch.needs_target(self.cx.now)
-            && (self.ledger.decided() < self.dag.floor() || self.cx.is_due(since + self.cx.timers.late()))
+            && (self.ledger.foreseen() < self.dag.floor() || self.cx.is_due(since + self.cx.timers.late()))
             && let Some(seal) = newest.clone().filter(|seal| seal.head.size >= self.storage.frontier().size())
         {
             self.fetch.aim(seal, self.cx.now);
@@ -108,7 +114,7 @@ impl Machine {
                 self.dag.slots(round).for_each(|slot| self.write(slot));
             }
         }
-        let sight = Sight { dag: &self.dag, spread: &self.spread };
+        let sight = Sight { dag: &self.dag, spread: &self.spread, foreseen: self.ledger.foreseen() };
         let findings = self.voter.step(&mut self.cx, sight, &mut self.gather, &mut self.pace);
         for failed in findings.failed {
             self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, failed);
@@ -138,16 +144,29 @@ impl Machine {
         }
     }
 
-    /// Votes to seal the newest decided rounds, and the oldest unsealed one, which every node will reach.
+    /// Votes to seal the newest ordered rounds, and the oldest unsealed one, which every node will reach.
+    ///
+    /// A round that is only foreseen gets this vote once the node has readied all that it keeps, and
+    /// all that the foreseen rounds before it keep. The seal then stands in for their ready certificates.
     fn vote_for_seals(&mut self) {
-        let (oldest, newest) = (self.dag.sealed() + 1, self.ledger.decided());
-        let (_, earlier_newest) = std::mem::replace(&mut self.seal_votes, (oldest, newest));
+        let is_readied = |&round: &Round| {
+            self.ledger.kept(round).is_some_and(|kept| self.voter.readied(round) & kept == kept)
+        };
+        let newest =
+            (self.ledger.decided() + 1..).take_while(is_readied).last().unwrap_or(self.ledger.decided());
+        let oldest = self.dag.sealed() + 1;
         let first = (newest + 1).saturating_sub(SEAL_VOTES_MAX).max(oldest);
-        for round in (earlier_newest.saturating_sub(SEAL_VOTES_MAX)..first).filter(|&round| round > oldest) {
-            self.gather.withdraw(Topic::Seal(round));
+        let earlier = std::mem::replace(&mut self.seal_voted, newest);
+        for round in earlier.saturating_sub(SEAL_VOTES_MAX)..=earlier {
+            if round > newest || round != oldest && round < first {
+                self.gather.withdraw(Topic::Seal(round));
+            }
         }
-        for head in [oldest].into_iter().chain(first..=newest).filter_map(|round| self.ledger.head(round)) {
-            self.gather.cast(&mut self.cx, &self.dag, Statement::Seal(head));
+        let rounds = [oldest].into_iter().chain(first..=newest).filter(|&round| round <= newest);
+        for head in rounds.filter_map(|round| self.ledger.head(round)) {
+            if self.voter.choose_head(&mut self.cx, head) {
+                self.gather.cast(&mut self.cx, &self.dag, Statement::Seal(head));
+            }
         }
     }
 
