@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::PAYLOAD_BYTES_MAX;
+use crate::{PAYLOAD_BYTES_MAX, erasure};
 
 /// A node of the shards' Merkle tree.
 pub type ShortHash = [u8; 20];
@@ -109,8 +109,7 @@ impl Coded {
         if needed == 1 {
             shards.resize(total, padded);
         } else if total > needed {
-            let parity = reed_solomon_simd::encode(needed, total - needed, &shards);
-            shards.extend(parity.expect("a valid shape is within the code's limits"));
+            shards.extend(erasure::parity(&shards, total - needed));
         }
         let leaves = 1 << shape.depth();
         let mut tree = vec![ShortHash::default(); 2 * leaves];
@@ -140,17 +139,14 @@ impl Coded {
 /// Rebuilds a body from checked shards with distinct indices. `None` if there are too few.
 pub fn decode<'a>(shape: Shape, shards: impl Iterator<Item = &'a Shard>) -> Option<Vec<u8>> {
     let needed = usize::from(shape.needed);
-    let indexed = shards.map(|shard| (usize::from(shard.index), shard.data.as_slice()));
-    let (mut data, parity): (Vec<_>, Vec<_>) = indexed.partition(|&(index, _)| index < needed || needed == 1);
-    let restored;
-    if data.len() < needed {
-        let parity = parity.into_iter().map(|(index, bytes)| (index - needed, bytes));
-        let spare = usize::from(shape.total) - needed;
-        restored = reed_solomon_simd::decode(needed, spare, data.iter().copied(), parity).ok()?;
-        data.extend(restored.iter().map(|(&index, bytes)| (index, bytes.as_slice())));
-    }
-    data.sort_unstable_by_key(|&(index, _)| index);
-    let mut body = data.iter().take(needed).map(|&(_, bytes)| bytes).collect::<Vec<_>>().concat();
+    let mut shards: Vec<_> = shards.map(|shard| (usize::from(shard.index), shard.data.as_slice())).collect();
+    shards.sort_unstable_by_key(|&(index, _)| index);
+    let first = shards.get(..needed)?;
+    let mut body = if needed == 1 || first.last()?.0 < needed {
+        first.iter().map(|&(_, bytes)| bytes).collect::<Vec<_>>().concat()
+    } else {
+        erasure::restore(needed, shape.total.into(), first)?
+    };
     body.truncate(shape.bytes as usize);
     Some(body)
 }

@@ -22,6 +22,7 @@ mod context;
 mod courier;
 mod dag;
 mod engine;
+mod erasure;
 mod fetch;
 mod gather;
 mod keys;
