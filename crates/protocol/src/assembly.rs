@@ -16,8 +16,7 @@ pub(crate) struct Assembly {
     pub(crate) latest_at: Time,
     /// The shards that came unasked, by their proper route.
     pub(crate) pushed: Bits,
-    /// The shards that this node has passed on, as a feeder and as a porter.
-    pub(crate) fed: Bits,
+    /// The shards that this node has passed on.
     pub(crate) ported: Bits,
     state: State,
 }
@@ -37,7 +36,7 @@ impl Assembly {
             first_at: now,
             latest_at: now,
             pushed: Bits::default(),
-            fed: Bits::default(),
+
             ported: Bits::default(),
             state: State::Partial(BTreeMap::new()),
         }

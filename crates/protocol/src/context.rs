@@ -67,6 +67,10 @@ impl Context {
         self.now + wait
     }
 
+    pub(crate) fn is_live(&self, peer: NodeId) -> bool {
+        self.peers.is_in_play(peer, self.now)
+    }
+
     /// A peer to ask for something.
     pub(crate) fn pick_peer(&mut self) -> NodeId {
         self.peers.pick(self.now, &mut self.rng)

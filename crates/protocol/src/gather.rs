@@ -146,7 +146,8 @@ impl Gather {
     pub(crate) fn announce(&self, cx: &mut Context, certificate: &Certificate) {
         let Some(Desk { route, .. }) = self.desks.get(&certificate.statement().topic()) else { return };
         let group = route.gatherers(route.group_of(cx.me));
-        if group.clone().take(SAMPLE).any(|gatherer| gatherer == cx.me) {
+        let group = live(cx, group);
+        if group.iter().take(SAMPLE).any(|&gatherer| gatherer == cx.me) {
             cx.outbox.send_all(group, &Message::Certificate(certificate.sum().clone()));
         }
     }
@@ -214,10 +215,11 @@ impl Desk {
 
     /// As a gatherer: sends the group's sums to the collectors.
     fn forward(&mut self, cx: &mut Context) {
-        if self.route.groups() == 1 {
+        if self.route.groups() == 1 || self.gathering.is_empty() {
             return;
         }
-        let members = self.route.gatherers(self.route.group_of(cx.me)).len();
+        let group = self.route.gatherers(self.route.group_of(cx.me));
+        let members = (group.len(), group.filter(|&member| cx.is_live(member)).count());
         let mut kept = Vec::new();
         for (statement, tally) in &mut self.gathering {
             let agrees = self.cast.iter().any(|(cast, _)| cast == statement);
@@ -246,8 +248,9 @@ impl Desk {
         }
         for (statement, tally) in &mut self.collecting {
             if let Some(certificate) = tally.certify(cx, statement) {
-                let gatherers =
-                    (0..self.route.groups()).flat_map(|group| self.route.gatherers(group).take(SAMPLE));
+                let sample =
+                    |group| self.route.gatherers(group).filter(|&peer| cx.is_live(peer)).take(SAMPLE);
+                let gatherers: Vec<_> = (0..self.route.groups()).flat_map(sample).collect();
                 cx.outbox.send_all(gatherers, &Message::Certificate(certificate.sum().clone()));
                 finished.push(certificate);
             }
@@ -258,13 +261,16 @@ impl Desk {
 impl Gathering {
     /// Whether to send the sum now. Each new sum costs a pairing, so the first waits for most of the
     /// group, and none is made of a minority's statement unless this node `agrees` with it.
-    fn is_ripe(&self, cx: &mut Context, members: usize, agrees: bool) -> bool {
+    fn is_ripe(&self, cx: &mut Context, (members, live): (usize, usize), agrees: bool) -> bool {
         let count = self.votes.count();
         if !agrees && 2 * count <= members {
             return false;
         }
+        // If every group brought this share of its live members, that would make a quorum with a little to spare.
+        let share = cx.charter.quorum() as f64 / cx.peers.live_count().max(1) as f64;
+        let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
-            0 => 3 * count >= 2 * members || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
+            0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
             _ if self.votes.has_grown() => cx.is_due(self.sends.last_at + cx.timers.retry() / 3),
             _ => self.sends.is_due(cx),
         }
@@ -276,19 +282,21 @@ impl Sends {
         self.last_at.is_zero() || cx.is_due(self.last_at + self.pause(cx))
     }
 
-    /// Counts a send, and chooses its receivers from a ranking that all senders share. The head of
-    /// the ranking always gets it, since only a node that hears from nearly everyone is of use.
+    /// Counts a send, and chooses its receivers from a ranking that all senders share. The first
+    /// live nodes in it always get it, since only a node that hears from nearly everyone is of use.
     fn take(
         &mut self,
         cx: &mut Context,
         ranking: impl ExactSizeIterator<Item = NodeId> + Clone,
     ) -> Vec<NodeId> {
         let width = if self.count < SENDS_NARROW { SAMPLE } else { 2 * SAMPLE };
-        let mut chosen: Vec<_> = ranking.clone().take(width).collect();
-        if self.count >= SENDS_STEADY && ranking.len() > width {
-            let spare = ranking.len() - width;
-            let first = (self.count - SENDS_STEADY) * SAMPLE % spare;
-            chosen.extend(ranking.skip(width).cycle().skip(first).take(SAMPLE.min(spare)));
+        let is_overdue = self.count >= SENDS_STEADY;
+        let mut chosen: Vec<_> =
+            ranking.clone().filter(|&peer| is_overdue || cx.is_live(peer)).take(width).collect();
+        if is_overdue {
+            let turn = ranking.clone().cycle().skip(self.count * SAMPLE % ranking.len()).take(SAMPLE);
+            let further: Vec<_> = turn.filter(|peer| !chosen.contains(peer)).collect();
+            chosen.extend(further);
         }
         (self.count, self.last_at) = (self.count + 1, cx.now.max(Time::from_nanos(1)));
         cx.after(self.pause(cx));
@@ -303,4 +311,8 @@ impl Sends {
             }
         }
     }
+}
+
+fn live(cx: &Context, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    nodes.filter(|&node| cx.is_live(node)).collect()
 }

@@ -42,6 +42,8 @@ pub enum Message {
     Fetch(Span, u128),
     /// Part of a piece of the log.
     Fragment(Fragment),
+    /// The sender is live, though no certificate shows it.
+    Here,
 }
 
 impl Message {

@@ -1,4 +1,4 @@
-//! What a node has seen of its peers. It steers whom to ask, and never what to believe.
+//! What a node has seen of its peers. It steers whom to send to, and never what to believe.
 
 use rand::Rng;
 use tidewatch_proof::{NodeId, Signers};
@@ -18,11 +18,20 @@ pub(crate) struct Peers {
     me: NodeId,
     live_until: Vec<Time>,
     banned_until: Vec<Time>,
+    /// When the last certificate came, and how many nodes were live then.
+    certified_at: Time,
+    live_count: usize,
 }
 
 impl Peers {
     pub(crate) fn new(nodes: usize, me: NodeId) -> Self {
-        Self { me, live_until: vec![Time::ZERO; nodes], banned_until: vec![Time::ZERO; nodes] }
+        Self {
+            me,
+            live_until: vec![Time::ZERO; nodes],
+            banned_until: vec![Time::ZERO; nodes],
+            certified_at: Time::ZERO,
+            live_count: nodes,
+        }
     }
 
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
@@ -31,6 +40,17 @@ impl Peers {
 
     pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
         signers.iter().for_each(|peer| self.heard(peer, now));
+        self.certified_at = now;
+        self.live_count = self.all().filter(|&peer| self.is_live(peer, now)).count();
+    }
+
+    pub(crate) fn live_count(&self) -> usize {
+        self.live_count
+    }
+
+    /// Whether peers may soon take this node for dead, as no recent certificate bears its vote.
+    pub(crate) fn is_fading(&self, now: Time) -> bool {
+        self.live_until[self.me.index()] < now + LIVE_FOR / 2
     }
 
     pub(crate) fn ban(&mut self, peer: NodeId, now: Time) {
@@ -39,6 +59,12 @@ impl Peers {
 
     pub(crate) fn is_banned(&self, peer: NodeId, now: Time) -> bool {
         now < self.banned_until[peer.index()]
+    }
+
+    /// Whether to route through a peer. Silence counts only while certificates come, since without
+    /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
+    pub(crate) fn is_in_play(&self, peer: NodeId, now: Time) -> bool {
+        peer == self.me || self.certified_at <= self.live_until[peer.index()] && !self.is_banned(peer, now)
     }
 
     pub(crate) fn is_live(&self, peer: NodeId, now: Time) -> bool {

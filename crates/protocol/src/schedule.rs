@@ -107,20 +107,19 @@ impl Layout {
         self.group(usize::from(self.place[node.index()]), self.groups)
     }
 
-    /// The porters of a shard, one in each group. The first few are its feeders.
-    pub fn porters(&self, slot: Slot, index: u16) -> impl Iterator<Item = NodeId> + '_ {
+    /// The groups that get a shard straight from its author. Their porters are its feeders.
+    pub fn feeding(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
+        self.groups_for(slot, index).take(FEEDERS)
+    }
+
+    /// The groups that get a shard from its feeders.
+    pub fn fed(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
+        self.groups_for(slot, index).skip(FEEDERS)
+    }
+
+    fn groups_for(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
         let first = usize::from(index) * FEEDERS + usize::from(slot.lane) * 7;
-        (0..self.groups).map(move |step| self.group(first + step, self.groups).porter(slot, index))
-    }
-
-    /// The porters that get a shard straight from its author.
-    pub fn feeders(&self, slot: Slot, index: u16) -> impl Iterator<Item = NodeId> + '_ {
-        self.porters(slot, index).take(FEEDERS)
-    }
-
-    /// The porters that get a shard from its feeders.
-    pub fn fed(&self, slot: Slot, index: u16) -> impl Iterator<Item = NodeId> + '_ {
-        self.porters(slot, index).skip(FEEDERS)
+        (0..self.groups).map(move |step| self.group(first + step, self.groups))
     }
 
     fn group(&self, place: usize, groups: usize) -> Group<'_> {
@@ -146,9 +145,11 @@ impl<'a> Group<'a> {
         self.order.iter().step_by(self.step).copied()
     }
 
-    /// The one that hands a shard to the others.
-    pub fn porter(self, slot: Slot, index: u16) -> NodeId {
-        self.member(usize::from(index) + usize::from(slot.lane) * 11)
+    /// The one that hands a shard to the others: the first that is live, from the shard's own place on.
+    pub fn porter(self, slot: Slot, index: u16, is_live: impl Fn(NodeId) -> bool) -> NodeId {
+        let first = usize::from(index) + usize::from(slot.lane) * 11;
+        let mut candidates = (first..first + self.size()).map(|rank| self.member(rank));
+        candidates.find(|&member| is_live(member)).unwrap_or(self.member(first))
     }
 
     fn member(self, rank: usize) -> NodeId {

@@ -5,6 +5,8 @@
 //! the vertex. A dead or lying relay thus costs each receiver one shard, which parity covers. The
 //! author sets the parity by the share of shards that reach it, and whoever still falls short asks
 //! random peers for the rest.
+//!
+//! Nodes that have not been heard of lately are neither used as relays nor sent to.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -18,6 +20,7 @@ use crate::coding::{Coded, Shard};
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::{Hop, Message, Want};
+use crate::schedule::Group;
 use crate::vertex::{SignedHeader, Vertex};
 use crate::vote::{Choice, Slot, Term};
 use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
@@ -82,9 +85,9 @@ impl Spread {
         let mut assembly = Assembly::whole(vertex, Some(coded), cx.now);
         for index in 0..vertex.header().shape.total {
             if layout.is_direct() {
-                send(cx, &assembly, index, Hop::Push, layout.group_of(cx.me).members());
+                send(cx, &assembly, index, Hop::Push, live_members(cx, layout.group_of(cx.me)));
             } else {
-                send(cx, &assembly, index, Hop::Feed, layout.feeders(slot, index));
+                send(cx, &assembly, index, Hop::Feed, porters(cx, layout.feeding(slot, index), slot, index));
                 relay(cx, &mut assembly, index, Hop::Feed, cx.me);
             }
         }
@@ -293,28 +296,46 @@ impl Arrival {
     }
 }
 
-/// Plays this node's part on a shard's route. Each part is played once, whoever asks for it.
+/// Tells this node's group in a coming round that it is live, if certificates no longer do.
+pub(crate) fn greet(cx: &mut Context, round: Round) {
+    if cx.peers.is_fading(cx.now) {
+        let layout = cx.schedule.layout(round);
+        cx.outbox.send_all(layout.group_of(cx.me).members(), &Message::Here);
+    }
+}
+
+/// Plays this node's part on a shard's route. It judges for itself what that part is, and plays it
+/// once, so nobody can use it to multiply traffic.
 fn relay(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
     let (slot, term) = (assembly.signed.header.slot, assembly.signed.header.term);
     let layout = cx.schedule.layout(slot.round);
     let group = layout.group_of(cx.me);
-    let porter = if layout.is_direct() { cx.schedule.author(slot, term) } else { group.porter(slot, index) };
+    let porter = match layout.is_direct() {
+        true => cx.schedule.author(slot, term),
+        false => group.porter(slot, index, |member| cx.is_live(member)),
+    };
     match hop {
-        Hop::Feed | Hop::Port if porter == cx.me && !layout.is_direct() => {
-            if layout.feeders(slot, index).any(|feeder| feeder == cx.me) && assembly.fed.insert(index) {
-                send(cx, assembly, index, Hop::Port, layout.fed(slot, index));
+        Hop::Feed | Hop::Port if porter == cx.me && !layout.is_direct() && assembly.ported.insert(index) => {
+            if porters(cx, layout.feeding(slot, index), slot, index).contains(&cx.me) {
+                send(cx, assembly, index, Hop::Port, porters(cx, layout.fed(slot, index), slot, index));
             }
-            if assembly.ported.insert(index) {
-                assembly.pushed.insert(index);
-                send(cx, assembly, index, Hop::Push, group.members());
-            }
+            assembly.pushed.insert(index);
+            send(cx, assembly, index, Hop::Push, live_members(cx, group));
         }
         Hop::Push if porter == from => _ = assembly.pushed.insert(index),
         _ => {}
     }
 }
 
-fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: impl Iterator<Item = NodeId>) {
+fn porters<'a>(cx: &Context, groups: impl Iterator<Item = Group<'a>>, slot: Slot, index: u16) -> Vec<NodeId> {
+    groups.map(|group| group.porter(slot, index, |member| cx.is_live(member))).collect()
+}
+
+fn live_members(cx: &Context, group: Group) -> Vec<NodeId> {
+    group.members().filter(|&member| cx.is_live(member)).collect()
+}
+
+fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<NodeId>) {
     if let Some(shard) = assembly.shard(index) {
         cx.outbox.send_all(to, &Message::Shard(hop, assembly.signed.clone(), shard));
     }

@@ -65,7 +65,8 @@ impl Draft {
         let slot = self.header().slot;
         let layout = kit.schedule.layout(slot.round);
         for index in shards {
-            let mut feeders = Vec::from_iter(layout.feeders(slot, index));
+            let mut feeders =
+                Vec::from_iter(layout.feeding(slot, index).map(|group| group.porter(slot, index, |_| true)));
             if layout.is_direct() || feeders.contains(&kit.me) {
                 let group = Vec::from_iter(layout.group_of(kit.me).members());
                 self.post(kit, at, Hop::Push, index, &group);

@@ -8,7 +8,7 @@ use super::{CHECKPOINT_EVERY, Machine};
 use crate::outbox::Record;
 use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
 use crate::voter::Sight;
-use crate::{Time, Wire};
+use crate::{Time, Wire, spread};
 
 /// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
 const KEEP_MS: u32 = 1500;
@@ -106,6 +106,7 @@ impl Machine {
     fn vote(&mut self) -> Vec<Slot> {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(2));
+            spread::greet(&mut self.cx, round + 1);
         }
         let Some(fence) = self.rejoin.fence() else { return Vec::new() };
         let entered = self.pace.entered();
