@@ -38,9 +38,7 @@ impl Shape {
         let mut depth = 0;
         loop {
             let needed = bytes.div_ceil(room(depth));
-            let missing = 1.0 - shard_yield;
-            let wanted = (needed as f64 + MARGIN * (needed as f64 * missing).sqrt() + missing) / shard_yield;
-            let total = (wanted.round() as usize).clamp(needed, total_max(needed));
+            let total = total_for(needed, shard_yield);
             if total <= 1 << depth {
                 return Self { bytes: bytes as u32, needed: needed as u16, total: total as u16 };
             }
@@ -149,6 +147,13 @@ pub fn decode<'a>(shape: Shape, shards: impl Iterator<Item = &'a Shard>) -> Opti
     };
     body.truncate(shape.bytes as usize);
     Some(body)
+}
+
+/// The shards to push so that nearly every node gets `needed` of them.
+pub(crate) fn total_for(needed: usize, shard_yield: f64) -> usize {
+    let missing = 1.0 - shard_yield;
+    let wanted = (needed as f64 + MARGIN * (needed as f64 * missing).sqrt() + missing) / shard_yield;
+    (wanted.round() as usize).clamp(needed, total_max(needed))
 }
 
 fn room(depth: usize) -> usize {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_proof::{NodeId, Round};
 
-use crate::order::{Edges, Known, View};
+use crate::order::{Edges, Known, OVERLAP, View};
 use crate::vertex::{Header, Vertex};
 use crate::vote::{Certificate, Choice, Digest, Lane, Slot, Statement, Term};
 
@@ -23,6 +23,8 @@ pub(crate) struct Dag {
     terms: Vec<Term>,
     /// For each lane, the round up to which its author is doubted.
     doubted: Vec<Round>,
+    /// For each lane, the last round that its previous author can have entered in office.
+    handovers: Vec<Round>,
     /// Counts changes, so that the ordering rule runs only when its answer may be new.
     version: u64,
 }
@@ -47,6 +49,7 @@ impl Dag {
             dismissals: vec![None; lanes.into()],
             terms: vec![0; lanes.into()],
             doubted: vec![0; lanes.into()],
+            handovers: vec![0; lanes.into()],
             version: 0,
         }
     }
@@ -87,6 +90,7 @@ impl Dag {
             }
             &Statement::Dismiss { lane, term } => {
                 (self.terms[usize::from(lane)], self.doubted[usize::from(lane)]) = (term + 1, 0);
+                self.handovers[usize::from(lane)] = self.top() + OVERLAP;
                 self.dismissals[usize::from(lane)] = Some(certificate);
             }
         }
@@ -140,6 +144,13 @@ impl Dag {
     /// Whether a header is of its lane's present term. Any other may be a decoy that nobody will echo.
     pub(crate) fn is_in_office(&self, header: &Header) -> bool {
         header.term == self.term(header.slot.lane)
+    }
+
+    /// Whether a header's author is in office, or may have been when it wrote.
+    pub(crate) fn was_in_office(&self, header: &Header) -> bool {
+        let Slot { round, lane } = header.slot;
+        let is_previous = self.term(lane).checked_sub(1) == Some(header.term);
+        self.is_in_office(header) || is_previous && round <= self.handovers[usize::from(lane)]
     }
 
     /// The certificate that ended the lane's last term.

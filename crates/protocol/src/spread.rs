@@ -16,7 +16,7 @@ use tidewatch_proof::{NodeId, Round};
 
 use crate::assembly::{Assembly, Bits};
 use crate::budget::Budget;
-use crate::coding::{Coded, Shard};
+use crate::coding::{Coded, Shard, total_for};
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::{Hop, Message, Want};
@@ -117,11 +117,15 @@ impl Spread {
         if !rounds.contains(&slot.round) {
             return Ok(());
         }
+        let shard_yield = self.shard_yield();
         let Some(assembly) = self.slots.entry(slot).or_default().admit(cx, dag, signed)? else {
             return Ok(());
         };
         assembly.add(shard, cx.now)?;
-        relay(cx, assembly, index, hop, from);
+        // Only a vertex that can be echoed is worth everyone's bandwidth, and only with the parity that it needs.
+        if dag.was_in_office(&assembly.signed.header) && index < worth_pushing(assembly, shard_yield) {
+            relay(cx, assembly, index, hop, from);
+        }
         if !self.stirred.contains(&slot) {
             self.stirred.push(slot);
         }
@@ -213,8 +217,8 @@ impl Spread {
             let held = arrival.assemblies.iter().find(|held| held.digest == certified)?;
             (cx.schedule.author(slot, held.signed.header.term) != cx.me).then_some(held)
         });
-        let counts =
-            held.map(|held| (f64::from(held.pushed.count()), f64::from(held.signed.header.shape.total)));
+        let counts = held
+            .map(|held| (f64::from(held.pushed.count()), f64::from(worth_pushing(held, self.shard_yield()))));
         if let Some((arrived, pushed)) = counts.reduce(|a, b| (a.0 + b.0, a.1 + b.1)) {
             // A few shards say little, so they displace less of what is known.
             let memory = YIELD_MEMORY.max(1.0 - pushed / 100.0);
@@ -243,7 +247,9 @@ impl Arrival {
             return Ok(self.assemblies.get_mut(at));
         }
         let is_certified = dag.certified(header.slot) == Some(header.digest());
-        let is_current = header.term.abs_diff(dag.term(header.slot.lane)) <= 1;
+        // The next author's vertex may overtake the dismissal that entitles it.
+        let is_current =
+            dag.was_in_office(header) || header.term.checked_sub(1) == Some(dag.term(header.slot.lane));
         if !is_certified && (!is_current || self.equivocated == Some(header.term)) {
             return Ok(None);
         }
@@ -302,6 +308,12 @@ pub(crate) fn greet(cx: &mut Context, round: Round) {
         let layout = cx.schedule.layout(round);
         cx.outbox.send_all(layout.group_of(cx.me).members(), &Message::Here);
     }
+}
+
+/// The shards of a vertex that would be needed if the yield were a good deal worse than it is here.
+fn worth_pushing(assembly: &Assembly, shard_yield: f64) -> u16 {
+    let shape = assembly.signed.header.shape;
+    shape.total.min(total_for(shape.needed.into(), shard_yield * 0.7) as u16)
 }
 
 /// Plays this node's part on a shard's route. It judges for itself what that part is, and plays it
