@@ -17,15 +17,20 @@ use crate::{Rejected, Time};
 /// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
 const BATCH_ENTRIES: usize = 256;
 
+/// The range of the load that all lanes together carry. Its floor fits links of 10 Mbit/s.
+const BYTES_PER_S_MIN: f64 = 400e3;
+const BYTES_PER_S_MAX: f64 = 1600e3;
+
 pub(crate) struct Author {
     offered: Vec<(NodeId, Entry)>,
-    /// The present cap on this node's vertices. It shrinks while rounds are slow to close.
-    bytes_max: usize,
+    /// The valley's load that this node takes its share of. It shrinks while rounds are slow to close.
+    bytes_per_s: f64,
+    wrote_at: Time,
 }
 
 impl Author {
     pub(crate) fn new(cx: &Context) -> Self {
-        Self { offered: Vec::new(), bytes_max: body_bytes_max(&cx.charter) }
+        Self { offered: Vec::new(), bytes_per_s: BYTES_PER_S_MAX, wrote_at: Time::ZERO }
     }
 
     /// Takes entries for the vertex of round `next`.
@@ -70,17 +75,24 @@ impl Author {
         let evidence = certificates.take(EVIDENCE_MAX).map(|held| held.sum().clone()).collect();
         let mut body = Body { edges, evidence, entries: Vec::new() };
 
-        let resized =
-            if closing_took > cx.timers.late() { self.bytes_max * 3 / 4 } else { self.bytes_max * 5 / 4 };
-        self.bytes_max = resized.clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter));
+        let bytes_max = self.allowance(cx, closing_took);
         self.check_offers(cx, pool, ledger);
         if slot.round - edges.base <= unsealed_rounds_max(&cx.charter) {
             // A random start gives every sensor its turn, and authors with one backlog different parts of it.
             let first = SensorId(cx.rng.random_range(0..cx.charter.sensors.max(1) as u32));
-            let room = self.bytes_max.saturating_sub(encode(&body).len());
+            let room = bytes_max.saturating_sub(encode(&body).len());
             body.entries = pool.pick(&Outlook::new(dag, ledger), first, room);
         }
         Some(Vertex::build((slot, dag.term(slot.lane)), body, shard_yield, &cx.charter, &*cx.keys))
+    }
+
+    /// The size of the next vertex. It goes by time, so that slow rounds do not also carry less.
+    fn allowance(&mut self, cx: &Context, closing_took: Time) -> usize {
+        let factor = if closing_took > cx.timers.late() { 0.75 } else { 1.25 };
+        self.bytes_per_s = (self.bytes_per_s * factor).clamp(BYTES_PER_S_MIN, BYTES_PER_S_MAX);
+        let elapsed = cx.now - std::mem::replace(&mut self.wrote_at, cx.now);
+        let share = self.bytes_per_s * elapsed.as_secs_f64() / f64::from(cx.charter.lanes);
+        (share as usize).clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter))
     }
 
     /// Moves the offers with valid signatures to the pool, and bans whoever sent the others.
