@@ -33,10 +33,8 @@ impl Charter {
 
     /// The pace of a valley that asks for no other. A round costs less in a small one.
     pub fn default_pace_ms(nodes: usize) -> u32 {
-        // The floor of 25 times the cube root, in integers, so that every machine agrees.
-        (1..=250u32).take_while(|&pace| pace.pow(3) as usize <= nodes.saturating_mul(25 * 25 * 25)).count()
-            as u32
-    }
+        (100 * nodes.min(625)).isqrt() as u32
+}
 
     /// How many nodes may lie: f.
     pub fn faults(&self) -> usize {

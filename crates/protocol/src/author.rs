@@ -29,7 +29,7 @@ pub(crate) struct Author {
 }
 
 impl Author {
-    pub(crate) fn new(cx: &Context) -> Self {
+    pub(crate) fn new() -> Self {
         Self { offered: Vec::new(), bytes_per_s: BYTES_PER_S_MAX, wrote_at: Time::ZERO }
     }
 
