@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{Charter, Entry, NodeId, Round, SensorId};
+use tidewatch_proof::{Charter, Entry, Head, NodeId, Round, SensorId};
 
 use crate::Keys;
 
@@ -48,6 +48,12 @@ pub trait Engine: Send {
 
     /// Where the node stands. Cheap enough to ask after every step.
     fn phase(&self) -> Phase;
+
+    /// The heads that the node has decided and not yet seen sealed. All correct nodes agree on them,
+    /// and a simulator can hold them to it.
+    fn decided(&self) -> Vec<Head> {
+        Vec::new()
+    }
 
     /// A picture of the node for people and metrics. It costs time in proportion to the valley's size.
     fn status(&self, now: Time) -> Status;

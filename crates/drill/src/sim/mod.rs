@@ -10,6 +10,7 @@
 //! would cost on a real core. What it sends leaves when it would have, and input piles up meanwhile.
 
 mod desk;
+mod heads;
 mod host;
 mod meter;
 mod post;

@@ -53,8 +53,10 @@ pub(super) enum Evidence {
     Served(u64, Vec<Entry>),
     /// What the node did, though it is correct.
     Misbehaved(String),
-    /// The node voted for this log.
+    /// The node decided on this log.
     Ordered(Head),
+    /// The node voted for this log, which it may only have foreseen.
+    Voted(Head),
     /// The node took this peer for a liar.
     Accused(NodeId, Rejected),
 }

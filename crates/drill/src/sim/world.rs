@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_proof::{Head, NodeId, Round};
+use tidewatch_proof::NodeId;
 use tidewatch_store::MemoryDisk;
 
+use super::heads::Heads;
 use super::host::Host;
 use super::post::{self, Evidence, Mailboxes, Post};
 use super::sensors::Sensors;
@@ -52,8 +53,7 @@ pub(super) struct World {
     calm_from: Option<Duration>,
     /// Every node's disk as it was, for each roll-back to come.
     snapshots: BTreeMap<usize, Vec<MemoryDisk>>,
-    /// The log that correct nodes vote for after each round.
-    ordered: BTreeMap<Round, Head>,
+    heads: Heads,
     /// Under a freeze: the readings left, and since when.
     unsaved: (usize, Duration),
     sent_last_second: Vec<u64>,
@@ -118,7 +118,7 @@ impl World {
             next_second: options.warm_up,
             calm_from: None,
             snapshots: BTreeMap::new(),
-            ordered: BTreeMap::new(),
+            heads: Heads::new(&charter),
             unsaved: (0, Duration::ZERO),
             sent_last_second: vec![0; scenario.nodes],
             traffic: Traffic::default(),
@@ -196,11 +196,8 @@ impl World {
                     Evidence::Accused(peer, why) => {
                         checker.failure(format!("node {} rejects correct node {peer}: {why}", post.me))
                     }
-                    // A seal keeps such a quarrel from readers, so it would show nowhere else.
-                    Evidence::Ordered(head) if *self.ordered.entry(head.round).or_insert(head) == head => {}
-                    Evidence::Ordered(Head { round, .. }) => {
-                        checker.failure(format!("correct nodes vote for two logs in round {round}"));
-                    }
+                    Evidence::Ordered(head) => self.heads.ordered(head, checker),
+                    Evidence::Voted(head) => self.heads.voted(head, checker),
                     Evidence::Sealed(at, seal) => checker.sealed(post.me, at, &seal),
                     Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
                     Evidence::Misbehaved(how) => checker.failure(format!("node {} {how}", post.me)),

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use rand::Rng;
-use tidewatch_proof::{Entry, NodeId, Round};
+use tidewatch_proof::{Entry, Head, NodeId, Round};
 
 use crate::author::Author;
 use crate::blame::Blame;
@@ -178,6 +178,12 @@ impl Engine for Machine {
 
     fn phase(&self) -> Phase {
         self.rejoin.phase()
+    }
+
+    fn decided(&self) -> Vec<Head> {
+        (self.ledger.applied() + 1..=self.ledger.decided())
+            .filter_map(|round| self.ledger.head(round))
+            .collect()
     }
 
     fn status(&self, now: Time) -> Status {

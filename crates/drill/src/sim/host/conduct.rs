@@ -28,7 +28,7 @@ impl Conduct {
     }
 
     /// Notes the node's own votes in a message that it sends. Gives evidence of one that it should not
-    /// have cast, and of each new vote for a log, which all correct nodes must agree on.
+    /// have cast, and of each new vote for a log.
     pub(super) fn watch(&mut self, message: &Message) -> Option<Evidence> {
         let statement = match message {
             Message::Vote(statement, _) => statement,
@@ -45,8 +45,12 @@ impl Conduct {
                 }),
             Statement::Seal(head) => {
                 let is_new = !self.seals.contains_key(&head.round);
-                (!agrees(&mut self.seals, head.round, head, most) || is_new)
-                    .then_some(Evidence::Ordered(head))
+                match agrees(&mut self.seals, head.round, head, most) {
+                    true => is_new.then_some(Evidence::Voted(head)),
+                    false => {
+                        Some(Evidence::Misbehaved(format!("voted for two logs in round {}", head.round)))
+                    }
+                }
             }
             Statement::Dismiss { .. } => None,
         }

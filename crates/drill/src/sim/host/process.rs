@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use tidewatch_proof::{Charter, Round};
+use tidewatch_proof::{Charter, Head, Round};
 use tidewatch_protocol::{Engine, Phase, Rejected, Wire};
 use tidewatch_store::Reader;
 
@@ -35,6 +35,8 @@ pub(super) struct Process {
     rested_at: Duration,
     gathering: Duration,
     scrub_at: Duration,
+    /// What it had decided after its last step.
+    decided: Vec<Head>,
     /// The rounds of the seals that its desk and its readers have seen.
     answered: Option<Round>,
     shown: Option<Round>,
@@ -53,6 +55,7 @@ impl Process {
             rested_at: now,
             gathering: tidewatch_node::gathering(charter).max(STEP_GAP_MIN),
             scrub_at: now,
+            decided: Vec::new(),
             answered: None,
             shown: None,
         }
@@ -94,6 +97,10 @@ impl Process {
         stepped?;
         (self.free_at, self.rested_at, self.due) =
             (line.now(), woken + self.gathering, self.engine.deadline());
+        let decided = self.engine.decided();
+        let new = decided.iter().filter(|head| line.sent.conduct.is_some() && !self.decided.contains(head));
+        line.post.evidence.extend(new.copied().map(Evidence::Ordered));
+        self.decided = decided;
         let round = self.sealed_round();
         let is_scrub_due = self.scrub_at <= woken;
         if std::mem::replace(&mut self.answered, round) != round || is_scrub_due {

@@ -30,7 +30,7 @@ pub(super) struct Line<'a> {
     pub(super) post: &'a mut Post,
     disk: &'a MemoryDisk,
     uplink: &'a mut Uplink,
-    sent: &'a mut Sent,
+    pub(super) sent: &'a mut Sent,
     /// The time, the processor time and the count of syncs when the step began.
     began: (Duration, Duration, u64),
     sync: Duration,
