@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::failure::Failure;
 
 /// About what a request holds apart from its body: its task, its headers and its stream's state.
-const REQUEST_BYTES: usize = 4 << 10;
+pub(super) const REQUEST_BYTES: usize = 4 << 10;
 
 #[derive(Clone)]
 pub(super) struct Budget(Arc<Semaphore>);

@@ -119,7 +119,11 @@ fn counters(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     counter("syncs", "Syncs of the disk", disk.syncs);
     counter("scrubbed_pieces", "Pieces of the log read back and checked", disk.scrubbed_pieces);
     counter("mended_pieces", "Damaged pieces fetched again", disk.mended_pieces);
-    counter("http_turned_away", "Connections closed for being too many", api.door.turned_away.load(Relaxed));
+    counter(
+        "http_turned_away",
+        "Connections closed for being too many, or asking too much",
+        api.door.turned_away.load(Relaxed),
+    );
 }
 
 /// Under the names that Prometheus's own libraries use.

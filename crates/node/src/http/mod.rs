@@ -9,20 +9,21 @@ mod server;
 mod status;
 mod submit;
 mod tally;
+mod tickets;
 
 use std::io;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::thread::JoinHandle;
 
+use axum::Router;
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
 use futures_util::{Stream, StreamExt};
 use serde_json::{Value, json};
 use tidewatch_client::api::LINES;
@@ -47,6 +48,9 @@ const DISK_THREADS_MAX: usize = 2;
 /// Connections that the kernel holds until they are accepted, as when every gauge returns at once.
 const BACKLOG: i32 = 1024;
 const OPERATING_MB: u32 = 4;
+
+/// One copy for all who ask, made when the first does.
+static OPENAPI: LazyLock<String> = LazyLock::new(|| openapi().to_string());
 
 /// What every handler may use.
 struct Api {
@@ -113,7 +117,7 @@ pub(crate) fn spawn(
 
 fn router(api: &Arc<Api>, extra: Router) -> Router {
     Router::from(described_routes(api.limits))
-        .route("/openapi.json", get(async || Json(openapi())))
+        .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI.as_str())))
         .with_state(api.clone())
         .merge(extra)
         .fallback(async || Failure::lasting(StatusCode::NOT_FOUND, "no such path: /openapi.json lists them"))

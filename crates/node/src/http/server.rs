@@ -10,13 +10,17 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::Router;
+use futures_util::TryFutureExt;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::tickets::Tickets;
 use crate::Limits;
 
 /// The most that a request's headers may hold.
@@ -32,6 +36,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub(super) struct Door {
     limits: Limits,
     open: Mutex<Open>,
+    tickets: Tickets,
     pub(super) turned_away: AtomicU64,
 }
 
@@ -79,12 +84,25 @@ async fn converse(stream: TcpStream, router: Router, seat: Seat) {
         .max_concurrent_streams(STREAMS_MAX)
         // After a pause, a node finds many requests that their clients have since withdrawn.
         .max_pending_accept_reset_streams(STREAMS_MAX as usize / 8);
-    let mut connection = pin!(builder.serve_connection(socket, TowerToHyperService::new(router)));
+    let (router, tickets, overdrawn) =
+        (TowerToHyperService::new(router), seat.0.tickets.for_another_connection(), Notify::new());
+    let service = service_fn(|request| {
+        let answer = tickets.take().map(|ticket| router.call(request).map_ok(|answer| ticket.tie_to(answer)));
+        if answer.is_none() {
+            overdrawn.notify_one();
+        }
+        async { answer.ok_or(io::ErrorKind::QuotaExceeded)?.await.map_err(io::Error::other) }
+    });
+    let mut connection = pin!(builder.serve_connection(socket, service));
 
     let patience_ends = || *wrote_at.lock().unwrap_or_else(PoisonError::into_inner) + seat.0.limits.idle();
     while patience_ends() > Instant::now() {
         tokio::select! {
             _ = &mut connection => return,
+            () = overdrawn.notified() => {
+                seat.0.turned_away.fetch_add(1, Relaxed);
+                return;
+            }
             () = sleep_until(patience_ends()) => {}
         }
     }
@@ -94,7 +112,12 @@ async fn converse(stream: TcpStream, router: Router, seat: Seat) {
 
 impl Door {
     pub(super) fn new(limits: Limits) -> Self {
-        Self { limits, open: Mutex::default(), turned_away: AtomicU64::new(0) }
+        Self {
+            limits,
+            open: Mutex::default(),
+            tickets: Tickets::new(&limits),
+            turned_away: AtomicU64::new(0),
+        }
     }
 
     pub(super) fn connections(&self) -> u32 {

@@ -90,3 +90,22 @@ fn waiting_submissions_are_bounded() {
     drop(waiting);
     until(|| rig.post("?wait_ms=0", "*/*", &body).status() == 202);
 }
+
+/// Each answer that a client will not take holds a stream's memory, though it be only a refusal.
+#[test]
+fn a_client_that_asks_without_end_and_takes_no_answer_is_hung_up_on() {
+    let (small, long) = (NonZeroU32::MIN, NonZeroU32::new(3600).unwrap());
+    let rig =
+        Rig::with(Limits { submitting_mb: small, reading_mb: small, idle_s: long, ..Limits::default() });
+    let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {
+        [&[0, 0, body.len() as u8, kind, flags], &stream.to_be_bytes()[..], body].concat()
+    };
+    let window_of_one_byte = frame(4, 0, 0, &[0, 4, 0, 0, 0, 1]);
+    let request = |at: u32| frame(1, 5, 2 * at + 1, &[0x82, 0x86, 0x04, 2, b'/', b'x']);
+    let mut greedy = connect(&rig, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+    greedy.write_all(&window_of_one_byte).unwrap();
+    // It may be cut off before it has asked them all.
+    _ = greedy.write_all(&Vec::from_iter((0..4000).flat_map(request)));
+    until_closed(greedy);
+    assert_eq!(rig.submit(&[rig.reading(1, 1, 0)], 30_000).0, 200);
+}
