@@ -209,6 +209,10 @@ pub struct SlotStatus {
     pub author: Option<NodeId>,
     /// The entries in that vertex.
     pub entries: usize,
+    /// The sealed round that the vertex builds on.
+    pub base: Option<Round>,
+    /// The round in which that vertex links slots, and their lanes as bits.
+    pub links: Option<(Round, crate::vote::Lanes)>,
 }
 
 /// The strongest certificate that a slot holds.

@@ -58,6 +58,8 @@ impl Machine {
             state: held.map_or(SlotState::Open, |(_, state)| state),
             author: vertex.map(|vertex| self.cx.schedule.author(slot, vertex.header().term)),
             entries: vertex.map_or(0, |vertex| vertex.body.entries.len()),
+            base: vertex.map(|vertex| vertex.body.edges.base),
+            links: vertex.and_then(|vertex| vertex.body.edges.links),
         }
     }
 }
