@@ -57,7 +57,7 @@ impl Args {
 }
 
 async fn ask(urls: Vec<String>) -> Vec<Asked> {
-    let ask_one = async |url: String| {
+    let ask_one = |url: String| async move {
         let status = Http::at([url.clone()]).get(NodeId(0), path::STATUS).await;
         (url, status)
     };
