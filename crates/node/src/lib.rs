@@ -24,7 +24,7 @@ pub use config::{Config, HTTP_DEFAULT, Limits};
 pub use diary::init_logging;
 pub use driver::{Counts, gathering};
 pub use error::{Error, Result};
-pub use http::{DiskCounts, NodeStatus, Waits};
+pub use http::{DiskCounts, NodeStatus, Waits, page};
 pub use layout::{Layout, free_addresses};
 pub use node::{Node, Parts};
 pub use transport::{Transport, Udp};

@@ -4,6 +4,7 @@ mod budget;
 mod chores;
 mod failure;
 mod metrics;
+pub mod page;
 mod read;
 mod server;
 mod status;
@@ -118,6 +119,7 @@ pub(crate) fn spawn(
 fn router(api: &Arc<Api>, extra: Router) -> Router {
     Router::from(described_routes(api.limits))
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI.as_str())))
+        .merge(page::routes())
         .with_state(api.clone())
         .merge(extra)
         .fallback(async || Failure::lasting(StatusCode::NOT_FOUND, "no such path: /openapi.json lists them"))

@@ -4,6 +4,7 @@
 mod audit;
 mod limits;
 mod operate;
+mod page;
 mod read;
 mod rig;
 mod submit;

@@ -1,0 +1,87 @@
+// What must be read at a glance: the banner, the header, and the four figures.
+
+import { colour, easel, line, scale } from "./canvas.js";
+import { $, ago, count, duration, freshness, metres, write } from "./words.js";
+
+/** The promise on the 99th percentile. */
+const WAIT_MS_MAX = 3000;
+const CONDITIONS = {
+  healthy: ["good", "Healthy"],
+  stale: ["bad", "The log is stale"],
+  unreachable: ["bad", "No answer from the node"],
+  journals_lost: ["bad", "Journals are lost"],
+  asking: ["warn", "Waiting for a quorum"],
+  catching_up: ["warn", "Catching up"],
+  rejoining: ["warn", "Rejoining"],
+};
+
+export function showBanner({ condition, status, unheardMs }) {
+  const [tone, title] = CONDITIONS[condition] ?? ["bad", condition];
+  const unheard = `Nothing for ${duration(unheardMs)}. What you see is old. Try another node's page.`;
+  $("#banner").hidden = condition === "healthy";
+  $("#banner").dataset.tone = $("#condition").dataset.tone = tone;
+  write("#banner-title", title);
+  write("#condition", title);
+  write("#banner-text", condition === "unreachable" ? unheard : status.summary.replace(`${title}: n`, "N").replace(`${title}: `, ""));
+  const { log_size, sealed_size } = status?.protocol ?? {};
+  Object.assign($("#catch-up"), { hidden: condition !== "catching_up", max: sealed_size || 1, value: log_size ?? 0 });
+  document.title = `${condition === "healthy" ? "" : `⚠ ${title} · `}${status?.valley ?? "Tidewatch"}`;
+}
+
+export function summary(view) {
+  const repaintWaits = easel($("#waits-history"), (pen, width, height) => {
+    const waits = view.history.flatMap(({ p99 }) => p99 ?? []);
+    const [x, y] = [scale(0, waits.length - 1, 1, width - 1), scale(0, Math.max(...waits) * 1.2, height - 1, 1)];
+    line(pen, [[0, height - 0.5], [width, height - 0.5]], colour.line);
+    line(pen, waits.map((wait, at) => [x(at), y(wait)]), colour.water, 1.5);
+  });
+  return () => {
+    const { status } = view;
+    write("#valley", status.valley);
+    write("#viewpoint", `as node ${status.node} sees it · up ${duration(status.uptime_ms)} · version ${status.version}`);
+    showLog(view);
+    showMargin(view);
+    showWaits(view);
+    showGauges(view);
+    repaintWaits();
+  };
+}
+
+function tile(id, figure, note, tone = "") {
+  write(`#${id} b`, figure);
+  write(`#${id} .note`, note);
+  $(`#${id}`).dataset.tone = tone;
+}
+
+function showLog({ status, history, unheardMs, isStale }) {
+  const [then, now] = [history.at(-10) ?? history[0], history.at(-1)];
+  const rate = Math.max((1000 * (now.size - then.size)) / (now.at - then.at) || 0, 0);
+  const sealed = `sealed ${ago(status.seal_age_ms + (isStale ? unheardMs : 0))}`;
+  tile("log", count(status.log_size), isStale ? `last ${sealed}` : `${count(rate)} a second · ${sealed}`, isStale ? "bad" : "");
+}
+
+function showMargin({ status: { margin, nodes, quorum }, condition }) {
+  const live = quorum + margin;
+  const tone = margin < 0 ? "bad" : margin <= (nodes - quorum) / 3 ? "warn" : "good";
+  if (condition === "unreachable") tile("margin", "?", "The node does not say");
+  else tile("margin", count(margin).replace("-", "−"), `${count(live)} of ${count(nodes)} are live · the quorum is ${count(quorum)}`, tone);
+  $("#quorum-live").style.width = `${(100 * live) / nodes}%`;
+  $("#quorum-mark").style.left = `${(100 * quorum) / nodes}%`;
+}
+
+/** Waits are of entries that were saved, so while none is they would flatter. */
+function showWaits({ status: { waits, protocol }, isStale }) {
+  const waiting = `${count(protocol.waiting)} waiting here`;
+  if (isStale) tile("waits", "?", `No new seal · ${waiting}`, "bad");
+  else if (!waits) tile("waits", "–", "No entry came to this node in the last minute");
+  else tile("waits", duration(waits.p99_ms), `median ${duration(waits.p50_ms)} · ${waiting}`, waits.p99_ms > WAIT_MS_MAX ? "warn" : "");
+}
+
+function showGauges({ gauges, highest }) {
+  const [fresh, late, silent, none] = ["fresh", "late", "silent", "none"].map(
+    (age) => gauges.filter((gauge) => freshness(gauge) === age).length,
+  );
+  const note = `${count(late)} late · ${count(silent)} silent · ${count(none)} with no reading`;
+  tile("gauges", count(fresh), note, (late + silent) * 10 > gauges.length ? "warn" : "");
+  write("#highest", highest ? `Highest: ${metres(highest.level)} at ${highest.name}` : "");
+}

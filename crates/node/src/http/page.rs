@@ -1,0 +1,112 @@
+//! The operators' page. Its files are in `crates/node/page`, and are built into the program.
+//!
+//! The page asks for everything by relative paths, and only reads. Its two documents here are its own, and
+//! no part of the API. Neither involves the protocol's thread.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::Serialize;
+use tidewatch_proof::{Entry, Kind, NodeId, Payload, SensorId};
+
+use super::Api;
+use super::budget::{self, Budget};
+use super::failure::Answer;
+
+/// The page itself, for the path `/`.
+pub const INDEX: &str = include_str!("../../page/index.html");
+
+const FILES: [(&str, &str); 11] = [
+    ("/page/attention.js", include_str!("../../page/attention.js")),
+    ("/page/canvas.js", include_str!("../../page/canvas.js")),
+    ("/page/chart.js", include_str!("../../page/chart.js")),
+    ("/page/dag.js", include_str!("../../page/dag.js")),
+    ("/page/icon.svg", include_str!("../../page/icon.svg")),
+    ("/page/main.js", include_str!("../../page/main.js")),
+    ("/page/nodes.js", include_str!("../../page/nodes.js")),
+    ("/page/river.js", include_str!("../../page/river.js")),
+    ("/page/style.css", include_str!("../../page/style.css")),
+    ("/page/summary.js", include_str!("../../page/summary.js")),
+    ("/page/words.js", include_str!("../../page/words.js")),
+];
+
+/// The memory that all viewers together may hold: they cannot starve gauges, followers or probes.
+const VIEWING_MB: u32 = 4;
+
+/// The roster, without its keys.
+#[derive(Serialize)]
+struct Valley<'a> {
+    /// Each node's URL and kilometre.
+    nodes: Vec<(&'a str, f64)>,
+    /// Each sensor's name and kilometre.
+    sensors: Vec<(&'a str, f64)>,
+}
+
+/// What the picture needs of the log, in a fraction of the bytes that the API's readings take.
+#[derive(Serialize)]
+struct Levels {
+    /// Who signed the newest seal.
+    signers: Vec<NodeId>,
+    /// For each sensor whose last entry is a reading: its time, and its level if it has one.
+    sensors: Vec<Option<(u64, Option<f64>)>>,
+}
+
+/// Routes for the page's scripts, styles and icon.
+pub fn files<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES
+        .into_iter()
+        .fold(Router::new(), |router, (path, text)| router.route(path, get(async move || file(path, text))))
+}
+
+/// One of the page's files, with headers that keep the browser from asking any other host for anything.
+pub fn file(name: &str, text: impl IntoResponse) -> Response {
+    let media_type = match name.rsplit('.').next() {
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/html; charset=utf-8",
+    };
+    let headers = [
+        (CONTENT_TYPE, media_type),
+        (CONTENT_SECURITY_POLICY, "default-src 'self'"),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (CACHE_CONTROL, "no-cache"),
+    ];
+    (headers, text).into_response()
+}
+
+pub(super) fn routes() -> Router<Arc<Api>> {
+    files()
+        .route("/", get(async || file("index.html", INDEX)))
+        .route("/page/valley.json", get(valley))
+        .route("/page/levels.json", get(levels))
+        .route_layer(from_fn_with_state(Budget::new(VIEWING_MB), budget::charge))
+}
+
+async fn valley(State(api): State<Arc<Api>>) -> Response {
+    let nodes = api.roster.nodes().iter().map(|node| (node.http.as_str(), node.km)).collect();
+    let sensors = api.roster.sensors().iter().map(|sensor| (sensor.name.as_str(), sensor.km)).collect();
+    Json(Valley { nodes, sensors }).into_response()
+}
+
+async fn levels(State(api): State<Arc<Api>>) -> Answer<Levels> {
+    let signers = api.seal()?.signers.iter().collect();
+    api.on_disk(|api| {
+        // One reading that is being mended must not blank the whole picture.
+        let newest = |sensor| time_and_level(&api.log.latest(sensor).ok()??.1);
+        let sensors = (0..).map(SensorId).take(api.roster.sensors().len()).map(newest).collect();
+        Ok(Json(Levels { signers, sensors }))
+    })
+    .await
+}
+
+fn time_and_level(entry: &Entry) -> Option<(u64, Option<f64>)> {
+    let Payload::Reading(reading) = entry.payload() else { return None };
+    let level = reading.measurements.iter().find(|measurement| measurement.kind == Kind::LEVEL);
+    Some((reading.time_ms, level.map(|level| level.to_f64())))
+}
