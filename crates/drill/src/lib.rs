@@ -6,9 +6,10 @@
 //!
 //! The [`load`] says what sensors sign. On each machine, [`check`] holds what clients saw against the
 //! promises and leaves a [`record`]; the [`report`] judges all the records together. [`run`] does
-//! all this to real processes.
+//! all this to real processes. The [`demo`] runs the same nodes, and leaves the faults to a person.
 
 pub mod check;
+pub mod demo;
 pub mod liars;
 pub mod load;
 pub mod network;

@@ -103,6 +103,13 @@ impl Fleet {
         self.members.entry(node).and_modify(|member| member.lying = true);
     }
 
+    /// Kills a liar, which the next [`Fleet::align`] starts as a correct node.
+    pub fn end_lying(&mut self, node: NodeId) {
+        if let Some(member) = self.members.get_mut(&node).filter(|member| member.lying) {
+            (member.process, member.lying) = (None, false);
+        }
+    }
+
     /// Kills, freezes, wakes and starts nodes as `faults` demand, and tells the rest what has changed.
     pub fn align(&mut self, faults: &Faults) -> io::Result<()> {
         self.faults = faults.clone();

@@ -14,10 +14,10 @@ const NAP: Duration = Duration::from_millis(50);
 
 /// Whether SIGINT or SIGTERM has come.
 #[derive(Clone, Default)]
-pub(super) struct Interrupt(Arc<AtomicBool>);
+pub(crate) struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
-    pub(super) fn listen(runtime: &Runtime) -> io::Result<Self> {
+    pub(crate) fn listen(runtime: &Runtime) -> io::Result<Self> {
         let (interrupt, _inside) = (Self::default(), runtime.enter());
         for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
             let (mut signal, flag) = (signal(kind)?, interrupt.0.clone());
@@ -26,12 +26,12 @@ impl Interrupt {
         Ok(interrupt)
     }
 
-    pub(super) fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         ensure!(!self.0.load(Ordering::Relaxed), "interrupted");
         Ok(())
     }
 
-    pub(super) fn sleep(&self, time: Duration) -> Result<()> {
+    pub(crate) fn sleep(&self, time: Duration) -> Result<()> {
         let began = Instant::now();
         while let Some(left) = time.checked_sub(began.elapsed()) {
             self.check()?;

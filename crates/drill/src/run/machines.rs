@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use tidewatch_proof::{NodeId, Valley};
+use tidewatch_proof::{NodeId, RosterFile, Valley};
 
 use crate::scenario::Scenario;
 
@@ -60,12 +60,18 @@ impl Machines {
 
     /// The scenario's keys and roster, with these addresses.
     pub fn valley(&self, scenario: &Scenario) -> Result<Valley> {
+        self.valley_with(scenario, |_| {})
+    }
+
+    /// The same, after `edit` has set its names and places.
+    pub fn valley_with(&self, scenario: &Scenario, edit: impl FnOnce(&mut RosterFile)) -> Result<Valley> {
         Ok(Valley::with(scenario.key_seed(), scenario.nodes, scenario.load.sensors, |file| {
             file.lanes = scenario.lanes.unwrap_or(file.lanes);
             file.pace_ms = scenario.pace_ms.unwrap_or(file.pace_ms);
             for (node, &address) in file.nodes.iter_mut().zip(&self.addresses) {
                 (node.udp, node.http) = (address, format!("http://{address}"));
             }
+            edit(file);
         })?)
     }
 

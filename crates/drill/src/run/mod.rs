@@ -33,11 +33,12 @@ use self::bulletin::Bulletin;
 use self::conductor::Conductor;
 pub use self::fleet::{Death, Fleet};
 pub use self::folder::Scratch;
-use self::interrupt::Interrupt;
+pub(crate) use self::interrupt::Interrupt;
 pub use self::machines::Machines;
 use self::progress::Progress;
 use self::readers::Readers;
 use self::sensors::Sensors;
+pub(crate) use self::sensors::weathered_client;
 use self::witness::Witness;
 use crate::check::{self, Checker};
 use crate::load::{Load, Sign};
@@ -201,6 +202,6 @@ fn signer(valley: Valley) -> Sign {
     })
 }
 
-fn since_1970() -> Duration {
+pub(crate) fn since_1970() -> Duration {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
 }

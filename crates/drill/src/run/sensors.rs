@@ -88,12 +88,13 @@ impl Sensors {
     }
 
     fn client(&self, sensor: SensorId) -> Client {
-        let home = NodeId(self.scenario.home(sensor.index()) as u16);
-        let mut rng = self.scenario.rng("client", sensor.0.into());
-        let submitter = Submitter::new(&self.seals.roster().charter(), home, rng.random());
-        let (http, network) = (self.http.clone(), self.network.subscribe());
-        let paths = Paths { http, home, network, rng: Arc::new(Mutex::new(rng)) };
-        Client::spawn(submitter, Arc::new(paths), self.seals.clone())
+        weathered_client(
+            &self.scenario,
+            sensor,
+            self.http.clone(),
+            self.seals.clone(),
+            self.network.subscribe(),
+        )
     }
 
     /// Sends a lie once. Any true receipt that it earns is evidence like the rest.
@@ -115,6 +116,21 @@ impl Sensors {
             }
         }));
     }
+}
+
+/// A sensor's client, whose ways to all but its own node suffer the network's weather and cuts.
+pub(crate) fn weathered_client(
+    scenario: &Scenario,
+    sensor: SensorId,
+    http: Http,
+    seals: Arc<SealCache>,
+    network: watch::Receiver<Network>,
+) -> Client {
+    let home = NodeId(scenario.home(sensor.index()) as u16);
+    let mut rng = scenario.rng("client", sensor.0.into());
+    let submitter = Submitter::new(&seals.roster().charter(), home, rng.random());
+    let paths = Paths { http, home, network, rng: Arc::new(Mutex::new(rng)) };
+    Client::spawn(submitter, Arc::new(paths), seals)
 }
 
 impl Paths {

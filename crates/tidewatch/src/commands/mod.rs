@@ -4,6 +4,7 @@ mod audit;
 mod backlog;
 mod completions;
 mod connect;
+mod demo;
 mod drill;
 mod follow;
 mod gauge;
@@ -22,6 +23,7 @@ mod verify;
 /// Each variant's help is the doc comment of its arguments.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    Demo(demo::Args),
     Init(init::Args),
     Node(node::Args),
     Status(status::Args),
@@ -45,6 +47,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(args) => args.run(),
             Self::Init(args) => args.run(),
             Self::Node(args) => args.run(),
             Self::Status(args) => args.run(),

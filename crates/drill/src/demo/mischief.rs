@@ -1,0 +1,148 @@
+//! What the page's controls do to the valley.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::NodeId;
+
+use super::gauges::Gauges;
+use super::terminal;
+use crate::plan::{Fault, Faults};
+use crate::run::Fleet;
+use crate::scenario::{Act, Effect, Scenario};
+
+/// The liars' acts, in the order in which they begin, and how to tell of each.
+const LIES: [(Act, &str); 3] = [
+    (Act::BadVotes, "sends false votes. Peers that catch it shun it for ten minutes"),
+    (Act::Equivocate, "signs two versions of what it writes, and shows each to half of the valley"),
+    (Act::Censor, "drops readings that it should carry"),
+];
+
+/// What a control asks for.
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(tag = "do", rename_all = "kebab-case")]
+pub(super) enum Order {
+    /// Kill any node but the one that is being watched.
+    Kill {
+        watched: NodeId,
+    },
+    Cut,
+    Lie,
+    Tamper,
+    Heal,
+}
+
+/// What came of an order, in a sentence.
+#[derive(Debug, Serialize)]
+pub(super) struct Outcome {
+    said: String,
+}
+
+pub(super) struct Mischief {
+    fleet: Fleet,
+    gauges: Arc<Gauges>,
+    faults: Faults,
+    nodes: usize,
+    /// The nodes that can lie, in the order in which they begin, and how many have.
+    liars: Vec<NodeId>,
+    lying: usize,
+}
+
+/// Each node's act. There are f liars from the start, and they behave until they are told to begin.
+pub(super) fn acts(scenario: &Scenario) -> Vec<Option<Act>> {
+    let mut acts = vec![None; scenario.nodes];
+    for (node, (act, _)) in liars(scenario).zip(LIES.iter().cycle()) {
+        acts[node.index()] = Some(*act);
+    }
+    acts
+}
+
+impl Mischief {
+    /// Starts the nodes.
+    pub(super) fn start(scenario: &Scenario, mut fleet: Fleet, gauges: Arc<Gauges>) -> Result<Self> {
+        let faults = Faults::default();
+        fleet.align(&faults)?;
+        Ok(Self { fleet, gauges, faults, nodes: scenario.nodes, liars: liars(scenario).collect(), lying: 0 })
+    }
+
+    pub(super) fn obey(&mut self, order: Order) -> Result<Outcome> {
+        let said = match order {
+            Order::Kill { watched } => self.kill(watched),
+            Order::Cut => self.cut(),
+            Order::Lie => self.add_liar(),
+            Order::Tamper => format!(
+                "{} signed a second payload for a number. The log keeps the first.",
+                self.gauges.tamper()
+            ),
+            Order::Heal => self.heal(),
+        };
+        self.fleet.align(&self.faults)?;
+        self.gauges.set_faults(&self.faults);
+        terminal::say(&format!(">> {said}"));
+        Ok(Outcome { said })
+    }
+
+    /// A node that ends unasked, as by the user's own `kill`, stays down until the valley is healed.
+    pub(super) fn watch_over_nodes(&mut self) -> Result<()> {
+        for death in self.fleet.deaths()? {
+            terminal::say(&format!(">> Node {} has ended, with {}", death.node, death.last_words));
+            self.begin(Effect::Kill, vec![death.node]);
+        }
+        Ok(())
+    }
+
+    /// It takes a node that cannot lie if there is one, so that the other control has liars left.
+    fn kill(&mut self, watched: NodeId) -> String {
+        let running = || self.ids().filter(|&node| node != watched && self.fleet.is_running(node));
+        let correct = running().filter(|node| !self.liars.contains(node)).choose(&mut rand::rng());
+        let Some(node) = correct.or_else(|| running().next()) else {
+            return "Only the node that you are watching is left.".into();
+        };
+        self.begin(Effect::Kill, vec![node]);
+        let down = self.ids().filter(|&node| self.faults.is_down(node)).count();
+        format!("Killed node {node}. That makes {down} down, and the valley can spare {}.", self.liars.len())
+    }
+
+    fn cut(&mut self) -> String {
+        let (cut, half) = (Effect::Cut { one_way: false }, self.nodes / 2);
+        if self.faults.iter().any(|fault| fault.effect == cut) {
+            return "The valley is cut already.".into();
+        }
+        self.begin(cut, self.ids().skip(half).collect());
+        format!("Cut the valley above node {half}. Neither side has a quorum, so readings wait.")
+    }
+
+    fn add_liar(&mut self) -> String {
+        let Some(&node) = self.liars.get(self.lying) else {
+            return format!("{} nodes can bear no more liars than {}.", self.nodes, self.lying);
+        };
+        let (_, lie) = LIES[self.lying % LIES.len()];
+        self.fleet.begin_lying(node);
+        self.lying += 1;
+        format!("Node {node} now {lie}.")
+    }
+
+    fn heal(&mut self) -> String {
+        self.liars.iter().for_each(|&node| self.fleet.end_lying(node));
+        (self.faults, self.lying) = (Faults::default(), 0);
+        "Healed: the links are back, and dead nodes and liars start again as correct ones.".into()
+    }
+
+    /// Faults end only all together, so their count serves as the next id.
+    fn begin(&mut self, effect: Effect, nodes: Vec<NodeId>) {
+        let id = self.faults.iter().count();
+        self.faults.begin(Fault { id, effect, nodes, from: Duration::ZERO, until: Duration::MAX });
+    }
+
+    fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..).map(NodeId).take(self.nodes)
+    }
+}
+
+/// Every third node, so that they are spread along the river.
+fn liars(scenario: &Scenario) -> impl Iterator<Item = NodeId> {
+    (2..).step_by(3).map(NodeId).take(scenario.faults())
+}

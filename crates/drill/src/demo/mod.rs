@@ -1,0 +1,109 @@
+//! A small valley of real processes, for a person to watch and to harm.
+//!
+//! The nodes are a drill's, behind its shim. The `gauges` report a `flood`, the `server` shows any node's
+//! page with controls added, and the main thread carries out their orders as `mischief`.
+
+mod flood;
+mod gauges;
+mod mischief;
+mod server;
+mod terminal;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tidewatch_client::{Http, Reader, SealCache};
+use tidewatch_node::Layout;
+use tidewatch_proof::{NodeId, RosterFile, SensorId};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use self::gauges::Gauges;
+use self::mischief::Mischief;
+use crate::run::{Fleet, Interrupt, Machines, Scratch};
+use crate::scenario::{Overrides, Scenario};
+
+/// The first sensors are left idle, with their keys on disk, for the user to sign with.
+const SPARE_GAUGES: usize = 3;
+/// Slower than a small valley's default, which spares a laptop and lets the eye follow the rounds.
+const PACE_MS: u32 = 150;
+/// How often the main thread looks for Ctrl-C and for nodes that have died.
+const TICK: Duration = Duration::from_millis(100);
+
+/// The demo's size and weather.
+#[derive(Debug, Clone, clap::Args)]
+pub struct Options {
+    /// How many nodes, each a process of its own
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(4..=100))]
+    pub nodes: u16,
+    /// How many gauges, each signing a reading every 2 s
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u16).range(1..=4000))]
+    pub gauges: u16,
+    /// The percentage of datagrams that the network loses
+    #[arg(long, default_value_t = 15, value_parser = clap::value_parser!(u8).range(..=90))]
+    pub loss: u8,
+    /// The page's port on loopback. If it is taken, any free one serves
+    #[arg(long, default_value_t = 7600)]
+    pub port: u16,
+    /// Put the valley's files under this folder while it runs
+    #[arg(long, value_name = "FOLDER", default_value_os_t = std::env::temp_dir())]
+    pub data: PathBuf,
+}
+
+/// Runs the demo until SIGINT or SIGTERM. The program must answer to [`crate::run::node::COMMAND`].
+pub fn run(options: &Options) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let (interrupt, _inside) = (Interrupt::listen(&runtime)?, runtime.enter());
+    let scenario = scenario(options)?;
+    let machines = Machines::alone(scenario.nodes)?;
+    let valley = machines.valley_with(&scenario, name_places)?;
+    let scratch = Scratch::new(&options.data, false)?;
+    let folder = scratch.path().to_owned();
+    let fleet = Fleet::new(&scenario, &valley, &machines, mischief::acts(&scenario), scratch)?;
+    for (secret, id) in valley.sensors[..SPARE_GAUGES].iter().zip(0..) {
+        Layout::new(&folder).write_sensor(SensorId(id), secret)?;
+    }
+    std::fs::write(folder.join("rules.toml"), include_str!("rules.toml"))?;
+
+    let roster = Arc::new(valley.roster.clone());
+    let (http, seals) = (Http::new(roster.clone()), Arc::new(SealCache::new(roster.clone())));
+    let gauges = Arc::new(Gauges::new(&scenario, valley, http.clone(), seals.clone()));
+    let mut mischief = Mischief::start(&scenario, fleet, gauges.clone())?;
+    let (orders, mut given) = mpsc::channel(1);
+    let page = runtime.block_on(server::spawn(options.port, http.clone(), orders))?;
+    terminal::welcome(options, &scenario, page, &folder)?;
+    runtime.spawn(gauges.run());
+    let narrator = runtime.spawn(terminal::narrate(Reader::new(http, seals, NodeId(0))));
+
+    while interrupt.check().is_ok() {
+        mischief.watch_over_nodes()?;
+        if let Ok(Some((order, reply))) = runtime.block_on(timeout(TICK, given.recv())) {
+            reply.send(mischief.obey(order)?).ok();
+        }
+    }
+    narrator.abort();
+    drop(mischief);
+    terminal::say("\nStopped. Every node has ended, and the valley's files are gone.");
+    Ok(())
+}
+
+/// The demo is never judged, so its scenario gives only the size, the keys and the weather.
+fn scenario(options: &Options) -> Result<Scenario> {
+    let text = format!(
+        "name = 'demo'\nseconds = 1\nnodes = {}\nseed = {}\npace_ms = {PACE_MS}\nload.sensors = {}\nnetwork.loss = {:.2}",
+        options.nodes,
+        rand::random::<u32>(),
+        usize::from(options.gauges) + SPARE_GAUGES,
+        f64::from(options.loss) / 100.0,
+    );
+    Ok(Scenario::parse(&text, &Overrides::default())?)
+}
+
+fn name_places(roster: &mut RosterFile) {
+    roster.name = "Demo valley".into();
+    for (id, sensor) in roster.sensors[..SPARE_GAUGES].iter_mut().enumerate() {
+        sensor.name = format!("spare-{id}");
+    }
+}
