@@ -39,8 +39,23 @@ impl Store {
         charter: &Charter,
         node: NodeId,
     ) -> Result<(Self, Recovered), OpenError> {
+        Self::open_with_segments(disk, charter, node, Geometry::new(charter.sensors).segment_bytes)
+    }
+
+    /// The same, with new journal segments of this size. With small ones a short simulation gets to
+    /// see what pruning really forgets.
+    pub fn open_with_segments(
+        disk: impl Disk + 'static,
+        charter: &Charter,
+        node: NodeId,
+        segment_bytes: u64,
+    ) -> Result<(Self, Recovered), OpenError> {
         let owner = Owner { network: charter.network, node };
-        Self::open_with(&Files::new(disk), owner, Geometry::new(charter.sensors))
+        Self::open_with(
+            &Files::new(disk),
+            owner,
+            Geometry { segment_bytes, ..Geometry::new(charter.sensors) },
+        )
     }
 
     /// A handle with which other threads read the sealed log.

@@ -46,6 +46,8 @@ pub struct Options {
     pub sync: Duration,
     /// How many times as long work takes as on the core that was measured. At 0 it takes no time.
     pub cpu_factor: f64,
+    /// The size of the journal's segments, if not a real node's.
+    pub segment_bytes: Option<u64>,
     /// The time from the nodes' first start to the load's.
     pub warm_up: Duration,
     /// Keep the last faults in force after the load until all is saved. Fail if that takes this long,
@@ -60,6 +62,7 @@ impl Default for Options {
             threads: 1,
             sync: Duration::from_millis(1),
             cpu_factor: 1.0,
+            segment_bytes: None,
             warm_up: Duration::from_secs(6),
             freeze: None,
         }

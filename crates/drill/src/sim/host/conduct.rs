@@ -18,19 +18,35 @@ const REMEMBERED_MAX: usize = 1 << 20;
 pub(super) struct Conduct {
     me: NodeId,
     remembered_max: usize,
+    /// The newest round that it voted in before its disk was last wiped.
+    forgotten: Round,
     slots: BTreeMap<(Round, Lane, Stage), Choice>,
     seals: BTreeMap<Round, Head>,
 }
 
 impl Conduct {
     pub(super) fn new(me: NodeId, nodes: usize) -> Self {
-        Self { me, remembered_max: REMEMBERED_MAX / nodes, slots: BTreeMap::new(), seals: BTreeMap::new() }
+        Self {
+            me,
+            remembered_max: REMEMBERED_MAX / nodes,
+            forgotten: 0,
+            slots: BTreeMap::new(),
+            seals: BTreeMap::new(),
+        }
+    }
+
+    /// A node that has forgotten its votes may repeat them by luck, so any new vote among them is wrong.
+    pub(super) fn note_wipe(&mut self) {
+        self.forgotten = self.slots.last_key_value().map_or(0, |(&(round, ..), _)| round);
     }
 
     /// Notes the node's own votes in a message that it sends. Gives evidence of one that it should not
     /// have cast, and of each new vote for a log.
     pub(super) fn watch(&mut self, message: &Message) -> Option<Evidence> {
         let statement = match message {
+            Message::Vote(Statement::Slots { round, .. }, _) if *round <= self.forgotten => {
+                return Some(Evidence::Misbehaved(format!("votes again in round {round} after a wipe")));
+            }
             Message::Vote(statement, _) => statement,
             Message::Sum(sum) | Message::Certificate(sum) if sum.signers.contains(self.me) => &sum.statement,
             _ => return None,

@@ -54,6 +54,7 @@ pub(super) struct Host {
     uplink: Uplink,
     rng: ChaCha8Rng,
     healthy_sync: Duration,
+    segment_bytes: Option<u64>,
     sync_delay: Duration,
     is_paused: bool,
     is_disk_full: bool,
@@ -91,6 +92,7 @@ impl Host {
             uplink: Uplink::new(scenario, me, 0),
             rng: scenario.rng("host", me.0.into()),
             healthy_sync: options.sync,
+            segment_bytes: options.segment_bytes,
             sync_delay: Duration::ZERO,
             is_paused: false,
             is_disk_full: false,
@@ -197,7 +199,10 @@ impl Host {
         }
         match self.doom.take() {
             Some((Effect::PowerCut, _)) => self.disk.power_cut(self.rng.random()),
-            Some((Effect::Wipe, _)) => self.disk = MemoryDisk::new(),
+            Some((Effect::Wipe, _)) => {
+                self.disk = MemoryDisk::new();
+                self.sent.conduct.iter_mut().for_each(Conduct::note_wipe);
+            }
             // A node cannot always tell that its disk is old, which is why it then counts as a liar.
             Some((Effect::RollBack { .. }, _)) => self.sent.conduct = None,
             Some((Effect::Rot, _)) => {
@@ -250,7 +255,10 @@ impl Host {
     }
 
     fn boot(&mut self, now: Duration) -> Result<Process, Box<dyn Error>> {
-        let (store, recovered) = Store::open(self.disk.clone(), &self.charter, self.me)?;
+        let (store, recovered) = match self.segment_bytes {
+            Some(bytes) => Store::open_with_segments(self.disk.clone(), &self.charter, self.me, bytes)?,
+            None => Store::open(self.disk.clone(), &self.charter, self.me)?,
+        };
         let log = store.reader();
         let (charter, me, keys) = (self.charter, self.me, self.meter.clone());
         let setup = Setup { charter, me, keys, entropy: self.rng.random(), trust_lost_journal: false };

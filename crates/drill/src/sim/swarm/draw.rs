@@ -77,6 +77,7 @@ impl Trial {
             sync: Duration::from_micros(dice.pick([0, 300, 1000, 1000, 8000])),
             cpu_factor: dice.pick([0.0, 1.0, 1.0, 3.0]),
             warm_up: Duration::from_secs(dice.pick([0, 2, 3, 3])),
+            segment_bytes: dice.pick([None, Some(4 << 10), Some(32 << 10)]),
             freeze: Some(FREEZE_PATIENCE),
             ..Options::default()
         };
