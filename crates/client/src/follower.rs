@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use tidewatch_proof::{Entry, Head, NodeId, Round, Seal};
@@ -24,7 +24,7 @@ const CHALLENGES: u32 = 5;
 /// Where to start, and how much doubt to bear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct FollowOptions {
-    /// The first index wanted, or `None` for the log's present end.
+    /// The first index wanted, or `None` for the log's present end, as the witnesses know it.
     pub from: Option<u64>,
     /// How old the view may be before it is called stale.
     pub stale_after: Duration,
@@ -172,7 +172,7 @@ impl Follower {
     }
 
     fn take_page(&mut self, page: Page) -> Option<Event> {
-        let in_place = self.next.map_or(page.from <= page.seal.head.size, |next| page.from == next);
+        let in_place = self.next == Some(page.from);
         let Some(seal) = in_place.then(|| page.verify(&*self.reader.seals)).flatten() else {
             return Some(self.leave("it sent entries that do not verify".into()));
         };
@@ -198,7 +198,12 @@ impl Follower {
             self.targets.retain(|(_, asked)| asked.elapsed() < self.stale_after);
             self.targets.push_back((newest.size, asked));
         }
-        self.judge_source(newest)
+        if self.next.is_some() {
+            return self.judge_source(newest);
+        }
+        self.next = enough.then_some(newest.size);
+        self.source = Source::open(&self.reader, self.source.turn, self.next, Duration::ZERO);
+        None
     }
 
     /// A node owes what witnesses showed a while ago, unless it is sending whole pages to get there.
@@ -250,8 +255,12 @@ impl Follower {
 }
 
 impl Source {
+    /// With no index yet it yields nothing. Left to choose one, a liar would pass old readings off as new.
     fn open(reader: &Reader, turn: usize, from: Option<u64>, pause: Duration) -> Self {
-        let pages = reader.http.follow(reader.order[turn], from);
+        let pages = match from {
+            Some(_) => reader.http.follow(reader.order[turn], from),
+            None => stream::pending().boxed(),
+        };
         let pages = async move {
             sleep(pause).await;
             Ok(pages)

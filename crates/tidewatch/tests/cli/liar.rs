@@ -30,6 +30,8 @@ pub(crate) enum Lie {
     ForgesSeals,
     /// Starts one entry late, with true proofs.
     Skips,
+    /// Tells the truth, but to one who asks for the log's end it starts at the beginning.
+    Rewinds,
     /// Sends true new seals, and never the entries.
     HoldsEntries,
     /// Sends the seal that it started with, again and again.
@@ -135,7 +137,7 @@ async fn follow(State(liar): Shared, Query(query): Query<FollowQuery>) -> Body {
     let true_pages = true_pages.filter_map(async |page| page.ok());
     let bare = move |page: Page| Page { from, entries: Vec::new(), proof: Vec::new(), ..page };
     match liar.lie {
-        Lie::Skips => lines(true_pages),
+        Lie::Skips | Lie::Rewinds => lines(true_pages),
         Lie::HoldsEntries => lines(true_pages.map(bare)),
         Lie::Doctors | Lie::ForgesSeals => lines(true_pages.map(move |page| doctor(page, liar.lie))),
         _ => lines(stream::repeat(bare(liar.old.clone())).then(async |page| {

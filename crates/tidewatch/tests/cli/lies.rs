@@ -34,6 +34,18 @@ fn a_follower_leaves_a_liar_and_prints_only_the_true_log() {
     }
 }
 
+/// Last year's flood has true receipts, and would raise this year's alerts.
+#[test]
+fn a_liar_cannot_choose_where_the_end_of_the_log_is() {
+    let site = Site::start();
+    site.wait_for_logs(&[site.submit(0, "level=1")]);
+    let _liars = Liars::start(&site, 1, Lie::Rewinds);
+    let mut follower = site.spawn(&format!("{FOLLOW} --from end"));
+    follower.wait_for("fresh");
+    site.submit(1, "level=1");
+    assert_eq!(follower.indices_up_to(1), [1]);
+}
+
 #[test]
 fn a_follower_surrounded_by_liars_says_that_it_is_stale() {
     let site = Site::start();
