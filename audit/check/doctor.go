@@ -1,0 +1,171 @@
+package check
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+
+	"tidewatch/audit/proof"
+	"tidewatch/audit/record"
+)
+
+// Lie is a change to a true record that breaks a promise.
+type Lie struct {
+	Breaks Promise
+	What   string
+	tell   func(*doctor)
+}
+
+// Lies has at least one for each promise. They show that its check can fail.
+var Lies = []Lie{
+	{Certified, "a seal names a signer too many or too few", func(d *doctor) {
+		d.first(saved, func(a *answer) { a.Seal.Signers = flip(a.Seal.Signers, 0) })
+	}},
+	{Certified, "a receipt has a false path", func(d *doctor) {
+		d.last(saved, func(a *answer) { a.Outcomes[0].Path[0] = flip(a.Outcomes[0].Path[0], 0) })
+	}},
+	{Durable, "every final log lacks its end", func(d *doctor) {
+		for node := range d.nodes {
+			d.last(finalOf(node), func(a *answer) { a.Entries = a.Entries[:len(a.Entries)/2] })
+		}
+	}},
+	{ReachesAll, "one node never serves its log", func(d *doctor) {
+		d.every(finalOf(1), func(a *answer) { a.Status = 0 })
+	}},
+	{OneOrder, "one node has two entries the other way round", func(d *doctor) {
+		d.first(finalOf(1), func(a *answer) { a.Entries[0], a.Entries[1] = a.Entries[1], a.Entries[0] })
+	}},
+	{OneOrder, "a seal seen early is of another log", func(d *doctor) {
+		d.first(saved, func(a *answer) { a.Seal.Head.Root = flip(a.Seal.Head.Root, 0) })
+	}},
+	{OnePayload, "a rogue is told that its losing reading is saved", func(d *doctor) {
+		d.first(lostRace, func(a *answer) {
+			a.Outcomes[0] = record.Outcome{State: "saved", Inclusion: proof.Inclusion{Entry: a.Sent[0], Index: a.Outcomes[0].Logged.Index}}
+		})
+	}},
+	{SensorOrder, "a log holds an entry twice", func(d *doctor) {
+		d.first(finalOf(0), func(a *answer) { a.Entries[1] = a.Entries[0] })
+	}},
+	{NoForgery, "a log holds a reading with a changed value", func(d *doctor) {
+		d.first(finalOf(0), func(a *answer) { a.Entries[0].Bytes = flip(a.Entries[0].Bytes, 24) })
+	}},
+	{NeedsQuorum, "all nodes but one were dead while readings were saved", func(d *doctor) {
+		d.note(record.Event{Kind: record.Kill, Nodes: d.allBut(0)})
+	}},
+	{CatchesUp, "the last node to start answers with the first seal", func(d *doctor) {
+		var old proof.Seal
+		d.first(saved, func(a *answer) { old = *a.Seal })
+		node := -1
+		for _, event := range d.events {
+			if event.Kind == record.Start {
+				node = event.Nodes[0]
+			}
+		}
+		d.last(finalOf(node), func(a *answer) { a.Seal = &old })
+	}},
+	{NeverBack, "a node denies the first receipt", func(d *doctor) {
+		d.last(reads("receipts"), func(a *answer) {
+			a.Event.Path, a.Status, a.Body = "/v1/receipts/0", http.StatusNotFound, record.Body{Error: "not yet"}
+		})
+	}},
+	{Drains, "a gauge's last reading waits for ever", func(d *doctor) {
+		d.last(saved, func(a *answer) { a.Outcomes[0] = record.Outcome{State: "waiting"} })
+	}},
+	{Idempotent, "a repeated entry gets a new index", func(d *doctor) {
+		d.last(func(a *answer) bool { return a.Kind == record.Replay && a.Status == http.StatusOK }, func(a *answer) { a.Outcomes[0].Index++ })
+	}},
+	{TrueAnswers, "a node's word is not for this nonce", func(d *doctor) {
+		d.last(reads("fresh"), func(a *answer) { a.Event.Path = "/v1/fresh?nonce=" + strings.Repeat("00", 32) })
+	}},
+	{TrueAnswers, "a consistency proof has a hash too many", func(d *doctor) {
+		d.last(reads("consistency"), func(a *answer) { a.Proof = append(a.Proof, a.Seal.Head.Root) })
+	}},
+	{StopsClean, "a node panics", func(d *doctor) { d.note(record.Event{Kind: record.Exit, Status: 101, Text: "panicked"}) }},
+	{Bounded, "a node holds 129 MB", func(d *doctor) { d.note(record.Event{Kind: record.Memory, Kilobytes: 129_000_000 / 1024}) }},
+	{GaugeKeeps, "a gauge held a reading that the log lacks", func(d *doctor) { d.note(record.Event{Kind: record.Spooled, Number: 1, Level: -1}) }},
+	{FollowsAll, "the follower skips an entry", func(d *doctor) {
+		d.every(func(a *answer) bool { return a.Kind == record.Export && a.Index == 5 }, func(a *answer) { a.Kind = record.Notice })
+	}},
+	{SaysStale, "the follower never says that it is stale", func(d *doctor) {
+		d.events = slices.DeleteFunc(d.events, func(e record.Event) bool { return strings.HasPrefix(e.Text, "STALE") })
+	}},
+	{Timely, "every receipt comes 3 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += waitMax }) }},
+	{Resumes, "every receipt comes 5 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += returnMax }) }},
+}
+
+// Doctor gives a copy of the record with the lie in it.
+func (c *Checker) Doctor(events []record.Event, lie Lie) []record.Event {
+	d := doctor{slices.Clone(events), len(c.roster.Nodes)}
+	lie.tell(&d)
+	return d.events
+}
+
+type doctor struct {
+	events []record.Event
+	nodes  int
+}
+
+func (d *doctor) first(fits func(*answer) bool, change func(*answer)) {
+	for i := 0; i < len(d.events) && !d.edit(i, fits, change); i++ {
+	}
+}
+
+func (d *doctor) last(fits func(*answer) bool, change func(*answer)) {
+	for i := len(d.events) - 1; i >= 0 && !d.edit(i, fits, change); i-- {
+	}
+}
+
+func (d *doctor) every(fits func(*answer) bool, change func(*answer)) {
+	for i := range d.events {
+		d.edit(i, fits, change)
+	}
+}
+
+func (d *doctor) edit(i int, fits func(*answer) bool, change func(*answer)) bool {
+	event := &d.events[i]
+	body, err := event.Parse()
+	a := &answer{Event: event, Body: body}
+	if err != nil || !fits(a) {
+		return false
+	}
+	change(a)
+	event.Answer, _ = json.Marshal(a.Body)
+	return true
+}
+
+// note adds a note just before the first reading that was saved.
+func (d *doctor) note(note record.Event) {
+	at := slices.IndexFunc(d.events, func(e record.Event) bool { return e.Kind == record.Gauge && e.Status == http.StatusOK })
+	if at >= 0 {
+		note.At = d.events[at].At
+		d.events = slices.Insert(d.events, at, note)
+	}
+}
+
+func (d *doctor) allBut(spared int) (nodes []int) {
+	for node := range d.nodes {
+		if node != spared {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func saved(a *answer) bool { return a.Kind == record.Gauge && a.Status == http.StatusOK }
+
+func lostRace(a *answer) bool {
+	return a.Kind == record.Rogue && len(a.Outcomes) == 1 && a.Outcomes[0].Logged != nil && !a.Outcomes[0].Logged.Entry.IsGap()
+}
+
+func finalOf(node int) func(*answer) bool {
+	return func(a *answer) bool { return a.Kind == record.Final && a.Node == node && len(a.Entries) > 1 }
+}
+
+func reads(what string) func(*answer) bool {
+	return func(a *answer) bool { return a.Status == http.StatusOK && strings.HasPrefix(a.Event.Path, "/v1/"+what) }
+}
+
+func flip(b proof.Bytes, at int) proof.Bytes {
+	return b[:at] + proof.Bytes([]byte{b[at] ^ 1}) + b[at+1:]
+}

@@ -1,0 +1,66 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"tidewatch/audit/record"
+)
+
+const never = math.MaxInt64
+
+// span is a stretch of time, in microseconds since 1970.
+type span struct{ from, to int64 }
+
+func (s span) holds(at int64) bool { return s.from <= at && at < s.to }
+
+// condition is what the notes say of one node.
+type condition struct{ up, paused, cutOff, emptied, spoiled bool }
+
+// mayVote is generous: where too few may, no seal can form. An emptied node waits for a quorum of others.
+func (c condition) mayVote() bool { return c.up && !c.paused && !c.emptied }
+
+// correct is strict: where enough are, progress is promised.
+func (c condition) correct() bool { return c.mayVote() && !c.spoiled }
+
+// spans replays the notes, and gives the times at which a connected quorum of nodes that count is there, or is not.
+func (t *trial) spans(counts func(condition) bool, there bool) (spans []span) {
+	nodes := make([]condition, len(t.roster.Nodes))
+	open := false
+	for _, event := range t.events {
+		if event.Path != "" || event.Kind == record.Export {
+			continue
+		}
+		sides := map[bool]int{}
+		for id := range nodes {
+			if nodes[id].follow(event.Kind, slices.Contains(event.Nodes, id)); counts(nodes[id]) {
+				sides[nodes[id].cutOff]++
+			}
+		}
+		wanted := max(sides[false], sides[true]) >= t.roster.Quorum() == there
+		if wanted && !open {
+			spans = append(spans, span{event.At, never})
+		} else if open && !wanted {
+			spans[len(spans)-1].to = event.At
+		}
+		open = wanted
+	}
+	return spans
+}
+
+func (c *condition) follow(note record.Kind, named bool) {
+	if note == record.Cut || note == record.Heal {
+		c.cutOff = named
+	}
+	if !named {
+		return
+	}
+	switch note {
+	case record.Start, record.Kill:
+		c.up, c.paused = note == record.Start, false
+	case record.Pause, record.Resume:
+		c.paused = note == record.Pause
+	case record.Empty, record.Spoil, record.Sound:
+		c.emptied, c.spoiled = note == record.Empty, note == record.Spoil
+	}
+}
