@@ -72,9 +72,14 @@ pub fn assemble(name: &str, parts: &[PathBuf]) -> Result<RosterFile> {
     Ok(RosterFile::new(name, all.nodes, all.sensors))
 }
 
-/// Writes a roster, and beside it the note that spares its nodes checking every key again.
+/// Writes a roster, and remembers that it is sound.
 pub fn write_roster(roster: &Roster, path: &Path) -> Result<()> {
     fs::write(path, roster.to_toml()).map_err(Error::file(path))?;
+    remember_roster(roster, path)
+}
+
+/// Writes a note beside the roster at `path`, which spares its nodes checking every key at each start.
+pub fn remember_roster(roster: &Roster, path: &Path) -> Result<()> {
     fs::write(memo_path(path), roster.memo()).map_err(Error::file(&memo_path(path)))
 }
 

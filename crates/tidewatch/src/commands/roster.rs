@@ -33,6 +33,9 @@ enum Action {
         /// The roster
         #[arg(default_value = "roster.toml")]
         roster: PathBuf,
+        /// Leave a note beside it, so that a node need not check its keys again at each start
+        #[arg(long)]
+        remember: bool,
     },
 }
 
@@ -53,7 +56,13 @@ pub(super) struct Settings {
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let (roster, path) = match self.action {
-            Action::Check { roster } => (Roster::load(&roster)?, roster),
+            Action::Check { roster: path, remember } => {
+                let roster = Roster::load(&path)?;
+                if remember {
+                    install::remember_roster(&roster, &path)?;
+                }
+                (roster, path)
+            }
             Action::Assemble { parts, out, settings } => {
                 ensure!(
                     !out.exists(),
