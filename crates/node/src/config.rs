@@ -42,8 +42,11 @@ pub struct Config {
 pub struct Limits {
     /// Open connections. Any more are closed at once.
     pub connections: NonZeroU32,
-    /// Open connections from one address other than loopback.
+    /// Open connections from one other machine.
     pub connections_per_address: NonZeroU32,
+    /// Requests at once on one HTTP/2 connection from another machine. The connection keeps room for
+    /// as many as it ever had, until it closes.
+    pub requests_per_connection: NonZeroU32,
     /// A connection is closed once it has taken no byte of an answer for this long.
     pub idle_s: NonZeroU32,
     /// Memory for submissions that wait. Any more get 503.
@@ -102,6 +105,7 @@ impl Default for Limits {
         Self {
             connections: positive(2048),
             connections_per_address: positive(128),
+            requests_per_connection: positive(256),
             idle_s: positive(40),
             submitting_mb: positive(32),
             reading_mb: positive(16),

@@ -25,8 +25,8 @@ use crate::Limits;
 
 /// The most that a request's headers may hold.
 const HEADER_BYTES_MAX: u32 = 16 << 10;
-/// Requests at once on one HTTP/2 connection: a gateway may carry thousands of gauges.
-const STREAMS_MAX: u32 = 8192;
+/// Requests at once on an HTTP/2 connection from this machine, where a gateway may carry thousands of gauges.
+const LOCAL_REQUESTS_MAX: u32 = 8192;
 /// How long a connection that is told to close may take to do so.
 const PARTING: Duration = Duration::from_secs(1);
 /// The pause after `accept` fails, as it does when descriptors run out.
@@ -47,7 +47,11 @@ struct Open {
 }
 
 /// One connection's place, given back when it is dropped.
-struct Seat(Arc<Door>, IpAddr);
+struct Seat {
+    door: Arc<Door>,
+    address: IpAddr,
+    requests_max: u32,
+}
 
 /// A socket that notes when its client last took bytes.
 struct Watched {
@@ -62,7 +66,9 @@ pub(super) async fn serve(listener: TcpListener, router: Router, door: Arc<Door>
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        match door.admit(peer.ip().to_canonical()) {
+        let address = peer.ip().to_canonical();
+        let is_local = address.is_loopback() || stream.local_addr().is_ok_and(|own| own.ip() == peer.ip());
+        match door.admit(address, is_local) {
             Some(seat) => drop(tokio::spawn(converse(stream, router.clone(), seat))),
             None => drop(door.turned_away.fetch_add(1, Relaxed)),
         }
@@ -81,11 +87,11 @@ async fn converse(stream: TcpStream, router: Router, seat: Seat) {
     builder
         .http2()
         .max_header_list_size(HEADER_BYTES_MAX)
-        .max_concurrent_streams(STREAMS_MAX)
+        .max_concurrent_streams(seat.requests_max)
         // After a pause, a node finds many requests that their clients have since withdrawn.
-        .max_pending_accept_reset_streams(STREAMS_MAX as usize / 8);
+        .max_pending_accept_reset_streams(seat.requests_max as usize);
     let (router, tickets, overdrawn) =
-        (TowerToHyperService::new(router), seat.0.tickets.for_another_connection(), Notify::new());
+        (TowerToHyperService::new(router), seat.door.tickets.for_another_connection(), Notify::new());
     let service = service_fn(|request| {
         let answer = tickets.take().map(|ticket| router.call(request).map_ok(|answer| ticket.tie_to(answer)));
         if answer.is_none() {
@@ -95,12 +101,12 @@ async fn converse(stream: TcpStream, router: Router, seat: Seat) {
     });
     let mut connection = pin!(builder.serve_connection(socket, service));
 
-    let patience_ends = || *wrote_at.lock().unwrap_or_else(PoisonError::into_inner) + seat.0.limits.idle();
+    let patience_ends = || *wrote_at.lock().unwrap_or_else(PoisonError::into_inner) + seat.door.limits.idle();
     while patience_ends() > Instant::now() {
         tokio::select! {
             _ = &mut connection => return,
             () = overdrawn.notified() => {
-                seat.0.turned_away.fetch_add(1, Relaxed);
+                seat.door.turned_away.fetch_add(1, Relaxed);
                 return;
             }
             () = sleep_until(patience_ends()) => {}
@@ -124,26 +130,28 @@ impl Door {
         self.open.lock().unwrap_or_else(PoisonError::into_inner).total
     }
 
-    fn admit(self: &Arc<Self>, address: IpAddr) -> Option<Seat> {
+    /// This machine's own clients are spared the limits on one client: a proxy or a gateway speaks for many.
+    fn admit(self: &Arc<Self>, address: IpAddr, is_local: bool) -> Option<Seat> {
         let mut open = self.open.lock().unwrap_or_else(PoisonError::into_inner);
         let from_address = open.by_address.get(&address).copied().unwrap_or(0);
-        // Loopback is spared, because behind a proxy every client comes from there.
-        let crowding = from_address >= self.limits.connections_per_address.get() && !address.is_loopback();
+        let crowding = from_address >= self.limits.connections_per_address.get() && !is_local;
         if crowding || open.total >= self.limits.connections.get() {
             return None;
         }
         open.total += 1;
         open.by_address.insert(address, from_address + 1);
-        Some(Seat(self.clone(), address))
+        let requests_max =
+            if is_local { LOCAL_REQUESTS_MAX } else { self.limits.requests_per_connection.get() };
+        Some(Seat { door: self.clone(), address, requests_max })
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        let mut open = self.0.open.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut open = self.door.open.lock().unwrap_or_else(PoisonError::into_inner);
         open.total -= 1;
-        if let Some(others @ 1..) = open.by_address.remove(&self.1).map(|count| count - 1) {
-            open.by_address.insert(self.1, others);
+        if let Some(others @ 1..) = open.by_address.remove(&self.address).map(|count| count - 1) {
+            open.by_address.insert(self.address, others);
         }
     }
 }
@@ -193,13 +201,14 @@ mod tests {
         let limits = toml::from_str("connections = 5\nconnections_per_address = 2").unwrap();
         let door = Arc::new(Door::new(limits));
         let admit = |address: &str, tries| -> Vec<Seat> {
-            (0..tries).filter_map(|_| door.admit(address.parse().unwrap())).collect()
+            (0..tries).filter_map(|_| door.admit(address.parse().unwrap(), address == "127.0.0.1")).collect()
         };
 
         let greedy = admit("192.0.2.1", 9);
         assert_eq!(greedy.len(), 2);
         let local = admit("127.0.0.1", 9);
         assert_eq!(local.len(), 3);
+        assert_eq!((greedy[0].requests_max, local[0].requests_max), (256, LOCAL_REQUESTS_MAX));
         drop((greedy, local));
         assert_eq!(admit("192.0.2.1", 9).len(), 2);
         assert!(door.open.lock().unwrap().by_address.is_empty());
