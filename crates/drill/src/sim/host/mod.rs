@@ -16,7 +16,7 @@ use tidewatch_store::{MemoryDisk, OpenError, Store};
 
 use self::conduct::Conduct;
 use self::process::Process;
-use self::wire::{Line, Sent};
+use self::wire::{Line, Sent, SyncTime};
 use super::desk::Call;
 use super::meter::Meter;
 use super::post::{Evidence, Post};
@@ -53,9 +53,8 @@ pub(super) struct Host {
     meter: Arc<Meter>,
     uplink: Uplink,
     rng: ChaCha8Rng,
-    healthy_sync: Duration,
+    sync: SyncTime,
     segment_bytes: Option<u64>,
-    sync_delay: Duration,
     is_paused: bool,
     is_disk_full: bool,
     process: Option<Process>,
@@ -91,9 +90,8 @@ impl Host {
             meter: Arc::new(Meter::new(keys, options.cpu_factor)),
             uplink: Uplink::new(scenario, me, 0),
             rng: scenario.rng("host", me.0.into()),
-            healthy_sync: options.sync,
+            sync: SyncTime { healthy: options.sync, delay: Duration::ZERO, slow_until: Duration::ZERO },
             segment_bytes: options.segment_bytes,
-            sync_delay: Duration::ZERO,
             is_paused: false,
             is_disk_full: false,
             process: None,
@@ -148,7 +146,8 @@ impl Host {
         if process.has_news() {
             return process.show(self.origin, self.is_read, post);
         }
-        let sync = self.healthy_sync.mul_f64(self.rng.random_range(0.5..1.5)) + self.sync_delay;
+        let sync =
+            SyncTime { healthy: self.sync.healthy.mul_f64(self.rng.random_range(0.5..1.5)), ..self.sync };
         let mut line = Line::new(now, sync, &self.meter, &self.disk, &mut self.uplink, &mut self.sent, post);
         if let Err(error) = process.step(&mut line) {
             self.fail(now, &error, post);
@@ -160,8 +159,7 @@ impl Host {
         let syncs = self.disk.counts().syncs;
         match self.boot(now) {
             Ok(mut process) => {
-                process.free_at =
-                    now + (self.healthy_sync + self.sync_delay) * (self.disk.counts().syncs - syncs) as u32;
+                process.free_at = now + self.sync.of(self.disk.counts().syncs - syncs, now);
                 self.process = Some(process);
                 self.reported.0 = now;
             }
@@ -219,7 +217,11 @@ impl Host {
     pub(super) fn set_faults(&mut self, now: Duration, faults: &Faults, post: &mut Post) -> bool {
         let was_disk_full = std::mem::replace(&mut self.is_disk_full, faults.is_disk_full(self.me));
         self.disk.set_capacity(self.is_disk_full.then_some(0));
-        self.sync_delay = faults.sync_delay(self.me);
+        let slow = faults
+            .iter()
+            .filter(|fault| matches!(fault.effect, Effect::SlowDisk { .. }) && fault.hits(self.me));
+        self.sync.slow_until = self.origin + slow.map(|fault| fault.until).max().unwrap_or_default();
+        self.sync.delay = faults.sync_delay(self.me);
         self.is_paused = faults.is_paused(self.me);
         if let Some(process) = &mut self.process {
             process.free_at = process.free_at.max(now);

@@ -25,6 +25,23 @@ pub(super) struct Sent {
     pub(super) conduct: Option<Conduct>,
 }
 
+/// How long syncs take.
+#[derive(Clone, Copy)]
+pub(super) struct SyncTime {
+    pub(super) healthy: Duration,
+    /// What a slow disk adds to each sync that begins before `slow_until`.
+    pub(super) delay: Duration,
+    pub(super) slow_until: Duration,
+}
+
+impl SyncTime {
+    /// The time for so many syncs in a row.
+    pub(super) fn of(&self, syncs: u64, from: Duration) -> Duration {
+        let slow = self.slow_until.saturating_sub(from).div_duration_f64(self.healthy + self.delay).ceil();
+        self.healthy * syncs as u32 + self.delay * (syncs as u32).min(slow as u32)
+    }
+}
+
 pub(super) struct Line<'a> {
     pub(super) meter: &'a Meter,
     pub(super) post: &'a mut Post,
@@ -33,15 +50,15 @@ pub(super) struct Line<'a> {
     pub(super) sent: &'a mut Sent,
     /// The time, the processor time and the count of syncs when the step began.
     began: (Duration, Duration, u64),
-    sync: Duration,
+    sync: SyncTime,
     queue: Vec<(NodeId, Box<[u8]>)>,
 }
 
 impl<'a> Line<'a> {
-    /// Begins a step in which each sync takes `sync`.
+    /// Begins a step.
     pub(super) fn new(
         now: Duration,
-        sync: Duration,
+        sync: SyncTime,
         meter: &'a Meter,
         disk: &'a MemoryDisk,
         uplink: &'a mut Uplink,
@@ -55,7 +72,7 @@ impl<'a> Line<'a> {
     /// The step's start, and all the work and waiting since.
     pub(super) fn now(&self) -> Duration {
         let (at, spent, syncs) = self.began;
-        at + (self.meter.spent() - spent) + self.sync * (self.disk.counts().syncs - syncs) as u32
+        at + (self.meter.spent() - spent) + self.sync.of(self.disk.counts().syncs - syncs, at)
     }
 }
 
