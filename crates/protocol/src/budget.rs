@@ -7,6 +7,9 @@ use crate::{Rejected, Time};
 /// The bucket holds this many seconds of its rate.
 const BURST_S: f64 = 0.2;
 
+/// The part of the bucket that the heaviest user must leave for others.
+const RESERVE_MAX: f64 = 0.75;
+
 /// A peer's past use fades over about this long.
 const MEMORY_S: f64 = 2.0;
 
@@ -50,7 +53,8 @@ impl Budget {
         (self.level, self.filled_at) = ((self.level + refill).min(capacity), now);
         let (used, at) = &mut self.used[peer.index()];
         (*used, *at) = (*used / (1.0 + now.saturating_sub(*at).as_secs_f64() / MEMORY_S), now);
-        let reserve = (*used / 2.0).min(capacity / 2.0);
+        // It never stops growing with use, so of two heavy users the lighter still goes first.
+        let reserve = capacity * RESERVE_MAX * *used / (*used + capacity);
         if self.level > reserve { Ok(()) } else { Err(Rejected::OverBudget) }
     }
 }
