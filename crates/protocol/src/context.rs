@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Charter, NodeId};
 
 use crate::budget::Budget;
+use crate::headroom::Headroom;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub(crate) schedule: Schedule,
     pub(crate) peers: Peers,
     pub(crate) timers: Timers,
+    pub(crate) headroom: Headroom,
     pub(crate) outbox: Outbox,
     /// Whether enough packets go missing that small, urgent ones are worth sending twice.
     pub(crate) lossy: bool,
@@ -46,6 +48,7 @@ impl Context {
             schedule: Schedule::new(charter),
             peers: Peers::new(charter.nodes, me),
             timers: Timers::new(&charter, now),
+            headroom: Headroom::new(),
             outbox: Outbox::new(me),
             lossy: true,
             wake: now,

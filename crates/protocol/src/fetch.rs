@@ -151,7 +151,7 @@ impl Fetch {
             sent += bytes.len();
             cx.outbox.send(from, &Message::Fragment(Fragment { span, index, count, bytes: bytes.to_vec() }));
         }
-        self.serving.charge(from, sent.saturating_sub(REQUEST_BYTES_MIN));
+        self.serving.charge(from, cx.headroom.price(sent).saturating_sub(REQUEST_BYTES_MIN));
         Ok(())
     }
 

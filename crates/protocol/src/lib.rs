@@ -25,6 +25,7 @@ mod engine;
 mod erasure;
 mod fetch;
 mod gather;
+mod headroom;
 mod keys;
 mod ledger;
 pub mod link;

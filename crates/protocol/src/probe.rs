@@ -65,6 +65,7 @@ impl Prober {
         let at = self.awaited.iter().position(|&(peer, sent, _)| (peer, sent) == (from, nonce));
         if let Some((_, _, sent_at)) = at.and_then(|at| self.awaited.remove(at)) {
             cx.timers.measured(from, cx.now - sent_at);
+            cx.headroom.measured(cx.now - sent_at, cx.now);
         }
     }
 }

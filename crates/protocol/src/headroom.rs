@@ -1,0 +1,73 @@
+//! How much history this node can serve before its own votes queue behind it.
+//!
+//! A node is not told its link's rate, and any peer may ask for history without end. But a queue on the
+//! link delays every probe, whoever answers it. So the share that is served halves while the last few
+//! round trips are all long, and grows back while they are not.
+
+use crate::Time;
+
+/// The round trips that must all be long. A late liar or a far peer seldom makes so many in a row.
+const SAMPLES: usize = 3;
+
+/// A round trip is long beyond twice the usual, plus this.
+const QUEUE_MAX: Time = Time::from_millis(40);
+
+/// The least time between two changes. A stuck node probes in haste, which must not hasten them.
+const PAUSE: Time = Time::from_millis(150);
+
+/// The usual round trip falls at once, and rises by this part of the difference at each change.
+const RISE_DIVISOR: u32 = 128;
+
+const SHARE_MIN: f64 = 1.0 / 32.0;
+const SHARE_GROWTH: f64 = 1.03;
+
+pub(crate) struct Headroom {
+    latest: [Time; SAMPLES],
+    usual: Time,
+    share: f64,
+    change_at: Time,
+}
+
+impl Headroom {
+    pub(crate) fn new() -> Self {
+        Self { latest: [Time::MAX; SAMPLES], usual: Time::MAX, share: 1.0, change_at: Time::ZERO }
+    }
+
+    pub(crate) fn measured(&mut self, round_trip: Time, now: Time) {
+        self.latest.rotate_right(1);
+        self.latest[0] = round_trip;
+        if now < self.change_at {
+            return;
+        }
+        self.change_at = now + PAUSE;
+        let quickest = self.latest.into_iter().fold(round_trip, Time::min);
+        self.usual = quickest.min(self.usual + quickest.saturating_sub(self.usual) / RISE_DIVISOR);
+        let change = if quickest > self.usual * 2 + QUEUE_MAX { 0.5 } else { SHARE_GROWTH };
+        self.share = (self.share * change).clamp(SHARE_MIN, 1.0);
+    }
+
+    /// What to charge to the budget for sending these bytes.
+    pub(crate) fn price(&self, bytes: usize) -> usize {
+        (bytes as f64 / self.share) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_price_rises_with_a_queue_but_not_with_a_late_peer_and_falls_again() {
+        let (mut headroom, mut now) = (Headroom::new(), Time::ZERO);
+        let mut price_after = |round_trips_ms: &[u64], repeats: usize| {
+            for ms in round_trips_ms.repeat(repeats) {
+                now += Time::from_millis(200);
+                headroom.measured(Time::from_millis(ms), now);
+            }
+            headroom.price(100)
+        };
+        assert_eq!(price_after(&[20, 50, 3000], 10), 100);
+        assert_eq!(price_after(&[250], 10), 3200);
+        assert_eq!(price_after(&[30], 150), 100);
+    }
+}
