@@ -6,6 +6,7 @@
 mod authors;
 mod censors;
 mod forgeries;
+mod relays;
 mod restarts;
 mod timing;
 
