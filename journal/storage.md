@@ -45,6 +45,19 @@ damages random files passed on its first run, and on its second it deleted the m
 a synced record was gone from a journal reported as sound. No power cut removes or shortens that file, so that is now a
 loss, and the mark has eight copies against flipped bits. The failing case is replayed with every test run.
 
+**Two tests changed with that fix** (commit 314fad9), and a reviewer who wrote neither checked the change. The verdict:
+the old tests were wrong, and the new ones are stricter.
+
+- Both deleted the mark to stand for a power cut. The mark is synced at its full size, with its name, before a journal
+  can be sound, and is only overwritten after that. A power cut can garble it, and cannot remove it.
+- One old test demanded "sound" for a journal with no mark and a rotten synced batch, which is the bug itself. The new
+  one demands "lost" there, and fails on the code from before the fix. Its other cases keep their verdicts, with the
+  mark torn where it was deleted.
+- The other would have gone on passing, and checked nothing, since a missing mark is now a loss by itself. With the check
+  for a missing segment removed, the old test passed and the new one failed.
+- Four more planted bugs each failed a new test: accepting a cut segment, ignoring a later batch, ignoring the mark, and
+  calling a torn mark a loss. No limit, workload or seed was changed.
+
 ## A reading is written twice
 
 The aim was once. We measure 2.18 bytes written for each byte logged, and 2.38 leave the kernel, which writes whole
