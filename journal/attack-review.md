@@ -1,0 +1,82 @@
+# Attacking the protocol
+
+A reviewer who wrote none of the code read the specification, the protocol, the store, the proofs, the node and the
+client as the attacker of [SECURITY.md](../SECURITY.md). The method was to take each sentence of the safety argument and
+look for the line that makes it true, then to ask of each message what it costs its sender and its receiver.
+
+It found no fork. It found one way to lose saved readings, and eight lesser attacks. Each has a test that was seen to fail
+without its fix, except the flood of false signatures: that was shown on real processes, and its test came with the fix.
+
+## A seal that no disk could back
+
+The argument says that a node signs a seal only with the entries, or all that derives them, on its disk. The journal
+was pruned to the later of the log's round and the DAG's floor, on the thought that a node behind the floor will fetch.
+But the *log* can be behind the floor while the *tail* is not:
+
+1. Liars collect seal votes and keep the seals. A node has its log at round 10, and its tail at 30.
+2. They show it the seal of round 40. Its floor rises to 25, and a checkpoint prunes the journal that far.
+3. It orders rounds 31 to 41 from the DAG, with no fetch, and signs the seal of 41. Rounds 11 to 25 are only in memory.
+4. They do this to each correct node before its next checkpoint, and cut the power.
+
+Receipts then exist for readings that nobody holds, and the valley waits for ever for a log that it cannot fetch. Now
+the journal drops rounds that the log lacks only during a fetch, when the node orders nothing, and a fetch ends in a
+checkpoint. Random faults would hardly find this: it needs 1.5 s of rounds with no seal, and then one from just ahead.
+
+## The rest
+
+Figures are from four real nodes on one busy machine, one run each. Tests are in `crates/puppet/tests/executions`,
+unless a crate is named.
+
+| Needs | Attack | Fix | Test |
+|---|---|---|---|
+| nothing | 4 MB/s of false signatures, posted to each of two nodes, took the valley from 29 rounds a second to one in 15 s | 128 entries a step; 27 rounds a second under the same flood | node: `bridge.rs` |
+| nothing | HTTP/2 requests whose answers are never taken held 13 MB a connection, or 100 MB asking for the OpenAPI document | a bound on open requests; 32 connections took 83 MB in all, not 429 | node: `limits.rs` |
+| a recording | a datagram of an earlier epoch opened, its votes failed, and its correct sender was banned | link keys cover the epoch | protocol: `link.rs` |
+| a node | the authors before and after the one in office had their vertices relayed to all, at four times parity, and could not be dismissed: 16 Mbit/s into every node for each, by calculation | relay only for the office, and only useful parity | `relays.rs` |
+| a node | an author showed the few nodes that wait for a reading a vertex with it, and the rest one without, every round | after one such lie, only its certified vertices count as likely | `censors.rs` |
+| a node | asked to start at the log's end, it fed a follower old readings with true proofs | witnesses say where the end is | tidewatch: `lies.rs` |
+| a sensor | a gap that must wait kept one with the same end out of the authors' pools, so correct authors seemed to censor | the longer gap wins | `censors.rs` |
+| a sensor | it pleaded a long gap and outran it with readings, to the same effect | any progress of a sensor ends its grievance | `censors.rs` |
+
+The two worst for availability needed no key at all. Both queues were bounded, but one in requests and not in time, and
+the other left out its own refusals.
+
+**Found and left.** A node takes up one plea every 250 ms, and a script confirmed that a liar can use every turn. A
+ration for each sender fails because correct nodes pass the decoys on, and one for each sensor fails because liars can
+plead any reading that they overhear. It matters only while all lanes are liars'. SECURITY.md lists it with the other
+limits, which come from reading and were not measured.
+
+## What held
+
+These are arguments, not proofs.
+
+- **One statement for several lanes.** Votes are decided and journalled lane by lane, and signing only groups them.
+- **The fence.** Every way into a round needs a certificate or a seal three rounds back, also after a restart. A peer
+  that was once lost answers as sound only when its seal has passed its own fence.
+- **Making a sound node give up its journal**, which done widely would stop the valley. It takes a certificate with that
+  node's signature on a vote that it lacks, above all that it may have pruned.
+- **A seal vote in place of readies.** Take the correct signer that has decided furthest. All correct signers have
+  readied every vertex of the later rounds, so none of those can be passed, and that signer's head is the true one.
+- **Framing by sums.** Liars' bad votes can cancel in a sum, but the sum is what a gatherer checks and sends.
+- **Panics.** No field of a message or a request reaches an index, a shift or a sum before its bound is checked.
+
+## The AVX-512 signature code
+
+We found no way to make `crates/proof/src/ed25519/wide` accept a bad signature.
+
+- **Limbs.** The multiplier drops bits above 52, and only a carried value, below 2⁵¹ + 19 × 2¹³, or a decoded one can
+  reach it. The widest column is 267 × 2⁵², below each limb of the 2¹⁰ p that a subtraction adds, and the sum stays
+  below 2⁶³. The tests try those very extremes against big integers.
+- **Digits.** Weights are reduced, so adding 0x88…8 cannot overflow, and the table covers −8 to 8. Spare lanes weigh zero.
+- **Points.** The formulas are complete. Decoding checks the root in all eight lanes, and the last test refuses z = 0.
+- **Weights.** Each has 128 bits, hashed from every claim's k and s; k binds R, the key and the message. A forger has
+  one chance in 2¹²⁸ for each batch that it tries.
+
+An acceptance by this code is final, so it is part of what must be trusted. Its tests run only on a CPU with IFMA, as
+the reviewer's was. Run them on one after any change.
+
+## Dependencies
+
+`cargo audit` 0.22.2 found nothing in the 265 crates of the lock file, against the RustSec database of 21 August 2026,
+the newest to be had. With an old `h2` put into the lock file, it did complain. Yanked versions, and the Python client's
+two dependencies, were not checked.
