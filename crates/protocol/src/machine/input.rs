@@ -85,7 +85,11 @@ impl Machine {
                 cx.timers.committed(cx.now);
             }
             Statement::Slots { .. } => {}
-            Statement::Seal(_) => {
+            Statement::Seal(head) => {
+                // The waits are long enough for the valley, even if this node is too slow to log the round.
+                if self.dag.known_in(head.round).certified != 0 {
+                    cx.timers.committed(cx.now);
+                }
                 certificate.to_seal().into_iter().for_each(|seal| self.ledger.add_seal(seal, cx.now));
                 self.sealed_at = cx.now;
             }

@@ -1,3 +1,5 @@
+mod regressions;
+
 use std::num::NonZero;
 
 use rayon::prelude::*;

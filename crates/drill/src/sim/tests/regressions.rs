@@ -1,0 +1,17 @@
+//! Bugs that the swarm found, each cut down to a scenario. `journal/swarm-bugs.md` tells their stories.
+
+use super::*;
+
+#[test]
+fn a_node_on_a_bad_link_does_not_double_its_timers_while_the_valley_seals() {
+    let rest = "
+        lanes = 7
+        load = { sensors = 7 }
+        event = [{ at = 0, for = 15, do = 'weather', nodes = 'reach:0.8-1', delay_ms = [200, 900], loss = 0.2, loss_burst = 10, uplink_mbit = 0.2 }]";
+    let mut waits = Vec::new();
+    let mut note_waits =
+        |scene: Scene| waits = scene.statuses().map(|(_, status)| status.patience.silent_ms).collect();
+    let report = run(&scenario(7, 18, rest), &Options::default(), &mut note_waits).unwrap().report;
+    assert!(report.passed, "{report}");
+    assert!(2 * waits[6] < 3 * waits[0], "{waits:?}");
+}
