@@ -51,6 +51,9 @@ pub enum Outcome {
     Saved(Inclusion),
     /// The node has taken it, and it is not saved yet. That is no promise: keep it, and ask again.
     Waiting,
+    /// An earlier line of this answer settled it. Repeating every receipt in every line would make a
+    /// run cost the square of its length.
+    Told,
     /// The node has not taken it.
     Refused {
         /// Why not.

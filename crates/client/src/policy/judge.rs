@@ -23,7 +23,8 @@ pub(super) fn outcome(
     verifier: &dyn Verifier,
 ) -> Verdict {
     let logged = match outcome {
-        Outcome::Waiting => return Verdict::Waiting,
+        // For an entry that is still unsettled here, the line that told of it was lost.
+        Outcome::Waiting | Outcome::Told => return Verdict::Waiting,
         Outcome::Saved(logged) | Outcome::Refused { logged: Some(logged), .. } => logged,
         Outcome::Refused { reason, .. } if reason.may_retry() => return Verdict::Deferred(reason),
         Outcome::Refused { .. } if verifier.entry(entry) => return Verdict::False,

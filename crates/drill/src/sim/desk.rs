@@ -23,8 +23,8 @@ pub(super) struct Desk(Vec<Waiter>);
 
 struct Waiter {
     call: Call,
-    /// For each entry, why the engine did not take it.
-    refusals: Vec<Option<Reason>>,
+    /// For each entry, what every later line will say: a refusal, or that its receipt was sent.
+    standing: Vec<Option<Outcome>>,
     /// How many of the entries' numbers were in the log at the last answer.
     logged: usize,
     expires: Duration,
@@ -52,8 +52,10 @@ impl Desk {
             Err(Refusal::Overloaded) => Some(Reason::Overloaded),
             Err(Refusal::NotReady) => Some(Reason::NotReady),
         };
-        let refusals = call.request.entries.iter().map(submit).collect();
-        let waiter = Waiter { logged: call.logged(log), expires: now + call.request.wait, call, refusals };
+        let standing =
+            call.request.entries.iter().map(submit).map(|refusal| refusal.map(Outcome::refused)).collect();
+        let mut waiter =
+            Waiter { logged: call.logged(log), expires: now + call.request.wait, call, standing };
         if waiter.answer(now, log, post) {
             self.0.push(waiter);
         }
@@ -81,18 +83,22 @@ impl Desk {
 
 impl Waiter {
     /// Returns whether anything is still waiting.
-    fn answer(&self, now: Duration, log: &Reader, post: &mut Post) -> bool {
-        let outcome = |(entry, refusal): (&Entry, &Option<Reason>)| {
+    fn answer(&mut self, now: Duration, log: &Reader, post: &mut Post) -> bool {
+        let outcome = |(entry, standing): (&Entry, &mut Option<Outcome>)| {
+            if let Some(outcome) = standing {
+                return outcome.clone();
+            }
             let receipt =
                 log.find(entry.sensor(), entry.number()).transpose().map(|index| log.receipt(index?));
-            match (refusal, receipt) {
-                (Some(reason), _) => Outcome::refused(*reason),
-                (None, None) => Outcome::Waiting,
-                (None, Some(Ok(receipt))) => Outcome::from_log(entry, receipt.into()),
-                (None, Some(Err(_))) => Outcome::refused(Reason::NotReady),
-            }
+            let outcome = match receipt {
+                None => Outcome::Waiting,
+                Some(Ok(receipt)) => Outcome::from_log(entry, receipt.into()),
+                Some(Err(_)) => Outcome::refused(Reason::NotReady),
+            };
+            *standing = matches!(outcome, Outcome::Saved(_)).then_some(Outcome::Told);
+            outcome
         };
-        let outcomes = self.call.request.entries.iter().zip(&self.refusals).map(outcome).collect();
+        let outcomes = self.call.request.entries.iter().zip(&mut self.standing).map(outcome).collect();
         let line = Submitted { outcomes, seal: log.seal().filter(|_| self.logged > 0), retry_after_ms: None };
         let is_waiting = line.is_waiting();
         self.call.reply(now, Some(line), post);

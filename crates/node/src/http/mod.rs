@@ -31,6 +31,7 @@ use tidewatch_client::api::LINES;
 use tidewatch_proof::{NodeId, NodeSecret, Roster, Seal};
 use tidewatch_store::Reader;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Semaphore;
 use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -46,6 +47,9 @@ use crate::{Clock, Limits, Node};
 
 /// Threads for reads that may go to the disk. They start when needed, and end when idle.
 const DISK_THREADS_MAX: usize = 2;
+/// Submissions that may wait for old receipts. More are refused: a client that hears nothing asks again,
+/// and a longer queue would fill with such repeats.
+const LOOK_UPS_MAX: usize = 32;
 /// Connections that the kernel holds until they are accepted, as when every gauge returns at once.
 const BACKLOG: i32 = 1024;
 const OPERATING_MB: u32 = 4;
@@ -65,6 +69,8 @@ struct Api {
     bridge: Arc<Bridge>,
     door: Arc<Door>,
     tally: Tally,
+    /// A permit for each submission that may wait for the disk.
+    look_ups: Arc<Semaphore>,
 }
 
 /// Starts the thread, which ends when the node is stopped, and stops the node on SIGTERM or SIGINT.
@@ -85,6 +91,7 @@ pub(crate) fn spawn(
         bridge: node.bridge.clone(),
         door: Arc::new(Door::new(node.config.limits)),
         tally: Tally::default(),
+        look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
     });
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

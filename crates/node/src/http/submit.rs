@@ -30,7 +30,7 @@ use crate::bridge::Request;
 ///
 /// Handing in the same entries again is harmless, and gives their receipts however old they are. The status
 /// code follows the worst outcome. With `Accept: application/x-ndjson` it is always 200, and the answer comes
-/// as lines: one at once, and one whenever more entries are settled.
+/// as lines: one at once, and one whenever more entries are settled. Each receipt is in one line only.
 #[utoipa::path(post, path = path::SUBMIT, tag = "submit", params(SubmitQuery), request_body = Submission, responses(
     (status = 200, description = "All are saved", content((Submitted = "application/json"), (Submitted = "application/x-ndjson"))),
     (status = 202, description = "Some are still waiting: keep them, and ask again", body = Submitted),
@@ -105,6 +105,8 @@ enum Standing {
     LoggedBefore,
     /// Its number was sealed while it waited, so the store has it in memory.
     LoggedSince,
+    /// Its receipt has been sent.
+    Told,
 }
 
 impl Run {
@@ -160,14 +162,35 @@ impl Run {
         false
     }
 
-    async fn answer(&self) -> Submitted {
-        if self.entries.iter().all(|(_, standing)| *standing != Standing::LoggedBefore) {
-            return answer(&self.api, &self.entries);
+    /// What is known now. A later answer does not repeat the receipts of this one.
+    async fn answer(&mut self) -> Submitted {
+        let is_old = self.entries.iter().any(|(_, standing)| *standing == Standing::LoggedBefore);
+        let from_disk = if is_old { self.answer_from_disk().await } else { None };
+        let answer = from_disk.unwrap_or_else(|| {
+            for (_, standing) in
+                self.entries.iter_mut().filter(|(_, standing)| *standing == Standing::LoggedBefore)
+            {
+                *standing = Standing::Refused(Reason::Overloaded);
+            }
+            answer(&self.api, &self.entries)
+        });
+        for ((_, standing), outcome) in self.entries.iter_mut().zip(&answer.outcomes) {
+            if matches!(outcome, Outcome::Saved(_)) {
+                *standing = Standing::Told;
+            }
         }
-        let entries = self.entries.clone();
-        let answered = self.api.on_disk(move |api| Ok(answer(api, &entries))).await;
-        answered
-            .unwrap_or_else(|_| submitted(vec![Outcome::refused(Reason::NotReady); self.entries.len()], None))
+        answer
+    }
+
+    /// `None` if too many wait for the disk already.
+    async fn answer_from_disk(&self) -> Option<Submitted> {
+        let (permit, entries) = (self.api.look_ups.clone().try_acquire_owned().ok()?, self.entries.clone());
+        let read = move |api: &Api| {
+            // The read goes on even if its client leaves, so the permit goes with the read.
+            let _permit = permit;
+            Ok(answer(api, &entries))
+        };
+        self.api.on_disk(read).await.ok()
     }
 }
 
@@ -192,6 +215,7 @@ fn answer(api: &Api, entries: &[(Entry, Standing)]) -> Submitted {
     let seal = api.seal().ok();
     let outcomes = entries.iter().map(|(entry, standing)| match *standing {
         Standing::Waiting => Outcome::Waiting,
+        Standing::Told => Outcome::Told,
         Standing::Refused(reason) => Outcome::refused(reason),
         Standing::LoggedBefore | Standing::LoggedSince => {
             // Damage is the same to a client as a node that is not ready: it should ask another.

@@ -52,6 +52,18 @@ fn without_a_seal_an_entry_is_only_ever_waiting() {
 }
 
 #[test]
+fn each_receipt_of_a_run_is_in_one_line_only() {
+    let rig = Rig::serving();
+    let run = [rig.reading(0, 1, 5), rig.reading(0, 2, 5)];
+    rig.submit(&run[..1], LONG);
+    rig.script().sealing = false;
+    let mut answers = lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &submission(&run)));
+    assert!(matches!(answers.next().unwrap().outcomes[..], [Outcome::Saved(_), Outcome::Waiting]));
+    rig.script().sealing = true;
+    assert!(matches!(answers.next().unwrap().outcomes[..], [Outcome::Told, Outcome::Saved(_)]));
+}
+
+#[test]
 fn an_entry_from_long_ago_still_gets_its_receipt() {
     let rig = Rig::serving();
     let entries = rig.fill(20_000);
