@@ -23,7 +23,7 @@ use tidewatch_proof::{Charter, Entry, NodeId, Receipt};
 use self::choice::Choice;
 use self::estimate::Estimate;
 use self::judge::Verdict;
-use self::route::Route;
+use self::route::{Route, TRIAL_ENTRIES_MAX};
 use crate::Verifier;
 use crate::api::{Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
 
@@ -218,7 +218,7 @@ impl Submitter {
         }
         self.silences = 0;
         if let Some(route) = self.route(node) {
-            route.heard();
+            route.heard(now);
         }
         for ((place, entry), outcome) in entries.into_iter().zip(answer.outcomes) {
             // A receipt for what is settled can only tell us that the home node is well again.
@@ -318,7 +318,11 @@ impl Submitter {
             // A backlog goes in large runs, not in a trickle as each receipt makes room. Each run waits
             // until the node has taken the last, so that none overtakes another.
             let room = (route.taken_count() + RUN_ENTRIES_MAX).min(IN_FLIGHT_MAX);
-            let trickle = self.unsaved.len() > room && route.in_flight() + RUN_ENTRIES_MAX / 2 > room;
+            // A receipt is also overdue when all hand in a backlog, and copies of it would only make that worse.
+            let on_trial = route.node != self.choice.current() && self.unsaved.len() > 2 * TRIAL_ENTRIES_MAX;
+            let room = if on_trial { TRIAL_ENTRIES_MAX.max(route.in_flight()) } else { room };
+            let trickle =
+                !on_trial && self.unsaved.len() > room && route.in_flight() + RUN_ENTRIES_MAX / 2 > room;
             let window = self.unsaved.keys().take(if trickle { route.in_flight() } else { room });
             let places = route.take_due(now, window.copied(), patience);
             if places.is_empty() {

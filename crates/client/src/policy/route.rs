@@ -13,6 +13,9 @@ const MISSES_SILENT: u32 = 3;
 /// The longest pause between requests to a silent node.
 pub(super) const REPEAT_MAX: Duration = Duration::from_secs(2);
 
+/// The most entries that go to a node that is in doubt. They are enough to show whether it serves.
+pub(super) const TRIAL_ENTRIES_MAX: usize = 10;
+
 pub(super) struct Route {
     pub(super) node: NodeId,
     /// A try of the home node while another node serves. Its failure needs no remedy.
@@ -58,10 +61,14 @@ impl Route {
         let repeat = due().next().is_some();
         self.misses = self.misses.saturating_add(due().any(|sent| !sent.answered).into());
         let patience = (round_trip * (1 << self.misses.saturating_sub(MISSES_SILENT).min(5))).min(REPEAT_MAX);
-        let places: Vec<_> = window.filter(|place| repeat || !self.sent.contains_key(place)).collect();
+        let mut places: Vec<_> = window.filter(|place| repeat || !self.sent.contains_key(place)).collect();
         for place in &places {
             let (first, taken) = self.sent.get(place).map_or((now, false), |sent| (sent.first, sent.taken));
             self.sent.insert(*place, Sent { first, again: now + patience, answered: false, taken });
+        }
+        // A node that is only slow would answer every copy of a backlog with all its receipts.
+        if self.misses > 1 {
+            places.truncate(TRIAL_ENTRIES_MAX);
         }
         places
     }
@@ -71,7 +78,11 @@ impl Route {
         !self.probe && self.misses >= MISSES_SILENT && !std::mem::replace(&mut self.silence_told, true)
     }
 
-    pub(super) fn heard(&mut self) {
+    /// What was held back while the node was in doubt goes now, unless this answer covers it.
+    pub(super) fn heard(&mut self, now: Duration) {
+        let held_back =
+            self.sent.values_mut().skip(TRIAL_ENTRIES_MAX).filter(|sent| self.misses > 1 && !sent.answered);
+        held_back.for_each(|sent| sent.again = now);
         (self.misses, self.silence_told) = (0, false);
     }
 

@@ -209,6 +209,16 @@ fn a_backlog_goes_in_order_and_in_bounded_runs() {
 }
 
 #[test]
+fn a_backlog_is_not_copied_again_and_again_to_nodes_that_are_slow() {
+    let mut world = World::new(1);
+    world.acts = vec![Act::Paused; 1000];
+    (1..=60).for_each(|number| world.push(reading(number, 7, [0; 64])));
+    world.pass(20_000);
+    let copies = world.sent.iter().filter(|(_, request)| request.entries.len() > 10).count();
+    assert!(world.sent.len() > 10 && copies <= 2, "{copies} of {} requests", world.sent.len());
+}
+
+#[test]
 fn a_quarter_dead_and_lossy_paths_add_little_to_the_p99() {
     let (p99, each) = crowd("dead", 0.15, 450..700, |draw| if draw < 0.25 { Act::Dead } else { Act::Well });
     assert!(p99 < ms(850) && each < 1.5, "{p99:?}, {each}");

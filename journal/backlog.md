@@ -1,0 +1,29 @@
+# A backlog that fed itself
+
+`scenarios/backlog.toml` has 2,000 gauges hand in 30 readings each at once, on 31 nodes, half of them with slow disks.
+Its limit, a p99 of 15 s, was set before the first run. That run gave 99 s: receipts fell to a few a second and stayed
+low for a minute, with the nodes' CPU five times its usual level and their links nearly idle.
+
+The first guess was that the protocol had choked. It had not. At one moment the log held 165,000 entries, the gauges
+had 91,000 receipts, and three quarters of the nodes' CPU went on reading old pieces of the log. Three things fed each other:
+
+- A vertex takes one reading of each gauge before a second of any, so a run is sealed bit by bit. Each line of the
+  answer repeated all earlier receipts, at about 1 kB each: 465 receipts for a run of 30.
+- A late answer made the gauge send its whole run again, to up to three nodes, and each copy earned all the receipts again.
+- Receipts that were late had left the node's memory. They queued for the disk without limit, even after their client had gone.
+
+One run of each, on a machine with a load average of 30 to 65 from other work, so the steps are only roughly comparable:
+
+| Change, each on top of the last | Saved, p50 | Saved, p99 | Fewest receipts in a sampled second, under load |
+|---|---|---|---|
+| none | 36 s | 99 s | 4 |
+| a receipt is in one line only; at most 32 submissions wait for the disk | 20 s | 101 s | 8 |
+| the drill gives its sensors 16 threads, not 4 | 10 s | 50 s | 46 |
+| a node that is silent, or added as a second try, gets 10 readings of a backlog until it proves itself | 6 s | 33 s | 1,993 |
+
+The last column leaves out the first two seconds after the release. Mending the node alone did little: the copies were the
+larger part. The first form of the last change broke the test of recovery from an outage, as the rest of a backlog then
+waited out a 2 s timer; now it goes as soon as the node answers.
+
+The collapse is gone, but the limit is still missed. The valley saved 2,000 to 4,300 readings a second while 2,000 new
+ones came, so the backlog took half a minute.
