@@ -50,8 +50,8 @@ use crate::scenario::Scenario;
 const BOOT_PATIENCE: Duration = Duration::from_secs(240);
 /// From the moment when all are ready until the load starts: time for the readers to connect.
 const RUN_UP: Duration = Duration::from_millis(500);
-/// Threads for sensors and readers, at most. More would only take cores from the nodes.
-const WORKERS_MAX: usize = 4;
+/// Threads for sensors and readers, at most. With few, a busy machine starves all sensors at once.
+const WORKERS_MAX: usize = 16;
 
 /// Where and when a drill runs.
 #[derive(Debug, Clone, clap::Args)]
