@@ -71,7 +71,7 @@ impl Context {
     }
 
     pub(crate) fn is_live(&self, peer: NodeId) -> bool {
-        self.peers.is_in_play(peer, self.now)
+        crate::trial::is_on("all-nodes") || self.peers.is_in_play(peer, self.now)
     }
 
     /// A peer to ask for something.

@@ -270,8 +270,14 @@ impl Gathering {
         let share = cx.charter.quorum() as f64 / cx.peers.live_count().max(1) as f64;
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
-            0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
-            _ if self.votes.has_grown() => cx.is_due(self.sends.last_at + cx.timers.retry() / 3),
+            0 => {
+                count >= enough
+                    || cx.is_due(
+                        self.opened_at + cx.timers.retry().mul_f64(crate::trial::value("flush", 0.75)),
+                    )
+            }
+            _ if self.votes.has_grown() => cx
+                .is_due(self.sends.last_at + cx.timers.retry().mul_f64(crate::trial::value("reflush", 0.33))),
             _ => self.sends.is_due(cx),
         }
     }
@@ -289,7 +295,8 @@ impl Sends {
         cx: &mut Context,
         ranking: impl ExactSizeIterator<Item = NodeId> + Clone,
     ) -> Vec<NodeId> {
-        let width = if self.count < SENDS_NARROW { SAMPLE } else { 2 * SAMPLE };
+        let width = crate::trial::value("sample", SAMPLE as f64) as usize
+            * if self.count < SENDS_NARROW { 1 } else { 2 };
         let is_overdue = self.count >= SENDS_STEADY;
         let mut chosen: Vec<_> =
             ranking.clone().filter(|&peer| is_overdue || cx.is_live(peer)).take(width).collect();
@@ -305,7 +312,8 @@ impl Sends {
 
     fn pause(&self, cx: &Context) -> Time {
         match self.count {
-            1 if cx.lossy => cx.timers.retry() / 4,
+            1 if cx.lossy => cx.timers.retry().mul_f64(crate::trial::value("again", 0.25)),
+            2 if cx.lossy => cx.timers.retry().mul_f64(crate::trial::value("third", 1.0)),
             count => {
                 cx.timers.retry() * (count.saturating_sub(SENDS_STEADY) as u32 / 2).clamp(1, BACKOFF_MAX)
             }

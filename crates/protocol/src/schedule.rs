@@ -74,7 +74,13 @@ impl Schedule {
                 (Arc::new(Layout::new(shuffle(&self.charter, "dismissal", draw))), 0)
             }
         };
-        let groups = if self.charter.nodes <= ONE_LEVEL_NODES_MAX { 1 } else { layout.groups };
+        let groups = if (self.charter.nodes <= ONE_LEVEL_NODES_MAX || crate::trial::is_on("one-level"))
+            && !crate::trial::is_on("two-levels")
+        {
+            1
+        } else {
+            layout.groups
+        };
         Route { layout, groups, turn }
     }
 }

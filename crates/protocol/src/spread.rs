@@ -281,7 +281,11 @@ impl Arrival {
         let (quiet_at, missing) = match assembly {
             Some(held) => {
                 let Some((missing, _)) = held.shortfall() else { return false };
-                ((held.first_at + retry * 5 / 4).max(held.latest_at + retry / 2), missing)
+                (
+                    (held.first_at + retry.mul_f64(crate::trial::value("first-ask", 1.25)))
+                        .max(held.latest_at + retry.mul_f64(crate::trial::value("quiet", 0.5))),
+                    missing,
+                )
             }
             None if is_expected => (Time::ZERO, 4),
             None => return false,
@@ -332,7 +336,10 @@ fn relay(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: 
                 send(cx, assembly, index, Hop::Port, porters(cx, layout.fed(slot, index), slot, index));
             }
             assembly.pushed.insert(index);
-            send(cx, assembly, index, Hop::Push, live_members(cx, group));
+            // Porters keep their shards for whoever asks. The first few still go out, to announce the vertex.
+            if index < 3 || !crate::trial::is_on("repair-alone") {
+                send(cx, assembly, index, Hop::Push, live_members(cx, group));
+            }
         }
         Hop::Push if porter == from => _ = assembly.pushed.insert(index),
         _ => {}

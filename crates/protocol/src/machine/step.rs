@@ -151,7 +151,8 @@ impl Machine {
     /// all that the foreseen rounds before it keep. The seal then stands in for their ready certificates.
     fn vote_for_seals(&mut self) {
         let is_readied = |&round: &Round| {
-            self.ledger.kept(round).is_some_and(|kept| self.voter.readied(round) & kept == kept)
+            !crate::trial::is_on("three-votes")
+                && self.ledger.kept(round).is_some_and(|kept| self.voter.readied(round) & kept == kept)
         };
         let newest =
             (self.ledger.decided() + 1..).take_while(is_readied).last().unwrap_or(self.ledger.decided());
