@@ -3,10 +3,12 @@
 use rand::Rng;
 use tidewatch_proof::{Entry, NodeId, Round, SensorId};
 
+use crate::budget::Budget;
 use crate::coding::Coded;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::ledger::Ledger;
+use crate::link::OVERHEAD_BYTES;
 use crate::message::{Message, encode};
 use crate::order::Edges;
 use crate::pool::{Outlook, Pool};
@@ -18,19 +20,32 @@ use crate::{Rejected, Time};
 const BATCH_ENTRIES: usize = 256;
 
 /// The range of the load that all lanes together carry. Its floor fits links of 10 Mbit/s.
-const BYTES_PER_S_MIN: f64 = 400e3;
+const BYTES_PER_S_MIN: f64 = 320e3;
 const BYTES_PER_S_MAX: f64 = 1600e3;
+
+/// The cap on replies to offers, so that they never crowd out the vertex itself.
+const REPLY_BYTES_PER_S: u32 = 150_000;
 
 pub(crate) struct Author {
     offered: Vec<(NodeId, Entry)>,
-    /// The valley's load that this node takes its share of. It shrinks while rounds are slow to close.
+    /// The valley's load that this node takes its share of. It grows while entries are left over, and
+    /// shrinks while rounds are slow to close.
     bytes_per_s: f64,
+    was_full: bool,
     wrote_at: Time,
+    replies: Budget,
 }
 
 impl Author {
-    pub(crate) fn new() -> Self {
-        Self { offered: Vec::new(), bytes_per_s: BYTES_PER_S_MAX, wrote_at: Time::ZERO }
+    pub(crate) fn new(nodes: usize) -> Self {
+        let replies = Budget::new(nodes, REPLY_BYTES_PER_S);
+        Self {
+            offered: Vec::new(),
+            bytes_per_s: BYTES_PER_S_MIN,
+            was_full: false,
+            wrote_at: Time::ZERO,
+            replies,
+        }
     }
 
     /// Takes entries for the vertex of round `next`.
@@ -57,7 +72,9 @@ impl Author {
                 self.check_offers(cx, pool, ledger);
             }
         }
-        cx.outbox.send(from, &Message::Taken(next, taken));
+        let reply = Message::Taken(next, taken);
+        self.replies.spend(from, encode(&reply).len() + OVERHEAD_BYTES, cx.now)?;
+        cx.outbox.send(from, &reply);
         Ok(())
     }
 
@@ -82,15 +99,21 @@ impl Author {
             let first = SensorId(cx.rng.random_range(0..cx.charter.sensors.max(1) as u32));
             let room = bytes_max.saturating_sub(encode(&body).len());
             body.entries = pool.pick(&Outlook::new(dag, ledger), first, room);
+            self.was_full =
+                body.entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() + Entry::BYTES_MAX > room;
         }
         Some(Vertex::build((slot, dag.term(slot.lane)), body, shard_yield, &cx.charter, &*cx.keys))
     }
 
     /// The size of the next vertex. It goes by time, so that slow rounds do not also carry less.
     fn allowance(&mut self, cx: &Context, closing_took: Time) -> usize {
-        let factor = if closing_took > cx.timers.late() { 0.75 } else { 1.25 };
+        let factor = match (closing_took > cx.timers.silent() * 3 / 2, self.was_full) {
+            (true, _) => 0.8,
+            (false, true) => 1.3,
+            (false, false) => 0.99,
+        };
         self.bytes_per_s = (self.bytes_per_s * factor).clamp(BYTES_PER_S_MIN, BYTES_PER_S_MAX);
-        let elapsed = cx.now - std::mem::replace(&mut self.wrote_at, cx.now);
+        let elapsed = (cx.now - std::mem::replace(&mut self.wrote_at, cx.now)).min(cx.timers.silent());
         let share = self.bytes_per_s * elapsed.as_secs_f64() / f64::from(cx.charter.lanes);
         (share as usize).clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter))
     }

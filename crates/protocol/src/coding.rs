@@ -18,7 +18,7 @@ pub(crate) const SHARDS_MAX: usize = 1024;
 const FRAME_BYTES: usize = 149;
 
 /// Standard deviations of spare shards. The few nodes that still fall short ask for more.
-const MARGIN: f64 = 1.5;
+const MARGIN: f64 = 2.0;
 
 /// How a body is cut.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,9 +3,13 @@
 //! A sensor keeps to one lane, so that its entries travel in order. If that lane's author does not
 //! reply, or leaves an entry out of the vertex that it promised, the node shuns it for a while and
 //! uses the next lane. Only the log tells it that it is done.
+//!
+//! Offers from the whole valley converge on a few authors, so repeats are rationed: they follow the
+//! rate at which entries come in, never the size of a backlog.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rand::Rng;
 use tidewatch_proof::{Entry, NodeId, Round, SensorId};
 
 use crate::context::Context;
@@ -30,12 +34,22 @@ const CROWDED_ROUNDS: Round = 4;
 const PASS_ENTRIES_MAX: usize = 512;
 const PASS_SENSOR_ENTRIES_MAX: usize = 128;
 
+/// The repeats that each new entry earns, and those that the whole valley earns each second besides.
+const REPEATS_PER_ENTRY: f64 = 2.0;
+const VALLEY_REPEATS_PER_S: f64 = 6000.0;
+
+/// The repeats that a node can save up beyond those of its waiting entries.
+const REPEATS_SAVED_MAX: f64 = 32.0;
+
 #[derive(Default)]
 pub(crate) struct Courier {
     /// Sensors with an entry that has not been looked at.
     fresh: BTreeSet<SensorId>,
     review_at: Time,
     shunned: BTreeMap<NodeId, Time>,
+    /// The entries that may be offered again, as of when.
+    repeats: f64,
+    repeats_at: Time,
 }
 
 impl Courier {
@@ -64,17 +78,19 @@ impl Courier {
         }
     }
 
-    /// Offers new entries at once, and now and then reviews all the others.
+    /// Offers new entries at once, and now and then reviews all the others, unless the log is stalled.
     pub(crate) fn step(
         &mut self,
         cx: &mut Context,
         pool: &mut Pool,
         (dag, ledger): (&Dag, &Ledger),
-        entered: Round,
+        (entered, is_stalled): (Round, bool),
     ) {
         let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));
-        if pool.len() > 0 && cx.is_due(self.review_at) {
+        if pool.len() > 0 && !is_stalled && cx.is_due(self.review_at) {
             sensors = pool.runs().map(|(sensor, _)| sensor).collect();
+            let first = cx.rng.random_range(0..sensors.len().max(1));
+            sensors.rotate_left(first);
             self.shunned.retain(|_, until| cx.now < *until);
             self.review_at =
                 cx.after(cx.timers.retry() * 3 / 4 + Time::from_micros(20) * sensors.len() as u32);
@@ -86,13 +102,16 @@ impl Courier {
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
         let mut parcels = BTreeMap::<NodeId, Vec<Entry>>::new();
         let mut room = PASS_ENTRIES_MAX;
+        self.earn(cx, pool.len());
         for sensor in sensors {
             let Some(run) = pool.run_mut(sensor).filter(|run| run.values().any(|held| held.is_mine)) else {
                 continue;
             };
             for held in chain(run.values_mut(), outlook.last(sensor)).take(PASS_SENSOR_ENTRIES_MAX.min(room))
             {
-                if self.is_due(cx, (dag, entered), &authors, held) {
+                let may_send = held.offer.is_none() || self.repeats >= 1.0;
+                if may_send && self.is_due(cx, (dag, entered), &authors, held) {
+                    self.repeats += if held.offer.is_none() { REPEATS_PER_ENTRY } else { -1.0 };
                     let (lane, author) = self.lane_for(cx, &authors, held);
                     let unanswered = held.offer.map_or(0, |offer| offer.unanswered) + 1;
                     held.offer = Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None });
@@ -102,6 +121,12 @@ impl Courier {
             }
         }
         parcels.into_iter().for_each(|(author, entries)| send(cx, author, &entries));
+    }
+
+    fn earn(&mut self, cx: &Context, waiting: usize) {
+        let elapsed = cx.now - std::mem::replace(&mut self.repeats_at, cx.now);
+        let earned = elapsed.as_secs_f64() * VALLEY_REPEATS_PER_S / cx.charter.nodes as f64;
+        self.repeats = (self.repeats + earned).min(REPEATS_SAVED_MAX + REPEATS_PER_ENTRY * waiting as f64);
     }
 
     /// Whether an entry that no vertex carries should be offered now. Shuns an author that has failed it.

@@ -277,7 +277,7 @@ impl Gathering {
                     )
             }
             _ if self.votes.has_grown() => cx
-                .is_due(self.sends.last_at + cx.timers.retry().mul_f64(crate::trial::value("reflush", 0.33))),
+                .is_due(self.sends.last_at + cx.timers.retry().mul_f64(crate::trial::value("reflush", 0.25))),
             _ => self.sends.is_due(cx),
         }
     }
@@ -312,7 +312,7 @@ impl Sends {
 
     fn pause(&self, cx: &Context) -> Time {
         match self.count {
-            1 if cx.lossy => cx.timers.retry().mul_f64(crate::trial::value("again", 0.25)),
+            1 if cx.lossy => cx.timers.retry().mul_f64(crate::trial::value("again", 0.125)),
             2 if cx.lossy => cx.timers.retry().mul_f64(crate::trial::value("third", 1.0)),
             count => {
                 cx.timers.retry() * (count.saturating_sub(SENDS_STEADY) as u32 / 2).clamp(1, BACKOFF_MAX)

@@ -104,7 +104,7 @@ impl Machine {
         Ok(Self {
             rejoin: Rejoin::new(&mut cx, memory, setup.trust_lost_journal, dag.sealed()),
             pace: Pace::new(voter.voted().max(dag.sealed()), now),
-            author: Author::new(),
+            author: Author::new(setup.charter.nodes),
             fetch: Fetch::new(setup.charter.nodes),
             checkpoint_at: now + CHECKPOINT_EVERY.mul_f64(cx.rng.random()),
             checkpointed: (storage.frontier().size(), ledger.applied()),

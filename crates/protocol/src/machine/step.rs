@@ -178,7 +178,8 @@ impl Machine {
         let cx = &mut self.cx;
         let undecided = (self.ledger.decided() + 1).max(*window.start())..=entered;
         self.spread.repair(cx, (&self.dag, undecided), overdue);
-        self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), entered);
+        let is_stalled = cx.now > self.sealed_at + cx.timers.lapsed() * 3;
+        self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), (entered, is_stalled));
         let is_behind = self.ledger.behind_since().is_some() && self.fetch.target().is_none();
         let is_stuck = is_behind || cx.is_due(self.sealed_at + cx.timers.pace() + cx.timers.silent());
         self.prober.step(cx, &self.dag, window, is_stuck);
