@@ -23,6 +23,10 @@ const BATCH_ENTRIES: usize = 256;
 const BYTES_PER_S_MIN: f64 = 320e3;
 const BYTES_PER_S_MAX: f64 = 1600e3;
 
+/// Rounds that take longer than this to close are taken as a sign of full links. It does not follow
+/// the timers, since a full link lengthens those too.
+const CLOSING_SLOW: Time = Time::from_millis(600);
+
 /// The cap on replies to offers, so that they never crowd out the vertex itself.
 const REPLY_BYTES_PER_S: u32 = 150_000;
 
@@ -95,10 +99,14 @@ impl Author {
         let bytes_max = self.allowance(cx, closing_took);
         self.check_offers(cx, pool, ledger);
         if slot.round - edges.base <= unsealed_rounds_max(&cx.charter) {
-            // A random start gives every sensor its turn, and authors with one backlog different parts of it.
+            // A random start gives every sensor its turn. Authors may hold the same backlog, so each
+            // takes a different share of the sensors first.
             let first = SensorId(cx.rng.random_range(0..cx.charter.sensors.max(1) as u32));
+            let lanes = u64::from(cx.charter.lanes);
+            let is_own =
+                |sensor: SensorId| (u64::from(sensor.0) + slot.round) % lanes == u64::from(slot.lane);
             let room = bytes_max.saturating_sub(encode(&body).len());
-            body.entries = pool.pick(&Outlook::new(dag, ledger), first, room);
+            body.entries = pool.pick(&Outlook::new(dag, ledger), (first, is_own), room);
             self.was_full =
                 body.entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() + Entry::BYTES_MAX > room;
         }
@@ -107,13 +115,13 @@ impl Author {
 
     /// The size of the next vertex. It goes by time, so that slow rounds do not also carry less.
     fn allowance(&mut self, cx: &Context, closing_took: Time) -> usize {
-        let factor = match (closing_took > cx.timers.silent() * 3 / 2, self.was_full) {
+        let factor = match (closing_took > CLOSING_SLOW, self.was_full) {
             (true, _) => 0.8,
             (false, true) => 1.3,
             (false, false) => 0.99,
         };
         self.bytes_per_s = (self.bytes_per_s * factor).clamp(BYTES_PER_S_MIN, BYTES_PER_S_MAX);
-        let elapsed = (cx.now - std::mem::replace(&mut self.wrote_at, cx.now)).min(cx.timers.silent());
+        let elapsed = (cx.now - std::mem::replace(&mut self.wrote_at, cx.now)).min(CLOSING_SLOW / 2);
         let share = self.bytes_per_s * elapsed.as_secs_f64() / f64::from(cx.charter.lanes);
         (share as usize).clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter))
     }

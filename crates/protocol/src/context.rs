@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub(crate) timers: Timers,
     pub(crate) headroom: Headroom,
     pub(crate) outbox: Outbox,
+    /// Each lane's author in the round last entered.
+    pub(crate) authors: Vec<NodeId>,
     /// Whether enough packets go missing that small, urgent ones are worth sending twice.
     pub(crate) lossy: bool,
     /// The earliest moment that any part is waiting for.
@@ -50,6 +52,7 @@ impl Context {
             timers: Timers::new(&charter, now),
             headroom: Headroom::new(),
             outbox: Outbox::new(me),
+            authors: Vec::new(),
             lossy: true,
             wake: now,
             replies: Budget::new(charter.nodes, REPLY_BYTES_PER_S),
@@ -72,6 +75,11 @@ impl Context {
 
     pub(crate) fn is_live(&self, peer: NodeId) -> bool {
         crate::trial::is_on("all-nodes") || self.peers.is_in_play(peer, self.now)
+    }
+
+    /// Whether a peer should relay shards. Authors are spared where there are others, as their links are the fullest.
+    pub(crate) fn is_relay(&self, peer: NodeId) -> bool {
+        self.is_live(peer) && !(self.authors.len() * 4 <= self.charter.nodes && self.authors.contains(&peer))
     }
 
     /// A peer to ask for something.

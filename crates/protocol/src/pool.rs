@@ -144,19 +144,27 @@ impl Pool {
     }
 
     /// The entries for a vertex: every sensor's next, starting from `first`, then every sensor's
-    /// second, and so on until the room is used.
-    pub(crate) fn pick(&self, outlook: &Outlook, first: SensorId, mut bytes_left: usize) -> Vec<Entry> {
+    /// second, and so on until the room is used. The sensors that `is_own` names go before all others.
+    pub(crate) fn pick(
+        &self,
+        outlook: &Outlook,
+        (first, is_own): (SensorId, impl Fn(SensorId) -> bool),
+        mut bytes_left: usize,
+    ) -> Vec<Entry> {
         let runs = self.runs.range(first..).chain(self.runs.range(..first));
         let chain_of =
             |(&sensor, run)| chain(Run::values(run), outlook.last(sensor)).take(SENSOR_ENTRIES_MAX);
-        let mut chains: VecDeque<_> = runs.map(chain_of).collect();
         let mut picked = Vec::new();
-        while let Some(mut chain) = chains.pop_front() {
-            let Some(Waiting { entry, .. }) = chain.next() else { continue };
-            let Some(left) = bytes_left.checked_sub(entry.bytes().len()) else { break };
-            bytes_left = left;
-            picked.push(entry);
-            chains.push_back(chain);
+        for wanted in [true, false] {
+            let mut chains: VecDeque<_> =
+                runs.clone().filter(|(sensor, _)| is_own(**sensor) == wanted).map(chain_of).collect();
+            while let Some(mut chain) = chains.pop_front() {
+                let Some(Waiting { entry, .. }) = chain.next() else { continue };
+                let Some(left) = bytes_left.checked_sub(entry.bytes().len()) else { break };
+                bytes_left = left;
+                picked.push(entry);
+                chains.push_back(chain);
+            }
         }
         in_order(picked.into_iter()).into_iter().cloned().collect()
     }

@@ -115,16 +115,20 @@ impl Layout {
 
     /// The groups that get a shard straight from its author. Their porters are its feeders.
     pub fn feeding(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        self.groups_for(slot, index).take(FEEDERS)
+        self.groups_for(slot, index).take(self.feeders())
     }
 
     /// The groups that get a shard from its feeders.
     pub fn fed(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        self.groups_for(slot, index).skip(FEEDERS)
+        self.groups_for(slot, index).skip(self.feeders())
+    }
+
+    fn feeders(&self) -> usize {
+        crate::trial::value("feeders", FEEDERS as f64) as usize
     }
 
     fn groups_for(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        let first = usize::from(index) * FEEDERS + usize::from(slot.lane) * 7;
+        let first = usize::from(index) * self.feeders() + usize::from(slot.lane) * 7;
         (0..self.groups).map(move |step| self.group(first + step, self.groups))
     }
 

@@ -328,7 +328,7 @@ fn relay(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: 
     let group = layout.group_of(cx.me);
     let porter = match layout.is_direct() {
         true => cx.schedule.author(slot, term),
-        false => group.porter(slot, index, |member| cx.is_live(member)),
+        false => group.porter(slot, index, |member| cx.is_relay(member)),
     };
     match hop {
         Hop::Feed | Hop::Port if porter == cx.me && !layout.is_direct() && assembly.ported.insert(index) => {
@@ -347,7 +347,7 @@ fn relay(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: 
 }
 
 fn porters<'a>(cx: &Context, groups: impl Iterator<Item = Group<'a>>, slot: Slot, index: u16) -> Vec<NodeId> {
-    groups.map(|group| group.porter(slot, index, |member| cx.is_live(member))).collect()
+    groups.map(|group| group.porter(slot, index, |member| cx.is_relay(member))).collect()
 }
 
 fn live_members(cx: &Context, group: Group) -> Vec<NodeId> {

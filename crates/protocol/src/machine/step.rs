@@ -105,6 +105,11 @@ impl Machine {
     /// Enters rounds, writes this node's vertices and casts its votes. Returns the slots that are overdue.
     fn vote(&mut self) -> Vec<Slot> {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
+            self.cx.authors = self
+                .dag
+                .slots(round)
+                .map(|slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)))
+                .collect();
             self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(2));
             spread::greet(&mut self.cx, round + 1);
         }
