@@ -267,7 +267,7 @@ impl Gathering {
             return false;
         }
         // If every group brought this share of its live members, that would make a quorum with a little to spare.
-        let share = cx.charter.quorum() as f64 / cx.peers.live_count().max(1) as f64;
+        let share = cx.charter.quorum() as f64 / cx.peers.in_play().max(1) as f64;
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
             0 => {

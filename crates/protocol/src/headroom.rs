@@ -2,15 +2,16 @@
 //!
 //! A node is not told its link's rate, and any peer may ask for history without end. But a queue on the
 //! link delays every probe, whoever answers it. So the share that is served halves while the last few
-//! round trips are all long, and grows back while they are not.
+//! round trips are all long, and grows while they are not. It starts from what a thin link can spare,
+//! and returns there when nobody asks: a full link stalls rounds sooner than probes can tell.
 
 use crate::Time;
 
 /// The round trips that must all be long. A late liar or a far peer seldom makes so many in a row.
 const SAMPLES: usize = 3;
 
-/// A round trip is long beyond twice the usual, plus this.
-const QUEUE_MAX: Time = Time::from_millis(40);
+/// A round trip is long beyond one and a half times the usual, plus this.
+const QUEUE_MAX: Time = Time::from_millis(25);
 
 /// The least time between two changes. A stuck node probes in haste, which must not hasten them.
 const PAUSE: Time = Time::from_millis(150);
@@ -19,18 +20,21 @@ const PAUSE: Time = Time::from_millis(150);
 const RISE_DIVISOR: u32 = 128;
 
 const SHARE_MIN: f64 = 1.0 / 32.0;
-const SHARE_GROWTH: f64 = 1.03;
+const SHARE_FIRST: f64 = 0.25;
+const SHARE_GROWTH: f64 = 1.07;
 
 pub(crate) struct Headroom {
     latest: [Time; SAMPLES],
     usual: Time,
     share: f64,
+    /// Whether anything has been served since the last change.
+    is_used: bool,
     change_at: Time,
 }
 
 impl Headroom {
     pub(crate) fn new() -> Self {
-        Self { latest: [Time::MAX; SAMPLES], usual: Time::MAX, share: 1.0, change_at: Time::ZERO }
+        Self { latest: [Time::MAX; SAMPLES], usual: Time::MAX, share: SHARE_FIRST, is_used: false, change_at: Time::ZERO }
     }
 
     pub(crate) fn measured(&mut self, round_trip: Time, now: Time) {
@@ -42,12 +46,18 @@ impl Headroom {
         self.change_at = now + PAUSE;
         let quickest = self.latest.into_iter().fold(round_trip, Time::min);
         self.usual = quickest.min(self.usual + quickest.saturating_sub(self.usual) / RISE_DIVISOR);
-        let change = if quickest > self.usual * 2 + QUEUE_MAX { 0.5 } else { SHARE_GROWTH };
+        let is_used = std::mem::take(&mut self.is_used);
+        let change = match quickest > self.usual * 3 / 2 + QUEUE_MAX {
+            true => 0.5,
+            false if is_used || self.share < SHARE_FIRST => SHARE_GROWTH,
+            false => 1.0 / SHARE_GROWTH,
+        };
         self.share = (self.share * change).clamp(SHARE_MIN, 1.0);
     }
 
     /// What to charge to the budget for sending these bytes.
-    pub(crate) fn price(&self, bytes: usize) -> usize {
+    pub(crate) fn price(&mut self, bytes: usize) -> usize {
+self.is_used = true;
         (bytes as f64 / self.share) as usize
     }
 }
@@ -62,11 +72,13 @@ mod tests {
         let mut price_after = |round_trips_ms: &[u64], repeats: usize| {
             for ms in round_trips_ms.repeat(repeats) {
                 now += Time::from_millis(200);
+headroom.price(1);
                 headroom.measured(Time::from_millis(ms), now);
             }
             headroom.price(100)
         };
-        assert_eq!(price_after(&[20, 50, 3000], 10), 100);
+        assert_eq!(price_after(&[], 0), 400);
+assert_eq!(price_after(&[20, 50, 3000], 10), 100);
         assert_eq!(price_after(&[250], 10), 3200);
         assert_eq!(price_after(&[30], 150), 100);
     }

@@ -43,8 +43,17 @@ pub(crate) struct Outbox {
 struct Letter {
     to: NodeId,
     bytes: Range<usize>,
+    class: Class,
+}
+
+/// Letters leave in this order, and only those of one class share a datagram.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Urgent,
     /// A second copy is no use in the datagram of the first.
-    is_copy: bool,
+    Copy,
+    /// Shards and fragments. Each goes alone, since parity only helps against losses that are apart.
+    Bulk,
 }
 
 impl Outbox {
@@ -75,12 +84,13 @@ impl Outbox {
 
     /// Sends to each of these nodes but this one.
     pub(crate) fn send_all(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
-        self.post(to, message, false);
+        let is_bulk = matches!(message, Message::Shard(..) | Message::Fragment(_));
+self.post(to, message, if is_bulk { Class::Bulk } else { Class::Urgent });
     }
 
     /// Sends a message again, in another datagram.
     pub(crate) fn send_copy(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
-        self.post(to, message, true);
+        self.post(to, message, Class::Copy);
     }
 
     /// Writes the records, syncs them if a promise rests on them, and only then sends the messages.
@@ -102,23 +112,20 @@ impl Outbox {
         Ok(())
     }
 
-    fn post(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message, is_copy: bool) {
+    fn post(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message, class: Class) {
         let start = self.bytes.len();
         message.serialize(&mut self.bytes).expect("writing to memory cannot fail");
         let bytes = start..self.bytes.len();
         assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a message must fit a datagram");
         let peers = to.into_iter().filter(|&to| to != self.me);
-        self.letters.extend(peers.map(|to| Letter { to, bytes: bytes.clone(), is_copy }));
+        self.letters.extend(peers.map(|to| Letter { to, bytes: bytes.clone(), class }));
     }
 
-    /// Small messages go first, as many to a datagram as fit, so that votes do not queue behind shards.
+    /// Puts each peer's messages in as few datagrams as their classes allow. Bulk keeps its order.
     fn pack(&mut self, wire: &mut dyn Wire) {
-        let is_small = |letter: &Letter| letter.bytes.len() <= PAYLOAD_BYTES_MAX / 2;
-        self.letters.sort_by_key(|letter| {
-            if is_small(letter) { (u8::from(letter.is_copy), letter.to.0) } else { (2, 0) }
-        });
+        self.letters.sort_by_key(|letter| (letter.class, (letter.class != Class::Bulk).then_some(letter.to)));
         let mut payload = Vec::with_capacity(PAYLOAD_BYTES_MAX);
-        for run in self.letters.chunk_by(|a, b| (a.to, a.is_copy) == (b.to, b.is_copy)) {
+        for run in self.letters.chunk_by(|a, b| (a.to, a.class) == (b.to, b.class) && a.class != Class::Bulk) {
             for letter in run {
                 if payload.len() + letter.bytes.len() > PAYLOAD_BYTES_MAX {
                     wire.send(letter.to, &payload);

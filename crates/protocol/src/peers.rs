@@ -1,5 +1,7 @@
 //! What a node has seen of its peers. It steers whom to send to, and never what to believe.
 
+use std::collections::VecDeque;
+
 use rand::Rng;
 use tidewatch_proof::{NodeId, Signers};
 
@@ -7,6 +9,10 @@ use crate::Time;
 
 /// A peer counts as live for this long after a datagram or a vote of its own.
 const LIVE_FOR: Time = Time::from_secs(3);
+
+/// Traffic is routed around a peer that has been silent for this many certificates, and this long.
+const SILENT_CERTIFICATES: usize = 8;
+const SILENT_FOR: Time = Time::from_millis(600);
 
 /// Links are authenticated and correct nodes check before they send, so only a liar sends a forgery.
 const BANNED_FOR: Time = Time::from_secs(600);
@@ -16,41 +22,38 @@ const DRAWS_MAX: usize = 4;
 
 pub(crate) struct Peers {
     me: NodeId,
-    live_until: Vec<Time>,
+    heard_at: Vec<Option<Time>>,
     banned_until: Vec<Time>,
-    /// When the last certificate came, and how many nodes were live then.
-    certified_at: Time,
-    live_count: usize,
+    /// When the latest certificates came, newest first.
+    certified_at: VecDeque<Time>,
+    in_play: usize,
 }
 
 impl Peers {
     pub(crate) fn new(nodes: usize, me: NodeId) -> Self {
-        Self {
-            me,
-            live_until: vec![Time::ZERO; nodes],
-            banned_until: vec![Time::ZERO; nodes],
-            certified_at: Time::ZERO,
-            live_count: nodes,
-        }
+        let (heard_at, banned_until) = (vec![None; nodes], vec![Time::ZERO; nodes]);
+        Self { me, heard_at, banned_until, certified_at: VecDeque::new(), in_play: nodes }
     }
 
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
-        self.live_until[peer.index()] = now + LIVE_FOR;
+        self.heard_at[peer.index()] = Some(now);
     }
 
     pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
         signers.iter().for_each(|peer| self.heard(peer, now));
-        self.certified_at = now;
-        self.live_count = self.all().filter(|&peer| self.is_live(peer, now)).count();
+        self.certified_at.truncate(SILENT_CERTIFICATES - 1);
+        self.certified_at.push_front(now);
+        self.in_play = self.all().filter(|&peer| self.is_in_play(peer, now)).count();
     }
 
-    pub(crate) fn live_count(&self) -> usize {
-        self.live_count
+    /// How many nodes were in play at the last certificate.
+    pub(crate) fn in_play(&self) -> usize {
+        self.in_play
     }
 
-    /// Whether peers may soon take this node for dead, as no recent certificate bears its vote.
-    pub(crate) fn is_fading(&self, now: Time) -> bool {
-        self.live_until[self.me.index()] < now + LIVE_FOR / 2
+    /// Whether peers may soon route around this node, as no recent certificate bears its vote.
+    pub(crate) fn is_fading(&self) -> bool {
+        self.heard_at[self.me.index()] < self.cutoff(SILENT_CERTIFICATES / 2, SILENT_FOR / 2)
     }
 
     pub(crate) fn ban(&mut self, peer: NodeId, now: Time) {
@@ -64,23 +67,28 @@ impl Peers {
     /// Whether to route through a peer. Silence counts only while certificates come, since without
     /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
     pub(crate) fn is_in_play(&self, peer: NodeId, now: Time) -> bool {
-        peer == self.me || self.certified_at <= self.live_until[peer.index()] && !self.is_banned(peer, now)
+        peer == self.me || self.heard_at[peer.index()] >= self.cutoff(SILENT_CERTIFICATES, SILENT_FOR) && !self.is_banned(peer, now)
     }
 
     pub(crate) fn is_live(&self, peer: NodeId, now: Time) -> bool {
-        peer == self.me || now < self.live_until[peer.index()] && !self.is_banned(peer, now)
+        peer == self.me || self.heard_at[peer.index()].is_some_and(|at| now < at + LIVE_FOR) && !self.is_banned(peer, now)
     }
 
     /// Every node, this one included.
     pub(crate) fn all(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.live_until.len() as u16).map(NodeId)
+        (0..self.heard_at.len() as u16).map(NodeId)
     }
 
     /// A random peer, most likely a live one.
     pub(crate) fn pick(&self, now: Time, rng: &mut impl Rng) -> NodeId {
-        let nodes = self.live_until.len() as u16;
+        let nodes = self.heard_at.len() as u16;
         let mut draw = || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes);
-        let live = (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_live(peer, now));
+        let live = (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_in_play(peer, now));
         live.unwrap_or_else(draw)
+    }
+
+    /// The moment that is both this many certificates back and this long before the newest, if there is one.
+    fn cutoff(&self, certificates: usize, before: Time) -> Option<Time> {
+        Some(self.certified_at.front()?.saturating_sub(before).min(*self.certified_at.get(certificates - 1)?))
     }
 }

@@ -29,6 +29,7 @@ const REPAIR_BYTES_PER_S: u32 = 400_000;
 
 /// Peers asked at once for missing shards.
 const REPAIR_PEERS: usize = 3;
+const AUTHOR_ASKERS: usize = 10;
 
 /// Slots under repair at once. The oldest go first, since the log waits for them.
 const REPAIR_SLOTS_MAX: usize = 24;
@@ -88,6 +89,9 @@ impl Spread {
                 send(cx, &assembly, index, Hop::Push, live_members(cx, layout.group_of(cx.me)));
             } else {
                 send(cx, &assembly, index, Hop::Feed, porters(cx, layout.feeding(slot, index), slot, index));
+                if cx.lossy && layout.feeding(slot, index).count() == 1 {
+                    send(cx, &assembly, index, Hop::Feed, porters(cx, layout.feeding(slot, index), slot, index));
+                }
                 relay(cx, &mut assembly, index, Hop::Feed, cx.me);
             }
         }
@@ -296,6 +300,10 @@ impl Arrival {
             let digest = assembly.map(|held| held.digest).or(certified);
             let want = Want { slot, digest, count: (missing * 2).div_ceil(3) as u16, held: held.0 };
             let mut peers: Vec<_> = (0..REPAIR_PEERS).map(|_| cx.pick_peer()).collect();
+            // At worst only the author has the shards. About the same few ask it, whatever the valley's size.
+            if cx.rng.random_range(0..cx.charter.nodes) < AUTHOR_ASKERS {
+                peers.push(cx.schedule.author(slot, dag.term(slot.lane)));
+            }
             peers.sort_unstable();
             peers.dedup();
             cx.outbox.send_all(peers, &Message::Want(want));
@@ -308,7 +316,7 @@ impl Arrival {
 
 /// Tells this node's group in a coming round that it is live, if certificates no longer do.
 pub(crate) fn greet(cx: &mut Context, round: Round) {
-    if cx.peers.is_fading(cx.now) {
+    if cx.peers.is_fading() {
         let layout = cx.schedule.layout(round);
         cx.outbox.send_all(layout.group_of(cx.me).members(), &Message::Here);
     }

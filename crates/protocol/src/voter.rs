@@ -205,7 +205,7 @@ impl Ballot {
                     failed |= choice.is_none() && known.certified & bit == 0;
                     self.decide(cx, Stage::Echo, slot, choice);
                 }
-                None if cx.is_due(opened_at + cx.timers.silent() * 2 / 3) => findings.overdue.push(slot),
+                None if cx.is_due(opened_at + cx.timers.silent() / 2) => findings.overdue.push(slot),
                 None => {}
             }
         }
