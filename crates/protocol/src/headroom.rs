@@ -34,7 +34,13 @@ pub(crate) struct Headroom {
 
 impl Headroom {
     pub(crate) fn new() -> Self {
-        Self { latest: [Time::MAX; SAMPLES], usual: Time::MAX, share: SHARE_FIRST, is_used: false, change_at: Time::ZERO }
+        Self {
+            latest: [Time::MAX; SAMPLES],
+            usual: Time::MAX,
+            share: SHARE_FIRST,
+            is_used: false,
+            change_at: Time::ZERO,
+        }
     }
 
     pub(crate) fn measured(&mut self, round_trip: Time, now: Time) {
@@ -57,7 +63,7 @@ impl Headroom {
 
     /// What to charge to the budget for sending these bytes.
     pub(crate) fn price(&mut self, bytes: usize) -> usize {
-self.is_used = true;
+        self.is_used = true;
         (bytes as f64 / self.share) as usize
     }
 }
@@ -72,13 +78,13 @@ mod tests {
         let mut price_after = |round_trips_ms: &[u64], repeats: usize| {
             for ms in round_trips_ms.repeat(repeats) {
                 now += Time::from_millis(200);
-headroom.price(1);
+                headroom.price(1);
                 headroom.measured(Time::from_millis(ms), now);
             }
             headroom.price(100)
         };
         assert_eq!(price_after(&[], 0), 400);
-assert_eq!(price_after(&[20, 50, 3000], 10), 100);
+        assert_eq!(price_after(&[20, 50, 3000], 10), 100);
         assert_eq!(price_after(&[250], 10), 3200);
         assert_eq!(price_after(&[30], 150), 100);
     }

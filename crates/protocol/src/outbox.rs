@@ -85,7 +85,7 @@ impl Outbox {
     /// Sends to each of these nodes but this one.
     pub(crate) fn send_all(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
         let is_bulk = matches!(message, Message::Shard(..) | Message::Fragment(_));
-self.post(to, message, if is_bulk { Class::Bulk } else { Class::Urgent });
+        self.post(to, message, if is_bulk { Class::Bulk } else { Class::Urgent });
     }
 
     /// Sends a message again, in another datagram.
@@ -125,7 +125,8 @@ self.post(to, message, if is_bulk { Class::Bulk } else { Class::Urgent });
     fn pack(&mut self, wire: &mut dyn Wire) {
         self.letters.sort_by_key(|letter| (letter.class, (letter.class != Class::Bulk).then_some(letter.to)));
         let mut payload = Vec::with_capacity(PAYLOAD_BYTES_MAX);
-        for run in self.letters.chunk_by(|a, b| (a.to, a.class) == (b.to, b.class) && a.class != Class::Bulk) {
+        for run in self.letters.chunk_by(|a, b| (a.to, a.class) == (b.to, b.class) && a.class != Class::Bulk)
+        {
             for letter in run {
                 if payload.len() + letter.bytes.len() > PAYLOAD_BYTES_MAX {
                     wire.send(letter.to, &payload);

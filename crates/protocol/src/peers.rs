@@ -67,11 +67,14 @@ impl Peers {
     /// Whether to route through a peer. Silence counts only while certificates come, since without
     /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
     pub(crate) fn is_in_play(&self, peer: NodeId, now: Time) -> bool {
-        peer == self.me || self.heard_at[peer.index()] >= self.cutoff(SILENT_CERTIFICATES, SILENT_FOR) && !self.is_banned(peer, now)
+        peer == self.me
+            || self.heard_at[peer.index()] >= self.cutoff(SILENT_CERTIFICATES, SILENT_FOR)
+                && !self.is_banned(peer, now)
     }
 
     pub(crate) fn is_live(&self, peer: NodeId, now: Time) -> bool {
-        peer == self.me || self.heard_at[peer.index()].is_some_and(|at| now < at + LIVE_FOR) && !self.is_banned(peer, now)
+        peer == self.me
+            || self.heard_at[peer.index()].is_some_and(|at| now < at + LIVE_FOR) && !self.is_banned(peer, now)
     }
 
     /// Every node, this one included.

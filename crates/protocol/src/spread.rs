@@ -90,7 +90,13 @@ impl Spread {
             } else {
                 send(cx, &assembly, index, Hop::Feed, porters(cx, layout.feeding(slot, index), slot, index));
                 if cx.lossy && layout.feeding(slot, index).count() == 1 {
-                    send(cx, &assembly, index, Hop::Feed, porters(cx, layout.feeding(slot, index), slot, index));
+                    send(
+                        cx,
+                        &assembly,
+                        index,
+                        Hop::Feed,
+                        porters(cx, layout.feeding(slot, index), slot, index),
+                    );
                 }
                 relay(cx, &mut assembly, index, Hop::Feed, cx.me);
             }

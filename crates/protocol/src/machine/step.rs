@@ -106,17 +106,12 @@ impl Machine {
     /// Enters rounds, writes this node's vertices and casts its votes. Returns the slots that are overdue.
     fn vote(&mut self) -> Vec<Slot> {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
-<<<<<<< Updated upstream
             self.cx.authors = self
                 .dag
                 .slots(round)
                 .map(|slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)))
                 .collect();
-            self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(2));
-=======
-            self.cx.authors = self.dag.slots(round).map(|slot| self.cx.schedule.author(slot, self.dag.term(slot.lane))).collect();
-self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(OVERLAP));
->>>>>>> Stashed changes
+            self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(OVERLAP));
             spread::greet(&mut self.cx, round + 1);
         }
         let Some(fence) = self.rejoin.fence() else { return Vec::new() };
