@@ -147,8 +147,12 @@ fn parse_decimal(text: &str) -> Option<(i32, i8)> {
     if !fraction.bytes().all(|byte| byte.is_ascii_digit()) {
         return None;
     }
-    let exact: i128 = format!("{whole}{fraction}").parse().ok()?;
-    let exponent = i64::from(power.parse::<i16>().ok()?) - fraction.len() as i64;
+    // A large exponent is written out as more zeros than any integer holds.
+    let digits = format!("{whole}{fraction}");
+    let excess = digits.trim_start_matches(['+', '-', '0']).len().saturating_sub(30);
+    let zeros = excess.min(digits.len() - digits.trim_end_matches('0').len());
+    let exact: i128 = digits[..digits.len() - zeros].parse().ok()?;
+    let exponent = i64::from(power.parse::<i16>().ok()?) - fraction.len() as i64 + zeros as i64;
     let (value, dropped) = (0..38).find_map(|dropped| {
         let scale = 10i128.pow(dropped);
         let rounded = exact.checked_add(exact.signum() * scale / 2)? / scale;
