@@ -269,6 +269,11 @@ impl Checker {
         self.ledger.violations.0.len()
     }
 
+    /// Whether it has seen two logs. Such a valley never settles.
+    pub fn has_seen_fork(&self) -> bool {
+        self.ledger.violations.0.iter().any(|violation| violation.promise == Some(Promise::OneOrder))
+    }
+
     /// Whether every reading is saved, and every correct node here is back and serves the largest seal seen.
     pub fn is_settled(&self) -> bool {
         let size = narrow(self.ledger.sealed_size());

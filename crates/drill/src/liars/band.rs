@@ -1,6 +1,7 @@
 //! What all the liars of a valley know in advance.
 
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Charter, NodeId};
+use tidewatch_protocol::Time;
 
 use crate::scenario::{Act, Scenario};
 
@@ -18,17 +19,20 @@ pub struct Band {
     correct: Vec<NodeId>,
     seed: u64,
     link_mbit: f64,
+    /// How much longer the longest link is than the shortest.
+    delay_range: Time,
 }
 
 impl Band {
     /// The band of a scenario, from each node's act.
     pub fn new(scenario: &Scenario, acts: Vec<Option<Act>>) -> Self {
         let correct = (0..).map(NodeId).zip(&acts).filter(|(_, act)| act.is_none());
-        let cap = scenario.network.uplink_mbit;
+        let (cap, [near_ms, far_ms]) = (scenario.network.uplink_mbit, scenario.network.delay_ms);
         Self {
             correct: correct.map(|(node, _)| node).collect(),
             acts,
             seed: scenario.seed,
+            delay_range: Time::from_secs_f64((far_ms - near_ms).abs() / 1e3),
             link_mbit: if cap > 0.0 { cap } else { UNCAPPED_MBIT },
         }
     }
@@ -45,10 +49,20 @@ impl Band {
         &self.correct
     }
 
+    /// Whether the correct nodes are too few for a quorum, and so have to wait for the liars.
+    pub(super) fn has_sway(&self, charter: &Charter) -> bool {
+        self.correct.len() < charter.quorum()
+    }
+
     /// A correct node's side. Neighbours share one, so a side hears its own story before the other's.
     pub(super) fn side(&self, node: NodeId) -> Option<Side> {
         let place = self.correct.binary_search(&node).ok()?;
         Some(Side::from(2 * place >= self.correct.len()))
+    }
+
+    /// How long to hold a datagram so that it arrives with those for the valley's far end.
+    pub(super) fn head_start(&self, from: NodeId, to: NodeId) -> Time {
+        self.delay_range.mul_f64(1.0 - f64::from(from.0.abs_diff(to.0)) / (self.acts.len() - 1) as f64)
     }
 
     pub(super) fn link_bytes_per_s(&self) -> f64 {

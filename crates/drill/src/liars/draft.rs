@@ -65,8 +65,9 @@ impl Draft {
         let slot = self.header().slot;
         let layout = kit.schedule.layout(slot.round);
         for index in shards {
+            let is_live = |node| kit.status.live.binary_search(&node).is_ok();
             let mut feeders =
-                Vec::from_iter(layout.feeding(slot, index).map(|group| group.porter(slot, index, |_| true)));
+                Vec::from_iter(layout.feeding(slot, index).map(|group| group.porter(slot, index, is_live)));
             if layout.is_direct() || feeders.contains(&kit.me) {
                 let group = Vec::from_iter(layout.group_of(kit.me).members());
                 self.post(kit, at, Hop::Push, index, &group);

@@ -2,22 +2,25 @@
 //!
 //! As an author it writes a vertex for each side. As a voter it signs whatever anyone else has signed,
 //! and shows the far side the opposite of its own vote. As a gatherer it counts every version, and
-//! gives a certificate only to those who signed it. With f + 1 such liars, both sides find a quorum.
+//! gives a certificate only to those who signed it.
+//!
+//! A side that finished first would tell the other. So correct nodes get its votes a little late, and
+//! a certificate waits a little for its rival. With f + 1 such liars, both sides then finish at once.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::{NodeId, Signers, VoteSignature};
+use tidewatch_protocol::Time;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Certificate, Statement, Sum};
 
 use super::band::Side;
+use super::kit::GATHERERS;
+use super::lockstep::SEAL_HELD;
 use super::{Draft, Kit, Trick};
 
 /// Up to this size each side gets its vertex straight from the author. Beyond it, the two race.
 const CONFIDE_NODES_MAX: usize = 48;
-
-/// The gatherers that are shown a vote.
-const GATHERERS: usize = 8;
 
 /// The statements whose votes are counted at once.
 const TALLIES_MAX: usize = 128;
@@ -25,6 +28,8 @@ const TALLIES_MAX: usize = 128;
 #[derive(Default)]
 pub(super) struct Equivocate {
     tallies: VecDeque<Tally>,
+    /// Certificates that wait for a rival, and until when.
+    finished: Vec<(Time, Sum)>,
 }
 
 struct Tally {
@@ -42,21 +47,28 @@ impl Trick for Equivocate {
             let tally = self.tally(statement);
             tally.votes.insert(from, *signature);
             tally.second(kit, from);
-            tally.finish(kit);
+            let certificate = tally.finish(kit);
+            self.finished.extend(certificate.map(|sum| (kit.now + hold(kit, statement), sum)));
+            // A seal that the engine finished would get out early, inside its next vertex.
+            return !kit.band.has_sway(&kit.charter);
         }
         true
     }
 
-    fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
-        match message {
-            Message::Vote(statement, _) if kit.band.side(to) == Some(1) => {
-                let vote = kit.vote(opposite(statement));
-                kit.lied();
-                kit.send(to, &vote);
+    fn say(&mut self, kit: &mut Kit, to: NodeId, mut message: Message) {
+        let held = match (&message, kit.band.side(to)) {
+            (Message::Certificate(sum), Some(_)) if !sum.signers.contains(to) => return,
+            (Message::Vote(statement, _) | Message::Certificate(Sum { statement, .. }), Some(_)) => {
+                hold(kit, statement)
             }
-            Message::Certificate(sum) if !kit.band.is_liar(to) && !sum.signers.contains(to) => {}
-            _ => kit.send(to, &message),
+            _ => Time::ZERO,
+        };
+        if let (Message::Vote(statement, _), Some(1)) = (&message, kit.band.side(to)) {
+            message = kit.vote(opposite(statement.clone()));
+            kit.lied();
         }
+        // The engine learns of certificates before correct nodes do, so its word is held for longer.
+        kit.send_at(kit.now + held * 3, to, &message);
     }
 
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
@@ -78,6 +90,23 @@ impl Trick for Equivocate {
             }
         }
         true
+    }
+
+    fn tick(&mut self, kit: &mut Kit) -> Time {
+        let topics = Vec::from_iter(self.finished.iter().map(|(_, sum)| sum.statement.topic()));
+        let has_rival =
+            |sum: &Sum| topics.iter().filter(|&&topic| topic == sum.statement.topic()).count() > 1;
+        let now = kit.now;
+        for (_, sum) in self.finished.extract_if(.., |(until, sum)| now >= *until || has_rival(sum)) {
+            for signer in sum.signers.iter() {
+                kit.send_at(
+                    now + kit.band.head_start(kit.me, signer),
+                    signer,
+                    &Message::Certificate(sum.clone()),
+                );
+            }
+        }
+        self.finished.iter().map(|&(until, _)| until).fold(Time::MAX, Time::min)
     }
 }
 
@@ -109,26 +138,34 @@ impl Tally {
         self.votes.insert(kit.me, kit.sign(&self.statement));
         let (vote, route) = (kit.vote(self.statement.clone()), kit.schedule.route(self.statement.topic()));
         for gatherer in route.gatherers(route.group_of(kit.me)).take(GATHERERS) {
-            if kit.band.side(gatherer).is_none_or(|its_side| Some(its_side) == side) {
-                kit.send(gatherer, &vote);
+            match kit.band.side(gatherer) {
+                None => kit.send(gatherer, &vote),
+                its_side if its_side == side => {
+                    kit.send_at(kit.now + hold(kit, &self.statement), gatherer, &vote)
+                }
+                Some(_) => {}
             }
         }
     }
 
-    fn finish(&mut self, kit: &mut Kit) {
-        if self.is_finished || self.votes.len() < kit.charter.quorum() {
-            return;
+    /// The certificate, once.
+    fn finish(&mut self, kit: &Kit) -> Option<Sum> {
+        if self.votes.len() < kit.charter.quorum() || std::mem::replace(&mut self.is_finished, true) {
+            return None;
         }
-        self.is_finished = true;
         let signers = Signers::of(kit.charter.nodes, self.votes.keys().copied());
-        let signature = kit.keys.sum_votes(&Vec::from_iter(self.votes.values().copied()));
-        let sum = signature.map(|signature| Sum { statement: self.statement.clone(), signers, signature });
+        let signature = kit.keys.sum_votes(&Vec::from_iter(self.votes.values().copied()))?;
+        let sum = Sum { statement: self.statement.clone(), signers, signature };
         // A fellow's bad vote may have spoiled it, and a false certificate would only earn a ban.
-        if let Some(Ok(certificate)) = sum.map(|sum| Certificate::verify(sum, &kit.charter, &*kit.keys)) {
-            let message = Message::Certificate(certificate.sum().clone());
-            self.votes.keys().for_each(|&signer| kit.send(signer, &message));
-        }
+        Certificate::verify(sum.clone(), &kit.charter, &*kit.keys).is_ok().then_some(sum)
     }
+}
+
+/// How long a vote or a certificate is kept from correct nodes. If they can seal nothing alone, a seal
+/// can wait for as long as its rival takes.
+fn hold(kit: &Kit, statement: &Statement) -> Time {
+    let is_decisive = matches!(statement, Statement::Seal(_)) && kit.band.has_sway(&kit.charter);
+    if is_decisive { SEAL_HELD } else { kit.round_trip() * 2 }
 }
 
 /// Nil for every vertex, or another root.

@@ -13,6 +13,9 @@ use tidewatch_protocol::{Engine, Keys, PAYLOAD_BYTES_MAX, Setup, Status, Time, W
 
 use super::{Band, Cue};
 
+/// The gatherers that are shown a vote which the engine did not cast.
+pub(super) const GATHERERS: usize = 8;
+
 /// Messages held for later. More are dropped, which a liar may do anyway.
 const HELD_MAX: usize = 8192;
 

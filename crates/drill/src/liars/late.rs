@@ -4,6 +4,7 @@
 //! and then it aims at the deadline itself, so that some echo its vertex and some nil. Its own echo
 //! goes to its fellows at once and to the rest as the slot lapses, and so do the certificates that it
 //! makes, while it readies nil. That leaves slots both certified and passed, for an anchor to settle.
+//! Its votes for seals come as late, so that nodes fall back on their readies.
 //! It also answers probes late, to stretch the timers that follow the round trip.
 
 use tidewatch_proof::{NodeId, Round};
@@ -11,6 +12,7 @@ use tidewatch_protocol::Time;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement, Topic};
 
+use super::kit::GATHERERS;
 use super::{Draft, Kit, Trick};
 
 /// The odds that a vertex is aimed at the deadline, and not just before it.
@@ -20,14 +22,16 @@ const SPLIT_ODDS: f64 = 0.2;
 const PROBE_HELD: Time = Time::from_secs(3);
 const ENTRY_HELD: Time = Time::from_secs(1);
 
-pub(super) struct Late;
+#[derive(Default)]
+pub(super) struct Late {
+    /// The last round in which it has readied nil.
+    passed: Round,
+}
 
 impl Trick for Late {
-    fn say(&mut self, kit: &mut Kit, to: NodeId, mut message: Message) {
-        if let Message::Vote(Statement::Slots { stage: Stage::Ready, round, choices }, _) = &message {
-            let choices = choices.iter().map(|&(lane, _)| (lane, None)).collect();
-            message = kit.vote(Statement::Slots { stage: Stage::Ready, round: *round, choices });
-            return kit.send(to, &message);
+    fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
+        if matches!(message, Message::Vote(Statement::Slots { stage: Stage::Ready, .. }, _)) {
+            return;
         }
         let patience = kit.status.patience;
         let topic = match &message {
@@ -37,7 +41,9 @@ impl Trick for Late {
         };
         let at = match (&message, topic) {
             _ if kit.band.is_liar(to) => kit.now,
-            (_, Some(Topic::Slots(_, round))) => straddle(kit, round, patience.lapsed_ms, to),
+            (_, Some(Topic::Slots(_, round) | Topic::Seal(round))) => {
+                straddle(kit, round, patience.lapsed_ms, to)
+            }
             (Message::Shard(_, signed, _), _) => {
                 straddle(kit, signed.header.slot.round, patience.late_ms, to)
             }
@@ -45,7 +51,7 @@ impl Trick for Late {
             (Message::Offer(_) | Message::Plea(_), _) => kit.now + ENTRY_HELD,
             // Its own requests, and its promises to carry entries, go at once.
             (Message::Want(_) | Message::Probe(_) | Message::Hello(_) | Message::Fetch(..), _) => kit.now,
-            (Message::Taken(..), _) => kit.now,
+            (Message::Taken(..) | Message::Here, _) => kit.now,
             _ => kit.now + Time::from_millis(patience.silent_ms),
         };
         if at > kit.now {
@@ -66,6 +72,20 @@ impl Trick for Late {
         draft.spread(kit, at, shape.needed - 1..shape.total);
         kit.lied();
         true
+    }
+
+    /// Readies nil in every slot, so that the fewest correct nodes that give up can pass it.
+    fn tick(&mut self, kit: &mut Kit) -> Time {
+        let round = kit.status.round;
+        if std::mem::replace(&mut self.passed, round) < round {
+            let route = kit.schedule.route(Topic::Slots(Stage::Ready, round));
+            for lane in 0..kit.charter.lanes {
+                let nil =
+                    kit.vote(Statement::Slots { stage: Stage::Ready, round, choices: vec![(lane, None)] });
+                route.gatherers(route.group_of(kit.me)).take(GATHERERS).for_each(|to| kit.send(to, &nil));
+            }
+        }
+        Time::MAX
     }
 }
 

@@ -16,9 +16,12 @@ mod flood;
 mod forge;
 mod kit;
 mod late;
+mod lockstep;
 mod mask;
 mod silent;
 mod spoof;
+#[cfg(test)]
+mod tests;
 mod twin;
 mod withhold;
 
@@ -46,7 +49,7 @@ pub fn wrap(engine: Box<dyn Engine>, setup: &Setup, band: &Arc<Band>, cue: &Cue)
         Some(Act::Forge) => Box::<forge::Forge>::default(),
         Some(Act::Censor) => Box::<censor::Censor>::default(),
         Some(Act::Withhold) => Box::new(withhold::Withhold),
-        Some(Act::Late) => Box::new(late::Late),
+        Some(Act::Late) => Box::<late::Late>::default(),
         Some(Act::BadVotes) => Box::<bad_votes::BadVotes>::default(),
         Some(Act::Flood) => Box::<flood::Flood>::default(),
         Some(Act::Spoof) => Box::<spoof::Spoof>::default(),

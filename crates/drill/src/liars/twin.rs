@@ -8,10 +8,13 @@ use std::sync::Arc;
 
 use tidewatch_proof::{Entry, NodeId};
 use tidewatch_protocol::message::Message;
+use tidewatch_protocol::schedule::Schedule;
+use tidewatch_protocol::vertex::SignedHeader;
 use tidewatch_protocol::{Engine, Machine, Phase, Recovered, Refusal, Rejected, Setup, Status, Time, Wire};
 use tidewatch_store::{MemoryDisk, Store};
 
 use super::band::Side;
+use super::lockstep::Lockstep;
 use super::{Band, Cue};
 use crate::scenario::Act;
 
@@ -23,15 +26,30 @@ pub(super) struct Twin {
     setup: Setup,
     band: Arc<Band>,
     cue: Cue,
+    schedule: Schedule,
+    lockstep: Option<Lockstep>,
+    /// In lockstep, what waits so as to reach both sides at one moment.
+    held: Vec<(Time, NodeId, Vec<u8>)>,
 }
 
 impl Twin {
     pub(super) fn new(engine: Box<dyn Engine>, setup: &Setup, band: Arc<Band>, cue: Cue) -> Self {
-        Self { copies: vec![engine], setup: setup.clone(), band, cue }
+        Self {
+            copies: vec![engine],
+            setup: setup.clone(),
+            band,
+            cue,
+            schedule: Schedule::new(setup.charter),
+            lockstep: None,
+            held: Vec::new(),
+        }
     }
 
     /// The second copy takes its empty journal as sound, or it would see its twin's votes and stand back.
     fn split(&mut self, now: Time) -> io::Result<()> {
+        let twins = (0..self.setup.charter.nodes as u16).filter(|&node| self.is_twin(NodeId(node))).count();
+        let lockstep = Lockstep::new(self.band.correct().len() + 2 * twins);
+        self.lockstep = self.band.has_sway(&self.setup.charter).then_some(lockstep);
         let entropy = blake3::derive_key("tidewatch twin", &self.setup.entropy);
         let setup = Setup { entropy, trust_lost_journal: true, ..self.setup.clone() };
         let store = Store::create(MemoryDisk::new(), &setup.charter, setup.me).map_err(io::Error::other)?;
@@ -51,6 +69,24 @@ impl Twin {
             || self.band.side(peer).is_none_or(|its_side| its_side == side)
     }
 
+    fn deliver(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
+        let mut outcome = Ok(());
+        for side in 0..self.copies.len() {
+            if self.faces(side, from) {
+                outcome = self.copies[side].receive(now, from, payload);
+            } else if let shards @ [_, ..] = only(payload, |message| self.is_common(message)).as_slice() {
+                _ = self.copies[side].receive(now, from, shards);
+            }
+        }
+        outcome
+    }
+
+    /// Both copies hear the shards of authors that are not twins, or one would lag in every round.
+    fn is_common(&self, message: &Message) -> bool {
+        let Message::Shard(_, SignedHeader { header, .. }, _) = message else { return false };
+        !self.is_twin(self.schedule.author(header.slot, header.term))
+    }
+
     fn is_twin(&self, peer: NodeId) -> bool {
         self.band.act(peer) == Some(Act::Twin)
     }
@@ -62,15 +98,19 @@ impl Engine for Twin {
             && let Some((&first, rest)) = payload.split_first()
         {
             let side = Side::from(first & FAR_SIDE != 0).min(self.copies.len() - 1);
-            return self.copies[side].receive(now, from, &[&[first & !FAR_SIDE], rest].concat());
+            let payload = [&[first & !FAR_SIDE], rest].concat();
+            self.lockstep.iter_mut().for_each(|lockstep| lockstep.note(now, (from, side), &payload));
+            return self.copies[side].receive(now, from, &payload);
         }
-        let mut outcome = Ok(());
-        for side in 0..self.copies.len() {
-            if self.faces(side, from) {
-                outcome = self.copies[side].receive(now, from, payload);
-            }
+        let Some(lockstep) = self.lockstep.as_mut().filter(|_| !self.band.is_liar(from)) else {
+            return self.deliver(now, from, payload);
+        };
+        let messages = Message::decode_all(payload)?.into_iter();
+        for (from, message) in Vec::from_iter(messages.flat_map(|message| lockstep.pass(now, from, message)))
+        {
+            _ = self.deliver(now, from, &message.encode());
         }
-        outcome
+        Ok(())
     }
 
     /// Sensors are dealt out between the copies, so that their vertices differ.
@@ -80,28 +120,46 @@ impl Engine for Twin {
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
-        if self.copies.len() == 1 && self.cue.has_begun() {
+        if !self.cue.has_begun() {
+            return self.copies[0].step(now, wire);
+        }
+        if self.copies.len() == 1 {
             self.split(now)?;
         }
         for side in 0..self.copies.len() {
             let mut payloads = Vec::new();
             self.copies[side].step(now, &mut payloads)?;
-            for (to, mut payload) in payloads.into_iter().filter(|&(to, _)| self.faces(side, to)) {
-                if side == 1 && has_vote(&payload) {
+            payloads.retain(|&(to, _)| self.faces(side, to));
+            for (to, mut payload) in payloads {
+                self.lockstep
+                    .iter_mut()
+                    .for_each(|lockstep| lockstep.note(now, (self.setup.me, side), &payload));
+                if side == 1 && !only(&payload, is_vote).is_empty() {
                     self.cue.count();
                 }
                 if side == 1 && self.is_twin(to) {
                     payload[0] |= FAR_SIDE;
                 }
-                wire.send(to, &payload);
+                if self.lockstep.is_some() && !self.band.is_liar(to) {
+                    // Without the twins' votes, correct nodes can finish no certificate out of step.
+                    let (at, rest) = (
+                        now + self.band.head_start(self.setup.me, to),
+                        only(&payload, |message| !is_vote(message)),
+                    );
+                    self.held.extend((!rest.is_empty()).then_some((at, to, rest)));
+                } else {
+                    wire.send(to, &payload);
+                }
             }
         }
+        self.held.extract_if(.., |(at, ..)| now >= *at).for_each(|(_, to, payload)| wire.send(to, &payload));
         wire.flush();
         Ok(())
     }
 
     fn deadline(&self) -> Time {
-        self.copies.iter().map(|copy| copy.deadline()).fold(Time::MAX, Time::min)
+        let held = self.held.iter().map(|&(at, ..)| at);
+        self.copies.iter().map(|copy| copy.deadline()).chain(held).fold(Time::MAX, Time::min)
     }
 
     fn phase(&self) -> Phase {
@@ -113,7 +171,12 @@ impl Engine for Twin {
     }
 }
 
-fn has_vote(payload: &[u8]) -> bool {
-    Message::decode_all(payload)
-        .is_ok_and(|said| said.iter().any(|message| matches!(message, Message::Vote(..))))
+/// The part of a payload that holds the wanted messages.
+fn only(payload: &[u8], is_wanted: impl Fn(&Message) -> bool) -> Vec<u8> {
+    let messages = Message::decode_all(payload).into_iter().flatten();
+    messages.filter(is_wanted).flat_map(|message| message.encode()).collect()
+}
+
+fn is_vote(message: &Message) -> bool {
+    matches!(message, Message::Vote(..))
 }

@@ -15,6 +15,7 @@ impl Trick for Withhold {
     fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
         match message {
             Message::Vote(Statement::Slots { stage: Stage::Echo, .. }, _)
+            | Message::Here
             | Message::Taken(..)
             | Message::Probed(_)
             | Message::Answer(_)

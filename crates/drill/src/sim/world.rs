@@ -223,6 +223,9 @@ impl World {
         if self.scenario.nodes > ALL_READ_NODES_MAX && at.as_secs().is_multiple_of(3) {
             self.share_pages();
         }
+        if self.checker.has_seen_fork() {
+            return false;
+        }
         let Some(over) = at.checked_sub(self.scenario.duration()) else { return true };
         let Some(calm_from) = self.calm_from else {
             self.thaw(over);
