@@ -8,6 +8,7 @@ mod censors;
 mod forgeries;
 mod relays;
 mod restarts;
+mod seals;
 mod timing;
 
 use tidewatch_proof::Round;

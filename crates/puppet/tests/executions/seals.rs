@@ -1,0 +1,38 @@
+//! Votes for a seal that stand in for readies.
+
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{CHARTER, Puppet, head, reading, shards, slot};
+
+use crate::{JOINED, NEXT};
+
+/// Its nil may help to pass the slot, which an anchor may then skip, against the seal.
+#[test]
+fn a_node_that_readied_nil_does_not_vote_for_a_seal_that_keeps_the_slot() {
+    for is_in_time in [true, false] {
+        let mut node = Puppet::serving(JOINED);
+        node.wait_ms(if is_in_time { CHARTER.pace_ms.into() } else { 2 * node.status().patience.lapsed_ms });
+        let (log, place) = ([reading(0, 1)], (slot(NEXT, 0), 0));
+        let (digest, _) = shards(place, Puppet::body(NEXT, &log));
+        node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
+        node.propose(place, Puppet::body(NEXT, &log));
+        node.certify_slot(Stage::Echo, slot(NEXT, 1), None);
+        assert_eq!(node.has_signed(&Statement::Seal(head(NEXT, &log))), is_in_time);
+    }
+}
+
+/// A node that foresaw wrongly would otherwise log what the valley skipped, or never vote again.
+#[test]
+fn a_seal_is_followed_over_the_nodes_own_guess() {
+    let mut node = Puppet::serving(JOINED);
+    node.wait_ms(CHARTER.pace_ms.into());
+    let digest = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(0, 1)]));
+    node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
+    node.certify_slot(Stage::Echo, slot(NEXT, 1), None);
+    node.certify(Statement::Seal(head(NEXT, &[])));
+    node.wait_ms(2 * node.status().patience.lapsed_ms);
+
+    let log = [reading(1, 1)];
+    node.commit_round(NEXT + 1, &log);
+    assert_eq!(node.status().log_size, 0);
+    assert!(node.has_signed(&Statement::Seal(head(NEXT + 1, &log))));
+}
