@@ -21,8 +21,7 @@ use tidewatch_client::{Client, Pending, Reader, Refused};
 use tidewatch_proof::{Entry, Gap, Hash, Payload, Reading, Receipt, SensorId, SensorSecret};
 use tokio::time::{Instant, interval, sleep, timeout};
 
-use self::input::Sample;
-pub use self::input::{BadInput, Columns};
+pub use self::input::{BadInput, Columns, Sample, parse as parse_input};
 pub use self::mqtt::Subscription;
 pub use self::notice::Notice;
 use self::source::Delivery;

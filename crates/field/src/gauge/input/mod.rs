@@ -12,9 +12,11 @@ pub use self::table::Columns;
 
 /// A reading that has no number yet.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(super) struct Sample {
-    pub(super) time_ms: u64,
-    pub(super) measurements: Vec<Measurement>,
+pub struct Sample {
+    /// When it was measured, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// What was measured.
+    pub measurements: Vec<Measurement>,
 }
 
 /// Why a line or message was skipped.
@@ -47,7 +49,7 @@ pub enum BadInput {
 }
 
 /// The samples in a line or message: all of them, or none. A CSV header changes `columns`.
-pub(super) fn parse(bytes: &[u8], columns: &mut Columns, now: Timestamp) -> Result<Vec<Sample>, BadInput> {
+pub fn parse(bytes: &[u8], columns: &mut Columns, now: Timestamp) -> Result<Vec<Sample>, BadInput> {
     let text = str::from_utf8(bytes)?.trim_start_matches('\u{feff}').trim();
     // A board without a clock may wake before 1970. Its values are still worth having.
     let now_ms = u64::try_from(now.as_millisecond()).unwrap_or(0);

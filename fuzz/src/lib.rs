@@ -1,0 +1,57 @@
+//! Fuzz targets. `fuzz/run` drives them with libFuzzer, and `cargo test` replays what it has found.
+//!
+//! No target may panic on any bytes. Most check more: that what decodes encodes to the same bytes, or
+//! that nothing verifies but what was signed.
+
+mod files;
+mod node;
+mod store;
+mod wire;
+
+use std::sync::LazyLock;
+
+use tidewatch_proof::{Entry, Payload, Seal, Valley};
+use tidewatch_puppet::{head, reading};
+
+/// One thing to fuzz.
+pub struct Target {
+    /// Its name, and that of its corpus.
+    pub name: &'static str,
+    /// Takes any bytes. Returns whether they were accepted, so that seeds which have gone stale show.
+    pub run: fn(&[u8]) -> bool,
+    /// Valid inputs to start from.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// Every target.
+pub const TARGETS: [Target; 10] = [
+    Target { name: "node", run: node::run, seeds: node::seeds },
+    Target { name: "datagram", run: wire::datagram, seeds: wire::datagram_seeds },
+    Target { name: "entries", run: wire::entries, seeds: wire::entries_seeds },
+    Target { name: "proofs", run: wire::proofs, seeds: wire::proofs_seeds },
+    Target { name: "api", run: wire::api, seeds: wire::api_seeds },
+    Target { name: "store", run: store::run, seeds: store::seeds },
+    Target { name: "roster", run: files::roster, seeds: files::roster_seeds },
+    Target { name: "settings", run: files::settings, seeds: files::settings_seeds },
+    Target { name: "values", run: files::values, seeds: files::values_seeds },
+    Target { name: "record", run: files::record, seeds: files::record_seeds },
+];
+
+/// Real keys, and all that they have ever signed.
+struct Truth {
+    valley: Valley,
+    log: Vec<Entry>,
+    seal: Seal,
+}
+
+static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
+    let valley = Valley::new([1; 32], 4, 4).expect("four nodes make a valley");
+    let sign = |payload: Payload| valley.sensors[0].sign(&valley.roster.charter().network, &payload);
+    let log = (1..=3).map(|number| sign(reading(0, number).payload())).collect::<Result<Vec<_>, _>>();
+    let log = log.expect("a reading can be signed");
+    Truth { seal: valley.seal(head(1, &log)), valley, log }
+});
+
+fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}

@@ -1,0 +1,120 @@
+//! What strangers send: datagrams, entries, proofs and the API's JSON.
+
+use std::sync::{Arc, LazyLock, Mutex};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewatch_client::api::{
+    Consistency, Fresh, Outcome, Page, Readings, SensorLast, Status, Submission, Submitted,
+};
+use tidewatch_proof::{Entry, Hash, NodeId, Receipt, merkle};
+use tidewatch_protocol::link::Links;
+use tidewatch_protocol::message::Message;
+use tidewatch_puppet::piece;
+
+use crate::{TRUTH, encode, node};
+
+pub(crate) fn datagram(bytes: &[u8]) -> bool {
+    static LINKS: LazyLock<Mutex<Links>> = LazyLock::new(|| {
+        let valley = &TRUTH.valley;
+        Mutex::new(Links::new(Arc::new(valley.roster.clone()), NodeId(0), valley.nodes[0].clone()))
+    });
+    assert!(LINKS.lock().is_ok_and(|mut links| links.unwrap(bytes).is_err()), "a tag was guessed");
+    let Ok(messages) = Message::decode_all(bytes) else { return false };
+    assert_eq!(Vec::from_iter(messages.iter().flat_map(Message::encode)), bytes);
+    true
+}
+
+pub(crate) fn datagram_seeds() -> Vec<Vec<u8>> {
+    node::messages().iter().map(Message::encode).collect()
+}
+
+pub(crate) fn entries(bytes: &[u8]) -> bool {
+    let Ok(entries) = Entry::parse_run(bytes) else { return false };
+    assert_eq!(Vec::from_iter(entries.iter().flat_map(encode)), bytes);
+    for entry in &entries {
+        assert_eq!(Entry::new(&entry.payload(), entry.signature()).ok().as_ref(), Some(entry));
+    }
+    let is_signed = entries.iter().all(|entry| TRUTH.log.contains(entry));
+    assert_eq!(TRUTH.valley.roster.check_entries(&entries), is_signed);
+    true
+}
+
+pub(crate) fn entries_seeds() -> Vec<Vec<u8>> {
+    vec![encode(&TRUTH.log[0]), TRUTH.log.iter().flat_map(encode).collect()]
+}
+
+/// Any place and any size with a true root. Only the true leaves may verify in the true size.
+pub(crate) fn proofs(bytes: &[u8]) -> bool {
+    let Ok((start, size, leaves, proof)) = borsh::from_slice::<(u64, u64, Vec<Hash>, Vec<Hash>)>(bytes)
+    else {
+        return false;
+    };
+    let (head, truth) = (TRUTH.seal.head, Vec::from_iter(TRUTH.log.iter().map(Entry::leaf)));
+    let first = leaves.first().unwrap_or(&head.root);
+    let is_range = merkle::verify_range(start, &leaves, &proof, size, &head.root);
+    let is_included = merkle::verify_inclusion(start, first, &proof, size, &head.root);
+    let is_prefix = merkle::verify_consistency(start, first, &proof, size, &head.root);
+    if size == head.size {
+        assert!(!is_range || truth[start as usize..].starts_with(&leaves));
+        assert!(!is_included || truth[start as usize] == *first);
+        assert!(!is_prefix || merkle::root(&truth[..start as usize]) == *first);
+    }
+    is_range
+}
+
+pub(crate) fn proofs_seeds() -> Vec<Vec<u8>> {
+    let seed = |(start, end): (u64, u64)| {
+        let (entries, proof) = piece(&TRUTH.log, start..end, 3)?;
+        Some(encode(&(start, 3u64, Vec::from_iter(entries.iter().map(Entry::leaf)), proof)))
+    };
+    [(0, 1), (1, 3), (2, 3)].into_iter().filter_map(seed).collect()
+}
+
+pub(crate) fn api(bytes: &[u8]) -> bool {
+    let roster = &TRUTH.valley.roster;
+    let receipt = json::<Receipt>(bytes).inspect(|receipt| {
+        let is_true = receipt.seal.head == TRUTH.seal.head
+            && TRUTH.log.get(receipt.index as usize) == Some(&receipt.entry);
+        assert!(is_true || receipt.verify(roster).is_err(), "a false receipt verifies");
+    });
+    let fresh =
+        json::<Fresh>(bytes).inspect(|fresh| assert!(!fresh.answers(roster, &[1; 32]), "a replay is fresh"));
+    let accepted = [
+        receipt.is_some(),
+        fresh.is_some(),
+        json::<Submission>(bytes).is_some(),
+        json::<Submitted>(bytes).is_some(),
+        json::<Page>(bytes).is_some(),
+        json::<SensorLast>(bytes).is_some(),
+        json::<Readings>(bytes).is_some(),
+        json::<Consistency>(bytes).is_some(),
+        json::<Status>(bytes).is_some(),
+    ];
+    accepted.contains(&true)
+}
+
+pub(crate) fn api_seeds() -> Vec<Vec<u8>> {
+    let (valley, log, seal) = (&TRUTH.valley, &TRUTH.log, || TRUTH.seal.clone());
+    let (entries, proof) = piece(log, 2..3, 3).expect("the log has three entries");
+    let receipt = Receipt { entry: log[2].clone(), index: 2, path: proof.clone(), seal: seal() };
+    let outcomes = vec![Outcome::Waiting, Outcome::from_log(&log[0], receipt.clone().into())];
+    vec![
+        to_json(&receipt),
+        to_json(&Submission { entries: entries.clone() }),
+        to_json(&Submitted { outcomes, seal: Some(seal()), retry_after_ms: Some(1) }),
+        to_json(&Page { from: 2, entries, proof, seal: seal() }),
+        to_json(&Fresh::sign(&valley.roster.charter(), NodeId(0), &valley.nodes[0], &[0; 32], seal())),
+    ]
+}
+
+/// What decodes must survive being written and read again.
+fn json<T: Serialize + DeserializeOwned + PartialEq>(bytes: &[u8]) -> Option<T> {
+    let value = serde_json::from_slice(bytes).ok()?;
+    assert!(serde_json::from_slice::<T>(&to_json(&value)).is_ok_and(|again| again == value));
+    Some(value)
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("the API's types are JSON")
+}
