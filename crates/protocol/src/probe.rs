@@ -64,7 +64,7 @@ impl Prober {
     pub(crate) fn on_probed(&mut self, cx: &mut Context, from: NodeId, nonce: u64) {
         let at = self.awaited.iter().position(|&(peer, sent, _)| (peer, sent) == (from, nonce));
         if let Some((_, _, sent_at)) = at.and_then(|at| self.awaited.remove(at)) {
-            cx.timers.measured(from, cx.now - sent_at);
+            cx.timers.measured(from, cx.now - sent_at, cx.now);
             cx.headroom.measured(cx.now - sent_at, cx.now);
         }
     }

@@ -13,6 +13,9 @@ const FIRST_GUESS: Time = Time::from_millis(60);
 /// The median is over the latest round trip to each of this many peers.
 const SAMPLES_MAX: usize = 15;
 
+/// A sample is dropped after this long, or a peer that died in fair weather would speak for ever.
+const SAMPLE_LIFE: Time = Time::from_secs(4);
+
 /// The waits for a slot double when rounds keep closing with no commit for this long.
 const BARREN_FOR: Time = Time::from_secs(3);
 const BARREN_ROUNDS_MIN: u32 = 7;
@@ -21,9 +24,15 @@ const DOUBLINGS_MAX: u32 = 4;
 /// They halve again after this long.
 const CALM_FOR: Time = Time::from_secs(10);
 
+struct Sample {
+    peer: NodeId,
+    round_trip: Time,
+    at: Time,
+}
+
 pub(crate) struct Timers {
     pace: Time,
-    samples: VecDeque<(NodeId, Time)>,
+    samples: VecDeque<Sample>,
     round_trip: Time,
     doublings: u32,
     doubled_at: Time,
@@ -72,11 +81,11 @@ impl Timers {
         self.silent() * 2 + self.retry() * 10 * (1 << self.doublings)
     }
 
-    pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time) {
-        self.samples.retain(|&(earlier, _)| earlier != peer);
+    pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time, now: Time) {
+        self.samples.retain(|sample| sample.peer != peer && now < sample.at + SAMPLE_LIFE);
         self.samples.truncate(SAMPLES_MAX - 1);
-        self.samples.push_front((peer, round_trip));
-        let mut sorted: Vec<_> = self.samples.iter().map(|&(_, round_trip)| round_trip).collect();
+        self.samples.push_front(Sample { peer, round_trip, at: now });
+        let mut sorted: Vec<_> = self.samples.iter().map(|sample| sample.round_trip).collect();
         sorted.sort_unstable();
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
