@@ -20,6 +20,7 @@ use crate::dag::Dag;
 use crate::message::{Answer, Hello, Message};
 use crate::order::OVERLAP;
 use crate::outbox::Record;
+use crate::vote::Topic;
 use crate::{Phase, Rejected, Time};
 
 /// A sound node lifts its fence after this long without a new seal.
@@ -45,6 +46,8 @@ pub(crate) struct Rejoin {
     vouched: Round,
     /// The fence that a stall may lift.
     fence: Round,
+    /// When a quorum had answered. A stall counts from then, so it can pass while the node catches up.
+    answered_at: Time,
     state: State,
 }
 
@@ -67,7 +70,14 @@ impl Rejoin {
     pub(crate) fn new(cx: &mut Context, memory: Memory, trusting: bool, sealed: Round) -> Self {
         let memory = if trusting { Memory::Above(0) } else { memory };
         let vouched = if let Memory::Above(round) = memory { round.max(sealed) } else { Round::MAX };
-        let rejoin = Self { memory, trusting, vouched, fence: 0, state: State::Asking(Asking::new(cx)) };
+        let rejoin = Self {
+            memory,
+            trusting,
+            vouched,
+            fence: 0,
+            answered_at: cx.now,
+            state: State::Asking(Asking::new(cx)),
+        };
         rejoin.record(cx, sealed);
         rejoin
     }
@@ -95,6 +105,18 @@ impl Rejoin {
     /// Whether a vote of this node's in `round` that its journal lacks would show the journal to be old.
     pub(crate) fn vouches_for(&self, round: Round) -> bool {
         round > self.vouched && !self.trusting && self.phase() != Phase::Serving
+    }
+
+    /// Whether the votes on a topic were surely cast after this node's start, and so show who is live.
+    pub(crate) fn is_recent(&self, topic: Topic) -> bool {
+        match (&self.state, topic) {
+            (State::Serving, _) => true,
+            (State::Asking(_), _) | (_, Topic::Dismiss(..)) => false,
+            (
+                State::CatchingUp { height, .. } | State::Rejoining { height },
+                Topic::Slots(_, round) | Topic::Seal(round),
+            ) => round > *height,
+        }
     }
 
     /// Gives up the journal as old, and starts again as a lost node.
@@ -148,7 +170,7 @@ impl Rejoin {
         dag: &Dag,
         voted: Round,
         applied: Round,
-        sealed_at: &mut Time,
+        sealed_at: Time,
     ) {
         let (memory, needed) = (self.memory, self.answers_needed(cx));
         if let State::Asking(asking) = &mut self.state {
@@ -163,18 +185,22 @@ impl Rejoin {
                 self.record(cx, dag.sealed());
             }
             self.state = State::CatchingUp { sealed: dag.sealed(), height };
+            self.answered_at = cx.now;
         }
         // A long catch-up leaves the node behind the seals that came meanwhile, so it goes on to those.
         if let State::CatchingUp { sealed, height } = self.state
             && applied >= sealed.max(dag.floor())
         {
-            (self.state, *sealed_at) = (State::Rejoining { height }, cx.now);
+            self.state = State::Rejoining { height };
         }
         // A receipt may exist for any round up to the height, though every copy of its seal is gone.
         if matches!(self.state, State::Rejoining { height } if applied >= height.max(1)) {
             self.state = State::Serving;
         }
-        if self.phase() >= Phase::Rejoining && self.fence > dag.sealed() && cx.is_due(*sealed_at + STALL) {
+        if self.phase() >= Phase::Rejoining
+            && self.fence > dag.sealed()
+            && cx.is_due(sealed_at.max(self.answered_at) + STALL)
+        {
             self.fence = 0;
         }
     }

@@ -69,7 +69,9 @@ impl Machine {
     /// Takes in a certificate that is news, whoever finished it.
     pub(super) fn learn(&mut self, certificate: Certificate) {
         let cx = &mut self.cx;
-        cx.peers.signed(&certificate.sum().signers, cx.now);
+        if self.rejoin.is_recent(certificate.statement().topic()) {
+            cx.peers.signed(&certificate.sum().signers, cx.now);
+        }
         self.gather.announce(cx, &certificate);
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
         let keep_until = match certificate.statement().topic() {

@@ -93,13 +93,7 @@ impl Machine {
             self.order()?;
             self.cx.after(Time::ZERO);
         }
-        self.rejoin.step(
-            &mut self.cx,
-            &self.dag,
-            self.voter.voted(),
-            self.ledger.applied(),
-            &mut self.sealed_at,
-        );
+        self.rejoin.step(&mut self.cx, &self.dag, self.voter.voted(), self.ledger.applied(), self.sealed_at);
         Ok(())
     }
 
