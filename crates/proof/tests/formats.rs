@@ -22,7 +22,9 @@ struct Example {
 
 impl Example {
     fn new() -> Self {
-        let valley = Valley::with([0; 32], NODES, 2, |file| file.name = "example".into()).unwrap();
+        let valley =
+            Valley::with([0; 32], NODES, 2, |file| (file.name, file.pace_ms) = ("example".into(), 55))
+                .unwrap();
         let mut example = Self { charter: valley.roster.charter(), valley, log: Vec::new() };
         let payloads = [
             reading(1, 1, &["level=1.250", "temperature=-0.5"]),
