@@ -1,0 +1,68 @@
+# Liars that try to win
+
+A liar that only breaks rules is banned at its first message, and tests little. So each act was written by reading the
+protocol for what a node believes *before* it has a certificate. All figures are simulated, one run each.
+
+## Where a liar lives
+
+Hooks in the protocol would have been shortest, but a correct node would then carry code for lying. A liar written from
+nothing would need its own catch-up and DAG, and would fall behind every change. So a liar is a correct engine whose
+messages are decoded, changed and sent on. It rebuilds its own vertex from the shards that the engine hands it, and
+reads the deadlines from the engine's status. The cost: an engine that knows too much, as the forks below showed.
+
+## Three holes that they found
+
+None could fork the log. The first two were guessed from reading, and their scripted tests failed before the fix.
+
+**Late answers to probes.** Timers followed the median of 15 round trips, on the thought that a third of the valley
+cannot move a median. But a third of the valley is 8 of 15 samples at one node in eleven, and a bare quorum needs every
+node. In the script, answers 3 s late made the round trip 3,004 ms. A larger sample only thins this out: at 63 it is
+still some two nodes of 667. Liars cannot slow the quickest answers, so the median is now capped by those.
+
+**Decoys.** A node took any vertex of a neighbouring term as what its slot would probably hold. The next author in line
+could sign one with a victim's readings. Nobody echoed it, but nodes thought the readings were on their way, and asked
+for its shards in place of the real vertex's. Now only the author in office counts.
+
+| `bare-quorum.toml`, 40 nodes, 400 sensors, 20 s | p50 / p99 before | after both fixes |
+|---|---|---|
+| all 13 liars `late` | 1,284 / 3,367 ms | 789 / 2,846 ms |
+| all 13 liars `censor` | 216 / 3,210 ms | 214 / 2,360 ms |
+
+**Asking for history.** A node served up to 1.25 MB/s of it, which is all of a 10 Mbit/s link, and it is not told its
+link's rate. The swarm found this in two of its first 1,500 seeds with liars. A lower cap would have slowed every honest
+catch-up, so the node now reads its own queue from its probes, and halves what it serves.
+
+| 7 nodes, 2 flooding, 10 Mbit/s, 10% loss | p99 |
+|---|---|
+| fixed budget | 3,718 of 6,000 readings never saved |
+| halve on a queue, grow 10% at each probe | 4,763 ms |
+| and a budget that tells heavy users apart | 4,986 ms |
+| and change at most every 150 ms | 4,535 ms |
+| and grow 3% | 3,144 ms |
+| the same two liars silent | 1,300 ms |
+
+My first guess, that flooders starved correct peers of replies, was wrong: the fairer budget changed nothing here. The
+step that mended the second seed was the pause, since a stuck node probes in haste and so undid its own caution.
+A flood on thin links still costs more than the 3 s promise allows.
+
+## Forking with f + 1 was the hard part
+
+I expected two vertices and votes for both to be enough. In ten seconds it never forked, because correct nodes gossip:
+the side that finishes a certificate first shows it to the other, which then follows. Each of these was needed:
+
+1. Keep the liars' votes from correct gatherers, so that only liars finish certificates.
+2. Hold a certificate until its rival is done. A time limit on that failed: lone seals then came out in a stream, and the
+   side that had fallen behind spent the whole run fetching.
+3. Keep seals from the liar's own engine, which put them in its next vertex.
+4. Let both copies of a twin hear correct authors, or one side waits for repair in every round.
+5. Send to the far side first.
+
+Flushing twins on a common beat forked 5 of 8 seeds at 4 nodes and 3 of 8 at 7. With the steps above, `equivocate` forked
+in 12 of 12 runs and `twin` in 9 of 10, where the tenth ran out of time. Holding seals and twins' votes is only of use when the
+correct nodes are no quorum, so with f liars or fewer they do neither.
+
+## What the checks cost
+
+The model check first looked like 195 million runs of the rule. Choosing a vertex's edges only when the rule reads them
+brought all three shapes to about 15 s. The fuzzer's first 40 s a target found one bug: a measurement such as `4e49` was
+written out as fifty digits, which could not be read back.
