@@ -197,9 +197,11 @@ impl Rejoin {
         if matches!(self.state, State::Rejoining { height } if applied >= height.max(1)) {
             self.state = State::Serving;
         }
+        // A seal up to the height may come from old votes, and does not show that the valley goes on.
+        let progress_at = if dag.sealed() + OVERLAP > self.fence { sealed_at } else { Time::ZERO };
         if self.phase() >= Phase::Rejoining
             && self.fence > dag.sealed()
-            && cx.is_due(sealed_at.max(self.answered_at) + STALL)
+            && cx.is_due(progress_at.max(self.answered_at) + STALL)
         {
             self.fence = 0;
         }
