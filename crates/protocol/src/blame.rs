@@ -67,6 +67,11 @@ impl Blame {
         }
     }
 
+    /// Whether this node is voting to end a term.
+    pub(crate) fn stands_against(&self, lane: Lane, term: Term) -> bool {
+        self.standing.contains_key(&(lane, term))
+    }
+
     /// Withdraws the dismissals that have found no quorum.
     pub(crate) fn step(&mut self, cx: &Context, gather: &mut Gather) {
         self.standing.retain(|&(lane, term), until| {

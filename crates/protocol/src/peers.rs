@@ -72,6 +72,10 @@ impl Peers {
                 && !self.is_banned(peer, now)
     }
 
+    pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {
+        self.heard_at[peer.index()] >= Some(since)
+    }
+
     pub(crate) fn is_live(&self, peer: NodeId, now: Time) -> bool {
         peer == self.me
             || self.heard_at[peer.index()].is_some_and(|at| now < at + LIVE_FOR) && !self.is_banned(peer, now)

@@ -120,12 +120,16 @@ impl Voter {
         self.ballots.iter().rfind(|(_, ballot)| voted(ballot)).map_or(0, |(&round, _)| round)
     }
 
-    /// Frees the node to cast new votes in a round. Returns whether it was not free before.
-    pub(crate) fn open(&mut self, round: Round, dag: &Dag, now: Time) -> bool {
+    /// Frees the node to cast new votes in a round, and starts its timers.
+    pub(crate) fn open(&mut self, round: Round, dag: &Dag, now: Time) {
         let ballot = self.ballots.entry(round).or_default();
-        let is_new = ballot.opening.is_none();
         ballot.opening.get_or_insert_with(|| Opening { at: now, terms: dag.terms().to_vec() });
-        is_new
+    }
+
+    /// Whether a vertex written now for this round would still reach voters in time.
+    pub(crate) fn is_young(&self, cx: &Context, round: Round) -> bool {
+        let opening = self.ballots.get(&round).and_then(|ballot| ballot.opening.as_ref());
+        opening.is_some_and(|opening| cx.now < opening.at + cx.timers.silent() / 3)
     }
 
     /// Takes that freedom back from every round.
@@ -296,6 +300,10 @@ fn echo(
     {
         return Some(Some(digest));
     }
-    let patience = if sightings.contains(&Sighting::Header) { cx.timers.late() } else { cx.timers.silent() };
+    // Giving up just before the vertex comes splits the vote, which costs far more than waiting. So
+    // the short timer is only for an author that shows no sign of life.
+    let is_alive = sightings.contains(&Sighting::Header)
+        || cx.peers.is_heard_since(cx.schedule.author(slot, terms[1]), opened_at + cx.timers.silent() / 2);
+    let patience = if is_alive { cx.timers.late() } else { cx.timers.silent() };
     cx.is_due(opened_at + patience).then_some(None)
 }

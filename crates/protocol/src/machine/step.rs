@@ -7,6 +7,7 @@ use tidewatch_proof::Round;
 use super::{CHECKPOINT_EVERY, Machine};
 use crate::order::OVERLAP;
 use crate::outbox::Record;
+use crate::spread::Sighting;
 use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
 use crate::voter::Sight;
 use crate::{Time, Wire, spread};
@@ -27,6 +28,9 @@ impl Machine {
         let overdue = loop {
             self.order()?;
             self.catch_up(wire)?;
+            self.enter();
+            // A vertex needs no sync. An author that forgets one and writes another only loses its slot.
+            self.release(wire)?;
             let overdue = self.vote();
             // This node's own votes count toward a certificate only once they are synced.
             self.release(wire)?;
@@ -97,8 +101,8 @@ impl Machine {
         Ok(())
     }
 
-    /// Enters rounds, writes this node's vertices and casts its votes. Returns the slots that are overdue.
-    fn vote(&mut self) -> Vec<Slot> {
+    /// Enters the rounds that are due, and writes this node's vertices in them.
+    fn enter(&mut self) {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.cx.authors = self
                 .dag
@@ -108,13 +112,21 @@ impl Machine {
             self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(OVERLAP));
             spread::greet(&mut self.cx, round + 1);
         }
-        let Some(fence) = self.rejoin.fence() else { return Vec::new() };
-        let entered = self.pace.entered();
-        for round in fence.max(self.dag.sealed()) + 1..=entered {
-            if self.voter.open(round, &self.dag, self.cx.now) && self.dag.certificates(round).is_empty() {
+        let Some(fence) = self.rejoin.fence() else { return };
+        for round in fence.max(self.dag.sealed()) + 1..=self.pace.entered() {
+            self.voter.open(round, &self.dag, self.cx.now);
+            if self.voter.is_young(&self.cx, round) && self.dag.certificates(round).is_empty() {
                 self.dag.slots(round).for_each(|slot| self.write(slot));
             }
         }
+    }
+
+    /// Casts this node's votes. Returns the slots that are overdue.
+    fn vote(&mut self) -> Vec<Slot> {
+        if self.rejoin.fence().is_none() {
+            return Vec::new();
+        }
+        let entered = self.pace.entered();
         let sight = Sight { dag: &self.dag, spread: &self.spread, foreseen: self.ledger.foreseen() };
         let findings = self.voter.step(&mut self.cx, sight, &mut self.gather, &mut self.pace);
         for failed in findings.failed {
@@ -125,11 +137,14 @@ impl Machine {
         findings.overdue
     }
 
-    /// Writes the slot's vertex if this node is its author, and has not used the slot before a restart.
+    /// Writes the slot's vertex if this node is its author. It holds back where a second vertex might
+    /// split the vote: when it is being dismissed, or the author before it has written one.
     fn write(&mut self, slot: Slot) {
-        let cx = &mut self.cx;
-        if cx.schedule.author(slot, self.dag.term(slot.lane)) != cx.me
+        let (cx, term) = (&mut self.cx, self.dag.term(slot.lane));
+        if cx.schedule.author(slot, term) != cx.me
             || self.voter.vote(Stage::Echo, slot).is_some()
+            || self.blame.stands_against(slot.lane, term)
+            || term > 0 && self.spread.sighting(slot, term - 1) != Sighting::Nothing
         {
             return;
         }
@@ -138,7 +153,6 @@ impl Machine {
             self.author.write(cx, (&self.dag, &mut self.pool, &self.ledger), slot, conditions)
         {
             let digest = vertex.header().digest();
-            cx.outbox.promise();
             self.spread.push(cx, &vertex, coded);
             self.keep(vertex);
             self.voter.echo_own(&mut self.cx, slot, Some(digest));
