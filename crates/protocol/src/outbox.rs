@@ -34,6 +34,7 @@ pub(crate) enum Record {
 pub(crate) struct Outbox {
     me: NodeId,
     records: Vec<(Round, Vec<u8>)>,
+    /// Whether the journal holds a vote, or a claim about its own past, that has not been synced.
     unsynced: bool,
     promised: bool,
     bytes: Vec<u8>,
@@ -70,10 +71,11 @@ impl Outbox {
 
     /// Journals a record until `round` is pruned.
     pub(crate) fn record(&mut self, round: Round, record: &Record) {
+        self.unsynced |= matches!(record, Record::Vote(..) | Record::Head(_) | Record::Memory(_));
         self.records.push((round, encode(record)));
     }
 
-    /// Holds back every message until all that has been recorded is synced.
+    /// Holds back every message until every vote so far is synced, with all that was recorded before it.
     pub(crate) fn promise(&mut self) {
         self.promised = true;
     }
@@ -94,12 +96,13 @@ impl Outbox {
     }
 
     /// Writes the records, syncs them if a promise rests on them, and only then sends the messages.
-    pub(crate) fn release(&mut self, journal: &mut dyn Journal, wire: &mut dyn Wire) -> io::Result<()> {
+    /// Returns whether it synced.
+    pub(crate) fn release(&mut self, journal: &mut dyn Journal, wire: &mut dyn Wire) -> io::Result<bool> {
         for (round, record) in self.records.drain(..) {
             journal.record(round, &record)?;
-            self.unsynced = true;
         }
-        if self.promised && self.unsynced {
+        let must_sync = self.promised && self.unsynced;
+        if must_sync {
             journal.sync()?;
             self.unsynced = false;
         }
@@ -109,7 +112,7 @@ impl Outbox {
             wire.flush();
         }
         self.bytes.clear();
-        Ok(())
+        Ok(must_sync)
     }
 
     fn post(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message, class: Class) {

@@ -26,10 +26,15 @@ const CERTIFICATES_MAX: usize = 12;
 /// Probes whose replies are still timed.
 const AWAITED_MAX: usize = 32;
 
+/// A pause after a sync that is longer than this was spent on the disk.
+const SYNC_SLOW: Time = Time::from_millis(50);
+
 #[derive(Default)]
 pub(crate) struct Prober {
     sent_at: Option<Time>,
     hasty: u32,
+    /// The start of a step that waited for the disk, until the node is next heard from.
+    synced_at: Option<Time>,
     awaited: VecDeque<(NodeId, u64, Time)>,
 }
 
@@ -59,6 +64,17 @@ impl Prober {
         cx.outbox.send(peer, &Message::Probe(probe));
         self.awaited.truncate(AWAITED_MAX - 1);
         self.awaited.push_front((peer, nonce, cx.now));
+    }
+
+    pub(crate) fn synced(&mut self, now: Time) {
+        self.synced_at = Some(now);
+    }
+
+    /// Forgets the probes that were out while the node waited for a slow disk: they would time that.
+    pub(crate) fn resume(&mut self, now: Time) {
+        if self.synced_at.take().is_some_and(|at| now > at + SYNC_SLOW) {
+            self.awaited.clear();
+        }
     }
 
     pub(crate) fn on_probed(&mut self, cx: &mut Context, from: NodeId, nonce: u64) {

@@ -139,6 +139,7 @@ impl Machine {
 impl Engine for Machine {
     fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
         self.cx.now = now;
+        self.prober.resume(now);
         if from == self.cx.me || from.index() >= self.cx.charter.nodes {
             return Err(Rejected::Unauthentic);
         }
@@ -169,6 +170,7 @@ impl Engine for Machine {
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
         (self.cx.now, self.cx.wake) = (now, Time::MAX);
+        self.prober.resume(now);
         self.run(wire)
     }
 

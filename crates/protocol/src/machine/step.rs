@@ -51,7 +51,10 @@ impl Machine {
     }
 
     fn release(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
-        self.cx.outbox.release(&mut *self.storage, wire)
+        if self.cx.outbox.release(&mut *self.storage, wire)? {
+            self.prober.synced(self.cx.now);
+        }
+        Ok(())
     }
 
     /// Orders the rounds that are decided or foreseen, and logs those that are sealed.
