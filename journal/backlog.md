@@ -27,3 +27,9 @@ waited out a 2 s timer; now it goes as soon as the node answers.
 
 The collapse is gone, but the limit is still missed. The valley saved 2,000 to 4,300 readings a second while 2,000 new
 ones came, so the backlog took half a minute.
+
+A later run of `catch-up.toml` showed how little room that leaves. Other work took the load average past 100, and from
+second 165 readings piled up, to over 120,000, though the nodes' own waits stayed near half a second at the median. The drill's
+one process for 4,000 sensors was getting under one core, and spent it mostly on allocation and hex. The pile was gone
+by second 570. Every reading was saved and the returning nodes were level in 24 s, but the run failed with a p99 of 163 s.
+Whether the starved client alone explains it has not been shown.
