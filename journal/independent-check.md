@@ -1,0 +1,36 @@
+# The independent check
+
+**The problem.** The drills share their code, and their authors' blind spots, with the node. So the promises were listed and
+checked once more from the documents alone: [docs/promises.md](../docs/promises.md). The formats proved enough. The verifier
+accepted the node's first seal with no change.
+
+## Choices
+
+- **Record first, judge later.** The clients verify nothing, so they take little from the nodes under test, and a verdict can be
+  worked out again or on a doctored copy. The cost is 1.3 GB for a full run.
+- **Harm is noted after it is done, and a remedy before.** An outage then lasted at least as long as noted, and no check of the
+  log's contents needs a tolerance for time. That is why they can run on a slow machine.
+- **What an answer leaves out counts.** A stale node can answer with true proofs, or with none. So a 404, a "waiting" and a last
+  number each bound the log that they came from.
+- **p99 for each stage.** Over the whole run, all three runs on one machine would have passed.
+
+## Every full run
+
+No promise about the log's contents was broken in any. The limits, load and seed were the same in all three on one machine; the
+project's own gauge and follower joined after the first.
+
+| Commit | Where | Missed |
+|---|---|---|
+| `bff4838` | One machine, load average 45 on 32 cores | p99 3.3 s while two emptied nodes caught up |
+| `b4b970d` | Eight machines | At a bare quorum and 20% loss: p99 3.0 to 4.8 s, and 7.5 s to resume after a power cut |
+| `4cd0138` | One machine, load 70 to 110 | p99 3.1 to 4.0 s in four stages |
+| `bf1d286` | One machine, load 30 to 50 | p99 3.0 to 3.7 s in three stages |
+
+The first miss did not come back: that stage had a p99 of 81 ms on separate machines. The shared disk was the suspect, so the audit now
+times its own syncs. That is a guess, and was never shown.
+
+The busy machine was also my first guess for the later misses, and that was wrong. The records show rounds running on while the
+sealed round stands still for 2 to 3 s, each time just after f nodes have returned and f others have failed. The audit meets
+this by accident: a stage starts as soon as every node calls itself healthy, which is within 0.1 s of a cut's end.
+
+On eight machines the stage with loss was named a second after its faults began, so its worst wait is reported under the stage before.
