@@ -32,5 +32,6 @@ times its own syncs. That is a guess, and was never shown.
 The busy machine was also my first guess for the later misses, and that was wrong. The records show rounds running on while the
 sealed round stands still for 2 to 3 s, each time just after f nodes have returned and f others have failed. The audit meets
 this by accident: a stage starts as soon as every node calls itself healthy, which is within 0.1 s of a cut's end.
+One miss at `4cd0138` was of another kind: the backlog of a 15 s outage drained at about 8,000 readings a second, ahead of new ones.
 
 On eight machines the stage with loss was named a second after its faults began, so its worst wait is reported under the stage before.
