@@ -74,7 +74,11 @@ fn one_liar_too_many_forks_the_log_and_the_checker_sees_it() {
 
 #[test]
 fn requests_for_history_cannot_fill_a_thin_link() {
-    let rest = "seconds = 10\nload = { sensors = 400 }\nnetwork = { loss = 0.1, uplink_mbit = 10 }";
+    let rest = "
+        seconds = 20
+        load = { sensors = 400 }
+        network = { loss = 0.1, uplink_mbit = 10 }
+        expect = { p99_ms = 10000 }";
     let report = simulate(&scenario(7, (2, Act::Flood), rest), false);
     assert!(report.passed, "{report}");
 }
