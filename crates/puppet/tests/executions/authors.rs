@@ -12,7 +12,10 @@ use crate::{JOINED, NEXT};
 fn an_author_that_once_failed_is_echoed_in_its_next_term() {
     let mut node = Puppet::serving(JOINED);
     let full_circle = CHARTER.nodes as Term;
-    (0..full_circle).for_each(|term| node.certify(Statement::Dismiss { lane: 0, term }));
+    // The node never learns that its own turn has come, or it would write the slot itself.
+    let me = node.me;
+    let terms = (0..full_circle).filter(|term| author(slot(NEXT, 0), term + 1) != me);
+    terms.for_each(|term| node.certify(Statement::Dismiss { lane: 0, term }));
     assert_eq!(author(slot(NEXT, 0), full_circle), author(slot(NEXT, 0), 0));
     node.wait_ms(CHARTER.pace_ms.into());
     let digest = node.propose((slot(NEXT, 0), full_circle), Puppet::body(NEXT, &[]));
