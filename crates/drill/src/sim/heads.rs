@@ -1,41 +1,63 @@
 //! Watches for correct nodes that order the log differently. A seal keeps such a quarrel from readers,
 //! so it would show nowhere else.
+//!
+//! A vote for a head may be a guess, but a guess can only go wrong if a slot that it keeps is passed.
+//! So two heads for a round are a failure, unless one is a guess with that excuse and too few votes to seal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{Charter, Head, Round};
 
 use crate::check::Checker;
 
 pub(super) struct Heads {
-    ordered: BTreeMap<Round, Head>,
-    votes: BTreeMap<Head, usize>,
+    rounds: BTreeMap<Round, BTreeMap<Head, Backing>>,
+    /// The rounds in which a correct node has voted to pass a slot.
+    doubted: BTreeSet<Round>,
     /// The correct votes that f liars could make a seal of.
     sealable: usize,
 }
 
+#[derive(Default)]
+struct Backing {
+    votes: usize,
+    /// The furthest that any of its backers had decided. Only later rounds can have been guessed.
+    decided: Round,
+}
+
 impl Heads {
     pub(super) fn new(charter: &Charter) -> Self {
-        Self {
-            ordered: BTreeMap::new(),
-            votes: BTreeMap::new(),
-            sealable: charter.quorum() - charter.faults(),
-        }
+        let sealable = charter.quorum() - charter.faults();
+        Self { rounds: BTreeMap::new(), doubted: BTreeSet::new(), sealable }
     }
 
-    /// A head that a correct node has decided must be everyone's.
+    pub(super) fn doubted(&mut self, round: Round) {
+        self.doubted.insert(round);
+    }
+
+    /// A head that a correct node has decided, or has seen sealed, must be everyone's.
     pub(super) fn ordered(&mut self, head: Head, checker: &mut Checker) {
-        if *self.ordered.entry(head.round).or_insert(head) != head {
-            checker.failure(format!("correct nodes vote for two logs in round {}", head.round));
-        }
+        self.backing(head).decided = head.round;
+        self.compare(head.round, checker);
     }
 
-    /// A few votes may be wrong guesses. Enough to seal it with the liars' help bind like a decision.
-    pub(super) fn voted(&mut self, head: Head, checker: &mut Checker) {
-        let votes = self.votes.entry(head).or_default();
-        *votes += 1;
-        if *votes == self.sealable {
-            self.ordered(head, checker);
+    /// A vote by a node that had decided up to `decided`. Enough to seal a head bind like a decision.
+    pub(super) fn voted(&mut self, head: Head, decided: Round, checker: &mut Checker) {
+        let sealable = self.sealable;
+        let backing = self.backing(head);
+        backing.votes += 1;
+        backing.decided = backing.decided.max(if backing.votes < sealable { decided } else { head.round });
+        self.compare(head.round, checker);
+    }
+
+    fn backing(&mut self, head: Head) -> &mut Backing {
+        self.rounds.entry(head.round).or_default().entry(head).or_default()
+    }
+
+    fn compare(&self, round: Round, checker: &mut Checker) {
+        let newest_doubt = self.doubted.range(..=round).next_back().copied().unwrap_or(0);
+        if self.rounds[&round].values().filter(|backing| backing.decided >= newest_doubt).count() > 1 {
+            checker.failure(format!("correct nodes vote for two logs in round {round}"));
         }
     }
 }

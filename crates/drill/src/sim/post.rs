@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_client::api::Submitted;
 use tidewatch_client::{Request, RequestId};
-use tidewatch_proof::{Entry, Head, NodeId, Receipt, Seal, SensorId};
+use tidewatch_proof::{Entry, Head, NodeId, Receipt, Round, Seal, SensorId};
 use tidewatch_protocol::Rejected;
 
 use crate::network::Network;
@@ -55,8 +55,10 @@ pub(super) enum Evidence {
     Misbehaved(String),
     /// The node decided on this log.
     Ordered(Head),
-    /// The node voted for this log, which it may only have foreseen.
-    Voted(Head),
+    /// The node voted for this log, which it may only have foreseen after the round that it had decided.
+    Voted(Head, Round),
+    /// The node voted to pass a slot of this round.
+    Doubted(Round),
     /// The node took this peer for a liar.
     Accused(NodeId, Rejected),
 }

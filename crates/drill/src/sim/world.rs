@@ -197,8 +197,12 @@ impl World {
                         checker.failure(format!("node {} rejects correct node {peer}: {why}", post.me))
                     }
                     Evidence::Ordered(head) => self.heads.ordered(head, checker),
-                    Evidence::Voted(head) => self.heads.voted(head, checker),
-                    Evidence::Sealed(at, seal) => checker.sealed(post.me, at, &seal),
+                    Evidence::Voted(head, decided) => self.heads.voted(head, decided, checker),
+                    Evidence::Doubted(round) => self.heads.doubted(round),
+                    Evidence::Sealed(at, seal) => {
+                        self.heads.ordered(seal.head, checker);
+                        checker.sealed(post.me, at, &seal);
+                    }
                     Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
                     Evidence::Misbehaved(how) => checker.failure(format!("node {} {how}", post.me)),
                 }

@@ -20,6 +20,8 @@ pub(super) struct Conduct {
     remembered_max: usize,
     /// The newest round that it voted in before its disk was last wiped.
     forgotten: Round,
+    /// How far it had decided when its current step began.
+    pub(super) decided: Round,
     slots: BTreeMap<(Round, Lane, Stage), Choice>,
     seals: BTreeMap<Round, Head>,
 }
@@ -30,6 +32,7 @@ impl Conduct {
             me,
             remembered_max: REMEMBERED_MAX / nodes,
             forgotten: 0,
+            decided: 0,
             slots: BTreeMap::new(),
             seals: BTreeMap::new(),
         }
@@ -41,7 +44,7 @@ impl Conduct {
     }
 
     /// Notes the node's own votes in a message that it sends. Gives evidence of one that it should not
-    /// have cast, and of each new vote for a log.
+    /// have cast, of each new vote for a log, and of each vote to pass.
     pub(super) fn watch(&mut self, message: &Message) -> Option<Evidence> {
         let statement = match message {
             Message::Vote(Statement::Slots { round, .. }, _) if *round <= self.forgotten => {
@@ -58,11 +61,15 @@ impl Conduct {
                 .find(|&&(lane, choice)| !agrees(&mut self.slots, (round, lane, stage), choice, most))
                 .map(|(lane, _)| {
                     Evidence::Misbehaved(format!("cast two {stage:?} votes in round {round}, lane {lane}"))
+                })
+                .or_else(|| {
+                    let passes = stage == Stage::Ready && choices.iter().any(|(_, choice)| choice.is_none());
+                    passes.then_some(Evidence::Doubted(round))
                 }),
             Statement::Seal(head) => {
                 let is_new = !self.seals.contains_key(&head.round);
                 match agrees(&mut self.seals, head.round, head, most) {
-                    true => is_new.then_some(Evidence::Voted(head)),
+                    true => is_new.then_some(Evidence::Voted(head, self.decided)),
                     false => {
                         Some(Evidence::Misbehaved(format!("voted for two logs in round {}", head.round)))
                     }

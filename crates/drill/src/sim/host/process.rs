@@ -81,6 +81,9 @@ impl Process {
     pub(super) fn step(&mut self, line: &mut Line) -> io::Result<()> {
         let woken = line.now();
         line.meter.charge(STEP_NS);
+        if let Some(conduct) = &mut line.sent.conduct {
+            conduct.decided = self.decided.last().map(|head| head.round).max(self.answered).unwrap_or(0);
+        }
         for input in self.inputs.drain(..) {
             line.meter.charge(DATAGRAM_NS);
             match input {
