@@ -9,7 +9,9 @@ mod tests;
 #[cfg(target_arch = "x86_64")]
 mod wide;
 
-use curve25519_dalek::constants::{ED25519_BASEPOINT_COMPRESSED, ED25519_BASEPOINT_POINT};
+use std::sync::{LazyLock, OnceLock};
+
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
@@ -24,11 +26,17 @@ const WIDE_TERMS_MIN: usize = 9;
 pub(crate) struct Key {
     bytes: [u8; 32],
     point: EdwardsPoint,
+    /// Its x, once `wide` has found it: the library keeps coordinates to itself.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    x: OnceLock<[u64; 5]>,
 }
+
+static BASE: LazyLock<Key> =
+    LazyLock::new(|| Key::decode(&ED25519_BASEPOINT_COMPRESSED.0).expect("the base point is a point"));
 
 impl Key {
     pub(crate) fn decode(bytes: &[u8; 32]) -> Option<Self> {
-        Some(Self { bytes: *bytes, point: CompressedEdwardsY(*bytes).decompress()? })
+        Some(Self { bytes: *bytes, point: CompressedEdwardsY(*bytes).decompress()?, x: OnceLock::new() })
     }
 
     /// Whether it has prime order and its one proper encoding, so that no other bytes are the same key.
@@ -75,7 +83,7 @@ struct Term<'a> {
     weight: Scalar,
     encoding: &'a [u8; 32],
     /// The same point, if it has been decoded before.
-    point: Option<&'a EdwardsPoint>,
+    key: Option<&'a Key>,
 }
 
 /// Whether every claim holds. It costs far less than asking each.
@@ -113,27 +121,19 @@ fn terms<'a>(claims: &'a mut [Claim]) -> Vec<Term<'a>> {
         for (claim, weight) in run.iter().zip(&mut weights) {
             base_weight -= weight * claim.s;
             key_weight += weight * claim.k;
-            terms.push(Term { weight, encoding: &claim.r, point: None });
+            terms.push(Term { weight, encoding: &claim.r, key: None });
         }
-        key_terms.push(Term {
-            weight: key_weight,
-            encoding: &run[0].key.bytes,
-            point: Some(&run[0].key.point),
-        });
+        key_terms.push(Term { weight: key_weight, encoding: &run[0].key.bytes, key: Some(run[0].key) });
     }
     terms.append(&mut key_terms);
-    terms.push(Term {
-        weight: base_weight,
-        encoding: &ED25519_BASEPOINT_COMPRESSED.0,
-        point: Some(&ED25519_BASEPOINT_POINT),
-    });
+    terms.push(Term { weight: base_weight, encoding: &BASE.bytes, key: Some(&BASE) });
     terms
 }
 
 fn sum_has_small_order(terms: &[Term]) -> bool {
-    let points = terms
-        .iter()
-        .map(|term| term.point.copied().or_else(|| CompressedEdwardsY(*term.encoding).decompress()));
+    let points = terms.iter().map(|term| {
+        term.key.map(|key| key.point).or_else(|| CompressedEdwardsY(*term.encoding).decompress())
+    });
     EdwardsPoint::optional_multiscalar_mul(terms.iter().map(|term| term.weight), points)
         .is_some_and(|sum| sum.is_small_order())
 }

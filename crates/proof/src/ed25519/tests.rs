@@ -47,7 +47,9 @@ fn accepts(batch: &[Case]) -> bool {
     let terms = terms(&mut claims);
     let verdict = sum_has_small_order(&terms);
     #[cfg(target_arch = "x86_64")]
-    assert_ne!(wide::sum_has_small_order(&terms), Some(!verdict));
+    for keys in ["new", "remembered"] {
+        assert_ne!(wide::sum_has_small_order(&terms), Some(!verdict), "with {keys} keys");
+    }
     assert_eq!(all_hold(claims), verdict);
     verdict
 }

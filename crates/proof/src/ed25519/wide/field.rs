@@ -37,6 +37,18 @@ impl Field {
         Self([splat(a), splat(b), splat(c), splat(d), splat(e)])
     }
 
+    /// Eight numbers, each of which came from [`Field::lane`].
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn from_lanes(numbers: [[u64; 5]; 8]) -> Self {
+        carry(std::array::from_fn(|limb| lanes(numbers.map(|number| number[limb]))))
+    }
+
+    /// The limbs of one lane's number.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn lane(self, lane: usize) -> [u64; 5] {
+        self.0.map(|limb| _mm512_mask_reduce_add_epi64(1 << lane, limb).cast_unsigned())
+    }
+
     /// Reads the low 255 bits of each, which may be p or more.
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn decode(encodings: &[[u8; 32]; 8]) -> Self {

@@ -9,7 +9,7 @@ mod point;
 
 use std::arch::x86_64::*;
 
-use self::field::lanes;
+use self::field::{Field, lanes};
 use self::point::{Multiples, Point};
 use super::Term;
 
@@ -29,8 +29,8 @@ fn sum(terms: &[Term]) -> bool {
     let mut places = vec![Point::identity(); DIGITS];
     for terms in terms.chunks(8) {
         // Spare lanes repeat the first point, with a weight of zero.
-        let points = std::array::from_fn(|lane| *terms.get(lane).unwrap_or(&terms[0]).encoding);
-        let Some(points) = Point::decode(&points) else { return false };
+        let points = decode(std::array::from_fn(|lane| terms.get(lane).unwrap_or(&terms[0])));
+        let Some(points) = points else { return false };
         let multiples = Multiples::of(points);
         let weights: [_; 8] = std::array::from_fn(|lane| {
             offset(terms.get(lane).map_or(&[0; 32], |term| term.weight.as_bytes()))
@@ -54,6 +54,21 @@ fn sum(terms: &[Term]) -> bool {
         total.add(&place.addend(), 0);
     }
     total.total_has_small_order()
+}
+
+/// The terms' points. Keys remember their x, which spares eight of them the square root next time.
+#[target_feature(enable = "avx512ifma")]
+fn decode(terms: [&Term; 8]) -> Option<Point> {
+    let known = terms.map(|term| term.key?.x.get());
+    let x =
+        known.iter().all(Option::is_some).then(|| Field::from_lanes(known.map(|x| *x.unwrap_or(&[0; 5]))));
+    let points = Point::decode(&terms.map(|term| *term.encoding), x)?;
+    for (lane, term) in terms.iter().enumerate() {
+        if let Some(key) = term.key {
+            key.x.get_or_init(|| points.x().lane(lane));
+        }
+    }
+    Some(points)
 }
 
 /// The scalar plus 0x88…8, so that each nibble less 8 is a signed digit. Scalars are below 2^253, so it fits.

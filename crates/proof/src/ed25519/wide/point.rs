@@ -40,19 +40,26 @@ impl Point {
     }
 
     /// `None` unless all eight are points. As ZIP-215 asks, y may be p or more, and 0 may be negative.
+    /// An `x` that is known already is checked like one that is found here.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn decode(encodings: &[[u8; 32]; 8]) -> Option<Self> {
+    pub(super) fn decode(encodings: &[[u8; 32]; 8], x: Option<Field>) -> Option<Self> {
         let (y, one) = (Field::decode(encodings), Field::constant(ONE).loose());
         let times = |a: Field, b: Field| a.times(&b).carry();
         // x² = u / v, so x is u (uv)^((p - 5) / 8), or else i times that.
         let u = y.squared().minus(one);
         let v = y.squared().carry().times(&Field::constant(D)).plus(one);
-        let x = times(u, times(u, v).root_power());
+        let x = x.unwrap_or_else(|| times(u, times(u, v).root_power()));
         let is_root = |x: Field| x.squared().carry().times(&v).minus(u.loose()).zeros();
         let x = x.unless(!is_root(x), &times(x, Field::constant(I)));
         let negative = encodings.iter().rev().fold(0, |mask, bytes| mask << 1 | bytes[31] >> 7);
         let x = x.unless(x.odds() ^ negative, &x.negated());
         (is_root(x) == 0xff).then(|| Self { x: x.loose(), y: y.loose(), z: one, t: x.times(&y) })
+    }
+
+    /// The x of points that have just been decoded, so that z is 1.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn x(&self) -> Field {
+        self.x.carry()
     }
 
     #[target_feature(enable = "avx512ifma")]
