@@ -60,6 +60,32 @@ These are arguments, not proofs.
 - **Framing by sums.** Liars' bad votes can cancel in a sum, but the sum is what a gatherer checks and sends.
 - **Panics.** No field of a message or a request reaches an index, a shift or a sum before its bound is checked.
 
+## A check that was replaced
+
+The simulator once demanded that all correct nodes vote for one head in a round. When a seal vote became a guess, swarm
+seed 175 failed that check, and the protocol's author replaced it. A second reviewer, who wrote neither, judged the change.
+
+**The old check was wrong.** A node may guess that a certified slot is kept while a quorum passes it; its vote then
+seals nothing. The old check fails 3 of seeds 0 to 499 (175, 352 and 363). In each, a correct node had voted to pass a
+slot that the guess spans, and no promise broke.
+
+**The new check was not as strict.** It forgave every wrong vote from too few nodes to seal, whatever the cause. But a
+guess can only go wrong through a pass. So now a differing vote is forgiven only if a correct node voted to pass a slot
+after the last round that the voter had decided. Everywhere else the old check holds again. Seals are compared too, since
+a head that is decided and sealed in one step was never seen as decided. All 500 seeds pass.
+
+| Planted bug | Seeds of 100 that fail: as replaced | now |
+|---|---|---|
+| one node votes for a wrong head in every 50th round | 0 | 44 |
+| a round is foreseen with one lane still unknown | 2, as stalls | 4 |
+| undoing a guess leaves the sensors' numbers as guessed | 1 | 1 |
+| a node votes again after a wrong guess | 0 | 0; seeds 175 and 352 catch it |
+| a node guesses without having readied | 0 | 0; a script in `seals.rs` catches it |
+| a passed slot is foreseen as kept | 0 | 0 |
+
+The first is now in `mutants/order.toml`. The last three act only when a certified slot is passed or nearly so, which the
+swarm seldom brings about. The last one only wastes a guess: a node must still have readied what it votes for.
+
 ## The AVX-512 signature code
 
 We found no way to make `crates/proof/src/ed25519/wide` accept a bad signature.
