@@ -33,15 +33,30 @@ type tuning struct {
 	GCPercent    int `json:"gc_percent"`
 }
 
+// bestTuning gives what had the lowest p99 in short trials on 32 cores. Short sleeps win while there is
+// CPU to spare, and long ones once the validators fill the machine.
 func bestTuning(t trial) tuning {
-	best := tuning{Degree: 4, CommitMs: 1, GossipMs: 2, FlushMs: 1, RetransmitMs: 1, Threads: 4, GCPercent: 400}
-	if t.Nodes < 16 {
-		best.Degree = 8
+	with := func(degree, gossipMs, flushMs, threads int) tuning {
+		return tuning{
+			Degree: degree, GossipMs: gossipMs, FlushMs: flushMs, Threads: threads,
+			CommitMs: 1, RetransmitMs: 1, GCPercent: 400,
+		}
 	}
-	if t.Nodes >= 64 {
-		best.GossipMs, best.FlushMs, best.Threads = 25, 10, 2
+	lossy := t.LossPercent > 0
+	switch {
+	case t.Nodes < 16:
+		return with(8, 1, 0, 4)
+	case t.Nodes < 64 && lossy:
+		return with(8, 2, 1, 4)
+	case t.Nodes < 64:
+		return with(4, 1, 0, 2)
+	case t.Nodes < 128 && lossy:
+		return with(4, 10, 5, 2)
+	case t.Nodes < 128:
+		return with(4, 25, 10, 2)
+	default:
+		return with(4, 100, 25, 2)
 	}
-	return best
 }
 
 // validatorFile is what one validator's process is told.

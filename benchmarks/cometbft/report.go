@@ -24,6 +24,8 @@ type result struct {
 	// What the kernel really dropped.
 	DroppedPercent  float64 `json:"dropped_percent"`
 	HostBusyPercent float64 `json:"host_busy_percent"`
+	// The part of that which a virtual machine spent waiting for its host.
+	HostStolenPercent float64 `json:"host_stolen_percent"`
 	// Whether, soon after the load, every node's log was as long as the warm-up and the measured load.
 	Level bool `json:"level"`
 }
@@ -37,12 +39,13 @@ func summarise(t trial, waits []time.Duration, before, after usage) result {
 	return result{
 		trial: t, Signed: len(waits), Saved: saved,
 		P50Ms: percentile(waits, 50), P99Ms: percentile(waits, 99), MaxMs: percentile(waits, 100),
-		CPUMsPerS:       tenths(1000 * (after.cpuSeconds - before.cpuSeconds) / nodeSeconds),
-		RSSMB:           tenths(after.rssBytes / 1e6 / float64(t.Nodes)),
-		SentKBPerS:      tenths((after.sent.Bytes - before.sent.Bytes) / 1000 / nodeSeconds),
-		PacketsPerS:     tenths(packets / nodeSeconds),
-		DroppedPercent:  tenths(100 * (after.dropped.Packets - before.dropped.Packets) / max(packets, 1)),
-		HostBusyPercent: tenths(100 * busy / (busy + idle)),
+		CPUMsPerS:         tenths(1000 * (after.cpuSeconds - before.cpuSeconds) / nodeSeconds),
+		RSSMB:             tenths(after.rssBytes / 1e6 / float64(t.Nodes)),
+		SentKBPerS:        tenths((after.sent.Bytes - before.sent.Bytes) / 1000 / nodeSeconds),
+		PacketsPerS:       tenths(packets / nodeSeconds),
+		DroppedPercent:    tenths(100 * (after.dropped.Packets - before.dropped.Packets) / max(packets, 1)),
+		HostBusyPercent:   tenths(100 * busy / (busy + idle)),
+		HostStolenPercent: tenths(100 * (after.hostStolen - before.hostStolen) / (busy + idle)),
 	}
 }
 

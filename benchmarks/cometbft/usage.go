@@ -14,6 +14,7 @@ type usage struct {
 	cpuSeconds, rssBytes float64
 	sent, dropped        counter
 	hostBusy, hostIdle   float64
+	hostStolen           float64
 }
 
 func usageAt(ctx context.Context, moment time.Time, pids []int) (usage, error) {
@@ -49,5 +50,6 @@ func usageAt(ctx context.Context, moment time.Time, pids []int) (usage, error) {
 	host, err := proc.Stat()
 	cpu := host.CPUTotal
 	used.hostBusy, used.hostIdle = cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ+cpu.Steal, cpu.Idle+cpu.Iowait
+	used.hostStolen = cpu.Steal
 	return used, err
 }
