@@ -10,7 +10,7 @@ use crate::dag::Dag;
 use crate::ledger::Ledger;
 use crate::link::OVERHEAD_BYTES;
 use crate::message::{Message, encode};
-use crate::order::Edges;
+use crate::order::{Edges, Known};
 use crate::pool::{Outlook, Pool};
 use crate::vertex::{Body, EVIDENCE_MAX, Vertex, body_bytes_max, crowded_bytes, unsealed_rounds_max};
 use crate::vote::Slot;
@@ -30,6 +30,9 @@ const CLOSING_SLOW: Time = Time::from_millis(600);
 /// The cap on replies to offers, so that they never crowd out the vertex itself.
 const REPLY_BYTES_PER_S: u32 = 150_000;
 
+/// A round without a vertex halves the largest vertex, down to this share. 15 good rounds restore it.
+const CEILING_MIN: f64 = 0.25;
+
 pub(crate) struct Author {
     offered: Vec<(NodeId, Entry)>,
     /// The valley's load that this node takes its share of. It grows while entries are left over, and
@@ -37,6 +40,8 @@ pub(crate) struct Author {
     bytes_per_s: f64,
     was_full: bool,
     wrote_at: Time,
+    /// The share of the largest vertex that it dares to send, since rounds in which none got through.
+    ceiling: f64,
     replies: Budget,
 }
 
@@ -48,8 +53,16 @@ impl Author {
             bytes_per_s: BYTES_PER_S_MIN,
             was_full: false,
             wrote_at: Time::ZERO,
+            ceiling: 1.0,
             replies,
         }
+    }
+
+    /// Learns from a round that has closed. Every node does, in office or not: an author whose vertices
+    /// choke its link is dismissed at once, and its successor must not begin with the same mistake.
+    pub(crate) fn note_closed(&mut self, known: Known) {
+        let factor = if known.certified == 0 { 0.5 } else { 1.1 };
+        self.ceiling = (self.ceiling * factor).clamp(CEILING_MIN, 1.0);
     }
 
     /// Takes entries for the vertex of round `next`.
@@ -123,7 +136,8 @@ impl Author {
         self.bytes_per_s = (self.bytes_per_s * factor).clamp(BYTES_PER_S_MIN, BYTES_PER_S_MAX);
         let elapsed = (cx.now - std::mem::replace(&mut self.wrote_at, cx.now)).min(CLOSING_SLOW / 2);
         let share = self.bytes_per_s * elapsed.as_secs_f64() / f64::from(cx.charter.lanes);
-        (share as usize).clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter))
+        let ceiling = self.ceiling * body_bytes_max(&cx.charter) as f64;
+        (share.min(ceiling) as usize).max(crowded_bytes(&cx.charter))
     }
 
     /// Moves the offers with valid signatures to the pool, and bans whoever sent the others.

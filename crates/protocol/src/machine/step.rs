@@ -5,7 +5,7 @@ use std::io;
 use tidewatch_proof::Round;
 
 use super::{CHECKPOINT_EVERY, Machine};
-use crate::order::OVERLAP;
+use crate::order::{OVERLAP, View};
 use crate::outbox::Record;
 use crate::spread::Sighting;
 use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
@@ -112,6 +112,9 @@ impl Machine {
                 .slots(round)
                 .map(|slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)))
                 .collect();
+            if let Some(known) = self.dag.known(round.saturating_sub(OVERLAP)) {
+                self.author.note_closed(known);
+            }
             self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(OVERLAP));
             spread::greet(&mut self.cx, round + 1);
         }

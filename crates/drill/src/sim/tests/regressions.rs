@@ -15,3 +15,14 @@ fn a_node_on_a_bad_link_does_not_double_its_timers_while_the_valley_seals() {
     assert!(report.passed, "{report}");
     assert!(2 * waits[6] < 3 * waits[0], "{waits:?}");
 }
+
+#[test]
+fn a_backlog_on_thin_links_does_not_choke_one_author_after_another() {
+    let rest = "
+        lanes = 1
+        load = { sensors = 200, period_ms = 500, values = 16 }
+        network = { delay_ms = [2, 7], loss = 0.02, uplink_mbit = 10 }
+        event = [{ at = 0, do = 'kill', nodes = 'f' }, { at = 1, do = 'hold', nodes = 'all', for = 3 }]";
+    let report = simulate(&scenario(8, 8, rest), &Options::default()).report;
+    assert!(report.passed && report.longest_stall_ms < 5000, "{report}");
+}
