@@ -95,7 +95,11 @@ fn power_cuts_at_every_write_and_sync_lose_nothing() {
         world.sites[0].host.doom(Effect::PowerCut, first_cut, Duration::MAX);
         for next_cut in [Some(first_cut % 29), None] {
             while world.sites[0].host.is_running() {
-                assert!(world.advance(), "the cut after {first_cut} operations never came");
+                world.advance();
+                assert!(
+                    world.now < Duration::from_secs(60),
+                    "the cut after {first_cut} operations never came"
+                );
             }
             black_out(&mut world, next_cut);
         }
