@@ -269,8 +269,8 @@ impl Ballot {
         let alone: Vec<_> = votes.choices.iter().filter(|(lane, _)| is_unsigned(**lane)).collect();
         let waiting_since = votes.signed_together_at.unwrap_or(Time::MAX);
         let alone_at = match stage {
-            Stage::Echo => waiting_since.min(opened_at + cx.timers.silent()),
-            Stage::Ready => votes.signed_together_at.unwrap_or(opened_at + cx.timers.silent()),
+            Stage::Echo => waiting_since.min(opened_at + cx.timers.apart()),
+            Stage::Ready => votes.signed_together_at.unwrap_or(opened_at + cx.timers.apart()),
         } + cx.timers.retry() * TOGETHER_RETRIES;
         if !alone.is_empty()
             && (crate::trial::is_on("each-lane") || votes.signed_alone != 0 || cx.is_due(alone_at))

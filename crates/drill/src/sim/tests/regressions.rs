@@ -26,3 +26,18 @@ fn a_backlog_on_thin_links_does_not_choke_one_author_after_another() {
     let report = simulate(&scenario(8, 8, rest), &Options::default()).report;
     assert!(report.passed && report.longest_stall_ms < 5000, "{report}");
 }
+
+/// Two nodes lie side by side, and need a third that is far away, since the fourth is dead.
+#[test]
+fn a_far_node_signs_its_good_lanes_before_the_near_ones_give_up() {
+    let rest = "
+        lanes = 4
+        pace_ms = 250
+        load = { sensors = 8 }
+        network = { delay_ms = [0.5, 60] }
+        event = [{ at = 0, do = 'kill', nodes = 'reach:0.5-0.75' }]";
+    for seed in 1..=8 {
+        let report = simulate(&Scenario { seed, ..scenario(4, 60, rest) }, &Options::default()).report;
+        assert!(report.passed && report.longest_stall_ms < 15_000, "{report}");
+    }
+}
