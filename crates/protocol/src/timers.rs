@@ -95,7 +95,7 @@ impl Timers {
         sorted.sort_unstable();
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
-        self.round_trip = sorted[(sorted.len() - 1) / 2].min(*quick * 3 + Time::from_millis(10));
+        self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
         if crate::trial::is_on("set-timers") {
             self.round_trip = Time::from_millis(35);
         }
