@@ -50,7 +50,7 @@ impl Context {
             schedule: Schedule::new(charter),
             peers: Peers::new(charter.nodes, me),
             timers: Timers::new(&charter, now),
-            headroom: Headroom::new(),
+            headroom: Headroom::new(charter.nodes),
             outbox: Outbox::new(me),
             authors: Vec::new(),
             lossy: true,

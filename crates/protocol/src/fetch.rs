@@ -105,6 +105,12 @@ impl Fetch {
         (self.target, self.progress_at) = (Some(seal), now);
     }
 
+    /// Gives up the target, since the log has moved on without it.
+    pub(crate) fn cancel(&mut self) {
+        self.target = None;
+        self.pieces.clear();
+    }
+
     /// Appends what has arrived and asks for more. Returns whether the log has just reached its target.
     pub(crate) fn step(
         &mut self,
@@ -224,10 +230,16 @@ impl Fetch {
                 self.dropped.insert(failed, cx.now + DROPPED_FOR);
             }
             if matches!(piece.state, State::Unassigned) {
-                // An idle proven peer, or else the least busy of a few strangers. A retry takes no chances.
+                // An idle proven peer, or else the least busy of a few strangers. A retry takes no
+                // chances, and nor does a first try: the seal's signers are sure to hold its log.
                 let strangers: Vec<_> = (0..4).map(|_| cx.pick_peer()).collect();
                 let load = |peer: &NodeId| busy.iter().filter(|&other| other == peer).count();
-                let doubt = |peer: &NodeId| usize::from(piece.failures > 0 && !self.proven.contains(peer));
+                let has_signed =
+                    |peer: &NodeId| self.target.as_ref().is_some_and(|seal| seal.signers.contains(*peer));
+                let doubt = |peer: &NodeId| match self.proven.contains(peer) {
+                    true => (false, false),
+                    false => (piece.failures > 0, !has_signed(peer)),
+                };
                 let candidates = self.proven.iter().copied().chain(strangers);
                 let peer =
                     candidates.min_by_key(|peer| (self.dropped.contains_key(peer), doubt(peer), load(peer)));
@@ -255,12 +267,13 @@ impl Piece {
         if let State::Asked(transfer) = &self.state { Some(transfer.peer) } else { None }
     }
 
-    /// Gives up on a peer that lied, is silent or drips, and returns it. Each failure gives the next
+    /// Gives up on a peer that lied, is silent or drips, and returns it. Failures give the next
     /// peer longer, since the fault may be this node's own link.
     fn expire(&mut self, cx: &mut Context) -> Option<NodeId> {
         let State::Asked(transfer) = &self.state else { return None };
         let retries = if transfer.fragments.is_empty() { 4 } else { 12 };
-        let patience = (cx.timers.retry() * retries + Time::from_millis(50)) * (1 + self.failures.min(8));
+        let patience =
+            (cx.timers.retry() * retries + Time::from_millis(50)) * (1 + (self.failures / 2).min(8));
         if !cx.peers.is_banned(transfer.peer, cx.now) && !cx.is_due(transfer.since + patience) {
             return None;
         }

@@ -27,18 +27,24 @@ pub(crate) struct Headroom {
     latest: [Time; SAMPLES],
     usual: Time,
     share: f64,
+    share_min: f64,
     /// Whether anything has been served since the last change.
     is_used: bool,
+    /// Whether seals have stopped, perhaps until those who ask have caught up.
+    pub(crate) is_awaited: bool,
     change_at: Time,
 }
 
 impl Headroom {
-    pub(crate) fn new() -> Self {
+    /// In a small valley each node must serve more, or a laggard would never gain on the live load.
+    pub(crate) fn new(nodes: usize) -> Self {
         Self {
+            share_min: SHARE_MIN.max(1.0 / nodes as f64),
             latest: [Time::MAX; SAMPLES],
             usual: Time::MAX,
             share: SHARE_FIRST,
             is_used: false,
+            is_awaited: false,
             change_at: Time::ZERO,
         }
     }
@@ -55,10 +61,11 @@ impl Headroom {
         let is_used = std::mem::take(&mut self.is_used);
         let change = match quickest > self.usual * 3 / 2 + QUEUE_MAX {
             true => 0.5,
+            false if is_used && self.is_awaited => 2.0,
             false if is_used || self.share < SHARE_FIRST => SHARE_GROWTH,
             false => 1.0 / SHARE_GROWTH,
         };
-        self.share = (self.share * change).clamp(SHARE_MIN, 1.0);
+        self.share = (self.share * change).clamp(self.share_min, 1.0);
     }
 
     /// What to charge to the budget for sending these bytes.
@@ -74,7 +81,7 @@ mod tests {
 
     #[test]
     fn the_price_rises_with_a_queue_but_not_with_a_late_peer_and_falls_again() {
-        let (mut headroom, mut now) = (Headroom::new(), Time::ZERO);
+        let (mut headroom, mut now) = (Headroom::new(100), Time::ZERO);
         let mut price_after = |round_trips_ms: &[u64], repeats: usize| {
             for ms in round_trips_ms.repeat(repeats) {
                 now += Time::from_millis(200);

@@ -132,6 +132,17 @@ impl Ledger {
         }
     }
 
+    /// Whether the log can only go on by fetching.
+    pub(crate) fn is_adrift(&self) -> bool {
+        self.adrift
+    }
+
+    /// Notes that fetched entries have been appended to the log, so that the tail no longer follows it.
+    pub(crate) fn cast_off(&mut self) {
+        self.undo_from(self.applied + 1);
+        (self.decided, self.adrift) = (self.applied, true);
+    }
+
     /// Since when a seal has been known that the log has not reached.
     pub(crate) fn behind_since(&self) -> Option<Time> {
         self.seals.front().map(|&(_, at)| if self.adrift { Time::ZERO } else { at })
@@ -178,7 +189,9 @@ impl Ledger {
             if head != seal.head {
                 // A wrong guess is undone by the rule. A wrong decision takes a bug, or more than f
                 // liars, and the quorum's log wins.
-                self.adrift = head.round <= self.decided;
+                if head.round <= self.decided {
+                    self.cast_off();
+                }
                 break;
             }
             for Ordered { kept, room, entries, leaves, head, .. } in

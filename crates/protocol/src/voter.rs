@@ -132,6 +132,11 @@ impl Voter {
         opening.is_some_and(|opening| cx.now < opening.at + cx.timers.silent() / 3)
     }
 
+    /// A lane's term when the node opened this slot's round.
+    pub(crate) fn opening_term(&self, slot: Slot) -> Option<Term> {
+        Some(self.ballots.get(&slot.round)?.opening.as_ref()?.terms[usize::from(slot.lane)])
+    }
+
     /// Takes that freedom back from every round.
     pub(crate) fn close_all(&mut self) {
         self.ballots.values_mut().for_each(|ballot| ballot.opening = None);

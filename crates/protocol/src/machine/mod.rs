@@ -127,7 +127,7 @@ impl Machine {
     /// The rounds whose vertices and certificates this node can use. Older ones are in its log or
     /// will be fetched into it, and newer ones cannot have begun.
     fn window(&self) -> RangeInclusive<Round> {
-        let fetched = self.fetch.target().map_or(0, |head| head.round);
+        let fetched = self.fetch.target().filter(|_| self.ledger.is_adrift()).map_or(0, |head| head.round);
         self.ledger.applied().max(fetched).max(self.dag.floor()) + 1..=self.horizon()
     }
 

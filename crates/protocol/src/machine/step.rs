@@ -59,12 +59,11 @@ impl Machine {
 
     /// Orders the rounds that are decided or foreseen, and logs those that are sealed.
     fn order(&mut self) -> io::Result<()> {
-        if self.fetch.target().is_some() {
-            return Ok(());
-        }
         let entered = self.pace.entered();
         self.ledger.update(&self.cx.charter, &self.dag, &*self.storage);
         for logged in self.ledger.apply(&mut *self.storage)? {
+            // The DAG got there first. Ordering never waits for a fetch, as the next seal may need this node.
+            self.fetch.cancel();
             self.cx.outbox.record(logged.round, &Record::Kept(logged.round, logged.kept));
             if logged.kept != 0 {
                 self.cx.timers.committed(self.cx.now);
@@ -93,7 +92,12 @@ impl Machine {
         {
             self.fetch.aim(seal, self.cx.now);
         }
-        if self.fetch.step(&mut self.cx, &mut *self.storage, newest.map(|seal| seal.head))? {
+        let size = self.storage.frontier().size();
+        let is_reached = self.fetch.step(&mut self.cx, &mut *self.storage, newest.map(|seal| seal.head))?;
+        if self.storage.frontier().size() != size && !self.ledger.is_adrift() {
+            self.ledger.cast_off();
+        }
+        if is_reached {
             // The journal cannot derive what was fetched, so a later seal vote must not rest on it unsynced.
             self.ledger.rebase(&self.cx.charter, &*self.storage, self.cx.now);
             self.checkpoint(wire)?;
@@ -144,13 +148,15 @@ impl Machine {
     }
 
     /// Writes the slot's vertex if this node is its author. It holds back where a second vertex might
-    /// split the vote: when it is being dismissed, or the author before it has written one.
+    /// split the vote: when it is being dismissed, or took over a slot that has one.
     fn write(&mut self, slot: Slot) {
         let (cx, term) = (&mut self.cx, self.dag.term(slot.lane));
         if cx.schedule.author(slot, term) != cx.me
             || self.voter.vote(Stage::Echo, slot).is_some()
             || self.blame.stands_against(slot.lane, term)
-            || term > 0 && self.spread.sighting(slot, term - 1) != Sighting::Nothing
+            || self.voter.opening_term(slot).is_some_and(|earlier| {
+                earlier != term && self.spread.sighting(slot, earlier) != Sighting::Nothing
+            })
         {
             return;
         }
@@ -200,8 +206,9 @@ impl Machine {
         self.spread.repair(cx, (&self.dag, undecided), overdue);
         let is_stalled = cx.now > self.sealed_at + cx.timers.lapsed() * 3;
         self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), (entered, is_stalled));
-        let is_behind = self.ledger.behind_since().is_some() && self.fetch.target().is_none();
+        let is_behind = self.ledger.behind_since().is_some() && !self.ledger.is_adrift();
         let is_stuck = is_behind || cx.is_due(self.sealed_at + cx.timers.pace() + cx.timers.silent());
+        cx.headroom.is_awaited = cx.now > self.sealed_at + cx.timers.late();
         self.prober.step(cx, &self.dag, window, is_stuck);
     }
 
@@ -234,10 +241,10 @@ impl Machine {
     }
 
     /// The log's size, and the rounds that the journal can do without once the log is synced. Rounds
-    /// that the log lacks may go only during a fetch, which ends in a checkpoint. At any other time the
+    /// that the log lacks may go only once a fetch is its one way on, which ends in a checkpoint. At any other time the
     /// node may yet sign a seal that rests on them.
     fn durable_point(&self) -> (u64, Round) {
-        let fetched = self.fetch.target().map_or(0, |_| self.dag.floor());
+        let fetched = if self.ledger.is_adrift() { self.dag.floor() } else { 0 };
         (self.storage.frontier().size(), self.ledger.applied().max(fetched))
     }
 }
