@@ -73,13 +73,14 @@ impl Context {
         self.now + wait
     }
 
-    pub(crate) fn is_live(&self, peer: NodeId) -> bool {
-        crate::trial::is_on("all-nodes") || self.peers.is_in_play(peer, self.now)
+    pub(crate) fn is_in_play(&self, peer: NodeId) -> bool {
+        self.peers.is_in_play(peer, self.now)
     }
 
     /// Whether a peer should relay shards. Authors are spared where there are others, as their links are the fullest.
     pub(crate) fn is_relay(&self, peer: NodeId) -> bool {
-        self.is_live(peer) && !(self.authors.len() * 4 <= self.charter.nodes && self.authors.contains(&peer))
+        self.is_in_play(peer)
+            && !(self.authors.len() * 4 <= self.charter.nodes && self.authors.contains(&peer))
     }
 
     /// A peer to ask for something.

@@ -145,8 +145,8 @@ impl Gather {
     /// Hands a new certificate down to this node's group, if it is one of those that the group counts on.
     pub(crate) fn announce(&self, cx: &mut Context, certificate: &Certificate) {
         let Some(Desk { route, .. }) = self.desks.get(&certificate.statement().topic()) else { return };
-        let group = route.gatherers(route.group_of(cx.me));
-        let group = live(cx, group);
+        let group: Vec<_> =
+            route.gatherers(route.group_of(cx.me)).filter(|&peer| cx.is_in_play(peer)).collect();
         if group.iter().take(SAMPLE).any(|&gatherer| gatherer == cx.me) {
             cx.outbox.send_all(group, &Message::Certificate(certificate.sum().clone()));
         }
@@ -219,7 +219,7 @@ impl Desk {
             return;
         }
         let group = self.route.gatherers(self.route.group_of(cx.me));
-        let members = (group.len(), group.filter(|&member| cx.is_live(member)).count());
+        let members = (group.len(), group.filter(|&member| cx.is_in_play(member)).count());
         let mut kept = Vec::new();
         for (statement, tally) in &mut self.gathering {
             let agrees = self.cast.iter().any(|(cast, _)| cast == statement);
@@ -249,7 +249,7 @@ impl Desk {
         for (statement, tally) in &mut self.collecting {
             if let Some(certificate) = tally.certify(cx, statement) {
                 let sample =
-                    |group| self.route.gatherers(group).filter(|&peer| cx.is_live(peer)).take(SAMPLE);
+                    |group| self.route.gatherers(group).filter(|&peer| cx.is_in_play(peer)).take(SAMPLE);
                 let gatherers: Vec<_> = (0..self.route.groups()).flat_map(sample).collect();
                 cx.outbox.send_all(gatherers, &Message::Certificate(certificate.sum().clone()));
                 finished.push(certificate);
@@ -270,14 +270,8 @@ impl Gathering {
         let share = cx.charter.quorum() as f64 / cx.peers.in_play().max(1) as f64;
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
-            0 => {
-                count >= enough
-                    || cx.is_due(
-                        self.opened_at + cx.timers.retry().mul_f64(crate::trial::value("flush", 0.75)),
-                    )
-            }
-            _ if self.votes.has_grown() => cx
-                .is_due(self.sends.last_at + cx.timers.retry().mul_f64(crate::trial::value("reflush", 0.25))),
+            0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
+            _ if self.votes.has_grown() => cx.is_due(self.sends.last_at + cx.timers.retry() / 4),
             _ => self.sends.is_due(cx),
         }
     }
@@ -295,11 +289,10 @@ impl Sends {
         cx: &mut Context,
         ranking: impl ExactSizeIterator<Item = NodeId> + Clone,
     ) -> Vec<NodeId> {
-        let width = crate::trial::value("sample", SAMPLE as f64) as usize
-            * if self.count < SENDS_NARROW { 1 } else { 2 };
+        let width = if self.count < SENDS_NARROW { SAMPLE } else { 2 * SAMPLE };
         let is_overdue = self.count >= SENDS_STEADY;
         let mut chosen: Vec<_> =
-            ranking.clone().filter(|&peer| is_overdue || cx.is_live(peer)).take(width).collect();
+            ranking.clone().filter(|&peer| is_overdue || cx.is_in_play(peer)).take(width).collect();
         if is_overdue {
             let turn = ranking.clone().cycle().skip(self.count * SAMPLE % ranking.len()).take(SAMPLE);
             let further: Vec<_> = turn.filter(|peer| !chosen.contains(peer)).collect();
@@ -312,15 +305,10 @@ impl Sends {
 
     fn pause(&self, cx: &Context) -> Time {
         match self.count {
-            1 if cx.lossy => cx.timers.retry().mul_f64(crate::trial::value("again", 0.125)),
-            2 if cx.lossy => cx.timers.retry().mul_f64(crate::trial::value("third", 1.0)),
+            1 if cx.lossy => cx.timers.retry() / 8,
             count => {
                 cx.timers.retry() * (count.saturating_sub(SENDS_STEADY) as u32 / 2).clamp(1, BACKOFF_MAX)
             }
         }
     }
-}
-
-fn live(cx: &Context, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
-    nodes.filter(|&node| cx.is_live(node)).collect()
 }

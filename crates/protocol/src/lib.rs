@@ -43,7 +43,6 @@ mod spread;
 mod storage;
 mod tally;
 mod timers;
-mod trial;
 pub mod vertex;
 pub mod vote;
 mod voter;

@@ -74,13 +74,7 @@ impl Schedule {
                 (Arc::new(Layout::new(shuffle(&self.charter, "dismissal", draw))), 0)
             }
         };
-        let groups = if (self.charter.nodes <= ONE_LEVEL_NODES_MAX || crate::trial::is_on("one-level"))
-            && !crate::trial::is_on("two-levels")
-        {
-            1
-        } else {
-            layout.groups
-        };
+        let groups = if self.charter.nodes <= ONE_LEVEL_NODES_MAX { 1 } else { layout.groups };
         Route { layout, groups, turn }
     }
 }
@@ -115,20 +109,16 @@ impl Layout {
 
     /// The groups that get a shard straight from its author. Their porters are its feeders.
     pub fn feeding(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        self.groups_for(slot, index).take(self.feeders())
+        self.groups_for(slot, index).take(FEEDERS)
     }
 
     /// The groups that get a shard from its feeders.
     pub fn fed(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        self.groups_for(slot, index).skip(self.feeders())
-    }
-
-    fn feeders(&self) -> usize {
-        crate::trial::value("feeders", FEEDERS as f64) as usize
+        self.groups_for(slot, index).skip(FEEDERS)
     }
 
     fn groups_for(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        let first = usize::from(index) * self.feeders() + usize::from(slot.lane) * 7;
+        let first = usize::from(index) * FEEDERS + usize::from(slot.lane) * 7;
         (0..self.groups).map(move |step| self.group(first + step, self.groups))
     }
 

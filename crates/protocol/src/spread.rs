@@ -29,6 +29,8 @@ const REPAIR_BYTES_PER_S: u32 = 400_000;
 
 /// Peers asked at once for missing shards.
 const REPAIR_PEERS: usize = 3;
+
+/// If every node lacks a vertex, about this many ask its author too.
 const AUTHOR_ASKERS: usize = 10;
 
 /// Slots under repair at once. The oldest go first, since the log waits for them.
@@ -291,11 +293,7 @@ impl Arrival {
         let (quiet_at, missing) = match assembly {
             Some(held) => {
                 let Some((missing, _)) = held.shortfall() else { return false };
-                (
-                    (held.first_at + retry.mul_f64(crate::trial::value("first-ask", 1.25)))
-                        .max(held.latest_at + retry.mul_f64(crate::trial::value("quiet", 0.5))),
-                    missing,
-                )
+                ((held.first_at + retry * 5 / 4).max(held.latest_at + retry / 2), missing)
             }
             None if is_expected => (Time::ZERO, 4),
             None => return false,
@@ -306,7 +304,7 @@ impl Arrival {
             let digest = assembly.map(|held| held.digest).or(certified);
             let want = Want { slot, digest, count: (missing * 2).div_ceil(3) as u16, held: held.0 };
             let mut peers: Vec<_> = (0..REPAIR_PEERS).map(|_| cx.pick_peer()).collect();
-            // At worst only the author has the shards. About the same few ask it, whatever the valley's size.
+            // At worst only the author has the shards.
             if cx.rng.random_range(0..cx.charter.nodes) < AUTHOR_ASKERS {
                 peers.push(cx.schedule.author(slot, dag.term(slot.lane)));
             }
@@ -350,10 +348,7 @@ fn relay(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: 
                 send(cx, assembly, index, Hop::Port, porters(cx, layout.fed(slot, index), slot, index));
             }
             assembly.pushed.insert(index);
-            // Porters keep their shards for whoever asks. The first few still go out, to announce the vertex.
-            if index < 3 || !crate::trial::is_on("repair-alone") {
-                send(cx, assembly, index, Hop::Push, live_members(cx, group));
-            }
+            send(cx, assembly, index, Hop::Push, live_members(cx, group));
         }
         Hop::Push if porter == from => _ = assembly.pushed.insert(index),
         _ => {}
@@ -365,7 +360,7 @@ fn porters<'a>(cx: &Context, groups: impl Iterator<Item = Group<'a>>, slot: Slot
 }
 
 fn live_members(cx: &Context, group: Group) -> Vec<NodeId> {
-    group.members().filter(|&member| cx.is_live(member)).collect()
+    group.members().filter(|&member| cx.is_in_play(member)).collect()
 }
 
 fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<NodeId>) {

@@ -96,9 +96,6 @@ impl Timers {
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
         self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
-        if crate::trial::is_on("set-timers") {
-            self.round_trip = Time::from_millis(35);
-        }
     }
 
     /// Notes that a round closed. An outage closes none, so it does not lengthen the waits.

@@ -237,8 +237,7 @@ impl Ballot {
 
     /// How long a round's readies wait for the seal that would make them needless.
     fn ready_hold(&self, cx: &Context, sight: Sight, round: Round) -> Time {
-        let is_doubtful = crate::trial::is_on("three-votes")
-            || sight.dag.known_in(sight.foreseen + 1).passed != 0
+        let is_doubtful = sight.dag.known_in(sight.foreseen + 1).passed != 0
             || self.ready.choices.values().any(Option::is_none);
         match (is_doubtful, round <= sight.foreseen) {
             (true, _) => Time::ZERO,
@@ -260,9 +259,7 @@ impl Ballot {
         // An empty slot needs no ready. Leaving it out keeps the statement alike at all nodes.
         let counted =
             (0..cx.charter.lanes).filter(|lane| stage == Stage::Echo || known.empty >> lane & 1 == 0);
-        if !crate::trial::is_on("each-lane")
-            && votes.signed_together_at.is_none()
-            && counted.clone().all(|lane| votes.choices.contains_key(&lane))
+        if votes.signed_together_at.is_none() && counted.clone().all(|lane| votes.choices.contains_key(&lane))
         {
             if !cx.is_due(*votes.complete_at.get_or_insert(cx.now) + hold) {
                 return sets;
@@ -277,9 +274,7 @@ impl Ballot {
             Stage::Echo => waiting_since.min(opened_at + cx.timers.apart()),
             Stage::Ready => votes.signed_together_at.unwrap_or(opened_at + cx.timers.apart()),
         } + cx.timers.retry() * TOGETHER_RETRIES;
-        if !alone.is_empty()
-            && (crate::trial::is_on("each-lane") || votes.signed_alone != 0 || cx.is_due(alone_at))
-        {
+        if !alone.is_empty() && (votes.signed_alone != 0 || cx.is_due(alone_at)) {
             votes.signed_alone |= alone.iter().fold(0, |lanes, (lane, _)| lanes | 1 << **lane);
             sets.extend(alone.into_iter().map(|(&lane, &choice)| vec![(lane, choice)]));
         }

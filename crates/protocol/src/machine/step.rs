@@ -177,8 +177,7 @@ impl Machine {
     /// all that the foreseen rounds before it keep. The seal then stands in for their ready certificates.
     fn vote_for_seals(&mut self) {
         let is_readied = |&round: &Round| {
-            !crate::trial::is_on("three-votes")
-                && self.ledger.kept(round).is_some_and(|kept| self.voter.readied(round) & kept == kept)
+            self.ledger.kept(round).is_some_and(|kept| self.voter.readied(round) & kept == kept)
         };
         let newest =
             (self.ledger.decided() + 1..).take_while(is_readied).last().unwrap_or(self.ledger.decided());
@@ -241,8 +240,8 @@ impl Machine {
     }
 
     /// The log's size, and the rounds that the journal can do without once the log is synced. Rounds
-    /// that the log lacks may go only once a fetch is its one way on, which ends in a checkpoint. At any other time the
-    /// node may yet sign a seal that rests on them.
+    /// that the log lacks may go only once a fetch is its one way on, which ends in a checkpoint. At
+    /// any other time the node may yet sign a seal that rests on them.
     fn durable_point(&self) -> (u64, Round) {
         let fetched = if self.ledger.is_adrift() { self.dag.floor() } else { 0 };
         (self.storage.frontier().size(), self.ledger.applied().max(fetched))
