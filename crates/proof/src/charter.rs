@@ -33,7 +33,7 @@ impl Charter {
 
     /// The pace of a valley that asks for no other. A round costs less in a small one.
     pub fn default_pace_ms(nodes: usize) -> u32 {
-        (100 * nodes.min(625)).isqrt() as u32
+        (100 * nodes.min(400)).isqrt() as u32
     }
 
     /// How many nodes may lie: f.

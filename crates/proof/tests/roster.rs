@@ -30,7 +30,7 @@ fn any_two_quorums_share_a_correct_node_and_the_correct_make_one() {
         assert!(charter.quorum() <= nodes - charter.faults());
     }
     assert_eq!(Charter { nodes: 1000, ..charter }.quorum(), 667);
-    assert_eq!([4, 64, 1000, 4096].map(Charter::default_pace_ms), [20, 80, 250, 250]);
+    assert_eq!([4, 64, 1000, 4096].map(Charter::default_pace_ms), [20, 80, 200, 200]);
 }
 
 #[test]
