@@ -1,0 +1,47 @@
+# What the swarm found
+
+A seed replays exactly only on the commit that it failed on, which is the one before its fix. So each bug has a test
+that is written for it, and fails without the fix. No seed has shown a wrong answer or a lost reading: all of these
+are stalls.
+
+## In the protocol
+
+| Seeds | What was seen | Cause | Fix, and its test |
+|---|---|---|---|
+| 635, 1390, 2615 and others | No seal for 30 s beside a flooding liar | Its requests for history and repair filled correct nodes' uplinks and budgets | See [liars.md](liars.md) |
+| 2633, 3742 | Readings waited 17 s while the log went on | Authors left out what a decoy vertex seemed to carry | See [liars.md](liars.md) |
+| 6903 | 8 nodes on 10 Mbit/s saved nothing for 75 s | An author put a backlog in one vertex, choked its own link and was dismissed. Each successor began afresh and did the same. | Every node halves its largest vertex after a round in which none was certified. `a_backlog_on_thin_links_does_not_choke_one_author_after_another`: stalls of 7 to 12 s fell to 2 s. |
+| 8555 | A bare quorum stalled for 32 s, with no liar | Seals had come to stand in for readies. A node too slow to log the rounds so saw no commit, and doubled its timers while all was well. Later the rest needed its nil votes. | A seal over a certified slot counts as a commit. `a_node_on_a_bad_link_does_not_double_its_timers_while_the_valley_seals`; the seed stalls for 2.5 s. |
+| 15404 | Two near nodes and a far one stalled for 33 s | The far node held its echoes in the good lanes until it gave up on a dead one. By then the near nodes had readied nil, so nothing committed. Doubling could not help, as both waits doubled. | The hold doubles half as often. `a_far_node_signs_its_good_lanes_before_the_near_ones_give_up`; the seed stalls for 2.5 s. |
+
+## In the client
+
+Seed 634 has a sensor with a backlog, whose own node takes readings and gets none logged. Its worst wait was 114 s.
+
+| Cause | Fix, and its test | Worst wait |
+|---|---|---|
+| One late reading raised the suspicion of that node, and the 63 that came with it cleared it again | They count as one. `a_censor_is_found_out_by_a_sensor_that_has_many_readings_in_flight` | 60 s |
+| Only 64 readings were in flight (seed 2361 too) | Four runs, each sent once the last is taken. No test of its own. | 42 s |
+| The mean wait learned the censor's lateness, and a cure in under half of the mean was taken for chance | That bound no longer grows. `a_censor_is_found_out_after_a_slow_spell_too` | 9 s |
+
+We guessed the third cause first, fixed it, saw the same 113,606 ms, and took the guess for wrong. The first had hidden it.
+
+## In the swarm itself
+
+| Seeds | What was wrong | What changed |
+|---|---|---|
+| 36 of the first 200 | An event drew its nodes when all were absent, never fired, and so failed the run | Amid other absences, such an event gets a fixed node |
+| 1156 | A node seemed to answer from an old log after a restart. The answer was from a step that the kill had cut short, dated at the step's would-be end. | A seal is shown only once its step has ended |
+| 2105 | A step of many syncs stayed slow for 30 s after the slow disk was mended | A sync is slow only if it begins under the fault |
+
+For a few minutes the freeze allowed any time in all, as long as something was saved every 30 s: we took slow backlogs for
+an unfair demand. That would have passed seed 634 and its three real bugs. The freeze now has both limits.
+
+## Still slow
+
+These pass, since the freeze allows 30 s, but they are far from the 3 s of a steady valley. About one seed in a hundred
+stalls for 9 s or more after its storm. Most of the worst are of two kinds:
+
+- **Uneven distances in a tiny valley**, such as 1 ms between neighbours and 60 ms end to end. Near nodes set their timers
+  by each other, and split the votes of a far node that the quorum needs, until the timers have doubled.
+- **One lane**, with several dead authors drawn in a row.
