@@ -26,6 +26,10 @@ Seed 634 has a sensor with a backlog, whose own node takes readings and gets non
 
 We guessed the third cause first, fixed it, saw the same 113,606 ms, and took the guess for wrong. The first had hidden it.
 
+That fix was not enough. The bound stayed at half of the first guess, 143 ms in seed 6926, whose valley saves a reading
+in 80. By then a doubtful node got only 10 readings at a time, so the backlog drained at 5 a second. The bound is now the
+valley's pace: `a_censor_is_found_out_in_a_quick_valley_too`.
+
 ## In the swarm itself
 
 | Seeds | What was wrong | What changed |

@@ -113,6 +113,15 @@ fn a_censor_is_found_out_after_a_slow_spell_too() {
 }
 
 #[test]
+fn a_censor_is_found_out_in_a_quick_valley_too() {
+    let mut world = World::paced(1, 25);
+    (world.seal_ms, world.acts[HOME.index()]) = (40..60, Act::Censors);
+    world.report(10, 3_000);
+    let waits = world.waits();
+    assert!(waits[2..].iter().all(|wait| *wait < ms(200)), "{waits:?}");
+}
+
+#[test]
 fn a_new_node_gets_the_whole_unsaved_run() {
     let mut world = World::new(1);
     world.acts[HOME.index()] = Act::Swallows;

@@ -108,7 +108,11 @@ fn inclusion(log: &[Entry], index: usize) -> Inclusion {
 impl World {
     /// 1,000 well nodes that take 450 to 700 ms to seal.
     pub(crate) fn new(seed: u64) -> Self {
-        let charter = Charter { nodes: 1000, pace_ms: 250, ..TEMPLATE.0 };
+        Self::paced(seed, 250)
+    }
+
+    pub(crate) fn paced(seed: u64, pace_ms: u32) -> Self {
+        let charter = Charter { nodes: 1000, pace_ms, ..TEMPLATE.0 };
         Self {
             now: Duration::ZERO,
             acts: vec![Act::Well; charter.nodes],
