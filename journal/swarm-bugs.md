@@ -12,7 +12,7 @@ are stalls.
 | 2633, 3742 | Readings waited 17 s while the log went on | Authors left out what a decoy vertex seemed to carry | See [liars.md](liars.md) |
 | 6903 | 8 nodes on 10 Mbit/s saved nothing for 75 s | An author put a backlog in one vertex, choked its own link and was dismissed. Each successor began afresh and did the same. | Every node halves its largest vertex after a round in which none was certified. `a_backlog_on_thin_links_does_not_choke_one_author_after_another`: stalls of 7 to 12 s fell to 2 s. |
 | 8555 | A bare quorum stalled for 32 s, with no liar | Seals had come to stand in for readies. A node too slow to log the rounds so saw no commit, and doubled its timers while all was well. Later the rest needed its nil votes. | A seal over a certified slot counts as a commit. `a_node_on_a_bad_link_does_not_double_its_timers_while_the_valley_seals`; the seed stalls for 2.5 s. |
-| 15404 | Two near nodes and a far one stalled for 33 s | The far node held its echoes in the good lanes until it gave up on a dead one. By then the near nodes had readied nil, so nothing committed. Doubling could not help, as both waits doubled. | The hold doubles half as often. `a_far_node_signs_its_good_lanes_before_the_near_ones_give_up`; the seed stalls for 2.5 s. |
+| 15404, 5624 | Two near nodes and a far one stalled for 33 s | The far node held its echoes in the good lanes until it gave up on a dead one. By then the near nodes had readied nil, so nothing committed. Doubling could not help, as both waits doubled. | While its timers are doubled, a node does not hold them. Doubling the hold half as often cured 15404 only; doubling the timers after 4 barren rounds, not 7, did not help. `a_far_node_signs_its_good_lanes_before_the_near_ones_give_up` |
 
 ## In the client
 

@@ -68,13 +68,13 @@ impl Timers {
 
     /// From a round's start until a node gives up on an author that it has not heard from.
     pub(crate) fn silent(&self) -> Time {
-        self.undoubled() * (1 << self.doublings)
+        (Time::from_millis(80) + self.pace / 4 + self.round_trip * 9 / 2) * (1 << self.doublings)
     }
 
-    /// Until it stops holding back its votes in the other lanes for one that it cannot decide. This
-    /// doubles half as often, or a far node would always let go of them after near nodes have given up.
+    /// Until it stops holding back its votes in the other lanes for one that it cannot decide. Once nothing
+    /// commits it does not hold them, or a far node would always sign after near nodes have given up.
     pub(crate) fn apart(&self) -> Time {
-        self.undoubled() * (1 << (self.doublings / 2))
+        if self.doublings == 0 { self.silent() } else { Time::ZERO }
     }
 
     /// Until it gives up on a vertex that has begun to arrive.
@@ -113,9 +113,5 @@ impl Timers {
         if self.doublings > 0 && now >= self.doubled_at + CALM_FOR {
             (self.doublings, self.doubled_at) = (self.doublings - 1, now);
         }
-    }
-
-    fn undoubled(&self) -> Time {
-        Time::from_millis(80) + self.pace / 4 + self.round_trip * 9 / 2
     }
 }
