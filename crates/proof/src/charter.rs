@@ -20,8 +20,6 @@ pub struct Charter {
 }
 
 impl Charter {
-    /// The lanes of a valley that asks for no other number.
-    pub const DEFAULT_LANES: u8 = 3;
     /// The most lanes that a round may have.
     pub const LANES_MAX: u8 = 16;
     /// The fewest nodes that can bear one liar.
@@ -30,6 +28,11 @@ impl Charter {
     pub const NODES_MAX: usize = 4096;
     /// The most sensors. Every node keeps each one's key and last number in memory.
     pub const SENSORS_MAX: usize = 1 << 20;
+
+    /// The lanes of a valley that asks for no other. More spread the authors' load, and cost more parity.
+    pub fn default_lanes(nodes: usize) -> u8 {
+        (nodes / 4).clamp(3, 5) as u8
+    }
 
     /// The pace of a valley that asks for no other. A round costs less in a small one.
     pub fn default_pace_ms(nodes: usize) -> u32 {

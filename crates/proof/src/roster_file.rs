@@ -64,7 +64,14 @@ impl RosterFile {
     /// A first edition, with the default lanes and pace.
     pub fn new(name: &str, nodes: Vec<NodeRecord>, sensors: Vec<SensorRecord>) -> Self {
         let pace_ms = Charter::default_pace_ms(nodes.len());
-        Self { name: name.into(), epoch: 1, lanes: Charter::DEFAULT_LANES, pace_ms, nodes, sensors }
+        Self {
+            name: name.into(),
+            epoch: 1,
+            lanes: Charter::default_lanes(nodes.len()),
+            pace_ms,
+            nodes,
+            sensors,
+        }
     }
 
     /// Reads the TOML, and checks nothing more.

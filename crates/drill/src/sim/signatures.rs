@@ -52,7 +52,7 @@ impl Signatures {
             epoch: 0,
             nodes: scenario.nodes,
             sensors: scenario.load.sensors,
-            lanes: scenario.lanes.unwrap_or(Charter::DEFAULT_LANES),
+            lanes: scenario.lanes.unwrap_or(Charter::default_lanes(scenario.nodes)),
             pace_ms: scenario.pace_ms.unwrap_or(Charter::default_pace_ms(scenario.nodes)),
         };
         let public = StandIn::new(charter);
