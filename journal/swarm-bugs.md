@@ -49,3 +49,10 @@ stalls for 9 s or more after its storm. Most of the worst are of two kinds:
 - **Uneven distances in a tiny valley**, such as 1 ms between neighbours and 60 ms end to end. Near nodes set their timers
   by each other, and split the votes of a far node that the quorum needs, until the timers have doubled.
 - **One lane**, with several dead authors drawn in a row.
+
+## Runs
+
+| Commit | Seeds | Failed | Longest stall | Processor time a seed |
+|---|---|---|---|---|
+| `988498e` | 0 to 12,630 | 1, seed 6926 | 28 s | 0.28 s |
+| `9ac2228` | 20,000 to 27,850 | none | 16 s | 0.31 s |
