@@ -57,8 +57,36 @@ requests from 2.24 to 2.53 for each reading.
 `valley.toml` cut to 16 nodes and 40 s, with four killed at 15 s and all 4,000 sensors, in one run on a busy machine: the p99 was 497 ms to a
 verified receipt, and 472 ms to the reading being in a watched node's log. So failing over, lost answers and verifying added about 25 ms.
 
+## The tail under liars
+
+A sensor added one node for each overdue timer, and each was a liar with odds of a third. We first took that for the whole
+tail, and added three at a step. The scripted p99.9 fell from 4.1 to 2.9 s, yet one simulated run got worse: its longest wait
+went from 4.2 to 8.9 s. A trace showed a sensor that stayed with its censor through three cures. A receipt that came
+168 ms after a second node got the reading was thought too soon to be that node's doing, since the bound was half of a first guess
+made for slower seals. So the sensor learned the censor's lateness as normal, and its timer grew to the cap.
+
+The bound is now one pace; the swarm led to the same fix. A fifth of the first guess did as well in the simulator, but where seals
+are slow it saw cures that were none, and broke the scripted test's limit of 2.5 requests a reading with 2.59.
+
+Three nodes are added only in the first two steps, with at most ten readings waiting, and not the first time that a node which
+served well is late. Those are the cases in which a liar is likelier than a slow valley.
+
+`bare-quorum.toml` in the simulator, cut to 40 nodes, 400 sensors and 45 s; the range over seeds 1 to 4, in ms, before and after both changes:
+
+| The f liars | p99 before | after | p99.9 before | after | Longest before | after |
+|---|--:|--:|--:|--:|--:|--:|
+| every act | 1,114 to 1,363 | 725 to 1,053 | 2,000 to 2,206 | 1,270 to 1,595 | 4,083 | 2,310 |
+| all `withhold` | 1,182 to 1,555 | 793 to 1,203 | 2,401 to 4,466 | 1,212 to 1,916 | 7,951 | 5,232 |
+| all `censor` | 1,310 to 1,994 | 687 to 703 | 3,516 to 4,078 | 845 to 936 | 7,199 | 3,595 |
+
+It brings no storm. Simulated, the p99 of `backlog.toml` went from 8,267 to 7,984 ms and that of `last-quorum.toml` from 432 to 442,
+with 2% more offers between nodes. In the scripted lying world the p99 went from 1,990 to 1,880 ms and the p99.9 from 4.1 to 3.0 s, for
+2.47 requests a reading in place of 2.22.
+
+**Tried and dropped,** with the scripted p99.9: two nodes a step (3.1 s), four even steps of one node (4.1 s), and five or more
+nodes in use at once (2.9 to 3.3 s), which broke the limit on requests in an outage.
+
 ## What is left
 
-With liars the p99.9 is 4.1 s: a sensor that draws several liars in a row pays an overdue timer for each. Asking more nodes at once would
-shorten that, and would also multiply the load just when a slow valley can least bear it. A liar that delays each receipt by just under the
-timer, which is 1.8 s at most, keeps its sensors.
+A censor costs its sensors two overdue timers, and so does each censor that they move to. A liar that delays each receipt by just
+under the timer, which is 1.8 s at most, keeps its sensors.

@@ -25,6 +25,8 @@ pub(super) struct Choice {
     vacant_until: Option<Duration>,
     /// That the current node takes entries and drops them.
     suspicion: u32,
+    /// The node that was relied on and gave the last receipt, unless another had to cure a delay.
+    proven: Option<NodeId>,
     probe_at: Duration,
     probes: u32,
     /// The home node seemed to censor, so its receipts do not win the sensor back before this.
@@ -43,6 +45,7 @@ impl Choice {
             failures: 0,
             vacant_until: None,
             suspicion: 0,
+            proven: None,
             probe_at: Duration::ZERO,
             probes: 0,
             barred_until: Duration::ZERO,
@@ -57,6 +60,11 @@ impl Choice {
 
     pub(super) fn current(&self) -> NodeId {
         self.current
+    }
+
+    /// Whether the current node got the last entry saved by itself.
+    pub(super) fn is_trusted(&self) -> bool {
+        self.proven == Some(self.current)
     }
 
     pub(super) fn vacant_until(&self) -> Option<Duration> {
@@ -103,6 +111,7 @@ impl Choice {
     pub(super) fn served(&mut self, now: Duration, node: NodeId, cure: Option<NodeId>) {
         (self.failures, self.vacant_until) = (0, None);
         self.tried.clear();
+        self.proven = (cure.is_none() && node == self.current).then_some(node);
         let censors = cure.is_some() && self.suspicion > 0;
         self.suspicion = if cure.is_some() { SUSPICION_STEP } else { self.suspicion.saturating_sub(1) };
         if censors && self.current == self.home {

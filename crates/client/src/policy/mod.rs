@@ -32,8 +32,8 @@ pub const UNSAVED_MAX: usize = 65_536;
 /// The most entries on their way through one node. A backlog drains by this many for each wait for a receipt.
 const IN_FLIGHT_MAX: usize = 4 * RUN_ENTRIES_MAX;
 /// The most nodes in use at once. A further one replaces the oldest but the sensor's own.
-const ROUTES_MAX: usize = 3;
-/// Nodes added for an overdue receipt before the sensor supposes that there is no quorum, and slows down.
+const ROUTES_MAX: usize = 4;
+/// Steps taken for an overdue receipt before the sensor supposes that there is no quorum, and slows down.
 const EVEN_STEPS: u32 = 2;
 /// Silent nodes in a row before the sensor supposes that its own link is down, and slows down.
 const SILENCES_EAGER: u32 = 5;
@@ -134,7 +134,7 @@ pub struct Submitter {
     round_trip: Estimate,
     /// From handing an entry to a node until its receipt.
     latency: Estimate,
-    /// When the last node was added for an overdue receipt, and how many such steps were taken in a row.
+    /// When nodes were last added for an overdue receipt, and how many such steps were taken in a row.
     hedged: (Duration, u32),
     /// Nodes that have gone silent since any node last gave a sign of life, even a refused connection.
     silences: u32,
@@ -284,12 +284,23 @@ impl Submitter {
         if self.overdue_at().is_some_and(|overdue| overdue <= now) {
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
             self.hedged = (now + self.choice.jitter(self.latency.limit()) / 8, self.hedged.1 + 1);
-            self.add_node();
+            (0..self.step_width()).for_each(|_| self.add_node());
         }
         let calm = self.trouble.is_none() && self.routes.len() == 1;
         if calm && self.route(self.choice.home()).is_none() && self.choice.take_probe(now) {
             self.routes.push(Route::probe(self.choice.home()));
         }
+    }
+
+    /// How many nodes to add for an overdue receipt. One is a liar with odds of a third, and three all are
+    /// once in 27. But a slow valley needs no more copies, and that is the likelier cause when a node that
+    /// has served well is late for the first time, when entries pile up, and when the even steps are over.
+    fn step_width(&self) -> usize {
+        let steps = self.hedged.1;
+        let slow_valley = (steps == 1 && self.choice.is_trusted())
+            || self.unsaved.len() > TRIAL_ENTRIES_MAX
+            || steps > EVEN_STEPS;
+        if slow_valley { 1 } else { ROUTES_MAX - 1 }
     }
 
     fn add_node(&mut self) {

@@ -2,6 +2,7 @@
 
 mod world;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -95,6 +96,16 @@ fn a_censor_is_found_out_by_a_sensor_that_has_many_readings_in_flight() {
         world.pass(3_000);
         let waits = world.waits();
         assert!(waits[60..].iter().all(|wait| *wait < ms(770)), "{seed}: {waits:?}");
+    }
+}
+
+#[test]
+fn three_more_nodes_are_tried_at_once_unless_home_has_served_well() {
+    for (mut world, others) in [(World::new(1), 3), (settled_in(1), 1)] {
+        world.acts[HOME.index()] = Act::Swallows;
+        world.report(1, 2_000);
+        let asked: BTreeSet<_> = world.sent.iter().map(|(_, request)| request.to).collect();
+        assert_eq!(asked.len(), 1 + others);
     }
 }
 
