@@ -33,3 +33,7 @@ second 165 readings piled up, to over 120,000, though the nodes' own waits staye
 one process for 4,000 sensors was getting under one core, and spent it mostly on allocation and hex. The pile was gone
 by second 570. Every reading was saved and the returning nodes were level in 24 s, but the run failed with a p99 of 163 s.
 Whether the starved client alone explains it has not been shown.
+
+On a quieter machine that process is no limit. In a drill of 31 nodes at 2,000 readings a second it took 1.1 cores, and its busiest
+thread, the checker, 0.16. While a backlog drained it took 2.2, spread evenly over its threads, of which about a fifth went on
+allocation and a tenth on hex. That run of `backlog.toml` saved its p99 in 14.0 s, and still failed: a watched node served it in 15.7 s.

@@ -270,6 +270,10 @@ impl Serialize for Entry {
 
 impl<'de> Deserialize<'de> for Entry {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::parse(&hex::deserialize::<D, Vec<u8>>(deserializer)?).map_err(serde::de::Error::custom)
+        // `hex::deserialize` would grow its vector a byte at a time, and every receipt holds an entry.
+        let digits: String = Deserialize::deserialize(deserializer)?;
+        let mut bytes = vec![0; digits.len() / 2];
+        hex::decode_to_slice(digits, &mut bytes).map_err(serde::de::Error::custom)?;
+        Self::parse(&bytes).map_err(serde::de::Error::custom)
     }
 }
