@@ -86,6 +86,21 @@ a head that is decided and sealed in one step was never seen as decided. All 500
 The first is now in `mutants/order.toml`. The last three act only when a certified slot is passed or nearly so, which the
 swarm seldom brings about. The last one only wastes a guess: a node must still have readied what it votes for.
 
+## Two more tests that were changed
+
+Someone who wrote neither change checked both.
+
+**The script in which every author has failed once** (`authors.rs`). It dismissed each node in turn, and then expected an echo
+for the first author's vertex. Once an author wrote into a round that was still young, the scripted node took that slot in its own
+term, and a node must not echo twice in a slot. So the old script was wrong, and the change, which leaves out the dismissal that puts the
+node in office, was justified. It still dismisses the author in question. But it no longer took the node through its own term, so
+a second script now does, and expects the echo one round later. The planted grudge fails both.
+
+**The bad nights on real processes** (`bad_nights.rs`), moved to the harness of the program's other tests. Its history shows no
+failure behind the move, and the faults, the junk's seed and the assertions were kept. Some got stricter: 90 s of patience for 120, a clean exit on SIGTERM,
+and only INFO in a quiet log. The full disk strikes node 0 and not node 1. Two checks were lost, and are back: the test verifies each
+receipt itself, and all four nodes are healthy, not just serving, before a fault.
+
 ## The AVX-512 signature code
 
 We found no way to make `crates/proof/src/ed25519/wide` accept a bad signature.

@@ -23,6 +23,21 @@ fn an_author_that_once_failed_is_echoed_in_its_next_term() {
     assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digest)));
 }
 
+/// The same with no dismissal left out, so the node has been in office itself, and has written a slot.
+#[test]
+fn an_author_that_once_failed_is_echoed_after_the_nodes_own_term() {
+    let mut node = Puppet::serving(JOINED);
+    let full_circle = CHARTER.nodes as Term;
+    (0..full_circle).for_each(|term| node.certify(Statement::Dismiss { lane: 0, term }));
+    assert!(node.said.iter().any(|(_, message)| matches!(message, Message::Shard(..))));
+    node.seal_round(NEXT, &[], &[]);
+    let round = NEXT + 1;
+    node.wait_ms(CHARTER.pace_ms.into());
+    let digest = node.propose((slot(round, 0), full_circle), Puppet::body(round, &[]));
+    node.propose((slot(round, 1), 0), Puppet::body(round, &[]));
+    assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(Some(digest)));
+}
+
 /// With three strikes, each liar on the rota would hold up three rounds in place of one.
 #[test]
 fn one_failed_slot_is_enough_for_a_dismissal() {

@@ -7,9 +7,16 @@ use tidewatch_proof::{Entry, Payload};
 
 use crate::harness::{Program, Site};
 
+/// Each night begins well, so that whatever a node complains of later is due to the fault.
+fn healthy_site() -> Site {
+    let site = Site::start();
+    (0..4).for_each(|node| _ = site.wait_for_status(node, |status| status.condition == Condition::Healthy));
+    site
+}
+
 #[test]
 fn without_a_quorum_nothing_is_saved_and_the_node_says_so() {
-    let mut site = Site::start();
+    let mut site = healthy_site();
     let mut saved = vec![site.submit(0, "level=1")];
     site.nodes[3] = None;
     saved.push(site.submit(0, "level=2"));
@@ -31,7 +38,7 @@ fn without_a_quorum_nothing_is_saved_and_the_node_says_so() {
 
 #[test]
 fn junk_and_forgeries_are_counted_and_leave_no_mark() {
-    let mut site = Site::start();
+    let mut site = healthy_site();
     let first = site.submit(0, "level=1");
 
     let (socket, mut rng) = (UdpSocket::bind("127.0.0.1:0").unwrap(), StdRng::seed_from_u64(1));
@@ -57,7 +64,7 @@ fn junk_and_forgeries_are_counted_and_leave_no_mark() {
 
 #[test]
 fn a_node_that_cannot_write_stops_and_returns_once_it_can() {
-    let mut site = Site::start();
+    let mut site = healthy_site();
     let mut saved = vec![site.submit(0, "level=1")];
     site.node(0).stop();
 
@@ -74,7 +81,7 @@ fn a_node_that_cannot_write_stops_and_returns_once_it_can() {
 
 #[test]
 fn too_many_lost_journals_stop_the_valley_until_an_operator_trusts_one() {
-    let mut site = Site::start();
+    let mut site = healthy_site();
     let mut saved = vec![site.submit(0, "level=1")];
     site.wait_for_logs(&saved);
     for node in [2, 3] {

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewatch_node::{Layout, NodeStatus, free_addresses};
-use tidewatch_proof::{NodeId, Valley};
+use tidewatch_proof::{NodeId, Receipt, Roster, Valley};
 
 /// Long enough for any machine: it only keeps a failing test from hanging.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
@@ -163,9 +163,12 @@ impl Site {
         String::from_utf8_lossy(&output.stderr).into()
     }
 
-    /// Gets a reading saved, and returns its receipt.
+    /// Gets a reading saved, and returns its receipt, checked here too.
     pub(crate) fn submit(&self, sensor: u32, values: &str) -> Value {
         let receipt = self.run(&format!("submit --timeout 90s --key sensors/{sensor}.key {values}"), "");
+        let typed: Receipt = serde_json::from_str(&receipt).expect("a receipt");
+        let roster = Roster::load(&self.path("roster.toml")).expect("a sound roster");
+        typed.verify(&roster).expect("the receipt verifies");
         serde_json::from_str(&receipt).expect("a receipt is JSON")
     }
 
