@@ -9,6 +9,7 @@ mod charter;
 mod ed25519;
 mod entry;
 mod error;
+pub mod hex_list;
 mod ids;
 mod keys;
 mod measurement;
@@ -29,6 +30,6 @@ pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret
 pub use measurement::{Kind, Measurement};
 pub use roster::Roster;
 pub use roster_file::{NodeRecord, RosterFile, SensorRecord};
-pub use seal::{Head, Receipt, Seal, hex_list};
+pub use seal::{Head, Receipt, Seal};
 pub use signers::Signers;
 pub use valley::Valley;

@@ -54,11 +54,6 @@ impl Signers {
         self.0.len() == nodes.div_ceil(8) && self.0.get(nodes / 8).is_none_or(|last| last >> (nodes % 8) == 0)
     }
 
-    /// Whether no node is in both.
-    pub fn is_disjoint(&self, other: &Self) -> bool {
-        self.0.iter().zip(&other.0).all(|(ours, theirs)| ours & theirs == 0)
-    }
-
     /// Adds all the nodes of a set from the same valley.
     pub fn union_with(&mut self, other: &Self) {
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);

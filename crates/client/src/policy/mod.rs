@@ -10,6 +10,7 @@
 //! A node that fails is dropped. In the other two cases it may only be slow, so it keeps its place
 //! beside the new one until a receipt shows which of them works.
 
+mod action;
 mod choice;
 mod estimate;
 mod judge;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use tidewatch_proof::{Charter, Entry, NodeId, Receipt};
 
+pub use self::action::{Action, Full, Refused, Request, RequestId, Trouble};
 use self::choice::Choice;
 use self::estimate::Estimate;
 use self::judge::Verdict;
@@ -44,81 +46,6 @@ const WAIT: Duration = Duration::from_secs(10);
 /// How long a request stays open once it is needless. Most end by themselves, which is cheaper than
 /// cancelling, and a late receipt still shows that its node is well.
 const LINGER: Duration = Duration::from_secs(1);
-
-/// Names a request, among those of one submitter.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestId(pub u64);
-
-/// Entries to hand to a node.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Request {
-    /// What its answers must be reported under.
-    pub id: RequestId,
-    /// The node.
-    pub to: NodeId,
-    /// The entries, in the sensor's order.
-    pub entries: Vec<Entry>,
-    /// How long the node should wait for their seal.
-    pub wait: Duration,
-}
-
-/// What a submitter wants done.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Action {
-    /// Send this, and report each answer and the end.
-    Send(Request),
-    /// No more answers to this request are wanted.
-    Cancel(RequestId),
-    /// An entry's fate is known for good.
-    Settled {
-        /// The entry as it was pushed.
-        entry: Entry,
-        /// Its verified receipt, or why it will never have one.
-        result: Result<Receipt, Refused>,
-    },
-}
-
-/// Why an entry has no receipt. None of these rests on a node's word.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Refused {
-    /// The log holds another payload for the number, or a gap over it, as this receipt proves.
-    #[error("the log holds something else for this number, at index {}", .0.index)]
-    NumberTaken(Box<Receipt>),
-    /// The client's own check of the signature failed.
-    #[error("the entry is not signed with the key that the roster has for its sensor")]
-    Invalid,
-    /// The client did not take it.
-    #[error(transparent)]
-    Full(#[from] Full),
-    /// The client stopped first. The entry may still be saved.
-    #[error("the client stopped before it had a receipt")]
-    Stopped,
-}
-
-/// The submitter holds [`UNSAVED_MAX`] entries already.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("too many entries are waiting for their receipts")]
-pub struct Full;
-
-/// The last thing that held the sensor up, for people.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum Trouble {
-    /// The connection was refused or broke.
-    #[error("node {0} cannot be reached")]
-    Unreachable(NodeId),
-    /// Requests get no answer.
-    #[error("node {0} does not answer")]
-    Silent(NodeId),
-    /// The node took the entries, and no receipt has come.
-    #[error("node {0} has taken the entries, but the receipt is overdue")]
-    Overdue(NodeId),
-    /// The node refused for now.
-    #[error("node {0} says that {1}")]
-    Deferred(NodeId, Reason),
-    /// The node said something that is provably false.
-    #[error("node {0} gave an answer that does not verify")]
-    Lied(NodeId),
-}
 
 /// Gets one sensor's entries saved.
 ///
