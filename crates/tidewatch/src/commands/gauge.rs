@@ -27,7 +27,7 @@ pub(crate) struct Args {
     /// What the cells of CSV hold, unless a header says: kinds, `time`, or `-` to ignore one
     #[arg(long, value_name = "HEADER", default_value = "level", allow_hyphen_values = true)]
     columns: Columns,
-    /// Take values from this broker: mqtt://[user:password@]host[:port]
+    /// Take values from this broker: `mqtt://[user:password@]host[:port]`
     #[arg(
         long,
         value_name = "BROKER",

@@ -1,6 +1,6 @@
 //! One node of a drill: the ordinary runtime, with the shim for its socket and a disk that can fail.
 //!
-//! It takes lines of JSON from the drill that started it: a [`Part`], then a [`Situation`] at each
+//! It takes lines of JSON from the drill that started it: a `Part`, then a `Situation` at each
 //! change. It answers with a [`Beat`] a few times a second, and dies when the drill does.
 
 mod disk;
