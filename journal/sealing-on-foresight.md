@@ -19,7 +19,7 @@ We built the third. The argument is in [the specification](../docs/protocol.md#f
 ## Numbers
 
 `tidewatch sim`, 1,000 nodes, the first 24 s of `valley.toml` with the kill at 4 s. The loser is commit `2ffc8dc` with
-`TIDEWATCH_TRIAL=three-votes`; these runs were made at `5d185a5`, where the switch first appears.
+`TIDEWATCH_TRIAL=three-votes`; these runs were made at `d8c9032`, where the switch first appears.
 
 | | p50 ms | p99 ms | Packets/s | CPU ms/s, modelled |
 |---|--:|--:|--:|--:|

@@ -13,8 +13,8 @@ All figures are from `tidewatch sim`. The later rows use a shorter copy, with th
 | Change | What showed it | p99 after |
 |---|---|---|
 | None | | never saved |
-| Ration repeated offers; cap the replies (`ce5ab06`) | Offers were 305 kB/s a node, all aimed at three authors, whose replies filled their own links | 16 to 56 s |
-| Spare authors the relaying; share out a common backlog; shrink vertices by a fixed time (`ed4adf6`) | A trace of every vertex: a third of the entries were carried twice, and authors' round trips doubled | 1.8 to 4.4 s |
+| Ration repeated offers; cap the replies (`3384c8c`) | Offers were 305 kB/s a node, all aimed at three authors, whose replies filled their own links | 16 to 56 s |
+| Spare authors the relaying; share out a common backlog; shrink vertices by a fixed time (`701693d`) | A trace of every vertex: a third of the entries were carried twice, and authors' round trips doubled | 1.8 to 4.4 s |
 | Notice dead relays in 8 certificates, not 3 s | The yield stayed at 0.87 for seconds after the kill | 2.2 to 5.3 s |
 | Serve history from a slow start | The worst waits had moved to the moment of the *return* | 1.2 to 2.2 s |
 | Five lanes, not three | See [lanes-and-samples.md](lanes-and-samples.md) | 3.5 → 1.8 s, on a 60 s copy |
