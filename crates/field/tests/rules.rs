@@ -15,8 +15,11 @@ struct Log {
 }
 
 fn valley() -> Valley {
-    let rename = |file: &mut tidewatch_proof::RosterFile| file.sensors[4].name = "Mill, \"upper\"".into();
-    Valley::with([1; 32], 4, 8, rename).expect("a sound valley")
+    // The pace is part of the network's id, which the stored alerts show, so it must not follow the default.
+    let adjust = |file: &mut tidewatch_proof::RosterFile| {
+        (file.sensors[4].name, file.pace_ms) = ("Mill, \"upper\"".into(), 39);
+    };
+    Valley::with([1; 32], 4, 8, adjust).expect("a sound valley")
 }
 
 fn one_rule(keys: &str) -> String {
