@@ -37,3 +37,5 @@ Whether the starved client alone explains it has not been shown.
 On a quieter machine that process is no limit. In a drill of 31 nodes at 2,000 readings a second it took 1.1 cores, and its busiest
 thread, the checker, 0.16. While a backlog drained it took 2.2, spread evenly over its threads, of which about a fifth went on
 allocation and a tenth on hex. That run of `backlog.toml` saved its p99 in 14.0 s, and still failed: a watched node served it in 15.7 s.
+After the changes to [the sending policy](sending-policy.md#the-tail-under-liars), one run passed, with 14.1 s and 12.4 s. The two runs differ by
+no more than this machine's noise might, so the scenario is at its limit here.
