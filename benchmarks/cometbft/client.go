@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -20,7 +21,17 @@ const (
 )
 
 // The one client of both systems: CometBFT's validators answer the same two requests as Tidewatch.
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
+var client = &http.Client{}
+
+// shareConnections keeps some file descriptors for the measuring, since each waiting reading holds one.
+// A reading that finds none free queues in the client, with its clock running.
+func shareConnections(nodes int) error {
+	var files syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	each := max(1, int(min(files.Cur, 1<<20))*9/10/nodes-1)
+	client.Transport = &http.Transport{MaxConnsPerHost: each, MaxIdleConnsPerHost: each}
+	return err
+}
 
 type status struct {
 	Serving bool `json:"serving"`

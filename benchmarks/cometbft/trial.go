@@ -41,7 +41,7 @@ func runTrial(ctx context.Context, o options, t trial, made valley) (result, err
 	default:
 		err = errors.New("no such system")
 	}
-	if err = errors.Join(err, setLoss(0)); err != nil {
+	if err = errors.Join(err, setLoss(0), shareConnections(t.Nodes)); err != nil {
 		return result{}, err
 	}
 
