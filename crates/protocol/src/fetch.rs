@@ -22,9 +22,8 @@ const PIECES_IN_FLIGHT_MAX: usize = 40;
 /// The pace of catching up. With the live load it fills a link of 50 Mbit/s.
 const FETCH_BYTES_PER_S: f64 = 5.6e6;
 
-/// What one node serves to all who are catching up; more where there are few to share the work.
-const SERVE_BYTES_PER_S: u32 = 1_250_000;
-const SERVE_VALLEY_BYTES_PER_S: u32 = 7_500_000;
+/// The most that one node serves to all who are catching up, when its link has the headroom.
+const SERVE_BYTES_PER_S: u32 = 2_500_000;
 
 /// The least charge for a request, since even one fragment costs reading its piece.
 const REQUEST_BYTES_MIN: usize = 4096;
@@ -81,7 +80,7 @@ impl Fetch {
             entry_bytes: 100.0,
             proven: VecDeque::new(),
             dropped: BTreeMap::new(),
-            serving: Budget::new(nodes, SERVE_BYTES_PER_S.max(SERVE_VALLEY_BYTES_PER_S / (nodes as u32 - 1))),
+            serving: Budget::new(nodes, SERVE_BYTES_PER_S),
         }
     }
 

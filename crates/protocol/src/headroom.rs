@@ -10,8 +10,8 @@ use crate::Time;
 /// The round trips that must all be long. A late liar or a far peer seldom makes so many in a row.
 const SAMPLES: usize = 3;
 
-/// A round trip is long beyond one and a half times the usual, plus this.
-const QUEUE_MAX: Time = Time::from_millis(25);
+/// A round trip is long beyond one and a quarter times the usual, plus this.
+const QUEUE_MAX: Time = Time::from_millis(50);
 
 /// The least time between two changes. A stuck node probes in haste, which must not hasten them.
 const PAUSE: Time = Time::from_millis(150);
@@ -19,9 +19,10 @@ const PAUSE: Time = Time::from_millis(150);
 /// The usual round trip falls at once, and rises by this part of the difference at each change.
 const RISE_DIVISOR: u32 = 128;
 
-const SHARE_MIN: f64 = 1.0 / 32.0;
-const SHARE_FIRST: f64 = 0.25;
+const SHARE_MIN: f64 = 1.0 / 64.0;
+const SHARE_FIRST: f64 = 0.125;
 const SHARE_GROWTH: f64 = 1.07;
+const SHARE_DECAY: f64 = 0.98;
 
 pub(crate) struct Headroom {
     latest: [Time; SAMPLES],
@@ -39,7 +40,7 @@ impl Headroom {
     /// In a small valley each node must serve more, or a laggard would never gain on the live load.
     pub(crate) fn new(nodes: usize) -> Self {
         Self {
-            share_min: SHARE_MIN.max(1.0 / nodes as f64),
+            share_min: SHARE_MIN.max(0.5 / nodes as f64),
             latest: [Time::MAX; SAMPLES],
             usual: Time::MAX,
             share: SHARE_FIRST,
@@ -59,11 +60,11 @@ impl Headroom {
         let quickest = self.latest.into_iter().fold(round_trip, Time::min);
         self.usual = quickest.min(self.usual + quickest.saturating_sub(self.usual) / RISE_DIVISOR);
         let is_used = std::mem::take(&mut self.is_used);
-        let change = match quickest > self.usual * 3 / 2 + QUEUE_MAX {
+        let change = match quickest > self.usual * 5 / 4 + QUEUE_MAX {
             true => 0.5,
             false if is_used && self.is_awaited => 2.0,
             false if is_used || self.share < SHARE_FIRST => SHARE_GROWTH,
-            false => 1.0 / SHARE_GROWTH,
+            false => SHARE_DECAY,
         };
         self.share = (self.share * change).clamp(self.share_min, 1.0);
     }
@@ -90,9 +91,9 @@ mod tests {
             }
             headroom.price(100)
         };
-        assert_eq!(price_after(&[], 0), 400);
-        assert_eq!(price_after(&[20, 50, 3000], 10), 100);
-        assert_eq!(price_after(&[250], 10), 3200);
+        assert_eq!(price_after(&[], 0), 800);
+        assert_eq!(price_after(&[20, 50, 3000], 12), 100);
+        assert_eq!(price_after(&[250], 12), 6400);
         assert_eq!(price_after(&[30], 150), 100);
     }
 }
