@@ -61,6 +61,11 @@ Flushing twins on a common beat forked 5 of 8 seeds at 4 nodes and 3 of 8 at 7. 
 in 12 of 12 runs and `twin` in 9 of 10, where the tenth ran out of time. Holding seals and twins' votes is only of use when the
 correct nodes are no quorum, so with f liars or fewer they do neither.
 
+After a change to the protocol's timing, the test's own seed no longer forked with twins. The two correct nodes voted for different
+logs for half a minute, but no seal came of it; our reading of the trace is that neither had the log of its side's copies. Holding
+slots for 2 s mended that seed and broke another, 19 forks in 20 runs either way, so it was luck and we dropped it. Now twins in step
+also sign whatever head a correct node votes for. That forked 30 of 30 runs, and the test is as it was.
+
 ## What the checks cost
 
 The model check first looked like 195 million runs of the rule. Choosing a vertex's edges only when the rule reads them

@@ -10,6 +10,7 @@ use tidewatch_proof::{Entry, NodeId};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vertex::SignedHeader;
+use tidewatch_protocol::vote::Statement;
 use tidewatch_protocol::{Engine, Machine, Phase, Recovered, Refusal, Rejected, Setup, Status, Time, Wire};
 use tidewatch_store::{MemoryDisk, Store};
 
@@ -81,6 +82,16 @@ impl Twin {
         outcome
     }
 
+    /// Signs whatever head a correct node has voted for. A side may take one slot from its own copies and
+    /// the next from the others, and then no copy has its log, so the fork would never be sealed.
+    fn second_seal(&mut self, now: Time, voter: NodeId, message: &Message) {
+        if let Message::Vote(statement @ Statement::Seal(_), _) = message {
+            let signature = self.setup.keys.sign_vote(&statement.message(&self.setup.charter));
+            let vote = Message::Vote(statement.clone(), signature).encode();
+            self.held.push((now + self.band.head_start(self.setup.me, voter), voter, vote));
+        }
+    }
+
     /// Both copies hear the shards of authors that are not twins, or one would lag in every round.
     fn is_common(&self, message: &Message) -> bool {
         let Message::Shard(_, SignedHeader { header, .. }, _) = message else { return false };
@@ -108,6 +119,7 @@ impl Engine for Twin {
         let messages = Message::decode_all(payload)?.into_iter();
         for (from, message) in Vec::from_iter(messages.flat_map(|message| lockstep.pass(now, from, message)))
         {
+            self.second_seal(now, from, &message);
             _ = self.deliver(now, from, &message.encode());
         }
         Ok(())
