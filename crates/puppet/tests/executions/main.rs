@@ -5,6 +5,7 @@
 
 mod authors;
 mod censors;
+mod fetches;
 mod forgeries;
 mod relays;
 mod restarts;

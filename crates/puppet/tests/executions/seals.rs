@@ -36,3 +36,21 @@ fn a_seal_is_followed_over_the_nodes_own_guess() {
     assert_eq!(node.status().log_size, 0);
     assert!(node.has_signed(&Statement::Seal(head(NEXT + 1, &log))));
 }
+
+/// A vertex that comes after the node's echoes and readies is synced for the head's sake alone.
+#[test]
+fn a_vertex_that_came_last_is_synced_before_the_vote_for_its_seal() {
+    let mut node = Puppet::serving(JOINED);
+    node.wait_ms(2 * node.status().patience.lapsed_ms);
+    let (log, place) = ([reading(0, 1)], (slot(NEXT, 0), 0));
+    let (digest, _) = shards(place, Puppet::body(NEXT, &log));
+    node.certify_slot(Stage::Ready, slot(NEXT, 0), Some(digest));
+    node.certify_slot(Stage::Echo, slot(NEXT, 1), None);
+    node.propose(place, Puppet::body(NEXT, &log));
+    let seal = Statement::Seal(head(NEXT, &log));
+    assert!(node.has_signed(&seal));
+
+    node.power_cut();
+    node.certify(seal);
+    assert_eq!(node.status().log_size, 1);
+}

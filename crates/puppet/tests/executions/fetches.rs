@@ -1,0 +1,78 @@
+//! A fetch and the DAG, racing to bring the log up to a seal.
+
+use tidewatch_proof::{Entry, Round};
+use tidewatch_protocol::PIECE_ENTRIES;
+use tidewatch_protocol::message::{Fragment, Message};
+use tidewatch_protocol::vote::Statement;
+use tidewatch_puppet::{Puppet, head, piece, reading};
+
+use crate::{JOINED, NEXT};
+
+/// A node that has ordered the first reading, and is fetching up to the seal of `sealed`.
+fn fetching(log: &[Entry], sealed: Round) -> Puppet {
+    let mut node = Puppet::serving(JOINED);
+    node.commit_round(NEXT, &log[..1]);
+    (NEXT + 1..sealed).for_each(|round| node.commit_round(round, &[]));
+    node.certify(Statement::Seal(head(sealed, log)));
+    while !node.said.iter().any(|(_, message)| matches!(message, Message::Fetch(..))) {
+        node.wait_ms(1);
+    }
+    node
+}
+
+/// Answers the newest request for the log's first piece.
+fn serve_first_piece(node: &mut Puppet, log: &[Entry]) {
+    let asked = node.said.iter().rev().find_map(|(peer, message)| match message {
+        Message::Fetch(span, _) if span.start == 0 => Some((*peer, *span)),
+        _ => None,
+    });
+    let (peer, span) = asked.expect("the node has asked");
+    let piece = piece(log, span.start..span.end, span.size).expect("the log is whole");
+    let bytes = borsh::to_vec(&piece).expect("a vector takes any write");
+    let parts = bytes.chunks(1000);
+    let count = parts.len() as u8;
+    for (index, bytes) in (0..).zip(parts) {
+        let fragment = Fragment { span, index, count, bytes: bytes.to_vec() };
+        assert_eq!(node.hear(peer, &Message::Fragment(fragment)), Ok(()));
+    }
+}
+
+/// The piece would be appended after the same entries, and the log would never match a seal again.
+#[test]
+fn a_piece_that_comes_after_the_dag_has_won_is_dropped() {
+    let log = [reading(0, 1), reading(0, 2)];
+    let mut node = fetching(&log, NEXT + 1);
+    node.commit_round(NEXT + 1, &log[1..]);
+    assert_eq!(node.status().log_size, 2);
+    serve_first_piece(&mut node, &log);
+    node.seal_round(NEXT + 2, &log, &[reading(0, 3)]);
+    assert_eq!(node.status().log_size, 3);
+}
+
+/// The tail would be appended after the piece, which already holds its entries.
+#[test]
+fn a_tail_is_dropped_once_a_piece_is_in_the_log() {
+    let share = PIECE_ENTRIES / 4;
+    let mut log = Vec::from_iter((1..=share + 1).map(|number| reading(0, number)));
+    log.extend((1..4).flat_map(|sensor| (1..=share).map(move |number| reading(sensor, number))));
+    let mut node = fetching(&log, NEXT + 1);
+    serve_first_piece(&mut node, &log);
+    node.commit_round(NEXT + 1, &log[1..]);
+    assert_eq!(node.status().log_size, PIECE_ENTRIES);
+    let rest = |message: &Message| matches!(message, Message::Fetch(span, _) if span.start == PIECE_ENTRIES);
+    assert!(node.said.iter().any(|(_, message)| rest(message)));
+}
+
+/// While no piece has come the DAG may yet win, and then the journal is all that backs the node's next seal vote.
+#[test]
+fn a_saved_reading_outlives_a_power_cut_after_an_unanswered_fetch() {
+    let (log, sealed) = ([reading(0, 1)], NEXT + 60);
+    let mut node = fetching(&log, sealed);
+    (sealed..=sealed + 1).for_each(|round| node.commit_round(round, &[]));
+    let newest = Statement::Seal(head(sealed + 1, &log));
+    assert!(node.has_signed(&newest));
+
+    node.power_cut();
+    node.certify(newest);
+    assert_eq!(node.status().log_size, 1);
+}
