@@ -6,15 +6,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_proof::{Charter, Head, Round};
+use tidewatch_proof::{Charter, Head, NodeId, Round};
 
 use crate::check::Checker;
 
 pub(super) struct Heads {
     rounds: BTreeMap<Round, BTreeMap<Head, Backing>>,
-    /// The rounds in which a correct node has voted to pass a slot.
-    doubted: BTreeSet<Round>,
-    /// The correct votes that f liars could make a seal of.
+    /// The correct nodes that have voted to pass a slot of each round.
+    doubters: BTreeMap<Round, BTreeSet<NodeId>>,
+    /// The correct votes that f liars could make a certificate of.
     sealable: usize,
 }
 
@@ -28,11 +28,11 @@ struct Backing {
 impl Heads {
     pub(super) fn new(charter: &Charter) -> Self {
         let sealable = charter.quorum() - charter.faults();
-        Self { rounds: BTreeMap::new(), doubted: BTreeSet::new(), sealable }
+        Self { rounds: BTreeMap::new(), doubters: BTreeMap::new(), sealable }
     }
 
-    pub(super) fn doubted(&mut self, round: Round) {
-        self.doubted.insert(round);
+    pub(super) fn doubted(&mut self, round: Round, node: NodeId) {
+        self.doubters.entry(round).or_default().insert(node);
     }
 
     /// A head that a correct node has decided, or has seen sealed, must be everyone's.
@@ -55,8 +55,13 @@ impl Heads {
     }
 
     fn compare(&self, round: Round, checker: &mut Checker) {
-        let newest_doubt = self.doubted.range(..=round).next_back().copied().unwrap_or(0);
-        if self.rounds[&round].values().filter(|backing| backing.decided >= newest_doubt).count() > 1 {
+        let heads = &self.rounds[&round];
+        if heads.len() == 1 {
+            return;
+        }
+        let passable = self.doubters.range(..=round).rfind(|(_, nodes)| nodes.len() >= self.sealable);
+        let newest_doubt = passable.map_or(0, |(&round, _)| round);
+        if heads.values().filter(|backing| backing.decided >= newest_doubt).count() > 1 {
             checker.failure(format!("correct nodes vote for two logs in round {round}"));
         }
     }

@@ -198,7 +198,7 @@ impl World {
                     }
                     Evidence::Ordered(head) => self.heads.ordered(head, checker),
                     Evidence::Voted(head, decided) => self.heads.voted(head, decided, checker),
-                    Evidence::Doubted(round) => self.heads.doubted(round),
+                    Evidence::Doubted(round) => self.heads.doubted(round, post.me),
                     Evidence::Sealed(at, seal) => {
                         self.heads.ordered(seal.head, checker);
                         checker.sealed(post.me, at, &seal);
