@@ -193,7 +193,7 @@ impl Host {
     /// Ends the process, and does to the disk what its doom holds.
     pub(super) fn stop(&mut self, now: Duration, post: &mut Post) {
         if let Some(process) = self.process.take() {
-            process.end(now, post);
+            process.end(now, self.origin, self.is_read, post);
         }
         match self.doom.take() {
             Some((Effect::PowerCut, _)) => self.disk.power_cut(self.rng.random()),

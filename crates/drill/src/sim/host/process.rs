@@ -65,8 +65,7 @@ impl Process {
         if self.has_news() { self.free_at } else { self.due.max(self.rested_at).max(self.free_at) }
     }
 
-    /// Whether its last step gave it a new seal to show. That waits for the step's end, which a node
-    /// that is killed meanwhile never reaches.
+    /// Whether its last step gave it a new seal to show. That waits for the step's end.
     pub(super) fn has_news(&self) -> bool {
         self.shown != self.answered && self.engine.phase() == Phase::Serving
     }
@@ -128,7 +127,12 @@ impl Process {
         }
     }
 
-    pub(super) fn end(self, now: Duration, post: &mut Post) {
+    /// A reader may have seen the seal of a step that the end cuts short, so it is shown, as of that step's start.
+    pub(super) fn end(mut self, now: Duration, origin: Duration, is_read: bool, post: &mut Post) {
+        if self.has_news() {
+            self.free_at = self.rested_at - self.gathering;
+            self.show(origin, is_read, post);
+        }
         self.desk.close(now, post);
         for input in self.inputs {
             if let Input::Call(call) = input {
