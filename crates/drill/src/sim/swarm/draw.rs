@@ -162,7 +162,7 @@ impl Dice {
     }
 
     /// A draw spares the nodes that are absent, so amid other absences it might find nobody, and an
-    /// event that never fires fails a drill. Such an event gets a fixed node instead.
+    /// event that never fires fails a drill. Such an event gets as many fixed nodes instead.
     fn pin_crowded_draws(&mut self, events: &mut [Event]) {
         let span = |event: &Event| {
             event.at..=event.at + event.every.unwrap_or(0.0) * f64::from(event.times.unwrap_or(1))
@@ -175,8 +175,9 @@ impl Dice {
             if overlaps > usize::from(events[place].effect.makes_absent())
                 && events[place].nodes.stretch(self.nodes).is_none()
             {
-                let node = self.rng.random_range(0..self.nodes);
-                events[place].nodes = self.only(node);
+                let count = events[place].nodes.count(self.nodes, 0);
+                let from = self.rng.random_range(0..self.nodes).min(self.nodes - count);
+                events[place].nodes = self.stretch(from, from + count);
             }
         }
     }
