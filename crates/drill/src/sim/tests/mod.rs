@@ -64,6 +64,19 @@ fn a_freeze_fails_one_node_short_of_a_quorum() {
     }
 }
 
+/// Readings are saved in every second here, so only the limit on the whole freeze can fail it.
+#[test]
+fn a_freeze_fails_a_backlog_that_drains_too_slowly() {
+    let backlog =
+        "load = { sensors = 2, hot = { sensors = 1, period_ms = 2 } }\nnetwork = { delay_ms = [100, 100] }";
+    let options = Options { freeze: Some(Duration::from_secs(4)), ..Options::default() };
+    let report = simulate(&scenario(4, 5, backlog), &options).report;
+    assert!(
+        report.violations.iter().any(|what| what.ends_with("for 4s, and saved none for 0ns")),
+        "{report}"
+    );
+}
+
 #[test]
 fn every_drawn_scenario_is_valid() {
     (0..5000).for_each(|seed| Trial::draw(seed).scenario.validate().unwrap());
