@@ -19,7 +19,7 @@ But the *log* can be behind the floor while the *tail* is not:
 4. They do this to each correct node before its next checkpoint, and cut the power.
 
 Receipts then exist for readings that nobody holds, and the valley waits for ever for a log that it cannot fetch. Now
-the journal drops rounds that the log lacks only during a fetch, when the node orders nothing, and a fetch ends in a
+the journal drops rounds that the log lacks only once a fetch is the node's one way on, and a fetch ends in a
 checkpoint. Random faults would hardly find this: it needs 1.5 s of rounds with no seal, and then one from just ahead.
 
 ## The rest
@@ -59,6 +59,17 @@ These are arguments, not proofs.
   readied every vertex of the later rounds, so none of those can be passed, and that signer's head is the true one.
 - **Framing by sums.** Liars' bad votes can cancel in a sum, but the sum is what a gatherer checks and sends.
 - **Panics.** No field of a message or a request reaches an index, a shift or a sum before its bound is checked.
+
+## The last changes for speed
+
+Another reviewer read every later change to the protocol, up to `b84c1ab`, and found no loss, double vote or fork.
+
+| Change | Why it is safe | Test, seen to fail without the line that it guards |
+|---|---|---|
+| Only a new vote, head or claim about the past forces a sync | Each is journalled after all that it rests on. A vote repeated after a restart was synced, with its grounds, the first time. | `a_vertex_that_came_last_is_synced_before_the_vote_for_its_seal` |
+| A vertex leaves without a sync | It binds nobody, and its author's echo still waits for one. A second vertex costs the author its term, and brings no ban. | none of its own |
+| Ordering goes on during a fetch | Whichever appends first ends the other, in the same step. Until a piece is appended, the journal keeps all that the log lacks. | the three in `fetches.rs` |
+| The fence lifts sooner | Only the fence of a sound journal, on which safety never rested. That of a lost one is kept apart. | `restarts.rs`, as before |
 
 ## A check that was replaced
 
@@ -100,6 +111,23 @@ a second script now does, and expects the echo one round later. The planted grud
 failure behind the move, and the faults, the junk's seed and the assertions were kept. Some got stricter: 90 s of patience for 120, a clean exit on SIGTERM,
 and only INFO in a quiet log. The full disk strikes node 0 and not node 1. Two checks were lost, and are back: the test verifies each
 receipt itself, and all four nodes are healthy, not just serving, before a fault.
+
+## The simulator's own changes
+
+Checked by someone who wrote none of them. The first three are in [swarm-bugs.md](swarm-bugs.md). With the checks made
+stricter as below, seeds 0 to 1,999 pass.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| An event amid other absences gets a fixed node | Yes: it failed runs in which no node did wrong | **No.** It struck one node where up to three were drawn. It now strikes as many. Such an event still cannot aim at the authors. |
+| A seal is shown only once its step has ended | Yes: it charged the old process's answer to the new one | **No.** The seal of a step cut short was never shown, though a real reader can see it. It is now shown, as of the step's start. |
+| A sync is slow only if it begins under the fault | Yes: the freeze demanded progress of a disk that was still slow | Yes. No limit moved, and every sync under the fault is as slow as before. |
+| `power_cuts_at_every_write_and_sync_lose_nothing` runs on until its cut comes | Yes: it failed when all was saved before the second cut | Yes. Every cut must come, within 60 s, and then every node must serve the whole log again. |
+| The freeze's 60 s are back | The limit was right; dropping it was wrong | Yes, and the 30 s on stalls is stricter than at first. No test held it; `a_freeze_fails_a_backlog_that_drains_too_slowly` now does. |
+| A wrong guess of a head is excused only after a vote to pass | See above | Nearly. One correct node's vote was excuse enough, though a pass takes q − f of them. It now takes that many. |
+
+**One planted bug is no longer caught by the swarm**: `swarm-wiped-node-votes-in-a-stall` gets through its seeds 1 to 999, with
+these changes and without. So `mutants/run` reports a miss. We left the range as it is.
 
 ## The AVX-512 signature code
 
