@@ -12,11 +12,11 @@ accepted the node's first seal with no change.
   log's contents needs a tolerance for time. That is why they can run on a slow machine.
 - **What an answer leaves out counts.** A stale node can answer with true proofs, or with none. So a 404, a "waiting" and a last
   number each bound the log that they came from.
-- **p99 for each stage.** Over the whole run, all three runs on one machine would have passed.
+- **p99 for each stage.** Over the whole run, the first three runs on one machine would have passed.
 
 ## Every full run
 
-No promise about the log's contents was broken in any. The limits, load and seed were the same in all three on one machine; the
+No promise about the log's contents was broken in any. The limits, load and seed were the same in all runs on one machine; the
 project's own gauge and follower joined after the first.
 
 | Commit | Where | Missed |
@@ -25,6 +25,7 @@ project's own gauge and follower joined after the first.
 | `b4b970d` | Eight machines | At a bare quorum and 20% loss: p99 3.0 to 4.8 s, and 7.5 s to resume after a power cut |
 | `4cd0138` | One machine, load 70 to 110 | p99 3.1 to 4.0 s in four stages |
 | `bf1d286` | One machine, load 30 to 50 | p99 3.0 to 3.7 s in three stages |
+| `b84c1ab` | One machine, load 40 to 90 | Nothing. The worst stage had a p99 of 2.2 s |
 
 The first miss did not come back: that stage had a p99 of 81 ms on separate machines. The shared disk was the suspect, so the audit now
 times its own syncs. That is a guess, and was never shown.
@@ -32,6 +33,7 @@ times its own syncs. That is a guess, and was never shown.
 The busy machine was also my first guess for the later misses, and that was wrong. The records show rounds running on while the
 sealed round stands still for 2 to 3 s, each time just after f nodes have returned and f others have failed. The audit meets
 this by accident: a stage starts as soon as every node calls itself healthy, which is within 0.1 s of a cut's end.
+A node that was one seal behind stopped voting on seals until its fetch had ended. Since `2ffc8dc` it goes on ordering.
 One miss at `4cd0138` was of another kind: the backlog of a 15 s outage drained at about 8,000 readings a second, ahead of new ones.
 
 On eight machines the stage with loss was named a second after its faults began, so its worst wait is reported under the stage before.
