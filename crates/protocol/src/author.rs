@@ -134,8 +134,10 @@ impl Author {
             (false, false) => 0.99,
         };
         self.bytes_per_s = (self.bytes_per_s * factor).clamp(BYTES_PER_S_MIN, BYTES_PER_S_MAX);
-        let elapsed = (cx.now - std::mem::replace(&mut self.wrote_at, cx.now)).min(CLOSING_SLOW / 2);
-        let share = self.bytes_per_s * elapsed.as_secs_f64() / f64::from(cx.charter.lanes);
+        let elapsed = cx.now - std::mem::replace(&mut self.wrote_at, cx.now);
+        // A pause is not made up for in one burst, but however slow the rounds, the floor is kept.
+        let burst = self.bytes_per_s * elapsed.min(CLOSING_SLOW / 2).as_secs_f64();
+        let share = burst.max(BYTES_PER_S_MIN * elapsed.as_secs_f64()) / f64::from(cx.charter.lanes);
         let ceiling = self.ceiling * body_bytes_max(&cx.charter) as f64;
         (share.min(ceiling) as usize).max(crowded_bytes(&cx.charter))
     }
