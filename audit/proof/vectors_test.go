@@ -16,7 +16,7 @@ func TestPublishedVectors(t *testing.T) {
 		Network           Bytes
 		Quorum            int
 		Signed, Malformed []struct {
-			Seed, Payload Bytes
+			Seed, Message Bytes
 			Entry         Entry
 		}
 		Receipts      []Receipt
@@ -46,7 +46,8 @@ func TestPublishedVectors(t *testing.T) {
 	expect(len(vectors.Signed)*len(vectors.Malformed)*len(vectors.Receipts)*len(vectors.FalseReceipts)*len(vectors.Pages) > 0,
 		"a list of vectors is empty")
 	for _, v := range vectors.Signed {
-		expect(Sign(ed25519.NewKeyFromSeed([]byte(v.Seed)), roster.Network, []byte(v.Payload)) == v.Entry, "an entry differs")
+		payload := v.Message[len(entryMessage(roster.Network, "")):]
+		expect(Sign(ed25519.NewKeyFromSeed([]byte(v.Seed)), roster.Network, []byte(payload)) == v.Entry, "an entry differs")
 	}
 	for _, v := range vectors.Malformed {
 		expect(!v.Entry.WellFormed(), "a malformed entry passes")
