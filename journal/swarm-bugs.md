@@ -50,10 +50,11 @@ stalls for 9 s or more after its storm. Most of the worst are of two kinds:
   by each other, and split the votes of a far node that the quorum needs, until the timers have doubled.
 - **One lane**, with several dead authors drawn in a row.
 
-**Found and not mended.** At `0ec771a`, seed 2361 fails: a sensor with a backlog of some 5,000 readings has 168 left after the freeze's 60 s.
+**One more.** At `0ec771a`, seed 2361 fails: a sensor with a backlog of some 5,000 readings has 168 left after the freeze's 60 s.
 It keeps 256 in flight at a correct node, which holds them, yet the log takes only about 130 a second, or one vertex's 64 in every
-three rounds. A censor is among the six nodes. The cause was not found. The seed passes on later commits, but its crowded
-events have come to strike more nodes, so that is another run and shows no cure.
+three rounds. The author took offers only 64 past the last number that it had checked, and acknowledged the rest without keeping
+them. Offers may now run a whole backlog ahead. With only that change on `0ec771a`, the same run passes, with a longest wait of 30 s.
+`an_offer_may_run_a_whole_backlog_ahead_but_no_further` holds it.
 
 ## Runs
 

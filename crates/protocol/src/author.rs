@@ -82,7 +82,7 @@ impl Author {
             let is_new = entry.number() > last
                 && !pool.holds(&entry)
                 && self.offered.iter().all(|(_, held)| *held != entry);
-            if is_new && pool.admits(&entry, last).is_ok() {
+            if is_new && pool.admits_offer(&entry, last) {
                 self.offered.push((from, entry));
             }
             if self.offered.len() >= BATCH_ENTRIES {
@@ -152,7 +152,7 @@ impl Author {
                 && (cx.peers.is_banned(from, cx.now) || !cx.keys.check_entries(std::slice::from_ref(&entry)))
             {
                 cx.peers.ban(from, cx.now);
-            } else if pool.admits(&entry, ledger.last(entry.sensor())).is_ok() {
+            } else if pool.admits_offer(&entry, ledger.last(entry.sensor())) {
                 pool.insert(entry, false, cx.now);
             }
         }

@@ -114,6 +114,20 @@ impl Pool {
         }
     }
 
+    /// The same for an offer. It may run further ahead, as its predecessors may still be unchecked,
+    /// or on their way in another lane.
+    pub(crate) fn admits_offer(&self, entry: &Entry, last: u64) -> bool {
+        match self.admits(entry, last) {
+            Err(Refusal::TooFarAhead { .. }) => {
+                let held = self.runs.get(&entry.sensor()).map_or(0, Run::len);
+                entry.number() <= last + RUN_ENTRIES_MAX as u64
+                    && held < RUN_ENTRIES_MAX
+                    && self.len < ENTRIES_MAX / 2
+            }
+            admitted => admitted.is_ok(),
+        }
+    }
+
     /// Adds an admitted entry with a valid signature. Of two readings for one number, the first stays.
     /// Of two gaps that end at one, the longer does, since the log takes it whenever it would the other.
     pub(crate) fn insert(&mut self, entry: Entry, is_mine: bool, now: Time) {
@@ -189,4 +203,25 @@ fn reach(run: &Run, last: u64) -> u64 {
 
 fn key(entry: &Entry) -> (u64, bool) {
     (entry.number(), entry.is_gap())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Kind, Measurement, Payload, Reading};
+
+    use super::*;
+
+    fn reading(number: u64) -> Entry {
+        let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
+        let reading = Reading { sensor: SensorId(0), number, time_ms: 0, measurements };
+        Entry::new(&Payload::Reading(reading), [0; 64]).unwrap()
+    }
+
+    #[test]
+    fn an_offer_may_run_a_whole_backlog_ahead_but_no_further() {
+        let pool = Pool::default();
+        assert_eq!(pool.admits(&reading(256), 0), Err(Refusal::TooFarAhead { next: 1 }));
+        assert!(pool.admits_offer(&reading(256), 0));
+        assert!(!pool.admits_offer(&reading(RUN_ENTRIES_MAX as u64 + 1), 0));
+    }
 }
