@@ -127,7 +127,8 @@ stricter as below, seeds 0 to 1,999 pass.
 | A wrong guess of a head is excused only after a vote to pass | See above | Nearly. One correct node's vote was excuse enough, though a pass takes q − f of them. It now takes that many. |
 
 **One planted bug is no longer caught by the swarm**: `swarm-wiped-node-votes-in-a-stall` gets through its seeds 1 to 999, with
-these changes and without. So `mutants/run` reports a miss. We left the range as it is.
+these changes and without. So `mutants/run` reports a miss. We left the range as it is. Seeds 1,000 to 5,999 catch it six
+times, so a thousand seeds are too few for it. A script in `restarts.rs` is written for the same bug.
 
 ## The AVX-512 signature code
 
