@@ -62,7 +62,7 @@ These are arguments, not proofs.
 
 ## The last changes for speed
 
-Another reviewer read every later change to the protocol, up to `b84c1ab`, and found no loss, double vote or fork.
+Another reviewer read every later change to the protocol, up to `21ff08e`, and found no loss, double vote or fork.
 
 | Change | Why it is safe | Test, seen to fail without the line that it guards |
 |---|---|---|
@@ -125,6 +125,7 @@ stricter as below, seeds 0 to 1,999 pass.
 | `power_cuts_at_every_write_and_sync_lose_nothing` runs on until its cut comes | Yes: it failed when all was saved before the second cut | Yes. Every cut must come, within 60 s, and then every node must serve the whole log again. |
 | The freeze's 60 s are back | The limit was right; dropping it was wrong | Yes, and the 30 s on stalls is stricter than at first. No test held it; `a_freeze_fails_a_backlog_that_drains_too_slowly` now does. |
 | A wrong guess of a head is excused only after a vote to pass | See above | Nearly. One correct node's vote was excuse enough, though a pass takes q − f of them. It now takes that many. |
+| Twins that are too many sign any head that a correct node votes for | No. The liar was too weak, and it was the liar that changed | Yes. The test's seed and assertion are as they were, the fork must still be sealed, and with f twins or fewer the new code never runs. |
 
 **One planted bug is no longer caught by the swarm**: `swarm-wiped-node-votes-in-a-stall` gets through its seeds 1 to 999, with
 these changes and without. So `mutants/run` reports a miss. We left the range as it is. Seeds 1,000 to 5,999 catch it six
