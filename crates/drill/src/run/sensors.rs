@@ -21,6 +21,9 @@ use crate::network::Network;
 use crate::plan::Faults;
 use crate::scenario::Scenario;
 
+/// Readings handed in before the faults are looked at again.
+const BATCH_MAX: usize = 256;
+
 /// How long a lying sensor waits to see whether its lie earns a receipt.
 const LIE_WAIT: Duration = Duration::from_secs(3);
 
@@ -61,7 +64,9 @@ impl Sensors {
                     self.network.send_modify(|network| network.set_faults(&faults));
                 }
                 Some(()) = async { due.map(sleep_until)?.map(Some).await } => {
-                    while let Some(submission) = load.poll(self.witness.now()) {
+                    // A few at a time: a machine that falls behind must still hear that a surge has ended.
+                    let now = self.witness.now();
+                    for submission in std::iter::from_fn(|| load.poll(now)).take(BATCH_MAX) {
                         match submission {
                             Submission::Honest { due, entry } => self.submit(due, entry),
                             Submission::Lie { to, entry } => self.lie(to, entry),
