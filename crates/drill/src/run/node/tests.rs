@@ -20,9 +20,14 @@ fn scenario(rest: &str) -> Scenario {
 
 /// Nodes 0 and 1 on real sockets, as if on two machines.
 fn shims(scenario: &Scenario, meter: &Arc<Meter>) -> [Shim<Udp>; 2] {
-    let addresses: Vec<SocketAddr> = tidewatch_node::free_addresses(2).unwrap();
+    // Another process may take a free port before it is bound.
+    let bind_both = || {
+        let addresses: Vec<SocketAddr> = tidewatch_node::free_addresses(2).ok()?;
+        Some([Udp::bind(addresses[0], addresses.clone()).ok()?, Udp::bind(addresses[1], addresses).ok()?])
+    };
+    let mut sockets = (0..20).find_map(|_| bind_both()).unwrap().into_iter();
     [0, 1].map(|index| {
-        let udp = Udp::bind(addresses[index], addresses.clone()).unwrap();
+        let udp = sockets.next().unwrap();
         let (network, uplink) =
             (watch::channel(Network::new(scenario)).1, Uplink::new(scenario, NodeId(index as u16), 0));
         Shim::new(udp, scenario, network, uplink, meter.clone(), (index, 2)).unwrap()
