@@ -151,3 +151,13 @@ the reviewer's was. Run them on one after any change.
 `cargo audit` 0.22.2 found nothing in the 265 crates of the lock file, against the RustSec database of 21 August 2026,
 the newest to be had. With an old `h2` put into the lock file, it did complain. Yanked versions, and the Python client's
 two dependencies, were not checked.
+
+## Three last changes to tests
+
+Each was read by someone who did not write it, and found justified and as strict.
+
+- **The drill's load loop** never heard a surge end while it lagged. One older gap remains: a surge begins and ends when the loop
+  hears of it, not at its scheduled time, so a lagging machine can sign fewer readings than the scenario asks.
+- **The shim's test** lost a race for a port. Only its set-up now retries.
+- **The freeze's own test** needs a backlog that drains too slowly, and `21ff08e` made its backlog drain in time. It now has
+  1,000 readings a second, not 500, with the same limit and assertion.
