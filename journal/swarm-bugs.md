@@ -67,3 +67,10 @@ them. Offers may now run a whole backlog ahead. With only that change on `0ec771
 **Those 19 are not mended, and the million seeds are not reached.** None gave a wrong answer or lost a reading. In 16, a bare
 quorum had not drained its backlog after 60 s: 462218, 512880, 660543, 660877, 700776, 721322, 721586, 763760, 861212, 1011841,
 1052623, 1102898, 1123132, 1132157, 1133660 and 1173268. In three it saved nothing for 30 s: 960373, 1022502 and 1112583.
+
+## After that run
+
+Seed 8202 stalled for 33 s: seven nodes on 10 Mbit/s, two of them flooding. Nodes that restarted under the flood took its queue for
+their usual round trip, and since seals had stopped, they served the flood's requests for history ever faster. A round trip over
+200 ms now always counts as a queue, and a stall hastens serving only up to a quarter of the limit. The seed's stall is now 17 s,
+so this is a mitigation and not a cure. The 19 seeds above, the drills and the audit were not run again after it.

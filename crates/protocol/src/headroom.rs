@@ -13,6 +13,9 @@ const SAMPLES: usize = 3;
 /// A round trip is long beyond one and a quarter times the usual, plus this.
 const QUEUE_MAX: Time = Time::from_millis(50);
 
+/// It is long beyond this in any case: a node that starts under a flood takes the queue for usual.
+const ROUND_TRIP_MAX: Time = Time::from_millis(200);
+
 /// The least time between two changes. A stuck node probes in haste, which must not hasten them.
 const PAUSE: Time = Time::from_millis(150);
 
@@ -60,9 +63,9 @@ impl Headroom {
         let quickest = self.latest.into_iter().fold(round_trip, Time::min);
         self.usual = quickest.min(self.usual + quickest.saturating_sub(self.usual) / RISE_DIVISOR);
         let is_used = std::mem::take(&mut self.is_used);
-        let change = match quickest > self.usual * 5 / 4 + QUEUE_MAX {
+        let change = match quickest > (self.usual * 5 / 4 + QUEUE_MAX).min(ROUND_TRIP_MAX) {
             true => 0.5,
-            false if is_used && self.is_awaited => 2.0,
+            false if is_used && self.is_awaited && self.share < 2.0 * SHARE_FIRST => 2.0,
             false if is_used || self.share < SHARE_FIRST => SHARE_GROWTH,
             false => SHARE_DECAY,
         };
