@@ -73,4 +73,5 @@ quorum had not drained its backlog after 60 s: 462218, 512880, 660543, 660877, 7
 Seed 8202 stalled for 33 s: seven nodes on 10 Mbit/s, two of them flooding. Nodes that restarted under the flood took its queue for
 their usual round trip, and since seals had stopped, they served the flood's requests for history ever faster. A round trip over
 200 ms now always counts as a queue, and a stall hastens serving only up to a quarter of the limit. The seed's stall is now 17 s,
-so this is a mitigation and not a cure. The 19 seeds above, the drills and the audit were not run again after it.
+so this is a mitigation and not a cure. Seeds 0 to 23,192 pass at `6d90d69`, and so does `audit/short`. The 19 seeds above, the drills
+and the full audit were not run again after it.
