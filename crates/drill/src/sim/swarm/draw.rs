@@ -83,6 +83,11 @@ impl Trial {
         };
         Self { scenario, options }
     }
+
+    /// The second at which the storm ends and the freeze begins.
+    pub(super) fn storm_s(&self) -> u32 {
+        (self.scenario.seconds - FREEZE_LOAD_S) as u32
+    }
 }
 
 impl Dice {

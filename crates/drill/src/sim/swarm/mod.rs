@@ -21,6 +21,9 @@ pub use self::draw::Trial;
 use super::SetupError;
 use crate::report::Report;
 
+/// The seeds that a [`Tail`] names.
+const WORST_MAX: usize = 20;
+
 thread_local! {
     static RUNNING: Cell<Option<u64>> = const { Cell::new(None) };
 }
@@ -43,14 +46,23 @@ pub struct Tally {
     pub readings: u64,
     /// Seeds by the size of their valley.
     pub nodes: BTreeMap<usize, u64>,
-    /// Seeds by their longest stall from the freeze on, in whole seconds.
-    pub stall_s: BTreeMap<u32, u64>,
-    /// The longest of those stalls in milliseconds, and its seed.
-    pub slowest: (u32, u64),
+    /// The longest stall of each seed from the freeze on.
+    pub stalls: Tail,
+    /// The time from the freeze until the last reading was saved, rounded up to a second.
+    pub drains: Tail,
     /// How often each fault took place.
     pub faults: BTreeMap<String, u64>,
     /// Each seed that failed, with its first violation.
     pub failures: BTreeMap<u64, String>,
+}
+
+/// One measure of time over many seeds. A failure is too rare to steer by, but the slowest passes show its cause.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    /// Seeds by seconds, rounded up.
+    pub seeds_by_s: BTreeMap<u32, u64>,
+    /// The longest times in milliseconds, each with its seed, the worst first.
+    pub worst: Vec<(u32, u64)>,
 }
 
 /// Runs the seeds in order until they or the time run out. `on_seed` hears of each as it ends.
@@ -84,29 +96,28 @@ pub fn hunt(
 impl Tally {
     /// Takes in the tally of other seeds.
     pub fn add(&mut self, other: Tally) {
-        fn merge<K: Ord>(sums: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
-            more.into_iter().for_each(|(key, count)| *sums.entry(key).or_default() += count);
-        }
         self.seeds += other.seeds;
         self.real_signatures += other.real_signatures;
         self.seconds += other.seconds;
         self.readings += other.readings;
         merge(&mut self.nodes, other.nodes);
-        merge(&mut self.stall_s, other.stall_s);
-        self.slowest = self.slowest.max(other.slowest);
+        self.stalls.add(other.stalls);
+        self.drains.add(other.drains);
         merge(&mut self.faults, other.faults);
         self.failures.extend(other.failures);
     }
 
     fn count(&mut self, trial: &Trial, report: &Report) {
+        let last_saved = report.series.iter().rfind(|second| second.saved > 0);
+        let drain_s = last_saved.map_or(0, |last| (last.second + 1).saturating_sub(trial.storm_s()));
         self.add(Tally {
             seeds: 1,
             real_signatures: trial.options.real_signatures.into(),
             seconds: report.series.len() as u64,
             readings: report.readings.saved as u64,
             nodes: [(report.nodes, 1)].into(),
-            stall_s: [(report.longest_stall_ms / 1000, 1)].into(),
-            slowest: (report.longest_stall_ms, report.seed),
+            stalls: Tail::of(report.longest_stall_ms, report.seed),
+            drains: Tail::of(drain_s * 1000, report.seed),
             faults: report.faults.clone(),
             failures: report
                 .violations
@@ -116,15 +127,41 @@ impl Tally {
                 .collect(),
         });
     }
+}
 
-    /// The least whole number of seconds that this share of the seeds' stalls stayed under.
-    fn stall_under_s(&self, share: f64) -> u32 {
-        let mut seeds = 0;
-        let reached = self.stall_s.iter().find(|(_, count)| {
+impl Tail {
+    fn of(ms: u32, seed: u64) -> Self {
+        Self { seeds_by_s: [(ms.div_ceil(1000), 1)].into(), worst: vec![(ms, seed)] }
+    }
+
+    fn add(&mut self, other: Tail) {
+        merge(&mut self.seeds_by_s, other.seeds_by_s);
+        self.worst.extend(other.worst);
+        self.worst.sort_unstable_by(|a, b| b.cmp(a));
+        self.worst.truncate(WORST_MAX);
+    }
+
+    /// The least whole number of seconds that this share of the seeds kept to.
+    fn within_s(&self, share: f64) -> u32 {
+        let (all, mut seeds) = (self.seeds_by_s.values().sum::<u64>(), 0);
+        let reached = self.seeds_by_s.iter().find(|(_, count)| {
             seeds += **count;
-            seeds as f64 >= share * self.seeds as f64
+            seeds as f64 >= share * all as f64
         });
-        reached.map_or(0, |(seconds, _)| seconds + 1)
+        reached.map_or(0, |(seconds, _)| *seconds)
+    }
+}
+
+fn merge<K: Ord>(sums: &mut BTreeMap<K, u64>, more: BTreeMap<K, u64>) {
+    more.into_iter().for_each(|(key, count)| *sums.entry(key).or_default() += count);
+}
+
+impl Display for Tail {
+    fn fmt(&self, out: &mut Formatter) -> fmt::Result {
+        let [median, most, nearly_all] = [0.5, 0.99, 0.999].map(|share| self.within_s(share));
+        let (longest, seed) = self.worst.first().copied().unwrap_or_default();
+        write!(out, "up to {median} s in half of the seeds, {most} s in 99%, {nearly_all} s in 99.9%")?;
+        write!(out, ", {:.1} s at worst (seed {seed})", f64::from(longest) / 1e3)
     }
 }
 
@@ -136,10 +173,8 @@ impl Display for Tally {
         writeln!(out, "swarm: {seeds} seeds, {least} to {most} nodes, {seconds} simulated seconds")?;
         writeln!(out, "  signatures  real in {real_signatures} seeds, a cheap stand-in in the rest")?;
         writeln!(out, "  readings    {readings} saved")?;
-        let ([median, most], (longest, seed)) =
-            ([0.5, 0.99].map(|share| self.stall_under_s(share)), self.slowest);
-        write!(out, "  bare quorum stalls under {median} s in half of the seeds, {most} s in 99%")?;
-        writeln!(out, ", {longest} ms at worst (seed {seed})")?;
+        writeln!(out, "  stalls      {}", self.stalls)?;
+        writeln!(out, "  drains      {}", self.drains)?;
         let faults: Vec<_> = self.faults.iter().map(|(name, count)| format!("{name} {count}")).collect();
         writeln!(out, "  faults      {}", faults.join(", "))?;
         match self.failures.len() {
