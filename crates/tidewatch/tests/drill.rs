@@ -63,6 +63,30 @@ fn two_machines_inject_every_event_and_are_judged_together() {
 }
 
 #[test]
+fn a_drill_that_falls_behind_signs_what_the_simulator_does() {
+    let (_turn, folder) = take_turn();
+    let (file, report) = (folder.path().join("late.toml"), folder.path().join("report.json"));
+    let text =
+        "name='late'\nnodes=4\nseconds=6\nload.sensors=200\nevent=[{at=0, do='clock', skew_s=1, nodes=1},
+        {at=1, do='surge', factor=9, nodes='all', for=1}, {at=2, do='hold', nodes=2, for=1}]";
+    fs::write(&file, text).unwrap();
+    let signed_by_second = || kept_promises(&report).series[..6].iter().map(|second| second.signed).collect();
+    tidewatch("sim", &file).arg("--report").arg(&report).status().unwrap();
+    let simulated: Vec<_> = signed_by_second();
+
+    let mut drill =
+        drill(&file, &folder).arg("--report").arg(&report).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(drill.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("clock")));
+    // It sleeps through the whole surge and the whole hold.
+    kill_process(Pid::from_child(&drill), Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_secs(4));
+    kill_process(Pid::from_child(&drill), Signal::CONT).unwrap();
+    assert!(drill.wait().unwrap().success());
+    assert_eq!(signed_by_second(), simulated);
+}
+
+#[test]
 fn a_drill_that_is_interrupted_or_killed_leaves_no_process_and_no_data() {
     for signal in [Signal::INT, Signal::KILL] {
         let (_turn, folder) = take_turn();

@@ -3,6 +3,7 @@
 
 #[cfg(test)]
 mod tests;
+mod timetable;
 mod tricks;
 
 use std::cmp::Reverse;
@@ -16,6 +17,7 @@ use rand::seq::index;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Entry, Kind, Measurement, NodeId, Payload, Reading, SensorId};
 
+pub use self::timetable::{Next, Timetable};
 use self::tricks::Tamperer;
 use crate::plan::Faults;
 use crate::scenario::{Phase, Scenario};

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use tidewatch_proof::Valley;
 
 use super::*;
-use crate::plan::Plan;
+use crate::plan::{Forecast, Plan};
 use crate::scenario::Overrides;
 
 fn scenario(rest: &str) -> Scenario {
@@ -11,17 +11,34 @@ fn scenario(rest: &str) -> Scenario {
     Scenario::parse(&text, &Overrides::default()).unwrap()
 }
 
-fn run(scenario: &Scenario, here: Range<usize>) -> Vec<Submission> {
+/// The ranking for every choice of key nodes.
+const KEY_NODES: [NodeId; 2] = [NodeId(3), NodeId(1)];
+
+/// Surges and holds that overlap, abut, last to the end, and depend on choices of key nodes.
+const TURNS: &str = "
+    lying_sensors = 1
+    [[event]]\nat = 0\ndo = 'surge'\nfactor = 3\nnodes = 'all'\nfor = 2.5\nevery = 2.5\ntimes = 2
+    [[event]]\nat = 3\ndo = 'hold'\nnodes = 2\nfor = 3\nevery = 3\ntimes = 2
+    [[event]]\nat = 7\ndo = 'pause'\nnodes = 'key:1'\nfor = 5
+    [[event]]\nat = 10\ndo = 'surge'\nfactor = 7\nnodes = 3\nfor = 4
+    [[event]]\nat = 13\ndo = 'hold'\nnodes = 'key:2'";
+
+fn load(scenario: &Scenario, here: Range<usize>) -> Load {
     let valley = Valley::new([1; 32], 4, 8).unwrap();
     let sign = move |payload: &Payload| {
         let sensor = Entry::new(payload, [0; 64]).unwrap().sensor();
         valley.sensors[sensor.index()].sign(&valley.roster.charter().network, payload).unwrap()
     };
-    let (mut load, mut plan) = (Load::new(scenario, here, Arc::new(sign), 0), Plan::new(scenario, &[]));
+    Load::new(scenario, here, Arc::new(sign), 0)
+}
+
+/// Runs a load as the simulator does: on a clock that is never late.
+fn run(scenario: &Scenario, here: Range<usize>) -> Vec<Submission> {
+    let (mut load, mut plan) = (load(scenario, here), Plan::new(scenario, &[]));
     let mut submissions = Vec::new();
     while let Some(now) = load.deadline().into_iter().chain(plan.next_at()).min() {
-        if plan.next_at() == Some(now) {
-            plan.advance(&[]);
+        while plan.next_at() == Some(now) {
+            plan.advance(&KEY_NODES);
             load.set_faults(now, plan.faults());
         }
         submissions.extend(std::iter::from_fn(|| load.poll(now)));
@@ -63,6 +80,33 @@ fn held_readings_are_due_at_their_release() {
     let event = "[[event]]\nat = 3\ndo = 'hold'\nnodes = 'all'\nfor = 6";
     let submissions = run(&scenario(&format!("phase = 'aligned'\n{event}")), 0..4);
     assert_eq!(dues(&submissions, 5)[..6], [0, 2000, 9000, 9000, 9000, 10_000]);
+}
+
+#[test]
+fn a_timetable_hands_in_the_same_however_late_it_is_polled() {
+    for (phase, lag_ms) in
+        ["spread", "aligned"].into_iter().flat_map(|phase| [0, 700, 60_000].map(|ms| (phase, ms)))
+    {
+        let scenario = scenario(&format!("phase = '{phase}'{TURNS}"));
+        let mut forecast = Forecast::new(Plan::new(&scenario, &[]));
+        let mut timetable = Timetable::new(load(&scenario, 0..4));
+        let (mut submissions, mut choices) = (Vec::new(), 0);
+        loop {
+            match timetable.next(&forecast) {
+                Next::At(due) => {
+                    let now = due + Duration::from_millis(lag_ms);
+                    submissions.extend(std::iter::from_fn(|| timetable.poll(now, &forecast)));
+                }
+                Next::Forecast => {
+                    forecast.choose(&KEY_NODES);
+                    choices += 1;
+                }
+                Next::End => break,
+            }
+        }
+        assert_eq!(choices, 2);
+        assert!(submissions == run(&scenario, 0..4), "{phase}, {lag_ms} ms late");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! which is how several machines inject one set of faults with none in charge.
 
 mod faults;
+mod forecast;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use tidewatch_protocol::vote::Slot;
 
 use crate::scenario::{Act, Choice, Effect, Scenario};
 pub use faults::{Fault, Faults};
+pub use forecast::{Forecast, Turn};
 
 /// The faults of one run, handed out in the order of time.
 #[derive(Debug, Clone)]

@@ -7,14 +7,14 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::NodeId;
-use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::Stage;
 use super::host::CoreTime;
 use super::readers::{Authors, Readers};
+use super::sensors::Cues;
 use super::witness::Witness;
-use crate::plan::{self, Fault, Faults, Plan, Step};
+use crate::plan::{self, Fault, Plan, Step};
 use crate::record::Record;
 use crate::scenario::Scenario;
 
@@ -84,14 +84,18 @@ impl Conductor {
     }
 
     /// Follows the plan to the load's end, and keeps the sensors told of it.
-    pub(super) fn inject(&mut self, sensors: watch::Sender<Faults>) -> Result<()> {
+    pub(super) fn inject(&mut self, cues: &Cues) -> Result<()> {
         let cores = CoreTime::now();
         loop {
             let due = self.plan.next_at().unwrap_or(self.load_end);
             self.wait_until(due)?;
-            let key_nodes = if self.plan.needs_key_nodes() { self.key_nodes()? } else { Vec::new() };
+            let mut key_nodes = Vec::new();
+            if self.plan.needs_key_nodes() {
+                key_nodes = self.key_nodes()?;
+                cues.forecast.send_modify(|forecast| forecast.choose(&key_nodes));
+            }
             let Some(step) = self.plan.advance(&key_nodes) else { break };
-            sensors.send_replace(self.plan.faults().clone());
+            cues.network.send_modify(|network| network.set_faults(self.plan.faults()));
             match step {
                 Step::Snapshot { id } => self.stage.fleet.snapshot(id)?,
                 Step::Begin(fault) => self.begin(fault)?,
@@ -104,12 +108,12 @@ impl Conductor {
     }
 
     /// Waits until every machine's readings are saved and all logs have come to rest at one size, or time is up.
-    pub(super) fn settle(&mut self, sensors: JoinHandle<()>) -> Result<()> {
+    pub(super) fn settle(&mut self, sensors: &[JoinHandle<()>]) -> Result<()> {
         self.stage.progress.say("the load has ended: waiting for the valley to settle");
         let (mut size, mut quiet_ticks) = (None, 0);
         while quiet_ticks < QUIET_TICKS {
             self.wait_until(self.next_tick)?;
-            let all_handed_in = sensors.is_finished();
+            let all_handed_in = sensors.iter().all(JoinHandle::is_finished);
             let settled_at =
                 self.witness.ask(|checker| checker.is_settled().then(|| checker.progress().log_size));
             let notes = self.stage.bulletin.exchange(SettleNote {

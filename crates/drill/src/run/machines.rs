@@ -58,6 +58,14 @@ impl Machines {
         share(self.index, self.count(), self.addresses.len())
     }
 
+    /// This machine's nodes, cut into `count` stretches.
+    pub(super) fn stretches(&self, count: usize) -> impl Iterator<Item = Range<usize>> {
+        let Range { start, end } = self.here();
+        (0..count)
+            .map(move |part| share(part, count, end - start))
+            .map(move |own| start + own.start..start + own.end)
+    }
+
     /// The scenario's keys and roster, with these addresses.
     pub fn valley(&self, scenario: &Scenario) -> Result<Valley> {
         self.valley_with(scenario, |_| {})
@@ -91,8 +99,8 @@ impl Machines {
     }
 }
 
-fn share(machine: usize, machines: usize, nodes: usize) -> Range<usize> {
-    machine * nodes / machines..(machine + 1) * nodes / machines
+fn share(part: usize, parts: usize, nodes: usize) -> Range<usize> {
+    part * nodes / parts..(part + 1) * nodes / parts
 }
 
 fn resolve(host: &str) -> Result<SocketAddr> {

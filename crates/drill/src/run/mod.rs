@@ -27,7 +27,6 @@ use futures_util::future::join_all;
 use tidewatch_client::{Http, SealCache};
 use tidewatch_proof::{NodeId, Payload, Valley};
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
 
 use self::bulletin::Bulletin;
 use self::conductor::Conductor;
@@ -37,8 +36,8 @@ pub(crate) use self::interrupt::Interrupt;
 pub use self::machines::Machines;
 use self::progress::Progress;
 use self::readers::Readers;
-use self::sensors::Sensors;
 pub(crate) use self::sensors::weathered_client;
+use self::sensors::{Cues, Sensors};
 use self::witness::Witness;
 use crate::check::{self, Checker};
 use crate::load::{Load, Sign};
@@ -112,15 +111,20 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     }
 
     let epoch = since_1970() + start.saturating_duration_since(Instant::now());
-    let load = Load::new(scenario, machines.here(), signer(valley), epoch.as_millis() as u64);
-    let sensors = Sensors::new(scenario, stage.http.clone(), seals, witness.clone());
+    let (sign, cues) = (signer(valley), Cues::new(scenario, &plan));
+    // One stretch for each thread, so that no single one has all the signing to do.
+    let stretches = machines.stretches(stage.runtime.metrics().num_workers()).map(|stretch| {
+        let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
+        let (http, network) = (stage.http.clone(), cues.network.subscribe());
+        let sensors = Sensors::new(scenario, http, seals.clone(), witness.clone(), network);
+        stage.runtime.spawn(sensors.run(load, cues.forecast.subscribe()))
+    });
+    let sensors: Vec<_> = stretches.collect();
     stage.interrupt.sleep(start.saturating_duration_since(Instant::now()))?;
-    let (faults, felt) = watch::channel(Faults::default());
-    let sensors = stage.runtime.spawn(sensors.run(load, felt));
 
     let mut conductor = Conductor::new(scenario, plan, stage, witness, readers);
-    conductor.inject(faults)?;
-    conductor.settle(sensors)?;
+    conductor.inject(&cues)?;
+    conductor.settle(&sensors)?;
     conductor.read_logs()?;
     conductor.finish()
 }

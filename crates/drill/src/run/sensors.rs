@@ -16,24 +16,28 @@ use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until};
 
 use super::witness::Witness;
-use crate::load::{Load, Submission};
+use crate::load::{Load, Next, Submission, Timetable};
 use crate::network::Network;
-use crate::plan::Faults;
+use crate::plan::{Forecast, Plan};
 use crate::scenario::Scenario;
-
-/// Readings handed in before the faults are looked at again.
-const BATCH_MAX: usize = 256;
 
 /// How long a lying sensor waits to see whether its lie earns a receipt.
 const LIE_WAIT: Duration = Duration::from_secs(3);
 
+/// The sensors of one stretch of the valley.
 pub(super) struct Sensors {
     scenario: Scenario,
     http: Http,
     seals: Arc<SealCache>,
     witness: Witness,
-    network: watch::Sender<Network>,
+    network: watch::Receiver<Network>,
     clients: HashMap<SensorId, Client>,
+}
+
+/// What the sensors are told of the plan.
+pub(super) struct Cues {
+    pub(super) forecast: watch::Sender<Forecast>,
+    pub(super) network: watch::Sender<Network>,
 }
 
 /// One sensor's ways to the nodes.
@@ -45,34 +49,41 @@ struct Paths {
     rng: Arc<Mutex<ChaCha8Rng>>,
 }
 
+impl Cues {
+    pub(super) fn new(scenario: &Scenario, plan: &Plan) -> Self {
+        let forecast = watch::Sender::new(Forecast::new(plan.clone()));
+        Self { forecast, network: watch::Sender::new(Network::new(scenario)) }
+    }
+}
+
 impl Sensors {
-    pub(super) fn new(scenario: &Scenario, http: Http, seals: Arc<SealCache>, witness: Witness) -> Self {
-        let network = watch::Sender::new(Network::new(scenario));
+    pub(super) fn new(
+        scenario: &Scenario,
+        http: Http,
+        seals: Arc<SealCache>,
+        witness: Witness,
+        network: watch::Receiver<Network>,
+    ) -> Self {
         Self { scenario: scenario.clone(), http, seals, witness, network, clients: HashMap::new() }
     }
 
-    /// Hands in the load as it falls due. Returns once `faults` has ended and all is handed in.
-    pub(super) async fn run(mut self, mut load: Load, mut faults: watch::Receiver<Faults>) {
-        let mut is_open = true;
-        while is_open || load.deadline().is_some() {
-            let due = load.deadline().map(|due| self.witness.instant(due).into());
-            tokio::select! {
-                changed = faults.changed(), if is_open => {
-                    is_open = changed.is_ok();
-                    let faults = faults.borrow_and_update();
-                    load.set_faults(self.witness.now(), &faults);
-                    self.network.send_modify(|network| network.set_faults(&faults));
+    /// Hands in the load as it falls due, and returns once all is handed in.
+    pub(super) async fn run(mut self, load: Load, mut forecasts: watch::Receiver<Forecast>) {
+        let (mut timetable, mut forecast) = (Timetable::new(load), forecasts.borrow_and_update().clone());
+        loop {
+            match timetable.next(&forecast) {
+                Next::At(due) => sleep_until(self.witness.instant(due).into()).await,
+                Next::Forecast if forecasts.changed().await.is_ok() => {
+                    forecast = forecasts.borrow_and_update().clone();
                 }
-                Some(()) = async { due.map(sleep_until)?.map(Some).await } => {
-                    // A few at a time: a machine that falls behind must still hear that a surge has ended.
-                    let now = self.witness.now();
-                    for submission in std::iter::from_fn(|| load.poll(now)).take(BATCH_MAX) {
-                        match submission {
-                            Submission::Honest { due, entry } => self.submit(due, entry),
-                            Submission::Lie { to, entry } => self.lie(to, entry),
-                        }
-                    }
+                Next::Forecast | Next::End => return,
+            }
+            while let Some(submission) = timetable.poll(self.witness.now(), &forecast) {
+                match submission {
+                    Submission::Honest { due, entry } => self.submit(due, entry),
+                    Submission::Lie { to, entry } => self.lie(to, entry),
                 }
+                tokio::task::consume_budget().await;
             }
         }
     }
@@ -93,13 +104,7 @@ impl Sensors {
     }
 
     fn client(&self, sensor: SensorId) -> Client {
-        weathered_client(
-            &self.scenario,
-            sensor,
-            self.http.clone(),
-            self.seals.clone(),
-            self.network.subscribe(),
-        )
+        weathered_client(&self.scenario, sensor, self.http.clone(), self.seals.clone(), self.network.clone())
     }
 
     /// Sends a lie once. Any true receipt that it earns is evidence like the rest.

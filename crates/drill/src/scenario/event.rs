@@ -97,6 +97,11 @@ impl Effect {
         }
     }
 
+    /// Whether it changes what sensors hand in, or when.
+    pub fn is_on_sensors(&self) -> bool {
+        matches!(self, Self::Surge { .. } | Self::Hold)
+    }
+
     /// Whether it kills the process.
     pub fn stops(&self) -> bool {
         matches!(self, Self::Kill | Self::PowerCut | Self::Wipe | Self::RollBack { .. } | Self::Rot)
