@@ -45,7 +45,7 @@ fn readings(valley: &Valley) -> Result<()> {
         let name = format!("check a reading, in a batch of {size}");
         time(&name, 299, size, || batches.next().is_some_and(|batch| roster.check_entries(batch)))
     };
-    let [.., usual, _] = [1, 2, 4, 8, 32, 180, 540].map(&mut in_batches);
+    let [.., usual, _] = [1, 2, 4, 8, 32, 90, 180, 540].map(&mut in_batches);
     time("check a reading, in a run of 180 by one sensor", 299, run.len(), || roster.check_entries(&run));
     let [best, median] = usual.map(|each| each * READINGS_A_SECOND);
     println!("{:<52}{best:>12.1}{median:>12.1}", "check 2,200 readings, in batches of 180");

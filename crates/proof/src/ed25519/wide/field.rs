@@ -15,6 +15,10 @@ pub(super) struct Field([__m512i; 5]);
 #[derive(Clone, Copy)]
 pub(super) struct Product([__m512i; 5]);
 
+/// What one lane held of four products: their 20 limbs side by side.
+#[derive(Clone, Copy)]
+pub(super) struct Lone([__m512i; 3]);
+
 /// One word in each lane.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
@@ -47,6 +51,16 @@ impl Field {
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn lane(self, lane: usize) -> [u64; 5] {
         self.0.map(|limb| _mm512_mask_reduce_add_epi64(1 << lane, limb).cast_unsigned())
+    }
+
+    /// One lane's number in all the lanes.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn spread(mut self, lane: usize) -> Self {
+        for limb in &mut self.0 {
+            *limb = _mm512_permutexvar_epi64(splat(lane as u64), *limb);
+        }
+        self
     }
 
     /// Reads the low 255 bits of each, which may be p or more.
@@ -196,6 +210,55 @@ impl Product {
         let from = lanes(std::array::from_fn(|lane| (lane as u64 + by) % 8));
         Self(self.0.map(|limb| _mm512_permutexvar_epi64(from, limb)))
     }
+}
+
+impl Lone {
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn split(products: [Product; 4]) -> [Self; 8] {
+        let mut lones = [Self([splat(0); 3]); 8];
+        for part in 0..3 {
+            let mut limbs = [splat(0); 8];
+            for (limb, at) in limbs.iter_mut().zip(8 * part..20) {
+                *limb = products[at / 5].0[at % 5];
+            }
+            for (lone, words) in lones.iter_mut().zip(transposed(limbs)) {
+                lone.0[part] = words;
+            }
+        }
+        lones
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn join(lones: [&Self; 8]) -> [Product; 4] {
+        let mut products = [Product([splat(0); 5]); 4];
+        for part in 0..3 {
+            let mut words = [splat(0); 8];
+            for (words, lone) in words.iter_mut().zip(lones) {
+                *words = lone.0[part];
+            }
+            for (limb, at) in transposed(words).into_iter().zip(8 * part..20) {
+                products[at / 5].0[at % 5] = limb;
+            }
+        }
+        products
+    }
+}
+
+/// Swaps rows and lanes. Each turn deals the first four rows into the last four, like a pack of cards.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn transposed(mut rows: [__m512i; 8]) -> [__m512i; 8] {
+    let (low, high) = (lanes([0, 8, 1, 9, 2, 10, 3, 11]), lanes([4, 12, 5, 13, 6, 14, 7, 15]));
+    for _ in 0..3 {
+        let before = rows;
+        for at in 0..4 {
+            rows[2 * at] = _mm512_permutex2var_epi64(before[at], low, before[at + 4]);
+            rows[2 * at + 1] = _mm512_permutex2var_epi64(before[at], high, before[at + 4]);
+        }
+    }
+    rows
 }
 
 /// Takes limbs of any size, and leaves each below 2^51 + 19 × 2^13.

@@ -2,7 +2,7 @@
 
 use std::arch::x86_64::*;
 
-use super::field::{Field, Product};
+use super::field::{Field, Lone, Product};
 
 const ZERO: [u64; 5] = [0; 5];
 const ONE: [u64; 5] = [1, 0, 0, 0, 0];
@@ -20,17 +20,13 @@ pub(super) struct Point {
     t: Product,
 }
 
-/// A point in the form that is quickest to add to others.
+/// A point whose z is 1, in the form that is quickest to add to others.
 #[derive(Clone, Copy)]
-pub(super) struct Addend {
+pub(super) struct Affine {
     y_minus_x: Field,
     y_plus_x: Field,
-    z_2: Field,
     t_2d: Field,
 }
-
-/// The multiples of a point, from 0 to 8 times.
-pub(super) struct Multiples([Addend; 9]);
 
 impl Point {
     #[target_feature(enable = "avx512ifma")]
@@ -62,27 +58,51 @@ impl Point {
         self.x.carry()
     }
 
+    /// For points that have just been decoded. Of others it leaves out z.
+    #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn addend(&self) -> Addend {
-        let Self { x, y, z, t } = *self;
+    pub(super) fn affine(&self) -> Affine {
+        let Self { x, y, t, .. } = *self;
         let t_2d = t.plus(t).times(&Field::constant(D)).carry();
-        Addend { y_minus_x: y.minus(x), y_plus_x: y.plus(x), z_2: z.plus(z), t_2d }
+        Affine { y_minus_x: y.minus(x), y_plus_x: y.plus(x), t_2d }
+    }
+
+    /// Each lane's point by itself.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn split(&self) -> [Lone; 8] {
+        Lone::split([self.x, self.y, self.z, self.t])
+    }
+
+    /// Puts eight such points in the lanes.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn join(points: [&Lone; 8]) -> Self {
+        let [x, y, z, t] = Lone::join(points);
+        Self { x, y, z, t }
+    }
+
+    /// The formula uses z only in the product of both, so this point can bear that product alone.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn add(&mut self, other: &Self) {
+        self.z = self.z.carry().times(&other.z.carry());
+        self.add_affine(&other.affine(), 0);
     }
 
     /// Adds `other`, but subtracts it in the lanes of `negative`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn add(&mut self, other: &Addend, negative: __mmask8) {
+    pub(super) fn add_affine(&mut self, other: &Affine, negative: __mmask8) {
         let a = self.y.minus(self.x).times(&other.y_minus_x.unless(negative, &other.y_plus_x));
         let b = self.y.plus(self.x).times(&other.y_plus_x.unless(negative, &other.y_minus_x));
         let (e, h) = (b.minus(a), b.plus(a));
-        let (c, d) = (self.t.carry().times(&other.t_2d), self.z.carry().times(&other.z_2));
+        let (c, d) = (self.t.carry().times(&other.t_2d), self.z.plus(self.z).loose());
         let (f, g) = (d.minus(c), d.plus(c));
         self.complete(e, f.unless(negative, &g), g.unless(negative, &f), h);
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn double(&mut self, times: u32) {
+    pub(super) fn double(&mut self, times: usize) {
         for _ in 0..times {
             let (a, b, zz) = (self.x.carry().squared(), self.y.carry().squared(), self.z.carry().squared());
             let (g, h) = (a.minus(b), a.plus(b));
@@ -91,16 +111,18 @@ impl Point {
         }
     }
 
-    /// Whether the eight points add up to one of small order.
+    /// Whether the eight points add up to one of small order, if each lane counts 2^`bits` times the last.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn total_has_small_order(mut self) -> bool {
+    pub(super) fn total_has_small_order(mut self, bits: usize) -> bool {
         for by in [4, 2, 1] {
             let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|coordinate| coordinate.rotated(by));
-            self.add(&Self { x, y, z, t }.addend(), 0);
+            let mut higher = Self { x, y, z, t };
+            higher.double(by as usize * bits);
+            self.add(&higher);
         }
         self.double(3);
         // No point has z = 0. It is refused because zeros are what broken arithmetic would most likely leave.
-        self.x.carry().zeros() & self.y.minus(self.z).zeros() & !self.z.carry().zeros() == 0xff
+        self.x.carry().zeros() & self.y.minus(self.z).zeros() & !self.z.carry().zeros() & 1 == 1
     }
 
     #[inline]
@@ -113,33 +135,15 @@ impl Point {
     }
 }
 
-impl Multiples {
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn of(mut point: Point) -> Self {
-        let once = point.addend();
-        let mut multiples = [once; 9];
-        multiples[0] = Point::identity().addend();
-        for multiple in &mut multiples[2..] {
-            point.add(&once, 0);
-            *multiple = point.addend();
-        }
-        Self(multiples)
-    }
-
-    /// In each lane, the multiple that its digit names.
+impl Affine {
+    /// One lane's point in all the lanes.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn pick(&self, digits: __m512i) -> Addend {
-        let mut picked = self.0[0];
-        for (multiple, digit) in self.0[1..].iter().zip(1..) {
-            let chosen = _mm512_cmpeq_epi64_mask(digits, _mm512_set1_epi64(digit));
-            picked = Addend {
-                y_minus_x: picked.y_minus_x.unless(chosen, &multiple.y_minus_x),
-                y_plus_x: picked.y_plus_x.unless(chosen, &multiple.y_plus_x),
-                z_2: picked.z_2.unless(chosen, &multiple.z_2),
-                t_2d: picked.t_2d.unless(chosen, &multiple.t_2d),
-            };
+    pub(super) fn spread(&self, lane: usize) -> Self {
+        Self {
+            y_minus_x: self.y_minus_x.spread(lane),
+            y_plus_x: self.y_plus_x.spread(lane),
+            t_2d: self.t_2d.spread(lane),
         }
-        picked
     }
 }
