@@ -57,7 +57,8 @@ impl Pace {
 
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
     fn period(&self, cx: &Context, dag: &Dag) -> Time {
-        let period = cx.timers.pace() * 4 / 5 + self.closing_took.min(cx.timers.lapsed()) / 4;
+        // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
+        let period = cx.timers.pace() * 4 / 5 + self.closing_took.min(cx.timers.silent()) / 4;
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }
