@@ -15,7 +15,9 @@ use crate::gather::Gather;
 use crate::ledger::{Ledger, Logged, Room};
 use crate::message::Message;
 use crate::pool::{Pool, chain};
+use crate::spread::Sighting;
 use crate::vote::{Lane, Slot, Statement, Term, Topic};
+use crate::voter::Sight;
 
 /// An entry has been wronged when it is left out for this long, and for this many rounds with room for it.
 const WRONGED_AFTER: Time = Time::from_secs(2);
@@ -64,6 +66,28 @@ impl Blame {
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
             self.standing.insert((slot.lane, term), cx.now + cx.timers.lapsed());
             gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
+        }
+    }
+
+    /// In a stall, votes to dismiss the authors that are out of play without waiting for their slots to fail.
+    /// Several dead nodes in a row on the rota then cost a round trip each, and not a timer.
+    pub(crate) fn absent_authors(
+        &mut self,
+        cx: &mut Context,
+        sight: Sight,
+        gather: &mut Gather,
+        entered: Round,
+    ) {
+        if !cx.timers.is_hasty() {
+            return;
+        }
+        for slot in sight.dag.slots(entered) {
+            let term = sight.dag.term(slot.lane);
+            if !cx.is_in_play(cx.schedule.author(slot, term))
+                && sight.spread.sighting(slot, term) == Sighting::Nothing
+            {
+                self.author_of(cx, sight.dag, gather, entered, (slot, term));
+            }
         }
     }
 

@@ -11,9 +11,10 @@ use tidewatch_proof::{NodeId, Round, VoteSignature};
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::Message;
+use crate::poll::Poll;
 use crate::schedule::Route;
 use crate::tally::{Collected, Gathered, Part};
-use crate::vote::{Certificate, Statement, Sum, Topic};
+use crate::vote::{Certificate, Lane, Slot, Stage, Statement, Sum, Topic};
 use crate::{Rejected, Time};
 
 /// The gatherers or collectors that are tried first.
@@ -42,6 +43,8 @@ struct Desk {
     sends: Sends,
     gathering: BTreeMap<Statement, Gathering>,
     collecting: BTreeMap<Statement, Collected>,
+    /// Kept only where one group is the whole valley.
+    polls: BTreeMap<Lane, Poll>,
 }
 
 struct Gathering {
@@ -80,6 +83,11 @@ impl Gather {
         if let Some(desk) = self.desks.get_mut(&topic) {
             desk.cast.clear();
         }
+    }
+
+    /// How the valley has voted in a slot, if this node has gathered any of it.
+    pub(crate) fn poll(&self, stage: Stage, slot: Slot) -> Option<&Poll> {
+        self.desks.get(&Topic::Slots(stage, slot.round))?.polls.get(&slot.lane)
     }
 
     pub(crate) fn on_vote(
@@ -180,6 +188,7 @@ impl Gather {
             sends: Sends::default(),
             gathering: BTreeMap::new(),
             collecting: BTreeMap::new(),
+            polls: BTreeMap::new(),
         })
     }
 }
@@ -200,6 +209,13 @@ impl Desk {
     }
 
     fn gather(&mut self, cx: &Context, from: NodeId, statement: Statement, signature: VoteSignature) {
+        if let Statement::Slots { choices, .. } = &statement
+            && self.route.groups() == 1
+        {
+            for &(lane, choice) in choices {
+                self.polls.entry(lane).or_insert_with(|| Poll::new(&cx.charter)).add(from, choice);
+            }
+        }
         let opened = || Gathering {
             votes: Gathered::default(),
             opened_at: cx.now,

@@ -10,7 +10,7 @@
 //! 5. `dag`, [`order`]: each node decides alone which vertices are kept.
 //! 6. `ledger`: their entries are put in order, sealed by a last vote, and appended to the log.
 //!
-//! `pace`, `timers` and `blame` keep that moving; `probe`, `fetch` and `rejoin` bring a node back to it.
+//! `pace`, `timers`, `poll` and `blame` keep that moving; `probe`, `fetch` and `rejoin` bring a node back to it.
 //! The public modules are the wire format, for tools that speak it.
 
 mod assembly;
@@ -35,6 +35,7 @@ pub mod order;
 mod outbox;
 mod pace;
 mod peers;
+mod poll;
 mod pool;
 mod probe;
 mod rejoin;

@@ -74,7 +74,7 @@ impl Schedule {
                 (Arc::new(Layout::new(shuffle(&self.charter, "dismissal", draw))), 0)
             }
         };
-        let groups = if self.charter.nodes <= ONE_LEVEL_NODES_MAX { 1 } else { layout.groups };
+        let groups = if is_one_level(&self.charter) { 1 } else { layout.groups };
         Route { layout, groups, turn }
     }
 }
@@ -187,6 +187,11 @@ impl Route {
     pub fn collectors(&self) -> impl ExactSizeIterator<Item = NodeId> + Clone + '_ {
         self.layout.order.iter().rev().skip(self.turn * COLLECTORS_MAX).take(COLLECTORS_MAX).copied()
     }
+}
+
+/// Whether each gatherer hears the whole valley.
+pub(crate) fn is_one_level(charter: &Charter) -> bool {
+    charter.nodes <= ONE_LEVEL_NODES_MAX
 }
 
 /// Fisher and Yates, spelled out because every build on every machine must draw the same order.

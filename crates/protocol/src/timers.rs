@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use tidewatch_proof::{Charter, NodeId};
 
 use crate::Time;
+use crate::schedule::is_one_level;
 
 /// The round trip assumed until one has been measured.
 const FIRST_GUESS: Time = Time::from_millis(60);
@@ -24,6 +25,16 @@ const DOUBLINGS_MAX: u32 = 4;
 /// They halve again after this long.
 const CALM_FOR: Time = Time::from_secs(10);
 
+/// The seals have stalled once the next is this late, beyond a pace and the round trips that it takes.
+const STALL_AFTER: Time = Time::from_millis(300);
+const STALL_ROUND_TRIPS: u32 = 5;
+
+/// A node stays in haste this long after a stall, as one seal seldom ends the trouble.
+const HASTE_FOR: Time = Time::from_secs(2);
+
+/// Retries that the votes of a whole round get, before each is signed alone.
+const TOGETHER_RETRIES: u32 = 5;
+
 struct Sample {
     peer: NodeId,
     round_trip: Time,
@@ -38,6 +49,10 @@ pub(crate) struct Timers {
     doubled_at: Time,
     barren_since: Time,
     barren_rounds: u32,
+    /// In a large valley a stall may come from too much work, and haste would add to that.
+    may_hasten: bool,
+    haste_left: Time,
+    watched_at: Time,
 }
 
 impl Timers {
@@ -50,6 +65,9 @@ impl Timers {
             doubled_at: now,
             barren_since: now,
             barren_rounds: 0,
+            may_hasten: is_one_level(charter),
+            haste_left: Time::ZERO,
+            watched_at: now,
         }
     }
 
@@ -74,7 +92,17 @@ impl Timers {
     /// Until it stops holding back its votes in the other lanes for one that it cannot decide. Once nothing
     /// commits it does not hold them, or a far node would always sign after near nodes have given up.
     pub(crate) fn apart(&self) -> Time {
-        if self.doublings == 0 { self.silent() } else { Time::ZERO }
+        if self.doublings == 0 && !self.is_hasty() { self.silent() } else { Time::ZERO }
+    }
+
+    /// From then, or from when it signed them together, until it signs each lane's vote alone.
+    pub(crate) fn together(&self) -> Time {
+        self.retry() * if self.is_hasty() { 1 } else { TOGETHER_RETRIES }
+    }
+
+    /// Whether the seals have lately stalled, so that time is worth more than votes are.
+    pub(crate) fn is_hasty(&self) -> bool {
+        !self.haste_left.is_zero()
     }
 
     /// Until it gives up on a vertex that has begun to arrive.
@@ -82,7 +110,12 @@ impl Timers {
         self.silent() * 2
     }
 
-    /// Until it gives up on the slot.
+    /// Until it gives up on a slot whose echoes are split. By then every correct node has cast one.
+    pub(crate) fn split(&self) -> Time {
+        self.late() + self.retry() * (1 << self.doublings)
+    }
+
+    /// Until it gives up on any other slot.
     pub(crate) fn lapsed(&self) -> Time {
         self.silent() * 2 + self.retry() * 10 * (1 << self.doublings)
     }
@@ -96,6 +129,14 @@ impl Timers {
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
         self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
+    }
+
+    /// Notes how old the newest seal is.
+    pub(crate) fn watch(&mut self, sealed_at: Time, now: Time) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.watched_at, now));
+        let is_stalled = now > sealed_at + self.pace + self.round_trip * STALL_ROUND_TRIPS + STALL_AFTER;
+        self.haste_left =
+            if is_stalled && self.may_hasten { HASTE_FOR } else { self.haste_left.saturating_sub(elapsed) };
     }
 
     /// Notes that a round closed. An outage closes none, so it does not lengthen the waits.

@@ -22,9 +22,6 @@ use crate::pace::Pace;
 use crate::spread::{Sighting, Spread};
 use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Statement, Term};
 
-/// Retries that the votes of a whole round get, before each is signed alone.
-const TOGETHER_RETRIES: u32 = 5;
-
 /// Retries that a seal gets, before the readies behind it are signed.
 const SEAL_RETRIES: u32 = 8;
 
@@ -165,7 +162,7 @@ impl Voter {
                     cx.timers.closed(cx.now);
                 }
                 for slot in sight.dag.slots(round) {
-                    ballot.consider(cx, sight, (slot, known), pace.entered(), &mut findings);
+                    ballot.consider(cx, (sight, gather), (slot, known), pace.entered(), &mut findings);
                 }
             }
             let holds = [(Stage::Echo, Time::ZERO), (Stage::Ready, ballot.ready_hold(cx, sight, round))];
@@ -200,7 +197,7 @@ impl Ballot {
     fn consider(
         &mut self,
         cx: &mut Context,
-        sight: Sight,
+        (sight, gather): (Sight, &Gather),
         (slot, known): (Slot, Known),
         entered: Round,
         findings: &mut Findings,
@@ -208,8 +205,11 @@ impl Ballot {
         let Some(Opening { at, terms }) = &self.opening else { return };
         let (opened_at, term, bit) = (*at, terms[usize::from(slot.lane)], 1 << slot.lane);
         let mut failed = known.omittable() & bit != 0;
+        let (echoes, readies) = (gather.poll(Stage::Echo, slot), gather.poll(Stage::Ready, slot));
+        let is_forsaken = readies.is_some_and(|poll| poll.is_lost(&cx.charter));
         if !self.echo.choices.contains_key(&slot.lane) {
-            match echo(cx, sight, slot, (opened_at, term)) {
+            let is_lost = is_forsaken || echoes.is_some_and(|poll| poll.is_lost(&cx.charter));
+            match echo(cx, sight, slot, (opened_at, term)).or(is_lost.then_some(None)) {
                 Some(choice) => {
                     failed |= choice.is_none() && known.certified & bit == 0;
                     self.decide(cx, Stage::Echo, slot, choice);
@@ -220,7 +220,9 @@ impl Ballot {
         }
         if !self.ready.choices.contains_key(&slot.lane) && known.empty & bit == 0 {
             let certified = sight.dag.certified(slot);
-            if certified.is_some() || cx.is_due(opened_at + cx.timers.lapsed()) {
+            let is_split = echoes.is_some_and(|poll| poll.is_split(&cx.charter));
+            let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
+            if certified.is_some() || is_forsaken || cx.is_due(opened_at + patience) {
                 failed |= certified.is_none();
                 self.decide(cx, Stage::Ready, slot, certified);
             }
@@ -273,7 +275,7 @@ impl Ballot {
         let alone_at = match stage {
             Stage::Echo => waiting_since.min(opened_at + cx.timers.apart()),
             Stage::Ready => votes.signed_together_at.unwrap_or(opened_at + cx.timers.apart()),
-        } + cx.timers.retry() * TOGETHER_RETRIES;
+        } + cx.timers.together();
         if !alone.is_empty() && (votes.signed_alone != 0 || cx.is_due(alone_at)) {
             votes.signed_alone |= alone.iter().fold(0, |lanes, (lane, _)| lanes | 1 << **lane);
             sets.extend(alone.into_iter().map(|(&lane, &choice)| vec![(lane, choice)]));
@@ -301,9 +303,12 @@ fn echo(
         return Some(Some(digest));
     }
     // Giving up just before the vertex comes splits the vote, which costs far more than waiting. So
-    // the short timer is only for an author that shows no sign of life.
+    // the short timer is only for an author that shows no sign of life. A successor writes at once or never.
     let is_alive = sightings.contains(&Sighting::Header)
-        || cx.peers.is_heard_since(cx.schedule.author(slot, terms[1]), opened_at + cx.timers.silent() / 2);
+        || terms[0] == terms[1]
+            && cx
+                .peers
+                .is_heard_since(cx.schedule.author(slot, terms[1]), opened_at + cx.timers.silent() / 2);
     let patience = if is_alive { cx.timers.late() } else { cx.timers.silent() };
     cx.is_due(opened_at + patience).then_some(None)
 }

@@ -20,6 +20,7 @@ const SEAL_VOTES_MAX: Round = 4;
 
 impl Machine {
     pub(super) fn run(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
+        self.cx.timers.watch(self.sealed_at, self.cx.now);
         // Relays and replies leave first: they wait for neither signatures nor the disk.
         self.release(wire)?;
         for vertex in self.spread.finish() {
@@ -142,6 +143,7 @@ impl Machine {
         for failed in findings.failed {
             self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, failed);
         }
+        self.blame.absent_authors(&mut self.cx, sight, &mut self.gather, entered);
         self.blame.step(&self.cx, &mut self.gather);
         self.vote_for_seals();
         findings.overdue

@@ -10,6 +10,7 @@ mod forgeries;
 mod relays;
 mod restarts;
 mod seals;
+mod stalls;
 mod timing;
 
 use tidewatch_proof::Round;
