@@ -303,12 +303,14 @@ fn echo(
         return Some(Some(digest));
     }
     // Giving up just before the vertex comes splits the vote, which costs far more than waiting. So
-    // the short timer is only for an author that shows no sign of life. A successor writes at once or never.
+    // the short timers are only for an author that shows no sign of life. A successor writes at once or never.
+    let (author, halfway) = (cx.schedule.author(slot, terms[1]), cx.timers.silent() / 2);
     let is_alive = sightings.contains(&Sighting::Header)
-        || terms[0] == terms[1]
-            && cx
-                .peers
-                .is_heard_since(cx.schedule.author(slot, terms[1]), opened_at + cx.timers.silent() / 2);
-    let patience = if is_alive { cx.timers.late() } else { cx.timers.silent() };
+        || terms[0] == terms[1] && cx.peers.is_heard_since(author, opened_at + halfway);
+    let patience = match is_alive {
+        true => cx.timers.late(),
+        false if cx.peers.is_gone(author, cx.now) => halfway,
+        false => cx.timers.silent(),
+    };
     cx.is_due(opened_at + patience).then_some(None)
 }
