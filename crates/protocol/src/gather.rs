@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::Message;
 use crate::poll::Poll;
-use crate::schedule::Route;
+use crate::schedule::{Route, is_one_level};
 use crate::tally::{Collected, Gathered, Part, Proof};
 use crate::vote::{Certificate, Lane, Slot, Stage, Statement, Sum, Topic};
 use crate::{Rejected, Time};
@@ -291,9 +291,10 @@ impl Gathering {
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
             0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
-            _ if self.votes.has_grown(cx) => {
-                cx.is_due(self.sends.last_at + self.sends.pause(cx).max(cx.timers.retry()) / 4)
+            1..SENDS_NARROW if self.votes.has_grown(cx) => {
+                cx.is_due(self.sends.last_at + cx.timers.retry() / 4)
             }
+            _ if self.votes.has_grown(cx) => cx.is_due(self.sends.last_at + cx.timers.retry()),
             _ => self.sends.is_due(cx),
         }
     }
@@ -325,12 +326,18 @@ impl Sends {
         chosen
     }
 
+    /// By the time that the sample rotates, loss is seldom what holds a topic up. In two levels every
+    /// repeat is repeated again above, and may be what the links are full of, so there it backs off sooner.
     fn pause(&self, cx: &Context) -> Time {
+        let overdue = (self.count as u32).saturating_sub(SENDS_STEADY as u32 - 1);
+        let retries = if is_one_level(&cx.charter) {
+            overdue.saturating_sub(1) / 2
+        } else {
+            2_u32.saturating_pow(overdue)
+        };
         match self.count {
             1 if cx.lossy => cx.timers.retry() / 8,
-            count => {
-                cx.timers.retry() * (count.saturating_sub(SENDS_STEADY) as u32 / 2).clamp(1, BACKOFF_MAX)
-            }
+            _ => cx.timers.retry() * retries.clamp(1, BACKOFF_MAX),
         }
     }
 }
