@@ -15,6 +15,7 @@
 
 mod assembly;
 mod author;
+mod batch;
 mod blame;
 mod budget;
 pub mod coding;

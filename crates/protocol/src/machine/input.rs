@@ -103,17 +103,26 @@ impl Machine {
         self.dag.add_certificate(certificate);
     }
 
-    /// Checks a vertex that has become whole, and keeps it if it is valid. Its edges are judged when it
-    /// is echoed, since the certificates for them may come later.
-    pub(super) fn check(&mut self, vertex: Vertex) {
-        let entries = vertex.body.entries.iter().filter(|entry| !self.pool.holds(entry));
-        let entries: Vec<_> = entries.cloned().collect();
-        if !vertex.is_well_formed(&self.cx.charter) || !self.cx.keys.check_entries(&entries) {
-            return self.spread.condemn(&vertex);
+    /// Checks the vertices that have become whole, and keeps the valid ones. Their edges are judged when
+    /// they are echoed, since the certificates for them may come later.
+    pub(super) fn check_vertices(&mut self) {
+        for vertex in self.spread.finish() {
+            match vertex.is_well_formed(&self.cx.charter) {
+                true => self.batch.add(vertex, self.cx.now),
+                false => self.spread.condemn(&vertex),
+            }
         }
-        // False evidence is no reason to refuse the vertex: others, who had no need to check it, may certify it.
-        _ = vertex.body.evidence.iter().try_for_each(|sum| self.consider(sum.clone()));
-        self.keep(vertex);
+        let vertices = self.batch.take(&mut self.cx, &self.dag);
+        let all_signed = vertices.len() > 1 && !self.has_forgery(&vertices);
+        for vertex in vertices {
+            if !all_signed && self.has_forgery(std::slice::from_ref(&vertex)) {
+                self.spread.condemn(&vertex);
+                continue;
+            }
+            // False evidence is no reason to refuse the vertex: others, who had no need to check it, may certify it.
+            _ = vertex.body.evidence.iter().try_for_each(|sum| self.consider(sum.clone()));
+            self.keep(vertex);
+        }
     }
 
     pub(super) fn keep(&mut self, vertex: Vertex) {
@@ -125,6 +134,12 @@ impl Machine {
     fn is_author_of(&self, round: u64) -> bool {
         let is_mine = |slot: Slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)) == self.cx.me;
         self.rejoin.fence().is_some_and(|fence| round > fence) && self.dag.slots(round).any(is_mine)
+    }
+
+    fn has_forgery(&self, vertices: &[Vertex]) -> bool {
+        let entries = vertices.iter().flat_map(|vertex| &vertex.body.entries);
+        let entries: Vec<_> = entries.filter(|entry| !self.pool.holds(entry)).cloned().collect();
+        !self.cx.keys.check_entries(&entries)
     }
 
     fn on_certificate(&mut self, sum: Sum) -> Result<(), Rejected> {

@@ -11,6 +11,7 @@ use rand::Rng;
 use tidewatch_proof::{Entry, Head, NodeId, Round};
 
 use crate::author::Author;
+use crate::batch::Batch;
 use crate::blame::Blame;
 use crate::context::Context;
 use crate::courier::Courier;
@@ -44,6 +45,7 @@ pub struct Machine {
     courier: Courier,
     author: Author,
     spread: Spread,
+    batch: Batch,
 
     pace: Pace,
     voter: Voter,
@@ -110,6 +112,7 @@ impl Machine {
             checkpointed: (storage.frontier().size(), ledger.applied()),
             pool: Pool::default(),
             courier: Courier::default(),
+            batch: Batch::default(),
             gather: Gather::default(),
             blame: Blame::default(),
             prober: Prober::default(),

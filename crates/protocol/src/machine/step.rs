@@ -23,9 +23,7 @@ impl Machine {
         self.cx.timers.watch(self.sealed_at, self.cx.now);
         // Relays and replies leave first: they wait for neither signatures nor the disk.
         self.release(wire)?;
-        for vertex in self.spread.finish() {
-            self.check(vertex);
-        }
+        self.check_vertices();
         let overdue = loop {
             self.order()?;
             self.catch_up(wire)?;
