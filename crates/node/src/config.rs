@@ -53,6 +53,8 @@ pub struct Limits {
     pub submitting_mb: NonZeroU32,
     /// Memory for answers that readers have not yet taken. Any more get 503.
     pub reading_mb: NonZeroU32,
+    /// Memory that the whole node may have allocated. Past it, connections are closed until there is room.
+    pub memory_mb: NonZeroU32,
 }
 
 impl Config {
@@ -97,6 +99,10 @@ impl Limits {
     pub(crate) fn idle(&self) -> Duration {
         Duration::from_secs(self.idle_s.get().into())
     }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        (self.memory_mb.get() as usize).saturating_mul(1 << 20)
+    }
 }
 
 impl Default for Limits {
@@ -109,6 +115,7 @@ impl Default for Limits {
             idle_s: positive(40),
             submitting_mb: positive(32),
             reading_mb: positive(16),
+            memory_mb: positive(80),
         }
     }
 }

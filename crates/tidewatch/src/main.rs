@@ -6,6 +6,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[global_allocator]
+static HEAP: tidewatch_node::CountedHeap = tidewatch_node::CountedHeap;
+
 /// One signed, agreed, ordered log for a valley's flood gauges.
 #[derive(Parser)]
 #[command(name = "tidewatch", version)]

@@ -95,6 +95,7 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     gauge("shard_yield_ratio", "The share of pushed shards that arrive", protocol.shard_yield);
     gauge("journal_lost", "1 while the node's journal is lost", u8::from(protocol.journal_lost).into());
     gauge("damaged_pieces", "Pieces of the log that wait to be mended", status.disk.damaged_pieces as f64);
+    gauge("heap_bytes", "Memory allocated, which `limits.memory_mb` bounds", crate::heap::bytes() as f64);
     gauge("http_connections", "Open connections", api.door.connections().into());
     gauge("uptime_seconds", "Time since the node's start", status.uptime_ms as f64 / 1e3);
     if let Ok(disk) = rustix::fs::statvfs(&api.data) {

@@ -2,6 +2,7 @@
 
 mod budget;
 mod chores;
+mod door;
 mod failure;
 mod metrics;
 pub mod page;
@@ -17,6 +18,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
@@ -37,16 +39,18 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::budget::Budget;
+use self::door::Door;
 use self::failure::Failure;
-use self::server::Door;
 pub use self::status::{DiskCounts, NodeStatus};
 use self::tally::Tally;
 pub use self::tally::Waits;
 use crate::bridge::Bridge;
-use crate::{Clock, Limits, Node};
+use crate::{Clock, Limits, Node, heap};
 
-/// Threads for reads that may go to the disk. They start when needed, and end when idle.
+/// Threads for reads that may go to the disk. They start when needed, and stay: see [`heap`].
 const DISK_THREADS_MAX: usize = 2;
+/// Reads that are with those threads, or done and not yet taken. The rest wait, and go if their clients do.
+const DISK_READS_MAX: usize = 8;
 /// Submissions that may wait for old receipts. More are refused: a client that hears nothing asks again,
 /// and a longer queue would fill with such repeats.
 const LOOK_UPS_MAX: usize = 32;
@@ -71,6 +75,7 @@ struct Api {
     tally: Tally,
     /// A permit for each submission that may wait for the disk.
     look_ups: Arc<Semaphore>,
+    disk_reads: Arc<Semaphore>,
 }
 
 /// Starts the thread, which ends when the node is stopped, and stops the node on SIGTERM or SIGINT.
@@ -89,13 +94,15 @@ pub(crate) fn spawn(
         clock: node.clock.clone(),
         log,
         bridge: node.bridge.clone(),
-        door: Arc::new(Door::new(node.config.limits)),
+        door: Arc::new(Door::new(node.config.limits, heap::bytes)),
         tally: Tally::default(),
         look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
+        disk_reads: Arc::new(Semaphore::new(DISK_READS_MAX)),
     });
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(DISK_THREADS_MAX)
+        .thread_keep_alive(Duration::MAX)
         .thread_name("disk")
         .build()?;
 
@@ -107,6 +114,7 @@ pub(crate) fn spawn(
         (listener, signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
     runtime.spawn(server::serve(listener, router(&api, extra), api.door.clone()));
+    runtime.spawn(api.door.clone().keep_room());
     runtime.spawn(chores::scrub(api.clone()));
     runtime.spawn(chores::reassure_systemd(api.clone()));
 
@@ -196,8 +204,9 @@ impl Api {
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        let api = self.clone();
-        tokio::task::spawn_blocking(move || read(&api)).await.map_err(|_| Failure::not_serving())?
+        let (api, turn) = (self.clone(), self.disk_reads.clone().acquire_owned().await);
+        let done = tokio::task::spawn_blocking(move || (read(&api), turn)).await;
+        done.map_err(|_| Failure::not_serving())?.0
     }
 }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::header::ACCEPT;
@@ -50,14 +50,14 @@ pub(super) async fn submit(
     let wait = Duration::from_millis(query?.wait_ms.unwrap_or(WAIT_MS_DEFAULT).min(WAIT_MS_MAX).into());
     // A connection that is silent for too long is closed, so the body and the wait must both fit in that time.
     let (patience, wait) = (api.limits.idle() / 5, wait.min(api.limits.idle() * 3 / 4));
+    let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
+    let wants_lines = accept.is_some_and(|accept| accept.contains(LINES));
+    // They can be far larger than the entries, and are not charged to the budget.
+    drop(headers);
     let entries = read_entries(body, patience).await?;
     let mut run = Run::hand_in(api, entries, wait).await;
 
-    if headers
-        .get(ACCEPT)
-        .and_then(|accept| accept.to_str().ok())
-        .is_some_and(|accept| accept.contains(LINES))
-    {
+    if wants_lines {
         let first = run.answer().await;
         let later = stream::unfold(run, async |mut run| {
             if run.more_settled().await { Some((run.answer().await, run)) } else { None }
@@ -71,22 +71,29 @@ pub(super) async fn submit(
 
 async fn read_entries(body: Body, patience: Duration) -> Result<Vec<Entry>, Failure> {
     let too_slow = |_| Failure::passing(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
-    let too_large = |_| {
-        Failure::lasting(
-            StatusCode::PAYLOAD_TOO_LARGE,
-            format!("a body holds {BODY_BYTES_MAX} bytes at most"),
-        )
-    };
     let malformed = |problem: String| Failure::lasting(StatusCode::BAD_REQUEST, problem);
 
-    let bytes =
-        timeout(patience, to_bytes(body, BODY_BYTES_MAX)).await.map_err(too_slow)?.map_err(too_large)?;
+    let bytes = timeout(patience, copy_body(body)).await.map_err(too_slow)??;
     let Submission { entries } =
         serde_json::from_slice(&bytes).map_err(|error| malformed(error.to_string()))?;
     if !(1..=RUN_ENTRIES_MAX).contains(&entries.len()) {
         return Err(malformed(format!("a submission holds 1 to {RUN_ENTRIES_MAX} entries")));
     }
     Ok(entries)
+}
+
+/// Each piece of a body pins the whole buffer that it was read into, so none is kept.
+async fn copy_body(body: Body) -> Result<Vec<u8>, Failure> {
+    let (mut pieces, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(piece) = pieces.next().await {
+        let piece = piece.map_err(|error| Failure::lasting(StatusCode::BAD_REQUEST, error))?;
+        if bytes.len() + piece.len() > BODY_BYTES_MAX {
+            let problem = format!("a body holds {BODY_BYTES_MAX} bytes at most");
+            return Err(Failure::lasting(StatusCode::PAYLOAD_TOO_LARGE, problem));
+        }
+        bytes.extend_from_slice(&piece);
+    }
+    Ok(bytes)
 }
 
 /// One submission, for as long as its client waits.

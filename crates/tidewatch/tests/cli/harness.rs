@@ -219,6 +219,13 @@ impl Program {
         writeln!(self.child.stdin.as_mut().expect("a pipe"), "{line}").expect("the process reads it");
     }
 
+    /// The most memory that it has held, by the kernel's count.
+    pub(crate) fn peak_bytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).expect("it runs");
+        let peak = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next());
+        1024 * peak.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).expect("Linux tells it")
+    }
+
     pub(crate) fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).expect("the process is ours");
     }

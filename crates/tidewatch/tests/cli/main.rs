@@ -2,6 +2,7 @@
 
 mod alerts;
 mod bad_nights;
+mod crowds;
 mod gauges;
 mod harness;
 mod liar;

@@ -1,0 +1,80 @@
+//! Clients that try to fill a node's memory, with its limits as they come.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::harness::{PATIENCE, Site};
+
+const PROMISED_BYTES_MAX: u64 = 128_000_000;
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const UNKNOWN: u8 = 0x77;
+const END_HEADERS: u8 = 4;
+const END_BOTH: u8 = 5;
+
+/// Requests, in HTTP/2's packed form.
+const GET: &[u8] = b"\x82\x86\x04\x02/x";
+const POST: &[u8] = b"\x83\x86\x04\x0b/v1/entries";
+
+#[test]
+fn no_crowd_of_clients_takes_a_node_past_its_memory() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).expect("a soft limit can be raised");
+    let mut site = Site::start();
+    for (what, connections, bytes) in attacks() {
+        let connect = |_| {
+            let mut stream = TcpStream::connect(site.address(0)).ok()?;
+            stream.set_write_timeout(Some(PATIENCE)).ok()?;
+            stream.write_all(&bytes).is_ok().then_some(stream)
+        };
+        let crowd: Vec<_> = (0..connections).filter_map(connect).collect();
+        // The valley goes on meanwhile, and the node has time to read what it was sent.
+        site.submit(1, "level=1");
+        drop(crowd);
+        site.wait_for_status(0, |node| node.status.serving);
+        let peak = site.node(0).peak_bytes();
+        println!("{} MB after {what}", peak / 1_000_000);
+        assert!(peak < PROMISED_BYTES_MAX, "{peak} bytes after {what}");
+    }
+}
+
+/// What each attack is, its connections, and what it sends on each.
+fn attacks() -> [(&'static str, usize, Vec<u8>); 5] {
+    let long_headers: String = (0..95).map(|name| format!("a{name}: {}\r\n", "x".repeat(150))).collect();
+    let no_body = format!("POST /v1/entries HTTP/1.1\r\ncontent-length: 9\r\n{long_headers}\r\n");
+    // It pushes the next frame into a read buffer of its own.
+    let filler = frame(UNKNOWN, 0, 0, &[0; 8200]);
+    let drip = [frame(DATA, 0, 1, b" "), filler.clone()].concat().repeat(20_000);
+    let one_byte_headers = [POST, &[0x90; 250]].concat();
+    let remembered_header = [GET, b"\x40\x01a\x01b"].concat();
+    [
+        ("bodies that pin a buffer with each byte", 2, [requests(1, END_HEADERS, POST, &[]), drip].concat()),
+        (
+            "headers that unpack to eighty times their size",
+            16,
+            requests(2000, END_HEADERS, &one_byte_headers, &[]),
+        ),
+        ("headers that pin a buffer each", 1000, requests(120, END_BOTH, &remembered_header, &filler)),
+        ("answers that are never taken", 2040, requests(20, END_BOTH, GET, &[])),
+        ("long headers, and no body", 2040, no_body.into_bytes()),
+    ]
+}
+
+/// An HTTP/2 connection that takes one byte of each answer, with `after` following each request.
+fn requests(count: u32, flags: u8, headers: &[u8], after: &[u8]) -> Vec<u8> {
+    let mut bytes =
+        [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 1])].concat();
+    for at in 0..count {
+        bytes.extend(frame(HEADERS, flags, 2 * at + 1, headers));
+        bytes.extend(after);
+    }
+    bytes
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
+}
