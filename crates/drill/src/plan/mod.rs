@@ -137,13 +137,11 @@ impl Plan {
         })
     }
 
-    /// Describes each firing that has hit no node. At the end of a run, any of these fails it.
-    pub fn unfired(&self) -> Vec<String> {
-        let describe = |Firing { choice, fault }: &Firing| {
-            let (name, at) = (fault.effect.name(), fault.from.as_secs_f64());
-            format!("the `{name}` of {choice} nodes at {at} s never fired")
-        };
-        self.firings.iter().filter(|firing| firing.fault.nodes.is_empty()).map(describe).collect()
+    /// Each firing in words, in the order of [`Fault::id`].
+    pub fn describe(&self) -> impl Iterator<Item = String> {
+        self.firings.iter().map(|Firing { choice, fault }| {
+            format!("the `{}` of {choice} nodes at {} s", fault.effect.name(), fault.from.as_secs_f64())
+        })
     }
 
     /// Takes the first fit nodes of a shuffled valley, so that one node's absence changes one choice.

@@ -1,6 +1,6 @@
 //! Puts the records together, and holds them against the promises and the scenario's expectations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{NodeId, SensorId};
 
@@ -79,17 +79,18 @@ impl<'a> Drill<'a> {
         if let Some(other) = self.records.iter().find(|record| record.drill != drill) {
             self.violations.add(None, format!("a record is of {}, not of {drill}", other.drill));
         }
-        let correct = Plan::new(self.scenario, &[]).liars().iter().filter(|liar| liar.is_none()).count();
+        let plan = Plan::new(self.scenario, &[]);
+        let correct = plan.liars().iter().filter(|liar| liar.is_none()).count();
         let recorded: usize = self.records.iter().map(|record| record.nodes.len()).sum();
         if (recorded, self.nodes.len()) != (correct, correct) {
             let what =
                 format!("{recorded} records of {} nodes, where {correct} are correct", self.nodes.len());
             self.violations.add(None, what);
         }
-        let planned: usize = self.scenario.events.iter().map(|event| event.times.unwrap_or(1) as usize).sum();
-        let fired = self.marks().iter().filter(|mark| mark.nodes > 0).count();
-        if fired < planned {
-            self.violations.add(None, format!("only {fired} of {planned} events fired"));
+        let firings = self.records.iter().flat_map(|record| &record.firings);
+        let fired: BTreeSet<_> = firings.filter(|firing| firing.nodes > 0).map(|firing| firing.id).collect();
+        for (_, firing) in (0..).zip(plan.describe()).filter(|(id, _)| !fired.contains(id)) {
+            self.violations.add(None, format!("{firing} never fired"));
         }
     }
 
