@@ -28,5 +28,5 @@ pub use error::{Error, Result};
 pub use heap::CountedHeap;
 pub use http::{DiskCounts, NodeStatus, Waits, page};
 pub use layout::{Layout, free_addresses};
-pub use node::{Node, Parts};
+pub use node::{Node, Parts, allow_all_descriptors};
 pub use transport::{Transport, Udp};

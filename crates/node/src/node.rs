@@ -161,8 +161,8 @@ fn listen<T>(key: &'static str, address: SocketAddr, bind: impl Fn() -> io::Resu
     }
 }
 
-/// The usual soft limit is 1,024 descriptors. Clients' connections must not use up those that the store needs.
-fn allow_all_descriptors() {
+/// Lifts the usual soft limit of 1,024 descriptors, lest connections use up those that the store needs.
+pub fn allow_all_descriptors() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // If this is refused, the node serves as many clients as it can.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });

@@ -1,4 +1,4 @@
-//! The demo's gauges: the ordinary client, behind the same weather and cuts as the nodes.
+//! The demo's gauges: the ordinary client, behind the same weather as the nodes.
 
 use std::sync::Arc;
 use std::time::Duration;

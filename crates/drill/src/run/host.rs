@@ -1,8 +1,8 @@
 //! The machine that a drill runs on.
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity};
 
-/// The time that all cores have spent since boot, in the kernel's ticks.
+/// The time that the cores which this process may use have spent since boot, in the kernel's ticks.
 #[derive(Clone, Copy, Default)]
 pub(super) struct CoreTime {
     idle: u64,
@@ -11,7 +11,8 @@ pub(super) struct CoreTime {
 
 impl CoreTime {
     pub(super) fn now() -> Self {
-        Self::parse(&std::fs::read_to_string("/proc/stat").unwrap_or_default()).unwrap_or_default()
+        let (stat, ours) = (std::fs::read_to_string("/proc/stat").unwrap_or_default(), sched_getaffinity(None));
+        Self::parse(&stat, |core| ours.ok().is_none_or(|ours| core < CpuSet::MAX_CPU && ours.is_set(core)))
     }
 
     /// The share of the time since then in which the cores were not idle.
@@ -19,16 +20,27 @@ impl CoreTime {
         1.0 - self.idle.saturating_sub(then.idle) as f64 / self.all.saturating_sub(then.all) as f64
     }
 
-    /// The columns are user, nice, system, idle, iowait, irq, softirq and steal.
-    fn parse(stat: &str) -> Option<Self> {
-        let ticks = stat.split_whitespace().skip(1).take(8).map(|ticks| ticks.parse().ok());
-        let ticks = ticks.collect::<Option<Vec<u64>>>()?;
-        Some(Self { idle: ticks.get(3..5)?.iter().sum(), all: ticks.iter().sum() })
+    /// A core's columns are user, nice, system, idle, iowait, irq, softirq and steal.
+    fn parse(stat: &str, is_ours: impl Fn(usize) -> bool) -> Self {
+        let core = |line: &str| {
+            let (core, ticks) = line.strip_prefix("cpu")?.split_once(' ')?;
+            core.parse().ok().filter(|&core| is_ours(core))?;
+            let ticks: Vec<u64> = ticks.split(' ').take(8).map_while(|ticks| ticks.parse().ok()).collect();
+            Some((ticks.get(3..5)?.iter().sum::<u64>(), ticks.iter().sum::<u64>()))
+        };
+        let add = |sum: Self, (idle, all)| Self { idle: sum.idle + idle, all: sum.all + all };
+        stat.lines().filter_map(core).fold(Self::default(), add)
     }
 }
 
-/// Each node costs the drill two pipes and a connection, and the usual soft limit is 1,024 in all.
-pub(super) fn allow_all_descriptors() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_cores_that_the_drill_may_not_use_do_not_hide_that_it_is_starved() {
+        let stat = "cpu  80 0 10 100 10 0 0 0 0 0\ncpu0 80 0 10 0 10 0 0 0 0 0\ncpu1 0 0 0 100 0 0 0 0 0 0\nintr 5";
+        let busy = |cores| CoreTime::parse(stat, |core| core < cores).busy_since(CoreTime::default());
+        assert_eq!([busy(1), busy(2)].map(|share| (share * 100.0).round()), [90.0, 45.0]);
+    }
 }

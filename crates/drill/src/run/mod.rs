@@ -137,7 +137,8 @@ impl Stage {
         valley: &Valley,
         plan: &Plan,
     ) -> Result<Self> {
-        host::allow_all_descriptors();
+        // Each node costs the drill two pipes and a connection.
+        tidewatch_node::allow_all_descriptors();
         let workers = std::thread::available_parallelism()?.get().min(WORKERS_MAX);
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;

@@ -128,7 +128,7 @@ impl Sensors {
     }
 }
 
-/// A sensor's client, whose ways to all but its own node suffer the network's weather and cuts.
+/// A sensor's client, whose ways to all but its own node suffer the network's weather.
 pub(crate) fn weathered_client(
     scenario: &Scenario,
     sensor: SensorId,

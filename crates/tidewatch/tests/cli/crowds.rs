@@ -3,8 +3,6 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
 use crate::harness::{PATIENCE, Site};
 
 const PROMISED_BYTES_MAX: u64 = 128_000_000;
@@ -22,8 +20,7 @@ const POST: &[u8] = b"\x83\x86\x04\x0b/v1/entries";
 
 #[test]
 fn no_crowd_of_clients_takes_a_node_past_its_memory() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).expect("a soft limit can be raised");
+    tidewatch_node::allow_all_descriptors();
     let mut site = Site::start();
     for (what, connections, bytes) in attacks() {
         let connect = |_| {
