@@ -35,10 +35,10 @@ fn main() -> Result {
     (1..=rounds).try_for_each(|round| run_round(&mut store, round))?;
     store.checkpoint()?;
     let (health, size) = (store.reader().health(), store.frontier().size());
-    let per_byte = |bytes: u64| bytes as f64 / health.bytes_logged as f64;
-    println!("{size} entries of {} bytes", health.bytes_logged / size);
+    let per_byte = |bytes: u64| bytes as f64 / health.logged_bytes as f64;
+    println!("{size} entries of {} bytes", health.logged_bytes / size);
     println!("syncs a round: {:.2}", health.syncs as f64 / rounds as f64);
-    println!("for each byte logged, written by the store: {:.2}", per_byte(health.bytes_written));
+    println!("for each byte logged, written by the store: {:.2}", per_byte(health.written_bytes));
     println!("  by the kernel: {:.2}", per_byte(proc_figure("io", "write_bytes")? - before));
     let sizes = std::fs::read_dir(&folder)?.map(|file| Ok(file?.metadata()?.len()));
     println!("  kept: {:.3}", per_byte(sizes.sum::<Result<u64>>()?));

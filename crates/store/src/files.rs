@@ -21,7 +21,7 @@ pub(crate) struct File {
 
 #[derive(Debug, Default)]
 struct Meter {
-    bytes_written: AtomicU64,
+    written_bytes: AtomicU64,
     syncs: AtomicU64,
 }
 
@@ -47,8 +47,8 @@ impl Files {
         self.disk.sync().map_err(explain("sync", "the data folder"))
     }
 
-    pub(crate) fn bytes_written(&self) -> u64 {
-        self.meter.bytes_written.load(Relaxed)
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.meter.written_bytes.load(Relaxed)
     }
 
     pub(crate) fn syncs(&self) -> u64 {
@@ -72,7 +72,7 @@ impl File {
     }
 
     pub(crate) fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.meter.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
+        self.meter.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.file.write_at(offset, bytes).map_err(explain("write", &self.name))
     }
 

@@ -16,7 +16,7 @@ use tidewatch_store::TearableDisk;
 use super::folder::{self, Scratch};
 use super::machines::Machines;
 use super::node::{Beat, Part, Situation, notes_folder};
-use super::process::{Process, Tally};
+use super::process::{Beats, Process};
 use crate::plan::{Fault, Faults};
 use crate::scenario::{Act, Effect, Scenario};
 
@@ -42,7 +42,7 @@ struct Member {
     lying: bool,
     /// Its disk was full at some time in this life, which gives it the right to stop.
     lacked_room: bool,
-    tally: Arc<Tally>,
+    beats: Arc<Beats>,
 }
 
 /// A node that ended without being killed.
@@ -127,7 +127,7 @@ impl Fleet {
             } else if !(faults.is_down(node) || faults.is_paused(node) || faults.is_disk_full(node)) {
                 (self.part.config, self.part.start_count) = (self.layout.config(node), member.start_count);
                 member.process =
-                    Some(Process::start(&self.program, &self.part, situation, member.tally.clone())?);
+                    Some(Process::start(&self.program, &self.part, situation, member.beats.clone())?);
                 (member.start_count, member.lacked_room) = (member.start_count + 1, false);
             }
         }
@@ -189,7 +189,7 @@ impl Fleet {
 
     /// What each node has used and done since the last call.
     pub fn take_beats(&self) -> Vec<(NodeId, Beat)> {
-        self.members.iter().map(|(&node, member)| (node, member.tally.take())).collect()
+        self.members.iter().map(|(&node, member)| (node, member.beats.take())).collect()
     }
 
     fn kill(&self, mut dying: Vec<(NodeId, Process)>) {

@@ -11,7 +11,8 @@ pub(super) struct CoreTime {
 
 impl CoreTime {
     pub(super) fn now() -> Self {
-        let (stat, ours) = (std::fs::read_to_string("/proc/stat").unwrap_or_default(), sched_getaffinity(None));
+        let (stat, ours) =
+            (std::fs::read_to_string("/proc/stat").unwrap_or_default(), sched_getaffinity(None));
         Self::parse(&stat, |core| ours.ok().is_none_or(|ours| core < CpuSet::MAX_CPU && ours.is_set(core)))
     }
 
@@ -39,7 +40,8 @@ mod tests {
 
     #[test]
     fn idle_cores_that_the_drill_may_not_use_do_not_hide_that_it_is_starved() {
-        let stat = "cpu  80 0 10 100 10 0 0 0 0 0\ncpu0 80 0 10 0 10 0 0 0 0 0\ncpu1 0 0 0 100 0 0 0 0 0 0\nintr 5";
+        let stat =
+            "cpu  80 0 10 100 10 0 0 0 0 0\ncpu0 80 0 10 0 10 0 0 0 0 0\ncpu1 0 0 0 100 0 0 0 0 0 0\nintr 5";
         let busy = |cores| CoreTime::parse(stat, |core| core < cores).busy_since(CoreTime::default());
         assert_eq!([busy(1), busy(2)].map(|share| (share * 100.0).round()), [90.0, 45.0]);
     }

@@ -19,17 +19,17 @@ pub(super) struct Process {
     child: Child,
     log: PathBuf,
     told: Situation,
-    tally: Arc<Tally>,
+    beats: Arc<Beats>,
     paused_at: Option<Instant>,
 }
 
 /// The sum of a node's beats since it was last taken, through all its lives.
 #[derive(Default)]
-pub(super) struct Tally(Mutex<Sum>);
+pub(super) struct Beats(Mutex<Sum>);
 
 #[derive(Default)]
 struct Sum {
-    beats: Beat,
+    total: Beat,
     /// Time that the next beat will count as up, though the node was frozen.
     paused: Duration,
 }
@@ -40,7 +40,7 @@ impl Process {
         program: &Path,
         part: &Part,
         situation: Situation,
-        tally: Arc<Tally>,
+        beats: Arc<Beats>,
     ) -> io::Result<Self> {
         let log = part.config.with_extension("log");
         let mut child = Command::new(program)
@@ -51,13 +51,13 @@ impl Process {
             // Out of reach of the terminal's Ctrl-C, which is for the drill to act on.
             .process_group(0)
             .spawn()?;
-        let (beats, sum) = (child.stdout.take().map(BufReader::new), tally.clone());
-        tally.lock().paused = Duration::ZERO;
+        let (output, sum) = (child.stdout.take().map(BufReader::new), beats.clone());
+        beats.lock().paused = Duration::ZERO;
         thread::spawn(move || {
-            let lines = beats.into_iter().flat_map(BufRead::lines).map_while(Result::ok);
+            let lines = output.into_iter().flat_map(BufRead::lines).map_while(Result::ok);
             lines.filter_map(|line| serde_json::from_str(&line).ok()).for_each(|beat| sum.add(beat));
         });
-        let process = Self { child, log, told: situation, tally, paused_at: None };
+        let process = Self { child, log, told: situation, beats, paused_at: None };
         process.write(part);
         process.write(&process.told);
         Ok(process)
@@ -82,7 +82,7 @@ impl Process {
         }
         let pid = Pid::from_child(&self.child);
         if let Some(since) = self.paused_at.take() {
-            self.tally.lock().paused += since.elapsed();
+            self.beats.lock().paused += since.elapsed();
             return Ok(kill_process(pid, Signal::CONT)?);
         }
         self.paused_at = Some(Instant::now());
@@ -127,20 +127,20 @@ impl Drop for Process {
     }
 }
 
-impl Tally {
+impl Beats {
     pub(super) fn take(&self) -> Beat {
-        std::mem::take(&mut self.lock().beats)
+        std::mem::take(&mut self.lock().total)
     }
 
     fn add(&self, Beat { usage, lies }: Beat) {
-        let Sum { beats, paused } = &mut *self.lock();
-        beats.lies += lies;
-        beats.usage.up += usage.up.saturating_sub(std::mem::take(paused));
-        beats.usage.cpu += usage.cpu;
-        beats.usage.sent_bytes += usage.sent_bytes;
-        beats.usage.sent_packets += usage.sent_packets;
-        beats.usage.disk_bytes += usage.disk_bytes;
-        beats.usage.rss_bytes = beats.usage.rss_bytes.max(usage.rss_bytes);
+        let Sum { total, paused } = &mut *self.lock();
+        total.lies += lies;
+        total.usage.up += usage.up.saturating_sub(std::mem::take(paused));
+        total.usage.cpu += usage.cpu;
+        total.usage.sent_bytes += usage.sent_bytes;
+        total.usage.sent_packets += usage.sent_packets;
+        total.usage.disk_bytes += usage.disk_bytes;
+        total.usage.rss_bytes = total.usage.rss_bytes.max(usage.rss_bytes);
     }
 
     fn lock(&self) -> MutexGuard<'_, Sum> {

@@ -60,12 +60,12 @@ fn labelled(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     registry.register(
         "submitted_entries",
         "Entries handed in, by the first answer",
-        api.tally.submitted.clone(),
+        api.intake.submitted.clone(),
     );
     registry.register(
         "wait_seconds",
         "Time from an entry's arrival here to its seal",
-        api.tally.wait_seconds.clone(),
+        api.intake.wait_seconds.clone(),
     );
 }
 

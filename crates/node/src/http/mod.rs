@@ -4,13 +4,13 @@ mod budget;
 mod chores;
 mod door;
 mod failure;
+mod intake;
 mod metrics;
 pub mod page;
 mod read;
 mod server;
 mod status;
 mod submit;
-mod tally;
 mod tickets;
 
 use std::io;
@@ -41,9 +41,9 @@ use utoipa_axum::routes;
 use self::budget::Budget;
 use self::door::Door;
 use self::failure::Failure;
+use self::intake::Intake;
+pub use self::intake::Waits;
 pub use self::status::{DiskCounts, NodeStatus};
-use self::tally::Tally;
-pub use self::tally::Waits;
 use crate::bridge::Bridge;
 use crate::{Clock, Limits, Node, heap};
 
@@ -72,7 +72,7 @@ struct Api {
     log: Reader,
     bridge: Arc<Bridge>,
     door: Arc<Door>,
-    tally: Tally,
+    intake: Intake,
     /// A permit for each submission that may wait for the disk.
     look_ups: Arc<Semaphore>,
     disk_reads: Arc<Semaphore>,
@@ -95,7 +95,7 @@ pub(crate) fn spawn(
         log,
         bridge: node.bridge.clone(),
         door: Arc::new(Door::new(node.config.limits, heap::bytes)),
-        tally: Tally::default(),
+        intake: Intake::default(),
         look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
         disk_reads: Arc::new(Semaphore::new(DISK_READS_MAX)),
     });

@@ -113,7 +113,7 @@ impl Api {
 
         let charter = self.roster.charter();
         let mut protocol = snapshot.status.clone();
-        protocol.equivocating_sensors = self.tally.equivocators_with(&protocol.equivocating_sensors);
+        protocol.equivocating_sensors = self.intake.equivocators_with(&protocol.equivocating_sensors);
         let condition = Condition::of(&protocol, &charter);
         let health = self.log.health();
         Ok(NodeStatus {
@@ -134,12 +134,12 @@ impl Api {
             margin: protocol.live.len() as i64 - charter.quorum() as i64,
             time_ms: self.clock.wall_ms(),
             uptime_ms: self.clock.now().as_millis() as u64,
-            waits: self.tally.waits(),
+            waits: self.intake.waits(),
             protocol,
             counts: snapshot.counts.clone(),
             disk: DiskCounts {
-                written_bytes: health.bytes_written,
-                logged_bytes: health.bytes_logged,
+                written_bytes: health.written_bytes,
+                logged_bytes: health.logged_bytes,
                 syncs: health.syncs,
                 scrubbed_pieces: health.scrubbed_pieces,
                 damaged_pieces: health.damaged_pieces,

@@ -138,7 +138,7 @@ impl Run {
             }
         }
         for (_, standing) in &entries {
-            api.tally.note_submitted(if let Standing::Refused(reason) = *standing {
+            api.intake.note_submitted(if let Standing::Refused(reason) = *standing {
                 Some(reason)
             } else {
                 None
@@ -156,7 +156,7 @@ impl Run {
             for (entry, standing) in &mut self.entries {
                 if *standing == Standing::Waiting && is_logged(&self.api, entry) {
                     (*standing, settled) = (Standing::LoggedSince, true);
-                    self.api.tally.note_wait(self.arrived.elapsed());
+                    self.api.intake.note_wait(self.arrived.elapsed());
                 }
             }
             if settled {
@@ -243,7 +243,7 @@ fn look_up(api: &Api, entry: &Entry, seal: &Seal) -> Result<Outcome, ReadError> 
             return Ok(Outcome::refused(Reason::BadSignature));
         }
         if !logged.is_gap() && !entry.is_gap() && logged.payload_bytes() != entry.payload_bytes() {
-            api.tally.note_equivocation(entry.sensor());
+            api.intake.note_equivocation(entry.sensor());
         }
     }
     Ok(Outcome::from_log(entry, Inclusion { entry: logged, index, path }))

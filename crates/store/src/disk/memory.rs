@@ -26,7 +26,7 @@ pub struct Counts {
     /// Syncs of a file or of the folder.
     pub syncs: u64,
     /// Bytes given to writes.
-    pub bytes_written: u64,
+    pub written_bytes: u64,
     /// Bytes returned by reads.
     pub bytes_read: u64,
 }
@@ -207,7 +207,7 @@ impl DiskFile for MemoryFile {
         let state = &mut *self.disk.0.lock();
         let growth_bytes = self.content(state)?.growth_bytes(offset, bytes.len());
         state.begin_write(growth_bytes)?;
-        state.counts.bytes_written += bytes.len() as u64;
+        state.counts.written_bytes += bytes.len() as u64;
         self.content(state).map(|content| content.write(offset, bytes))
     }
 

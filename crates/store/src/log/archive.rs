@@ -25,7 +25,7 @@ const LENGTH_BYTES: usize = 4;
 pub(super) struct Archive {
     pub(super) files: Files,
     pub(super) geometry: Geometry,
-    pub(super) tally: Tally,
+    pub(super) counters: Counters,
     salt: Salt,
     /// The last opened is at the back.
     open_files: Mutex<VecDeque<((Part, u64), File)>>,
@@ -41,8 +41,8 @@ pub(super) enum Part {
 
 /// Counts since the store was opened, but for `scrub_next`, which checkpoints carry over.
 #[derive(Debug, Default)]
-pub(super) struct Tally {
-    pub(super) bytes_logged: AtomicU64,
+pub(super) struct Counters {
+    pub(super) logged_bytes: AtomicU64,
     pub(super) mended_pieces: AtomicU64,
     pub(super) rebuilt_cells: AtomicU64,
     pub(super) scrubbed_pieces: AtomicU64,
@@ -61,7 +61,7 @@ impl Archive {
         Self {
             files: files.clone(),
             geometry,
-            tally: Tally::default(),
+            counters: Counters::default(),
             salt: Salt::new(network),
             open_files: Mutex::default(),
             damaged: Mutex::default(),
@@ -135,7 +135,7 @@ impl Archive {
 
     pub(super) fn report_mended(&self, piece: u64) {
         self.damaged.lock().remove(&piece);
-        self.tally.mended_pieces.fetch_add(1, Relaxed);
+        self.counters.mended_pieces.fetch_add(1, Relaxed);
     }
 
     /// Forgets the damage in pieces from `piece` on, which are not part of the log.

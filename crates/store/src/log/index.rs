@@ -156,7 +156,7 @@ impl<'a> Index<'a> {
     fn rebuilt(&mut self, cost: u64, written: io::Result<()>) {
         self.rebuilds_left = self.rebuilds_left.saturating_sub(cost);
         if written.is_ok() {
-            self.archive.tally.rebuilt_cells.fetch_add(1, Relaxed);
+            self.archive.counters.rebuilt_cells.fetch_add(1, Relaxed);
         }
     }
 }

@@ -46,9 +46,9 @@ pub struct Health {
     /// Pieces that [`Reader::scrub`] has checked.
     pub scrubbed_pieces: u64,
     /// Bytes written to all files, the journal's too.
-    pub bytes_written: u64,
+    pub written_bytes: u64,
     /// Bytes of the entries appended.
-    pub bytes_logged: u64,
+    pub logged_bytes: u64,
     /// Syncs of any file, or of the folder.
     pub syncs: u64,
 }
@@ -147,12 +147,12 @@ impl Reader {
     /// a second outrun a valley of 2,000 readings a second two and a half times over.
     pub fn scrub(&self) {
         let stored = self.0.view.lock().stored;
-        let tally = &self.0.archive.tally;
+        let counters = &self.0.archive.counters;
         if stored > 0 {
-            let piece = Some(tally.scrub_next.load(Relaxed)).filter(|&next| next < stored).unwrap_or(0);
+            let piece = Some(counters.scrub_next.load(Relaxed)).filter(|&next| next < stored).unwrap_or(0);
             Index::new(&self.0.archive).scrub(piece);
-            tally.scrub_next.store(piece + 1, Relaxed);
-            tally.scrubbed_pieces.fetch_add(1, Relaxed);
+            counters.scrub_next.store(piece + 1, Relaxed);
+            counters.scrubbed_pieces.fetch_add(1, Relaxed);
         }
     }
 
@@ -161,11 +161,11 @@ impl Reader {
         let archive = &self.0.archive;
         Health {
             damaged_pieces: archive.damaged_pieces(),
-            mended_pieces: archive.tally.mended_pieces.load(Relaxed),
-            rebuilt_cells: archive.tally.rebuilt_cells.load(Relaxed),
-            scrubbed_pieces: archive.tally.scrubbed_pieces.load(Relaxed),
-            bytes_written: archive.files.bytes_written(),
-            bytes_logged: archive.tally.bytes_logged.load(Relaxed),
+            mended_pieces: archive.counters.mended_pieces.load(Relaxed),
+            rebuilt_cells: archive.counters.rebuilt_cells.load(Relaxed),
+            scrubbed_pieces: archive.counters.scrubbed_pieces.load(Relaxed),
+            written_bytes: archive.files.written_bytes(),
+            logged_bytes: archive.counters.logged_bytes.load(Relaxed),
             syncs: archive.files.syncs(),
         }
     }

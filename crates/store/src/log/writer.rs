@@ -49,7 +49,7 @@ impl Writer {
         let checkpoint = found.unwrap_or_else(|| salvage(&archive));
         let stored = checkpoint.stored_pieces();
         let Checkpoint { frontier, seal, numbers, sealed_numbers, tail, frame_end, scrub_next } = checkpoint;
-        archive.tally.scrub_next.store(scrub_next, Relaxed);
+        archive.counters.scrub_next.store(scrub_next, Relaxed);
 
         let mut view = View::new(stored, Piece::new(tail), geometry.hot_pieces);
         view.seal.clone_from(&seal);
@@ -106,7 +106,7 @@ impl Writer {
             }
         }
         let bytes = entries.iter().map(|entry| entry.bytes().len() as u64).sum();
-        self.shared.archive.tally.bytes_logged.fetch_add(bytes, Relaxed);
+        self.shared.archive.counters.logged_bytes.fetch_add(bytes, Relaxed);
         Ok(())
     }
 
@@ -146,7 +146,7 @@ impl Writer {
             sealed_numbers,
             tail,
             frame_end: self.frame_end,
-            scrub_next: archive.tally.scrub_next.load(Relaxed),
+            scrub_next: archive.counters.scrub_next.load(Relaxed),
         })
     }
 

@@ -22,7 +22,7 @@ fn cost<T>(disk: &MemoryDisk, work: impl FnOnce() -> T) -> Counts {
     Counts {
         writes: after.writes - before.writes,
         syncs: after.syncs - before.syncs,
-        bytes_written: after.bytes_written - before.bytes_written,
+        written_bytes: after.written_bytes - before.written_bytes,
         bytes_read: after.bytes_read - before.bytes_read,
     }
 }

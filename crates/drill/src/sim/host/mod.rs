@@ -241,7 +241,7 @@ impl Host {
 
     /// What the node has used and sent since this was last asked, if it is up.
     pub(super) fn take_usage(&mut self, now: Duration) -> Option<(Usage, Traffic)> {
-        let totals = (now, self.meter.spent(), self.disk.counts().bytes_written);
+        let totals = (now, self.meter.spent(), self.disk.counts().written_bytes);
         let (since, cpu, disk_bytes) = std::mem::replace(&mut self.reported, totals);
         let fresh = Sent { conduct: self.sent.conduct.take(), ..Sent::default() };
         let Sent { bytes, packets, traffic, .. } = std::mem::replace(&mut self.sent, fresh);

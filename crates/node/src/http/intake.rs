@@ -28,7 +28,7 @@ pub struct Waits {
     pub p99_ms: u64,
 }
 
-pub(super) struct Tally {
+pub(super) struct Intake {
     pub(super) submitted: Family<[(&'static str, &'static str); 1], Counter>,
     pub(super) wait_seconds: Histogram,
     recent_waits: Mutex<VecDeque<(Instant, Duration)>>,
@@ -36,7 +36,7 @@ pub(super) struct Tally {
     equivocators: Mutex<BTreeSet<SensorId>>,
 }
 
-impl Tally {
+impl Intake {
     pub(super) fn note_submitted(&self, refusal: Option<Reason>) {
         let outcome = match refusal {
             None => "taken",
@@ -80,7 +80,7 @@ impl Tally {
     }
 }
 
-impl Default for Tally {
+impl Default for Intake {
     fn default() -> Self {
         Self {
             submitted: Family::default(),
