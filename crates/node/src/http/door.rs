@@ -18,6 +18,8 @@ use crate::Limits;
 const LOCAL_REQUESTS_MAX: u32 = 8192;
 /// What clients may have even if the rest of the node is over the limit, so that it can still be asked why.
 const ROOM_BYTES_MIN: usize = 8 << 20;
+/// So many connections are let in however little room is left.
+const FEW: u32 = 16;
 /// How far below the limit closing stops, so that the next request does not start it again.
 const SLACK_BYTES: usize = 2 << 20;
 
@@ -67,7 +69,9 @@ impl Door {
         let mut open = self.open();
         let from_address = open.by_address.get(&address).map_or(0, BTreeMap::len) as u32;
         let crowding = from_address >= self.limits.connections_per_address.get() && !is_local;
-        if crowding || open.total >= self.limits.connections.get() {
+        // To close a connection wastes the work done for it, so the last quarter is kept for those that are in.
+        let is_tight = open.total > FEW && (self.heap_bytes)() > open.heap_bytes_max / 4 * 3;
+        if crowding || (is_tight && from_address > 0) || open.total >= self.limits.connections.get() {
             self.turned_away.fetch_add(1, Relaxed);
             return None;
         }
@@ -201,6 +205,14 @@ mod tests {
         assert!(!has_room(&door) && door.close_one() && door.close_one());
         let lost = seats.iter_mut().map(|(_, eviction)| eviction.try_recv() == Err(TryRecvError::Closed));
         assert_eq!(lost.collect::<Vec<_>>(), [false, true, true, false]);
+    }
+
+    #[test]
+    fn when_memory_is_tight_only_a_new_address_gets_a_seat() {
+        let door = door("memory_mb = 50");
+        let _crowd = admit(&door, "192.0.2.1", 20);
+        HEAP_MB.set(40);
+        assert_eq!([admit(&door, "192.0.2.1", 9).len(), admit(&door, "192.0.2.2", 9).len()], [0, 1]);
     }
 
     #[test]

@@ -50,7 +50,7 @@ use crate::{Clock, Limits, Node, heap};
 /// Threads for reads that may go to the disk. They start when needed, and stay: see [`heap`].
 const DISK_THREADS_MAX: usize = 2;
 /// Reads that are with those threads, or done and not yet taken. The rest wait, and go if their clients do.
-const DISK_READS_MAX: usize = 8;
+const DISK_READS_MAX: usize = 32;
 /// Submissions that may wait for old receipts. More are refused: a client that hears nothing asks again,
 /// and a longer queue would fill with such repeats.
 const LOOK_UPS_MAX: usize = 32;
