@@ -129,7 +129,8 @@ stricter as below, seeds 0 to 1,999 pass.
 
 **One planted bug is no longer caught by the swarm**: `swarm-wiped-node-votes-in-a-stall` gets through its seeds 1 to 999, with
 these changes and without. So `mutants/run` reports a miss. We left the range as it is. Seeds 1,000 to 5,999 catch it six
-times, so a thousand seeds are too few for it. A script in `restarts.rs` is written for the same bug.
+times, so a thousand seeds are too few for it. A script in `restarts.rs` is written for the same bug. Since then
+`mutants/scenarios/wiped-in-a-stall.toml` has taken the place of the seeds: the same edit, and the same check in the simulator.
 
 ## The AVX-512 signature code
 

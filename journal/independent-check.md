@@ -26,7 +26,7 @@ project's own gauge and follower joined after the first.
 | `4cd0138` | One machine, load 70 to 110 | p99 3.1 to 4.0 s in four stages |
 | `bf1d286` | One machine, load 30 to 50 | p99 3.0 to 3.7 s in three stages |
 | `b84c1ab` | One machine, load 40 to 90 | Nothing. The worst stage had a p99 of 2.2 s |
-| `21ff08e` | One machine, load about 13 | Nothing. The worst stage had a p99 of 1.3 s. One node held 121 MB |
+| `21ff08e` | One machine, load about 13 | Nothing. The worst stage had a p99 of 1.3 s. One node held 121 MB: see [memory](memory.md) |
 
 The first miss did not come back: that stage had a p99 of 81 ms on separate machines. The shared disk was the suspect, so the audit now
 times its own syncs. That is a guess, and was never shown.

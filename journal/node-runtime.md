@@ -57,7 +57,7 @@ We thought that this bounded memory. It did not. A script that opened 16 HTTP/2 
 asked 8,000 times on each took a node from 11 to 244 MB: refusals were charged to nobody. Resetting the surplus requests
 still left 135 MB, and 620 MB with 128 connections, because a connection keeps room for as many streams as it ever had.
 So open requests are now counted whatever their answer, and another machine may have only 256 at once on a connection.
-One that uses all it is allowed, 127 connections of 256, takes a node to 105 MB.
+One that uses all it is allowed, 127 connections of 256, takes a node to 105 MB. That was no bound either: see [memory](memory.md).
 
 ## What the real counterparts found
 

@@ -69,3 +69,16 @@ death. Files need someone alive to remove them: a shell waits on a pipe from the
 
 The drill's sensors first had four threads, to leave cores to the nodes. On a busy machine those got less than a third
 of a core each, and thousands of sensors were late together. See [the backlog](backlog.md), which the drill found.
+
+The sensors first took a surge or a hold when the conductor told them of it. On a starved machine that came late, and a
+drill of `storm.toml` signed 2.3 times its load. Making them listen more often only shrank the error. Now they run a copy of
+the plan ahead of time, as far as the next `key:N`, and never sign past a surge or a hold whose nodes they do not know yet.
+A test freezes a drill through a whole surge, and demands the simulator's readings for each second.
+
+One task also did all the signing, and now each thread has a stretch of the valley. That is for starved machines, where one
+thread gets one share among a hundred nodes. On five free cores it gains nothing: 4 nodes at 10,000 readings a second had a
+p99 of 583 ms before, and 574 and 622 ms after. (A first run of the old code, at 55 s, had shared its cores with a build.)
+
+The drill's process costs 0.2 to 0.3 ms a reading. At 4,000 a second, a quarter of that is the kernel's, a sixth the checker's,
+an eighth the allocator's and about a tenth signing; clients already share one check of each seal. Letting the checker nap between
+batches changed nothing that we could measure, and was dropped.
