@@ -114,20 +114,21 @@ impl Choice {
         self.proven = (cure.is_none() && node == self.current).then_some(node);
         let censors = cure.is_some() && self.suspicion > 0;
         self.suspicion = if cure.is_some() { SUSPICION_STEP } else { self.suspicion.saturating_sub(1) };
-        if censors && self.current == self.home {
+        if let Some(cure) = cure.filter(|_| censors) {
+            self.desert(now, cure);
+        } else if node != self.home || now >= self.barred_until {
+            self.move_to(now, node);
+        }
+    }
+
+    /// Leaves the current node, which has been found to drop entries.
+    pub(super) fn desert(&mut self, now: Duration, next: NodeId) {
+        if self.current == self.home {
             self.barred_until = now + Duration::from_secs(240) * (1 << self.bars.min(4));
             self.bars += 1;
         }
-        let barred = node == self.home && now < self.barred_until;
-        let next = cure.filter(|_| censors).or((!barred).then_some(node)).unwrap_or(self.current);
-        if self.current == self.home && next != self.home {
-            (self.probes, self.probe_at) = (0, now);
-        }
-        // Home keeps its record, since the sensor may be back there with the next answer.
-        if next != self.current && (censors || self.current != self.home && next != self.home) {
-            self.suspicion = 0;
-        }
-        self.current = next;
+        self.suspicion = 0;
+        self.move_to(now, next);
     }
 
     /// Whether it is time to send the home node a copy, to see if it is well.
@@ -147,6 +148,17 @@ impl Choice {
 
     pub(super) fn return_home(&mut self) {
         self.current = self.home;
+    }
+
+    fn move_to(&mut self, now: Duration, next: NodeId) {
+        if self.current == self.home && next != self.home {
+            (self.probes, self.probe_at) = (0, now);
+        }
+        // Home keeps its record, since the sensor may be back there with the next answer.
+        if next != self.current && self.current != self.home && next != self.home {
+            self.suspicion = 0;
+        }
+        self.current = next;
     }
 
     fn remember(&mut self, node: NodeId) {

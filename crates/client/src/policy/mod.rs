@@ -9,6 +9,9 @@
 //!
 //! A node that fails is dropped. In the other two cases it may only be slow, so it keeps its place
 //! beside the new one until a receipt shows which of them works.
+//!
+//! Of a backlog the new node gets only the first few entries, as a **trial**. If the log takes just
+//! those and then stops, the old node is sitting on the rest, and the sensor moves.
 
 mod action;
 mod choice;
@@ -63,6 +66,8 @@ pub struct Submitter {
     latency: Estimate,
     /// When nodes were last added for an overdue receipt, and how many such steps were taken in a row.
     hedged: (Duration, u32),
+    /// The node that was on trial when the last overdue receipt came, and the first entry that it was not sent.
+    trial: Option<(NodeId, Place)>,
     /// Nodes that have gone silent since any node last gave a sign of life, even a refused connection.
     silences: u32,
     trouble: Option<Trouble>,
@@ -95,6 +100,7 @@ impl Submitter {
             round_trip: Estimate::round_trip(),
             latency: Estimate::latency(Duration::from_millis(charter.pace_ms.into())),
             hedged: (Duration::ZERO, 0),
+            trial: None,
             silences: 0,
             trouble: None,
             actions: VecDeque::new(),
@@ -208,7 +214,8 @@ impl Submitter {
         if self.choice.vacant_until().is_some_and(|until| until <= now) {
             self.add_node();
         }
-        if self.overdue_at().is_some_and(|overdue| overdue <= now) {
+        let is_overdue = self.overdue_at().is_some_and(|overdue| overdue <= now);
+        if is_overdue && !self.follow_trial(now) {
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
             self.hedged = (now + self.choice.jitter(self.latency.limit()) / 8, self.hedged.1 + 1);
             (0..self.step_width()).for_each(|_| self.add_node());
@@ -217,6 +224,15 @@ impl Submitter {
         if calm && self.route(self.choice.home()).is_none() && self.choice.take_probe(now) {
             self.routes.push(Route::probe(self.choice.home()));
         }
+    }
+
+    /// Moves to the node of the last trial, if the log has stopped just where the trial did.
+    fn follow_trial(&mut self, now: Duration) -> bool {
+        let oldest = self.unsaved.keys().next();
+        let Some((node, _)) = self.trial.take().filter(|(_, end)| Some(end) == oldest) else { return false };
+        self.choice.desert(now, node);
+        self.routes = vec![Route::new(node)];
+        true
     }
 
     /// How many nodes to add for an overdue receipt. One is a liar with odds of a third, and three all are
@@ -348,15 +364,19 @@ impl Submitter {
             return;
         }
         let suspect = self.hedged.1 > 0 && current.is_some_and(|route| route.has_taken(place));
-        let cure = self.routes.iter().rev().find(|route| {
-            let timely = age(route).is_some_and(|age| soonest <= age && age <= typical * 3);
-            let added = route.node != self.choice.current() && !route.is_probe();
-            suspect && timely && added && route.has_taken(place)
-        });
+        let is_added = |route: &Route| route.node != self.choice.current() && !route.is_probe();
+        let helpers =
+            self.routes.iter().rev().filter(|route| suspect && is_added(route) && route.has_taken(place));
+        let cure =
+            helpers.clone().find(|route| age(route).is_some_and(|age| soonest <= age && age <= typical * 3));
+        let trial = cure.or(helpers.clone().next()).map(|route| (route.node, route.end()));
+        let trial = trial.filter(|&(_, end)| current.is_some_and(|route| route.has_taken(end)));
         if let Some(age) = cure.or(self.routes.iter().find(|route| route.node == node)).and_then(age) {
             self.latency.learn(age);
         }
+        let relied_on = self.choice.current();
         self.choice.served(now, node, cure.map(|route| route.node));
+        self.trial = trial.filter(|_| self.choice.current() == relied_on);
         self.keep_only_current();
         // What was sent during the trouble is old through no fault of the node that now has it.
         self.hedged = (if self.hedged.1 > 0 { now } else { self.hedged.0 }, 0);

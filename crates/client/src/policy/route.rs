@@ -118,6 +118,11 @@ impl Route {
         self.sent.values().filter(|sent| sent.taken).count()
     }
 
+    /// The place after the last that is in flight.
+    pub(super) fn end(&self) -> Place {
+        self.sent.last_key_value().map_or(0, |(place, _)| place + 1)
+    }
+
     pub(super) fn first_sent(&self, place: Place) -> Option<Duration> {
         self.sent.get(&place).map(|sent| sent.first)
     }

@@ -132,6 +132,16 @@ fn a_censor_is_found_out_in_a_quick_valley_too() {
     assert!(waits[2..].iter().all(|wait| *wait < ms(200)), "{waits:?}");
 }
 
+/// A seal that takes less than a pace looks like chance, so timing alone never gives this censor away.
+#[test]
+fn a_censor_is_found_out_when_the_log_stops_where_a_trial_did() {
+    let mut world = World::new(1);
+    (world.seal_ms, world.acts[HOME.index()]) = (40..60, Act::Censors);
+    world.report(300, 0);
+    world.pass(4_000);
+    assert_eq!(world.waits().len(), 300);
+}
+
 #[test]
 fn a_new_node_gets_the_whole_unsaved_run() {
     let mut world = World::new(1);
