@@ -148,12 +148,13 @@ impl Author {
         let entries: Vec<_> = offered.iter().map(|(_, entry)| entry.clone()).collect();
         let all_valid = cx.keys.check_entries(&entries);
         for (from, entry) in offered {
+            let last = ledger.last(entry.sensor());
             if !all_valid
                 && (cx.peers.is_banned(from, cx.now) || !cx.keys.check_entries(std::slice::from_ref(&entry)))
             {
                 cx.peers.ban(from, cx.now);
-            } else if pool.admits_offer(&entry, ledger.last(entry.sensor())) {
-                pool.insert(entry, false, cx.now);
+            } else if pool.admits_offer(&entry, last) {
+                pool.insert(entry, last, false, cx.now);
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::dag::Dag;
 use crate::gather::Gather;
 use crate::ledger::{Ledger, Logged, Room};
 use crate::message::Message;
-use crate::pool::{Pool, chain};
+use crate::pool::Pool;
 use crate::spread::Sighting;
 use crate::vote::{Lane, Slot, Statement, Term, Topic};
 use crate::voter::Sight;
@@ -125,7 +125,7 @@ impl Blame {
         let mut wronged = None;
         for (sensor, run) in pool.runs() {
             let last = ledger.last(sensor);
-            let Some(next) = chain(run.values(), last).next().filter(|held| held.is_mine) else { continue };
+            let Some(next) = run.chain(last).next().filter(|held| held.is_mine) else { continue };
             let fresh = Grievance { last, since: cx.now, entered, weight: 0 };
             let mut grievance = earlier.remove(&sensor).filter(|held| held.last == last).unwrap_or(fresh);
             grievance.weight += if round > grievance.entered { weight } else { 0 };

@@ -4,6 +4,9 @@
 //! reply, or leaves an entry out of the vertex that it promised, the node shuns it for a while and
 //! uses the next lane. Only the log tells it that it is done.
 //!
+//! An author can carry no entry before its predecessor. So only a run's first entry chooses an author
+//! and judges it. The rest follow, and one lost datagram costs one repeat, not a change of lane.
+//!
 //! Offers from the whole valley converge on a few authors, so repeats are rationed: they follow the
 //! rate at which entries come in, never the size of a backlog.
 
@@ -16,7 +19,9 @@ use crate::context::Context;
 use crate::dag::Dag;
 use crate::ledger::Ledger;
 use crate::message::Message;
-use crate::pool::{Offer, Outlook, Pool, Waiting, chain};
+use crate::pool::{Outlook, Pool};
+use crate::run::{Offer, Waiting};
+use crate::vertex::SENSOR_ENTRIES_MAX;
 use crate::vote::{Lane, Slot};
 use crate::{PAYLOAD_BYTES_MAX, Time};
 
@@ -30,9 +35,17 @@ const SHUN_CENSOR: Time = Time::from_secs(10);
 /// Further rounds that an author gets while its vertices are crowded.
 const CROWDED_ROUNDS: Round = 4;
 
-/// Entries offered in one pass, in all and of one sensor.
+/// Entries offered in one pass.
 const PASS_ENTRIES_MAX: usize = 512;
-const PASS_SENSOR_ENTRIES_MAX: usize = 128;
+
+/// A sensor's offers that may be unanswered at once. The replies clock a long run out at the link's own speed.
+const UNANSWERED_MAX: usize = 256;
+
+/// How far a sensor's offers run ahead of the vertices: enough to fill the next two.
+const AHEAD_MAX: usize = 2 * SENSOR_ENTRIES_MAX;
+
+/// An author whose vertex carries this many of a sensor's entries is serving it, whatever it left for the next.
+const SERVED_ENTRIES: usize = 16;
 
 /// The repeats that each new entry earns, and those that the whole valley earns each second besides.
 const REPEATS_PER_ENTRY: f64 = 2.0;
@@ -52,6 +65,16 @@ pub(crate) struct Courier {
     repeats_at: Time,
 }
 
+/// One look at the waiting entries.
+struct Pass<'a> {
+    dag: &'a Dag,
+    entered: Round,
+    /// The next round's, by lane.
+    authors: Vec<NodeId>,
+    parcels: BTreeMap<NodeId, Vec<Entry>>,
+    room: usize,
+}
+
 impl Courier {
     /// Notes that a client has handed in an entry of this sensor.
     pub(crate) fn hurry(&mut self, sensor: SensorId) {
@@ -66,12 +89,8 @@ impl Courier {
         taken: &[(SensorId, u64)],
     ) {
         for &(sensor, number) in taken {
-            let held = pool
-                .run_mut(sensor)
-                .into_iter()
-                .flat_map(|run| run.range_mut((number, false)..=(number, true)));
-            for offer in held.filter_map(|(_, held)| held.offer.as_mut()).filter(|offer| offer.author == from)
-            {
+            let offers = pool.run_mut(sensor).into_iter().flat_map(|run| run.offers_mut(number));
+            for offer in offers.filter(|offer| offer.author == from) {
                 offer.unanswered = 0;
                 offer.taken_for.get_or_insert(round.clamp(entered, entered + 2));
             }
@@ -92,35 +111,51 @@ impl Courier {
             let first = cx.rng.random_range(0..sensors.len().max(1));
             sensors.rotate_left(first);
             self.shunned.retain(|_, until| cx.now < *until);
-            self.review_at =
-                cx.after(cx.timers.retry() * 3 / 4 + Time::from_micros(20) * sensors.len() as u32);
+            // The pause grows with the work, so that reviews never take more than a sliver of the time.
+            let work = Time::from_micros(20 * sensors.len() as u64 + 2 * pool.len() as u64);
+            self.review_at = cx.after(cx.timers.retry() * 3 / 4 + work);
         }
         let authors = || dag.slots(entered + 1).map(|slot| cx.schedule.author(slot, dag.term(slot.lane)));
         if sensors.is_empty() || authors().any(|author| author == cx.me) {
             return;
         }
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
-        let mut parcels = BTreeMap::<NodeId, Vec<Entry>>::new();
-        let mut room = PASS_ENTRIES_MAX;
+        let mut pass = Pass { dag, entered, authors, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
         self.earn(cx, pool.len());
         for sensor in sensors {
-            let Some(run) = pool.run_mut(sensor).filter(|run| run.values().any(|held| held.is_mine)) else {
-                continue;
-            };
-            for held in chain(run.values_mut(), outlook.last(sensor)).take(PASS_SENSOR_ENTRIES_MAX.min(room))
-            {
-                let may_send = held.offer.is_none() || self.repeats >= 1.0;
-                if may_send && self.is_due(cx, (dag, entered), &authors, held) {
-                    self.repeats += if held.offer.is_none() { REPEATS_PER_ENTRY } else { -1.0 };
-                    let (lane, author) = self.lane_for(cx, &authors, held);
-                    let unanswered = held.offer.map_or(0, |offer| offer.unanswered) + 1;
-                    held.offer = Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None });
-                    parcels.entry(author).or_default().push(held.entry.clone());
-                    room -= 1;
-                }
+            if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
+                self.offer(cx, &mut pass, run.chain_mut(outlook.last(sensor)).take(AHEAD_MAX));
             }
         }
-        parcels.into_iter().for_each(|(author, entries)| send(cx, author, &entries));
+        pass.parcels.into_iter().for_each(|(author, entries)| send(cx, author, &entries));
+    }
+
+    /// Offers those of a sensor's entries that are due.
+    fn offer<'a>(&mut self, cx: &Context, pass: &mut Pass, chain: impl Iterator<Item = &'a mut Waiting>) {
+        let (mut before, mut unanswered) = (None, 0);
+        for held in chain {
+            let may_send = held.offer.is_none() || self.repeats >= 1.0;
+            let is_due = match before {
+                None => may_send && self.is_due(cx, pass, held),
+                Some(before) => follow(cx, pass.entered, before, held) && may_send,
+            };
+            if is_due {
+                self.repeats += if held.offer.is_none() { REPEATS_PER_ENTRY } else { -1.0 };
+                let (lane, author) =
+                    before.map_or_else(|| self.lane_for(cx, &pass.authors, held), |to| (to.lane, to.author));
+                let unanswered = held.offer.map_or(0, |offer| offer.unanswered) + 1;
+                held.offer = Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None });
+                pass.parcels.entry(author).or_default().push(held.entry.clone());
+                pass.room -= 1;
+            }
+            unanswered += usize::from(held.offer.is_some_and(|offer| offer.taken_for.is_none()));
+            let is_placed =
+                held.offer.is_some_and(|offer| pass.authors[usize::from(offer.lane)] == offer.author);
+            if pass.room == 0 || unanswered == UNANSWERED_MAX || !is_placed {
+                return;
+            }
+            before = held.offer;
+        }
     }
 
     fn earn(&mut self, cx: &Context, waiting: usize) {
@@ -129,26 +164,24 @@ impl Courier {
         self.repeats = (self.repeats + earned).min(REPEATS_SAVED_MAX + REPEATS_PER_ENTRY * waiting as f64);
     }
 
-    /// Whether an entry that no vertex carries should be offered now. Shuns an author that has failed it.
-    fn is_due(
-        &mut self,
-        cx: &Context,
-        (dag, entered): (&Dag, Round),
-        authors: &[NodeId],
-        held: &Waiting,
-    ) -> bool {
+    /// Whether the first entry that no vertex carries should be offered now. Shuns an author that has failed it.
+    fn is_due(&mut self, cx: &Context, pass: &Pass, held: &mut Waiting) -> bool {
+        let &Pass { dag, entered, ref authors, .. } = pass;
         let Some(offer) = held.offer.filter(|offer| authors[usize::from(offer.lane)] == offer.author) else {
             return true;
         };
         let Some(round) = offer.taken_for else {
-            let pause = cx.timers.retry() * (1 << (offer.unanswered / (2 * SENDS_MAX)).min(4));
-            let is_due = cx.now >= offer.sent_at + pause;
+            let is_due = cx.now >= repeat_at(cx, offer);
             if is_due && offer.unanswered % SENDS_MAX == 0 {
                 self.shun(offer.author, cx.now + SHUN_SILENT);
             }
             return is_due;
         };
         let vertex = dag.likely_vertex(Slot { round, lane: offer.lane });
+        if vertex.is_some_and(|vertex| vertex.entries_of(held.entry.sensor()).len() >= SERVED_ENTRIES) {
+            held.offer = Some(Offer { taken_for: Some(round + 1), ..offer });
+            return false;
+        }
         let has_failed = match vertex {
             Some(vertex) if vertex.is_crowded(&cx.charter) => entered > round + CROWDED_ROUNDS,
             Some(_) => true,
@@ -179,6 +212,19 @@ impl Courier {
         let lane = lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane))).unwrap_or(0);
         (lane as Lane, authors[lane])
     }
+}
+
+/// Whether an entry should be sent after its predecessor. Its author's word does not fall due before that one's.
+fn follow(cx: &Context, entered: Round, before: Offer, held: &mut Waiting) -> bool {
+    let Some(offer) = held.offer.as_mut().filter(|offer| offer.author == before.author) else { return true };
+    offer.lane = before.lane;
+    let Some(round) = &mut offer.taken_for else { return cx.now >= repeat_at(cx, *offer) };
+    *round = before.taken_for.unwrap_or(entered + 1).max(*round);
+    false
+}
+
+fn repeat_at(cx: &Context, offer: Offer) -> Time {
+    offer.sent_at + cx.timers.retry() * (1 << (offer.unanswered / (2 * SENDS_MAX)).min(4))
 }
 
 fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {

@@ -40,6 +40,7 @@ mod poll;
 mod pool;
 mod probe;
 mod rejoin;
+mod run;
 pub mod schedule;
 mod spread;
 mod storage;

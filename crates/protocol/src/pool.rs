@@ -2,26 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewatch_proof::{Entry, NodeId, Round, SensorId};
+use tidewatch_proof::{Entry, SensorId};
 
 use crate::dag::Dag;
 use crate::ledger::{Ledger, in_order};
+use crate::run::{Run, Waiting};
 use crate::vertex::{SENSOR_ENTRIES_MAX, Vertex};
-use crate::vote::Lane;
 use crate::{Refusal, Time};
 
 /// The most entries that wait at a node, and the most of one sensor.
 const ENTRIES_MAX: usize = 65_536;
-const RUN_ENTRIES_MAX: usize = 512;
+const RUN_ENTRIES_MAX: usize = 4096;
 
 /// Once the pool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
 const FAIR_RUN_ENTRIES: usize = 8;
 
 /// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
-const AHEAD_MAX: u64 = 64;
+const AHEAD_MAX: u64 = 512;
 
-/// An entry that cannot be logged yet, or that no client waits for here, is dropped after this long.
-const EXPIRY: Time = Time::from_secs(30);
+/// How often all entries are looked at, for those that have waited in vain.
+const EXPIRE_EVERY: Time = Time::from_secs(2);
 
 /// Sensors remembered as having signed two payloads for one number.
 const EQUIVOCATORS_MAX: usize = 256;
@@ -31,29 +31,8 @@ const EQUIVOCATORS_MAX: usize = 256;
 pub(crate) struct Pool {
     runs: BTreeMap<SensorId, Run>,
     len: usize,
+    expire_at: Time,
     pub(crate) equivocators: BTreeSet<SensorId>,
-}
-
-pub(crate) type Run = BTreeMap<(u64, bool), Waiting>;
-
-pub(crate) struct Waiting {
-    pub(crate) entry: Entry,
-    /// Whether this node answers for getting it to an author.
-    pub(crate) is_mine: bool,
-    pub(crate) offer: Option<Offer>,
-    since: Time,
-}
-
-/// Where an entry was last sent.
-#[derive(Clone, Copy)]
-pub(crate) struct Offer {
-    pub(crate) lane: Lane,
-    pub(crate) author: NodeId,
-    pub(crate) sent_at: Time,
-    /// Sends since the last reply, to any author.
-    pub(crate) unanswered: u32,
-    /// The round in which the author said that it would carry the entry.
-    pub(crate) taken_for: Option<Round>,
 }
 
 /// The vertices that are on their way to the log, round by round. They tell what need not be sent again.
@@ -84,10 +63,7 @@ impl Pool {
 
     /// Whether this very entry is here, and so has a valid signature.
     pub(crate) fn holds(&self, entry: &Entry) -> bool {
-        self.runs
-            .get(&entry.sensor())
-            .and_then(|run| run.get(&key(entry)))
-            .is_some_and(|held| held.entry == *entry)
+        self.runs.get(&entry.sensor()).and_then(|run| run.rival(entry)) == Some(entry)
     }
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = (SensorId, &Run)> {
@@ -101,9 +77,9 @@ impl Pool {
     /// Whether there is room for an entry of a sensor whose last number is `last`.
     pub(crate) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
         let run = self.runs.get(&entry.sensor());
-        let (held, reach) = run.map_or((0, last), |run| (run.len(), reach(run, last)));
+        let (held, reach) = run.map_or((0, last), |run| (run.len(), run.reach(last)));
         let room = if self.len < ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
-        if run.is_some_and(|run| run.contains_key(&key(entry))) || reach == last && entry.follows(last) {
+        if run.is_some_and(|run| run.rival(entry).is_some()) || reach == last && entry.follows(last) {
             Ok(())
         } else if entry.number() > reach + AHEAD_MAX && !entry.follows(reach) {
             Err(Refusal::TooFarAhead { next: reach + 1 })
@@ -128,31 +104,31 @@ impl Pool {
         }
     }
 
-    /// Adds an admitted entry with a valid signature. Of two readings for one number, the first stays.
-    /// Of two gaps that end at one, the longer does, since the log takes it whenever it would the other.
-    pub(crate) fn insert(&mut self, entry: Entry, is_mine: bool, now: Time) {
-        let held = self.runs.entry(entry.sensor()).or_default().entry(key(&entry)).or_insert_with(|| {
-            self.len += 1;
-            Waiting { entry: entry.clone(), is_mine, offer: None, since: now }
-        });
-        held.is_mine |= is_mine;
-        if held.entry.payload_bytes() != entry.payload_bytes() && self.equivocators.len() < EQUIVOCATORS_MAX {
+    /// Adds an admitted entry with a valid signature.
+    pub(crate) fn insert(&mut self, entry: Entry, last: u64, is_mine: bool, now: Time) {
+        let run = self.runs.entry(entry.sensor()).or_default();
+        let rival = run.rival(&entry);
+        self.len += usize::from(rival.is_none());
+        if rival.is_some_and(|rival| rival.payload_bytes() != entry.payload_bytes())
+            && self.equivocators.len() < EQUIVOCATORS_MAX
+        {
             self.equivocators.insert(entry.sensor());
         }
-        if entry.first_number() < held.entry.first_number() {
-            (held.entry, held.offer, held.since) = (entry, None, now);
-        }
+        run.insert(entry, last, is_mine, now);
     }
 
-    /// Drops what has been logged, and what has waited in vain.
+    /// Drops what has been logged, and now and then what has waited in vain.
     pub(crate) fn sweep(&mut self, ledger: &Ledger, now: Time) {
+        let is_thorough = now >= self.expire_at;
+        if is_thorough {
+            self.expire_at = now + EXPIRE_EVERY;
+        }
         self.runs.retain(|&sensor, run| {
-            let last = ledger.last(sensor);
-            let reach = reach(run, last);
-            let is_alive =
-                |held: &Waiting| now < held.since + EXPIRY || held.is_mine && held.entry.number() <= reach;
-            run.retain(|&(number, _), held| number > last && is_alive(held));
-            !run.is_empty()
+            run.drop_logged(ledger.last(sensor));
+            if is_thorough {
+                run.drop_expired(ledger.last(sensor), now);
+            }
+            run.len() > 0
         });
         self.len = self.runs.values().map(Run::len).sum();
     }
@@ -166,8 +142,7 @@ impl Pool {
         mut bytes_left: usize,
     ) -> Vec<Entry> {
         let runs = self.runs.range(first..).chain(self.runs.range(..first));
-        let chain_of =
-            |(&sensor, run)| chain(Run::values(run), outlook.last(sensor)).take(SENSOR_ENTRIES_MAX);
+        let chain_of = |(&sensor, run)| Run::chain(run, outlook.last(sensor)).take(SENSOR_ENTRIES_MAX);
         let mut picked = Vec::new();
         for wanted in [true, false] {
             let mut chains: VecDeque<_> =
@@ -182,27 +157,6 @@ impl Pool {
         }
         in_order(picked.into_iter()).into_iter().cloned().collect()
     }
-}
-
-/// The entries of a run that the log would take, one after another, from `last` on.
-pub(crate) fn chain<W: std::borrow::Borrow<Waiting>>(
-    run: impl Iterator<Item = W>,
-    mut last: u64,
-) -> impl Iterator<Item = W> {
-    run.filter(move |held| {
-        let entry = &held.borrow().entry;
-        let follows = entry.follows(last);
-        last = if follows { entry.number() } else { last };
-        follows
-    })
-}
-
-fn reach(run: &Run, last: u64) -> u64 {
-    chain(run.values(), last).last().map_or(last, |held| held.entry.number())
-}
-
-fn key(entry: &Entry) -> (u64, bool) {
-    (entry.number(), entry.is_gap())
 }
 
 #[cfg(test)]
@@ -220,8 +174,8 @@ mod tests {
     #[test]
     fn an_offer_may_run_a_whole_backlog_ahead_but_no_further() {
         let pool = Pool::default();
-        assert_eq!(pool.admits(&reading(256), 0), Err(Refusal::TooFarAhead { next: 1 }));
-        assert!(pool.admits_offer(&reading(256), 0));
+        assert_eq!(pool.admits(&reading(1024), 0), Err(Refusal::TooFarAhead { next: 1 }));
+        assert!(pool.admits_offer(&reading(1024), 0));
         assert!(!pool.admits_offer(&reading(RUN_ENTRIES_MAX as u64 + 1), 0));
     }
 }

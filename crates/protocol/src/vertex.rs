@@ -10,7 +10,7 @@ use crate::order::Edges;
 use crate::vote::{Digest, ROUND_MAX, Slot, Sum, Term};
 
 /// The most entries of one sensor in a vertex.
-pub const SENSOR_ENTRIES_MAX: usize = 128;
+pub const SENSOR_ENTRIES_MAX: usize = 512;
 
 /// The most certificates in a vertex. They only save its checkers from asking for them.
 pub(crate) const EVIDENCE_MAX: usize = 12;

@@ -18,6 +18,7 @@ mod choice;
 mod estimate;
 mod judge;
 mod route;
+mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,13 +30,12 @@ use self::choice::Choice;
 use self::estimate::Estimate;
 use self::judge::Verdict;
 use self::route::{Route, TRIAL_ENTRIES_MAX};
+use self::window::Window;
 use crate::Verifier;
 use crate::api::{Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
 
 /// The most entries that a submitter holds. More are refused with [`Full`].
 pub const UNSAVED_MAX: usize = 65_536;
-/// The most entries on their way through one node. A backlog drains by this many for each wait for a receipt.
-const IN_FLIGHT_MAX: usize = 4 * RUN_ENTRIES_MAX;
 /// The most nodes in use at once. A further one replaces the oldest but the sensor's own.
 const ROUTES_MAX: usize = 4;
 /// Steps taken for an overdue receipt before the sensor supposes that there is no quorum, and slows down.
@@ -61,6 +61,7 @@ pub struct Submitter {
     open: BTreeMap<RequestId, Open>,
     requests: u64,
     choice: Choice,
+    window: Window,
     round_trip: Estimate,
     /// From handing an entry to a node until its receipt.
     latency: Estimate,
@@ -97,6 +98,7 @@ impl Submitter {
             open: BTreeMap::new(),
             requests: 0,
             choice: Choice::new(charter.nodes, home, seed),
+            window: Window::new(),
             round_trip: Estimate::round_trip(),
             latency: Estimate::latency(Duration::from_millis(charter.pace_ms.into())),
             hedged: (Duration::ZERO, 0),
@@ -165,6 +167,9 @@ impl Submitter {
                     return self.fail(now, node, Trouble::Deferred(node, reason));
                 }
                 Verdict::Deferred(reason) => {
+                    if reason == Reason::Overloaded {
+                        self.window.shrink();
+                    }
                     self.trouble = Some(Trouble::Deferred(node, reason));
                     let again = now + self.choice.jitter(route::retry_after(answer.retry_after_ms));
                     self.route(node).into_iter().for_each(|route| route.defer(place, again));
@@ -216,6 +221,7 @@ impl Submitter {
         }
         let is_overdue = self.overdue_at().is_some_and(|overdue| overdue <= now);
         if is_overdue && !self.follow_trial(now) {
+            self.window.shrink();
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
             self.hedged = (now + self.choice.jitter(self.latency.limit()) / 8, self.hedged.1 + 1);
             (0..self.step_width()).for_each(|_| self.add_node());
@@ -269,14 +275,15 @@ impl Submitter {
         let patience =
             if self.silences > SILENCES_EAGER { route::REPEAT_MAX } else { self.round_trip.limit() };
         for route in &mut self.routes {
-            // A backlog goes in large runs, not in a trickle as each receipt makes room. Each run waits
-            // until the node has taken the last, so that none overtakes another.
-            let room = (route.taken_count() + RUN_ENTRIES_MAX).min(IN_FLIGHT_MAX);
+            // A backlog goes in large runs, not in a trickle as each receipt makes room.
+            let room = self.window.room(route.taken_count()).max(route.in_flight());
             // A receipt is also overdue when all hand in a backlog, and copies of it would only make that worse.
             let on_trial = route.node != self.choice.current() && self.unsaved.len() > 2 * TRIAL_ENTRIES_MAX;
             let room = if on_trial { TRIAL_ENTRIES_MAX.max(route.in_flight()) } else { room };
-            let trickle =
-                !on_trial && self.unsaved.len() > room && route.in_flight() + RUN_ENTRIES_MAX / 2 > room;
+            let is_busy = self.unsaved.len() > room || self.open.len() >= OPEN_MAX / 2;
+            let trickle = !on_trial
+                && is_busy
+                && route.in_flight() + RUN_ENTRIES_MAX / 2 > room.min(self.unsaved.len());
             let window = self.unsaved.keys().take(if trickle { route.in_flight() } else { room });
             let places = route.take_due(now, window.copied(), patience);
             if places.is_empty() {
@@ -329,6 +336,9 @@ impl Submitter {
         let proven = result != Err(Refused::Invalid);
         if let Some(entry) = self.unsaved.remove(&place) {
             self.actions.push_back(Action::Settled { entry, result });
+            if self.hedged.1 == 0 {
+                self.window.grow(self.unsaved.len());
+            }
             // Only the oldest entry counts as progress, or a liar could hold a sensor with the others.
             if oldest && proven {
                 self.credit(now, node, place);
@@ -343,8 +353,9 @@ impl Submitter {
             self.keep_only_current();
         }
         self.routes.iter_mut().for_each(|route| route.forget(place));
-        for open in self.open.values_mut() {
-            if !open.entries.iter().any(|(place, _)| self.unsaved.contains_key(place)) {
+        let asks_for_it = |open: &&mut Open| open.entries.binary_search_by_key(&place, |(at, _)| *at).is_ok();
+        for open in self.open.values_mut().filter(asks_for_it) {
+            if !open.entries.iter().rev().any(|(place, _)| self.unsaved.contains_key(place)) {
                 open.expires = open.expires.min(now + LINGER);
             }
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewatch_proof::NodeId;
 
 use super::Place;
+use crate::api::RUN_ENTRIES_MAX;
 
 /// Unanswered requests in a row that make a node silent. With a fifth lost each way, a well node
 /// looks silent 5% of the time, which costs a duplicate.
@@ -49,8 +50,8 @@ impl Route {
         self.probe
     }
 
-    /// The entries of `window` to send now: the new ones, or all of them if any needs repeating, so that
-    /// a backlog costs one request and not one for each entry.
+    /// The entries of `window` to send now: the new ones, and each run in which any needs repeating, so
+    /// that a run costs one request and not one for each entry.
     pub(super) fn take_due(
         &mut self,
         now: Duration,
@@ -58,10 +59,13 @@ impl Route {
         round_trip: Duration,
     ) -> Vec<Place> {
         let due = || self.sent.values().filter(|sent| sent.again <= now);
-        let repeat = due().next().is_some();
         self.misses = self.misses.saturating_add(due().any(|sent| !sent.answered).into());
         let patience = (round_trip * (1 << self.misses.saturating_sub(MISSES_SILENT).min(5))).min(REPEAT_MAX);
-        let mut places: Vec<_> = window.filter(|place| repeat || !self.sent.contains_key(place)).collect();
+        let mut places = Vec::new();
+        for run in Vec::from_iter(window).chunks(RUN_ENTRIES_MAX) {
+            let repeat = self.sent.range(run[0]..=run[run.len() - 1]).any(|(_, sent)| sent.again <= now);
+            places.extend(run.iter().filter(|place| repeat || !self.sent.contains_key(place)));
+        }
         for place in &places {
             let (first, taken) = self.sent.get(place).map_or((now, false), |sent| (sent.first, sent.taken));
             self.sent.insert(*place, Sent { first, again: now + patience, answered: false, taken });

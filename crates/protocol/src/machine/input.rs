@@ -56,16 +56,21 @@ impl Machine {
         if sensor.index() >= self.cx.charter.sensors {
             return Err(Refusal::UnknownSensor);
         }
+        let last = self.storage.last_number(sensor);
+        let admitted = self.pool.admits(&entry, last);
+        // A client sends again what was refused, so a node that is short of time must refuse cheaply.
+        if entry.number() > last && admitted == Err(Refusal::Overloaded) {
+            return admitted;
+        }
         if !self.pool.holds(&entry) && !self.cx.keys.check_entries(std::slice::from_ref(&entry)) {
             return Err(Refusal::BadSignature);
         }
-        let last = self.storage.last_number(sensor);
         if entry.number() <= last {
             return Err(Refusal::AlreadyLogged);
         }
-        self.pool.admits(&entry, last)?;
-        self.pool.insert(entry, true, self.cx.now);
+        admitted?;
         self.courier.hurry(sensor);
+        self.pool.insert(entry, last, true, self.cx.now);
         Ok(())
     }
 
