@@ -1,5 +1,7 @@
 //! A cap on the bytes that peers can make a node send, shared so that the greedy cannot starve the modest.
 
+use std::collections::BTreeMap;
+
 use tidewatch_proof::NodeId;
 
 use crate::{Rejected, Time};
@@ -56,6 +58,25 @@ impl Budget {
         // It never stops growing with use, so of two heavy users the lighter still goes first.
         let reserve = capacity * RESERVE_MAX * *used / (*used + capacity);
         if self.level > reserve { Ok(()) } else { Err(Rejected::OverBudget) }
+    }
+}
+
+/// How much of one thing each peer has had. A correct peer needs only so much, so what any asks beyond that
+/// comes as a trickle, and a lone liar cannot keep a whole budget busy.
+#[derive(Default)]
+pub(crate) struct Quota(BTreeMap<NodeId, (f64, Time)>);
+
+impl Quota {
+    /// What a peer may still have, if it may have `need` at once and `trickle_per_s` more each second.
+    pub(crate) fn left(&mut self, peer: NodeId, need: f64, trickle_per_s: f64, now: Time) -> f64 {
+        let (had, at) = self.0.entry(peer).or_insert((0.0, now));
+        (*had, *at) = ((*had - trickle_per_s * now.saturating_sub(*at).as_secs_f64()).max(0.0), now);
+        need - *had
+    }
+
+    /// Charges a peer that had some left.
+    pub(crate) fn charge(&mut self, peer: NodeId, amount: f64) {
+        self.0.entry(peer).and_modify(|(had, _)| *had += amount);
     }
 }
 

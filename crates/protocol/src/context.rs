@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Charter, NodeId};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Quota};
 use crate::headroom::Headroom;
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -18,6 +18,9 @@ use crate::wariness::Wariness;
 use crate::{Keys, Rejected, Setup, Time};
 
 const REPLY_BYTES_PER_S: u32 = 200_000;
+
+/// The part of that which one peer may have.
+const PEER_REPLY_BYTES_PER_S: f64 = 50e3;
 
 pub(crate) struct Context {
     pub(crate) charter: Charter,
@@ -38,6 +41,7 @@ pub(crate) struct Context {
     /// The earliest moment that any part is waiting for.
     pub(crate) wake: Time,
     replies: Budget,
+    replied: Quota,
 }
 
 impl Context {
@@ -59,6 +63,7 @@ impl Context {
             lossy: true,
             wake: now,
             replies: Budget::new(charter.nodes, REPLY_BYTES_PER_S),
+            replied: Quota::default(),
         }
     }
 
@@ -93,7 +98,12 @@ impl Context {
 
     /// Answers a peer, within its share of the bytes set aside for answers.
     pub(crate) fn reply(&mut self, to: NodeId, message: &Message) -> Result<(), Rejected> {
-        self.replies.spend(to, borsh::object_length(message).unwrap_or(usize::MAX), self.now)?;
+        if self.replied.left(to, PEER_REPLY_BYTES_PER_S, PEER_REPLY_BYTES_PER_S, self.now) <= 0.0 {
+            return Err(Rejected::OverBudget);
+        }
+        let bytes = borsh::object_length(message).unwrap_or(usize::MAX);
+        self.replies.spend(to, bytes, self.now)?;
+        self.replied.charge(to, bytes as f64);
         self.outbox.send(to, message);
         Ok(())
     }

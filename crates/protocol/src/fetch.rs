@@ -7,7 +7,7 @@ use std::io;
 use tidewatch_proof::merkle::verify_range;
 use tidewatch_proof::{Entry, Hash, Head, NodeId, Seal};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Quota};
 use crate::context::Context;
 use crate::message::{Fragment, Message, Span, encode};
 use crate::{Log, PIECE_ENTRIES, Rejected, Time};
@@ -24,6 +24,10 @@ const FETCH_BYTES_PER_S: f64 = 5.6e6;
 
 /// The most that one node serves to all who are catching up, when its link has the headroom.
 const SERVE_BYTES_PER_S: u32 = 2_500_000;
+
+/// A peer may have the log this many times over, which allows for loss, and once more in each such time.
+const COPIES_MAX: f64 = 1.5;
+const COPY_EVERY_S: f64 = 120.0;
 
 /// The least charge for a request, since even one fragment costs reading its piece.
 const REQUEST_BYTES_MIN: usize = 4096;
@@ -47,6 +51,8 @@ pub(crate) struct Fetch {
     proven: VecDeque<NodeId>,
     dropped: BTreeMap<NodeId, Time>,
     serving: Budget,
+    /// The entries that peers have had.
+    served: Quota,
 }
 
 struct Piece {
@@ -81,6 +87,7 @@ impl Fetch {
             proven: VecDeque::new(),
             dropped: BTreeMap::new(),
             serving: Budget::new(nodes, SERVE_BYTES_PER_S),
+            served: Quota::default(),
         }
     }
 
@@ -145,6 +152,11 @@ impl Fetch {
         if span.start >= span.end || span.end > span.size || span.end > piece_end(span.start) {
             return Err(Rejected::Malformed);
         }
+        let (size, piece) = (log.frontier().size() as f64, PIECE_ENTRIES as f64);
+        if self.served.left(from, size * COPIES_MAX + piece, size / COPY_EVERY_S + piece / 2.0, cx.now) <= 0.0
+        {
+            return Err(Rejected::OverBudget);
+        }
         self.serving.spend(from, REQUEST_BYTES_MIN, cx.now)?;
         let Some(piece) = log.piece(span.start..span.end, span.size) else { return Ok(()) };
         let bytes = encode(&piece);
@@ -156,6 +168,7 @@ impl Fetch {
             sent += bytes.len();
             cx.outbox.send(from, &Message::Fragment(Fragment { span, index, count, bytes: bytes.to_vec() }));
         }
+        self.served.charge(from, (span.end - span.start) as f64 * sent as f64 / bytes.len() as f64);
         self.serving.charge(from, cx.headroom.price(sent).saturating_sub(REQUEST_BYTES_MIN));
         Ok(())
     }

@@ -15,7 +15,7 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::assembly::{Assembly, Bits};
-use crate::budget::Budget;
+use crate::budget::{Budget, Quota};
 use crate::coding::{Coded, Shard, total_for};
 use crate::context::Context;
 use crate::dag::Dag;
@@ -26,6 +26,11 @@ use crate::vote::{Choice, Slot, Term};
 use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
 
 const REPAIR_BYTES_PER_S: u32 = 400_000;
+
+/// A peer may have a vertex once over, and these shards besides. Each second it may have as many more, or
+/// this share of the vertex.
+const SPARE_SHARDS: f64 = 8.0;
+const SPARE_SHARE: f64 = 0.25;
 
 /// Peers asked at once for missing shards.
 const REPAIR_PEERS: usize = 3;
@@ -59,6 +64,8 @@ struct Arrival {
     equivocated: Option<Term>,
     asks: u32,
     ask_at: Time,
+    /// The shards that peers have had on request.
+    served: Quota,
 }
 
 /// What a node has seen of an author in a slot.
@@ -151,19 +158,22 @@ impl Spread {
         from: NodeId,
         want: Want,
     ) -> Result<(), Rejected> {
-        let Some(assembly) = self.slots.get(&want.slot).and_then(|arrival| arrival.find(dag, want.digest))
-        else {
+        let Some(arrival) = self.slots.get_mut(&want.slot) else { return Ok(()) };
+        let Some(assembly) = arrival.position(dag, want.digest).map(|at| &arrival.assemblies[at]) else {
             return Ok(());
         };
         self.repair.admit(from, cx.now)?;
-        // Several peers are asked at once. Each starts somewhere else, so that they seldom overlap.
         let (shape, skip) = (assembly.signed.header.shape, Bits(want.held));
+        let needed = f64::from(shape.needed);
+        let left =
+            arrival.served.left(from, needed + SPARE_SHARDS, SPARE_SHARDS.max(needed * SPARE_SHARE), cx.now);
+        let count = want.count.min(shape.needed).min(left as u16);
+        // Several peers are asked at once. Each starts somewhere else, so that they seldom overlap.
         let first = cx.rng.random_range(0..shape.total);
         let lacking = (first..shape.total).chain(0..first).filter(|&index| !skip.contains(index));
-        for shard in
-            lacking.filter_map(|index| assembly.shard(index)).take(want.count.min(shape.needed).into())
-        {
+        for shard in lacking.filter_map(|index| assembly.shard(index)).take(count.into()) {
             self.repair.spend(from, shard.data.len().max(PAYLOAD_BYTES_MAX / 2), cx.now)?;
+            arrival.served.charge(from, 1.0);
             cx.outbox.send(from, &Message::Shard(Hop::Repair, assembly.signed.clone(), shard));
         }
         Ok(())
@@ -279,17 +289,17 @@ impl Arrival {
         Ok(self.assemblies.last_mut())
     }
 
-    /// The assembly with this digest, or with none given, that of the author in office.
-    fn find(&self, dag: &Dag, digest: Choice) -> Option<&Assembly> {
+    /// Where the assembly with this digest is, or with none given, that of the author in office.
+    fn position(&self, dag: &Dag, digest: Choice) -> Option<usize> {
         let is_it =
-            |held: &&Assembly| digest.map_or(dag.is_in_office(&held.signed.header), |it| it == held.digest);
-        self.assemblies.iter().find(is_it)
+            |held: &Assembly| digest.map_or(dag.is_in_office(&held.signed.header), |it| it == held.digest);
+        self.assemblies.iter().position(is_it)
     }
 
     /// Asks peers for shards once they have stopped coming. Returns whether any are missing.
     fn ask(&mut self, cx: &mut Context, dag: &Dag, slot: Slot, is_expected: bool) -> bool {
         let (retry, certified) = (cx.timers.retry(), dag.certified(slot));
-        let assembly = self.find(dag, certified);
+        let assembly = self.position(dag, certified).map(|at| &self.assemblies[at]);
         let (quiet_at, missing) = match assembly {
             Some(held) => {
                 let Some((missing, _)) = held.shortfall() else { return false };
