@@ -67,8 +67,10 @@ fn a_freeze_fails_one_node_short_of_a_quorum() {
 /// Readings are saved in every second here, so only the limit on the whole freeze can fail it.
 #[test]
 fn a_freeze_fails_a_backlog_that_drains_too_slowly() {
-    let backlog =
-        "load = { sensors = 2, hot = { sensors = 1, period_ms = 1 } }\nnetwork = { delay_ms = [100, 100] }";
+    let backlog = "
+        load = { sensors = 2, hot = { sensors = 1, period_ms = 1 } }
+        network = { delay_ms = [100, 100] }
+        event = [{ at = 0, do = 'surge', nodes = 'all', factor = 8 }]";
     let options = Options { freeze: Some(Duration::from_secs(4)), ..Options::default() };
     let report = simulate(&scenario(4, 5, backlog), &options).report;
     assert!(
