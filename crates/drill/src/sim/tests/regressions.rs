@@ -41,3 +41,25 @@ fn a_far_node_signs_its_good_lanes_before_the_near_ones_give_up() {
         assert!(report.passed && report.longest_stall_ms < 15_000, "{report}");
     }
 }
+
+/// A lost offer leaves a hole, and the author cannot carry what lies behind it.
+#[test]
+fn one_sensors_backlog_drains_at_a_thousand_readings_a_second_over_lossy_links() {
+    let rest = "
+        pace_ms = 100
+        load = { sensors = 1, hot = { sensors = 1, period_ms = 1 } }
+        network = { delay_ms = [20, 40], loss = 0.15 }
+        event = [{ at = 0, do = 'hold', nodes = 'all', for = 9.9 }]";
+    let report = simulate(&scenario(13, 10, rest), &Options::default()).report;
+    assert!(report.passed && report.saved_ms.max < 10_000, "{report}");
+}
+
+#[test]
+fn a_flooding_liar_cannot_keep_the_budgets_of_its_peers_busy() {
+    let rest = "
+        load = { sensors = 20, period_ms = 200 }
+        network = { uplink_mbit = 10 }
+        liars = [{ nodes = 1, act = ['flood'] }]";
+    let report = simulate(&scenario(4, 20, rest), &Options::default()).report;
+    assert!(report.passed && report.node.sent_kb_per_s < 400.0, "{report}");
+}
