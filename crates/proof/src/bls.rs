@@ -12,6 +12,9 @@ use crate::{NodeId, Signers};
 const VOTE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
+/// After this many checks the regulars are drawn up afresh, so that the dead drop out.
+const REGULARS_USES_MAX: u32 = 32;
+
 /// The public key of the secret 1, with the sign bit of its encoding flipped.
 static MINUS_GENERATOR: LazyLock<blst_p2_affine> = LazyLock::new(|| {
     let one: [u8; 32] = std::array::from_fn(|at| u8::from(at == 31));
@@ -69,24 +72,23 @@ pub(crate) fn is_possessed(key: &[u8; 96], proof: &[u8; 48]) -> bool {
 #[derive(Clone)]
 pub(crate) struct Voters {
     keys: Vec<PublicKey>,
-    all: KeySum,
-    /// The last set of more than half. When nodes are down, one quorum is much like the next.
-    recent: Arc<Mutex<KeySum>>,
+    regulars: Arc<Mutex<Regulars>>,
 }
 
-/// Some nodes, and the sum of their keys.
-#[derive(Clone)]
-struct KeySum {
+/// The nodes that have signed lately. A quorum lacks few of them, however many others are down.
+struct Regulars {
     signers: Signers,
+    /// The sum of their keys.
     key: AggregatePublicKey,
+    uses: u32,
 }
 
 impl Voters {
     pub(crate) fn decode<'a>(keys: impl Iterator<Item = &'a [u8; 96]>) -> Option<Self> {
         let keys: Vec<_> = keys.map(|key| PublicKey::uncompress(key).ok()).collect::<Option<_>>()?;
         let signers = Signers::of(keys.len(), (0..).map(NodeId).take(keys.len()));
-        let all = KeySum { signers, key: (!keys.is_empty()).then(|| keys.add())? };
-        Some(Self { keys, recent: Arc::new(Mutex::new(all.clone())), all })
+        let regulars = Regulars { signers, key: (!keys.is_empty()).then(|| keys.add())?, uses: 0 };
+        Some(Self { keys, regulars: Arc::new(Mutex::new(regulars)) })
     }
 
     pub(crate) fn check(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
@@ -104,7 +106,7 @@ impl Voters {
         pairing.as_fp12().final_exp() == blst_fp12::default()
     }
 
-    /// The sum of the signers' keys, reached from whichever known sum is the fewest keys away.
+    /// The sum of the signers' keys, which for a majority is that of the regulars less the absent.
     fn key_of(&self, signers: &Signers) -> Option<PublicKey> {
         if !signers.fits(self.keys.len()) {
             return None;
@@ -112,14 +114,15 @@ impl Voters {
         if 2 * signers.count() <= self.keys.len() {
             return self.add_up(signers).map(|sum| sum.to_public_key());
         }
-        let mut recent = self.recent.lock().unwrap_or_else(PoisonError::into_inner);
-        let steps = [&self.all, &recent]
-            .map(|from| (from.key, signers.without(&from.signers), from.signers.without(signers)));
-        let (mut key, gained, lost) =
-            steps.into_iter().min_by_key(|(_, gained, lost)| gained.count() + lost.count())?;
-        self.add_up(&gained).inspect(|gained| key.add_aggregate(gained));
-        self.add_up(&lost).inspect(|lost| key.sub_aggregate(lost));
-        *recent = KeySum { signers: signers.clone(), key };
+        let mut regulars = self.regulars.lock().unwrap_or_else(PoisonError::into_inner);
+        self.add_up(&signers.without(&regulars.signers)).inspect(|new| regulars.key.add_aggregate(new));
+        regulars.signers.union_with(signers);
+        regulars.uses += 1;
+        let mut key = regulars.key;
+        self.add_up(&regulars.signers.without(signers)).inspect(|absent| key.sub_aggregate(absent));
+        if regulars.uses == REGULARS_USES_MAX {
+            *regulars = Regulars { signers: signers.clone(), key, uses: 0 };
+        }
         Some(key.to_public_key())
     }
 
