@@ -43,8 +43,8 @@ the other left out its own refusals.
 
 **Found and left.** A node takes up one plea every 250 ms, and a script confirmed that a liar can use every turn. A
 ration for each sender fails because correct nodes pass the decoys on, and one for each sensor fails because liars can
-plead any reading that they overhear. It matters only while all lanes are liars'. SECURITY.md lists it with the other
-limits, which come from reading and were not measured.
+plead any reading that they overhear. It matters only while all lanes are liars', and was [closed later](backlogs.md#pleas).
+SECURITY.md lists the other limits, which come from reading and were not measured.
 
 ## What held
 

@@ -3,6 +3,9 @@
 //! A node blames an author whose slot failed. It blames all of them when every lane keeps leaving out
 //! an entry that the log could take, and then *pleads* that entry to random peers, so that they can
 //! see the same for themselves.
+//!
+//! Censors can keep peers from seeing it: they can drown a plea in their own, or carry just what is
+//! pleaded. Either way pleas keep coming, so that alone gets one lane a new author every few seconds.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +26,13 @@ use crate::voter::Sight;
 const WRONGED_AFTER: Time = Time::from_secs(2);
 const WRONGED_ROUNDS: u32 = 8;
 
+/// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.
+const OWED_ENTRIES_MAX: usize = 16;
+
+/// Pleas that go on for this long, with no pause as long, cost an author its lane. Liars can plead
+/// without cause, so this is also how often they can have a correct author dismissed.
+const UNREST_FOR: Time = Time::from_secs(5);
+
 /// A crowded round counts this many times less, since its authors may be honest.
 const CROWDED_DISCOUNT: u32 = 8;
 
@@ -36,11 +46,15 @@ pub(crate) struct Blame {
     standing: BTreeMap<(Lane, Term), Time>,
     grievances: BTreeMap<SensorId, Grievance>,
     plea_at: Time,
+    /// The first and the latest of the pleas that have kept coming under these authors.
+    unrest: Option<(Time, Time)>,
 }
 
-/// How long a sensor has been passed over. Any entry of its that is logged ends that, whichever waits here.
+/// How long a sensor has been passed over. Any entries of its that are logged count, whichever wait here.
 struct Grievance {
     last: u64,
+    /// The number that ends it.
+    owed: u64,
     since: Time,
     /// Only rounds after this one could have carried it.
     entered: Round,
@@ -51,6 +65,7 @@ impl Blame {
     /// Notes that a lane has a new author, who gets a fresh hearing.
     pub(crate) fn new_term(&mut self) {
         self.grievances.clear();
+        self.unrest = None;
     }
 
     /// Votes to dismiss the author who failed a slot, if it is still in office.
@@ -126,8 +141,10 @@ impl Blame {
         for (sensor, run) in pool.runs() {
             let last = ledger.last(sensor);
             let Some(next) = run.chain(last).next().filter(|held| held.is_mine) else { continue };
-            let fresh = Grievance { last, since: cx.now, entered, weight: 0 };
-            let mut grievance = earlier.remove(&sensor).filter(|held| held.last == last).unwrap_or(fresh);
+            let owed = last.saturating_add(run.chain(last).take(OWED_ENTRIES_MAX).count() as u64);
+            let fresh = Grievance { last, owed, since: cx.now, entered, weight: 0 };
+            let stands = |held: &Grievance| last < held.owed && (last == held.last || room != Room::Crowded);
+            let mut grievance = Grievance { last, ..earlier.remove(&sensor).filter(stands).unwrap_or(fresh) };
             grievance.weight += if round > grievance.entered { weight } else { 0 };
             if grievance.weight >= WRONGED_ROUNDS * CROWDED_DISCOUNT
                 && cx.now >= grievance.since + WRONGED_AFTER
@@ -144,6 +161,14 @@ impl Blame {
         wronged.is_some()
     }
 
+    /// The lane to dismiss because pleas keep coming. One correct author is enough to end them, so lanes take turns.
+    pub(crate) fn scapegoat(&self, cx: &Context, dag: &Dag) -> Option<Lane> {
+        self.unrest
+            .filter(|&(first, latest)| latest >= first + UNREST_FOR && cx.now < latest + UNREST_FOR)?;
+        let dismissals: u64 = (0..cx.charter.lanes).map(|lane| u64::from(dag.term(lane))).sum();
+        Some((dismissals % u64::from(cx.charter.lanes)) as Lane)
+    }
+
     /// Whether the node may take up another plea. Each costs every node some work, so they are rationed.
     pub(crate) fn hears_pleas(&self, now: Time) -> bool {
         now >= self.plea_at
@@ -151,6 +176,8 @@ impl Blame {
 
     pub(crate) fn plead(&mut self, cx: &mut Context, entry: Entry) {
         self.plea_at = cx.now + PLEA_PAUSE;
+        let unrest = self.unrest.filter(|&(_, latest)| cx.now < latest + UNREST_FOR);
+        self.unrest = Some((unrest.map_or(cx.now, |(first, _)| first), cx.now));
         let peers: Vec<_> = (0..PLEA_PEERS).map(|_| cx.pick_peer()).collect();
         cx.outbox.send_all(peers, &Message::Plea(entry));
     }

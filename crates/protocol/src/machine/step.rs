@@ -68,10 +68,11 @@ impl Machine {
                 self.cx.timers.committed(self.cx.now);
             }
             self.pool.sweep(&self.ledger, self.cx.now);
-            if self.blame.weigh(&mut self.cx, &self.pool, &self.ledger, entered, logged)
-                && self.rejoin.fence().is_some()
-            {
-                for slot in self.dag.slots(entered) {
+            let is_wronged = self.blame.weigh(&mut self.cx, &self.pool, &self.ledger, entered, logged);
+            let scapegoat = self.blame.scapegoat(&self.cx, &self.dag);
+            if self.rejoin.fence().is_some() {
+                for slot in self.dag.slots(entered).filter(|slot| is_wronged || scapegoat == Some(slot.lane))
+                {
                     let term = self.dag.term(slot.lane);
                     self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, (slot, term));
                 }

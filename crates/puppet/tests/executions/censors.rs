@@ -53,6 +53,34 @@ fn no_author_is_blamed_over_a_sensor_whose_entries_are_being_logged() {
     assert!(!dismisses(1));
 }
 
+/// Each decoy is logged at once, so the node never sees a wrong, and has no turn left for the victim's plea.
+#[test]
+fn pleas_that_keep_coming_cost_an_author_its_lane() {
+    let dismisses = |pleas: usize| {
+        let mut node = Puppet::serving(JOINED);
+        let log = Vec::from_iter((1..=80).map(|number| reading(0, number)));
+        for (round, at) in (NEXT..).zip(0..log.len()) {
+            if at < pleas {
+                node.hear(node.peers()[0], &Message::Plea(log[at].clone())).unwrap();
+            }
+            node.seal_round(round, &log[..at], &log[at..=at]);
+        }
+        node.has_signed(&Statement::Dismiss { lane: 0, term: 0 })
+    };
+    assert_eq!((dismisses(20), dismisses(80)), (false, true));
+}
+
+#[test]
+fn a_trickle_of_a_sensors_backlog_does_not_keep_it_from_being_pleaded() {
+    let mut node = Puppet::serving(JOINED);
+    let log = Vec::from_iter((1..=60).map(|number| reading(0, number)));
+    log.iter().for_each(|entry| node.submit(entry.clone()).unwrap());
+    for (round, at) in (NEXT..).zip(0..40) {
+        node.seal_round(round, &log[..at / 4], &log[at / 4..(at + 1) / 4]);
+    }
+    assert!(node.said.iter().any(|(_, message)| matches!(message, Message::Plea(_))));
+}
+
 fn gap(from: u64, to: u64) -> Entry {
     Entry::new(&Payload::Gap(Gap { sensor: SensorId(0), from, to }), [0; 64]).expect("numbers start at 1")
 }
