@@ -14,6 +14,7 @@ use crate::peers::Peers;
 use crate::schedule::Schedule;
 use crate::timers::Timers;
 use crate::vote::Certificate;
+use crate::wariness::Wariness;
 use crate::{Keys, Rejected, Setup, Time};
 
 const REPLY_BYTES_PER_S: u32 = 200_000;
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     pub(crate) peers: Peers,
     pub(crate) timers: Timers,
     pub(crate) headroom: Headroom,
+    pub(crate) wariness: Wariness,
     pub(crate) outbox: Outbox,
     /// Each lane's author in the round last entered.
     pub(crate) authors: Vec<NodeId>,
@@ -51,6 +53,7 @@ impl Context {
             peers: Peers::new(charter.nodes, me),
             timers: Timers::new(&charter, now),
             headroom: Headroom::new(charter.nodes),
+            wariness: Wariness::default(),
             outbox: Outbox::new(me),
             authors: Vec::new(),
             lossy: true,

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::Message;
 use crate::schedule::Route;
-use crate::tally::{Collected, Gathered, Part};
+use crate::tally::{Collected, Gathered, Part, Proof};
 use crate::vote::{Certificate, Statement, Sum, Topic};
 use crate::{Rejected, Time};
 
@@ -107,8 +107,11 @@ impl Gather {
         cx: &mut Context,
         (dag, horizon): (&Dag, Round),
         from: NodeId,
-        sum: Sum,
+        (sum, proof): (Sum, Proof),
     ) -> Result<(), Rejected> {
+        if proof == Proof::Draft && !cx.wariness.takes_drafts(cx.now) {
+            return cx.reply(from, &cx.wariness.warning(cx.now));
+        }
         let Some(desk) = self.admit(cx, (dag, horizon), from, &sum.statement)? else { return Ok(()) };
         let group = desk.route.group_of(from);
         let in_order = sum.signers.fits(cx.charter.nodes)
@@ -121,7 +124,7 @@ impl Gather {
         let others =
             desk.collecting.iter().filter(|(held, tally)| **held != sum.statement && tally.has(from));
         if others.count() <= 2 * usize::from(cx.charter.lanes) {
-            desk.collect(from, sum);
+            desk.collect(from, sum, proof);
         }
         Ok(())
     }
@@ -227,17 +230,18 @@ impl Desk {
                 continue;
             }
             let collectors = tally.sends.take(cx, self.route.collectors());
-            if let Some(sum) = tally.votes.sum(cx, statement) {
-                kept.extend(collectors.contains(&cx.me).then(|| sum.clone()));
-                cx.outbox.send_all(collectors, &Message::Sum(sum));
+            if let Some((sum, proof)) = tally.votes.sum(cx, statement) {
+                kept.extend(collectors.contains(&cx.me).then(|| (sum.clone(), proof)));
+                let message = if proof == Proof::Draft { Message::Draft(sum) } else { Message::Sum(sum) };
+                cx.outbox.send_all(collectors, &message);
             }
         }
-        kept.into_iter().for_each(|sum| self.collect(cx.me, sum));
+        kept.into_iter().for_each(|(sum, proof)| self.collect(cx.me, sum, proof));
     }
 
-    fn collect(&mut self, from: NodeId, Sum { statement, signers, signature }: Sum) {
+    fn collect(&mut self, from: NodeId, Sum { statement, signers, signature }: Sum, proof: Proof) {
         let tally = self.collecting.entry(statement).or_default();
-        tally.add(self.route.group_of(from), Part { from, signers, signature });
+        tally.add(self.route.group_of(from), Part { from, signers, signature }, proof);
     }
 
     /// At the top of the route: makes certificates, and starts them on their way down.
@@ -259,8 +263,8 @@ impl Desk {
 }
 
 impl Gathering {
-    /// Whether to send the sum now. Each new sum costs a pairing, so the first waits for most of the
-    /// group, and none is made of a minority's statement unless this node `agrees` with it.
+    /// Whether to send the sum now. Each new sum costs the collectors work, so the first waits for most of
+    /// the group, and none is made of a minority's statement unless this node `agrees` with it.
     fn is_ripe(&self, cx: &mut Context, (members, live): (usize, usize), agrees: bool) -> bool {
         let count = self.votes.count();
         if !agrees && 2 * count <= members {
@@ -271,7 +275,9 @@ impl Gathering {
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
             0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
-            _ if self.votes.has_grown() => cx.is_due(self.sends.last_at + cx.timers.retry() / 4),
+            _ if self.votes.has_grown(cx) => {
+                cx.is_due(self.sends.last_at + self.sends.pause(cx).max(cx.timers.retry()) / 4)
+            }
             _ => self.sends.is_due(cx),
         }
     }

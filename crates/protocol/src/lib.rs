@@ -46,6 +46,7 @@ mod timers;
 pub mod vertex;
 pub mod vote;
 mod voter;
+mod wariness;
 
 pub use engine::*;
 pub use fetch::FRAGMENT_BYTES;

@@ -44,6 +44,10 @@ pub enum Message {
     Fragment(Fragment),
     /// The sender is live, though no certificate shows it.
     Here,
+    /// A group's votes that their gatherer has not checked, for a collector.
+    Draft(Sum),
+    /// A collector's reply to a draft: votes are being forged, so check them for this many milliseconds.
+    Warning(u32),
 }
 
 impl Message {

@@ -26,11 +26,13 @@ impl Trick for BadVotes {
         let is_due =
             (round - round.min(*self.first_round.get_or_insert(round))) as f64 >= turn * TURNS_ROUNDS;
         match &mut message {
-            Message::Vote(..) | Message::Sum(_) | Message::Certificate(_) if !is_due => return,
+            Message::Vote(..) | Message::Sum(_) | Message::Draft(_) | Message::Certificate(_) if !is_due => {
+                return;
+            }
             Message::Vote(_, signature) => {
                 *signature = kit.sign(&Statement::Dismiss { lane: 0, term: u32::MAX })
             }
-            Message::Sum(sum) => {
+            Message::Sum(sum) | Message::Draft(sum) => {
                 let route = kit.schedule.route(sum.statement.topic());
                 sum.signers = Signers::of(nodes, route.gatherers(route.group_of(kit.me)));
             }

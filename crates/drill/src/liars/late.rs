@@ -36,7 +36,9 @@ impl Trick for Late {
         let patience = kit.status.patience;
         let topic = match &message {
             Message::Vote(statement, _) => Some(statement.topic()),
-            Message::Sum(sum) | Message::Certificate(sum) => Some(sum.statement.topic()),
+            Message::Sum(sum) | Message::Draft(sum) | Message::Certificate(sum) => {
+                Some(sum.statement.topic())
+            }
             _ => None,
         };
         let at = match (&message, topic) {

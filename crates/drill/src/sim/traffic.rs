@@ -48,7 +48,7 @@ impl Display for Traffic {
 fn kind(message: &Message) -> &'static str {
     match message {
         Message::Vote(..) => "vote",
-        Message::Sum(_) => "sum",
+        Message::Sum(_) | Message::Draft(_) | Message::Warning(_) => "sum",
         Message::Certificate(_) => "certificate",
         Message::Shard(Hop::Feed, ..) => "shard, fed",
         Message::Shard(Hop::Port, ..) => "shard, ported",

@@ -6,6 +6,7 @@ use super::Machine;
 use crate::courier::Courier;
 use crate::message::Message;
 use crate::outbox::Record;
+use crate::tally::Proof;
 use crate::vertex::Vertex;
 use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
 use crate::{Refusal, Rejected, probe};
@@ -18,7 +19,9 @@ impl Machine {
             Message::Vote(statement, signature) => {
                 self.gather.on_vote(cx, (dag, horizon), from, (statement, signature))?
             }
-            Message::Sum(sum) => self.gather.on_sum(cx, (dag, horizon), from, sum)?,
+            Message::Sum(sum) => self.gather.on_sum(cx, (dag, horizon), from, (sum, Proof::Checked))?,
+            Message::Draft(sum) => self.gather.on_sum(cx, (dag, horizon), from, (sum, Proof::Draft))?,
+            Message::Warning(ms) => cx.wariness.on_warning(ms, cx.now),
             Message::Certificate(sum) => self.on_certificate(sum)?,
             Message::Shard(hop, signed, shard) => {
                 self.spread.on_shard(cx, (dag, window), from, (hop, signed, shard))?

@@ -51,7 +51,11 @@ impl Conduct {
                 return Some(Evidence::Misbehaved(format!("votes again in round {round} after a wipe")));
             }
             Message::Vote(statement, _) => statement,
-            Message::Sum(sum) | Message::Certificate(sum) if sum.signers.contains(self.me) => &sum.statement,
+            Message::Sum(sum) | Message::Draft(sum) | Message::Certificate(sum)
+                if sum.signers.contains(self.me) =>
+            {
+                &sum.statement
+            }
             _ => return None,
         };
         let most = self.remembered_max;

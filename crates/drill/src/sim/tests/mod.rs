@@ -155,3 +155,15 @@ fn one_liar_more_than_f_can_fork_the_log_and_the_checker_sees_it() {
     };
     assert_eq!((forks(1), forks(2)), (false, true));
 }
+
+/// Votes are gathered in two levels only above 128 nodes, which is more than the swarm draws.
+#[test]
+fn forged_votes_in_drafts_are_found_though_every_correct_vote_is_needed() {
+    let rest = "
+        pace_ms = 250
+        load = { sensors = 10 }
+        liars = [{ nodes = 'f', act = ['bad-votes'] }]
+        expect = { p99_ms = 3000 }";
+    let report = simulate(&scenario(130, 6, rest), &Options::default()).report;
+    assert!(report.passed && report.faults["bad-votes"] > 0, "{report}");
+}

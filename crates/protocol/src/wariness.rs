@@ -1,0 +1,65 @@
+//! Whether gatherers check the votes that they pass on.
+//!
+//! The check of a finished certificate covers every vote in it, so a gatherer's own serves only to find
+//! a forger. It is also the work that multiplies when rounds are slow, and so makes them slower. Until
+//! a sum has failed, gatherers therefore send unchecked *drafts*. The collector that sees one fail turns
+//! *wary*, and warns whoever sends it another, so the whole valley knows within a few rounds.
+//!
+//! A liar gains nothing by a false warning but the checks that a forged vote would have caused.
+
+use crate::Time;
+use crate::message::Message;
+
+const WARY_FOR: Time = Time::from_secs(600);
+
+/// Drafts are taken again this long before the end, which comes at slightly different moments.
+const EASING: Time = Time::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Wariness {
+    until: Time,
+}
+
+impl Wariness {
+    /// Notes that a sum with unchecked votes in it has failed.
+    pub(crate) fn raise(&mut self, now: Time) {
+        self.until = now + WARY_FOR;
+    }
+
+    pub(crate) fn on_warning(&mut self, ms: u32, now: Time) {
+        self.until = self.until.max(now + WARY_FOR.min(Time::from_millis(ms.into())));
+    }
+
+    /// It passes on the time that is left, not a fresh span, or nodes would keep each other wary for ever.
+    pub(crate) fn warning(&self, now: Time) -> Message {
+        Message::Warning(self.until.saturating_sub(now).as_millis() as u32)
+    }
+
+    pub(crate) fn sends_drafts(&self, now: Time) -> bool {
+        now >= self.until
+    }
+
+    pub(crate) fn takes_drafts(&self, now: Time) -> bool {
+        self.sends_drafts(now + EASING)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_warn_each_other_all_calm_down_in_the_end() {
+        let mut nodes = [Wariness::default(), Wariness::default()];
+        nodes[0].raise(Time::ZERO);
+        let (mut now, mut from) = (Time::ZERO, 0);
+        while !nodes[from].takes_drafts(now) {
+            let Message::Warning(ms) = nodes[from].warning(now) else { panic!("not a warning") };
+            from = 1 - from;
+            nodes[from].on_warning(ms, now + Time::from_millis(20));
+            now += Time::from_secs(10);
+            assert!(now <= WARY_FOR + EASING);
+        }
+        assert!(now >= WARY_FOR - EASING);
+    }
+}
