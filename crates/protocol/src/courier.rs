@@ -169,13 +169,14 @@ impl Courier {
         *shunned = until.max(*shunned);
     }
 
-    /// The sensor's own lane, or the next whose author is not shunned, or the one shunned longest ago.
+    /// The sensor's own lane, or the next whose author is neither gone nor shunned, or the one shunned longest ago.
     fn lane_for(&self, cx: &Context, authors: &[NodeId], held: &Waiting) -> (Lane, NodeId) {
         let home = held.entry.sensor().index();
         let lanes = (home..home + authors.len()).map(|lane| lane % authors.len());
         let shunned_until =
             |lane: &usize| self.shunned.get(&authors[*lane]).map_or(cx.now, |&until| until.max(cx.now));
-        let lane = lanes.min_by_key(shunned_until).unwrap_or(0);
+        let is_gone = |lane: &usize| cx.peers.is_gone(authors[*lane], cx.now);
+        let lane = lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane))).unwrap_or(0);
         (lane as Lane, authors[lane])
     }
 }

@@ -81,6 +81,11 @@ impl Peers {
             || self.heard_at[peer.index()].is_some_and(|at| now < at + LIVE_FOR) && !self.is_banned(peer, now)
     }
 
+    /// Whether a peer has been silent for seconds, while the valley went on without it.
+    pub(crate) fn is_gone(&self, peer: NodeId, now: Time) -> bool {
+        !self.is_in_play(peer, now) && !self.is_live(peer, now)
+    }
+
     /// Every node, this one included.
     pub(crate) fn all(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.heard_at.len() as u16).map(NodeId)

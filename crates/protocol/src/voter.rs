@@ -301,9 +301,15 @@ fn echo(
         return Some(Some(digest));
     }
     // Giving up just before the vertex comes splits the vote, which costs far more than waiting. So
-    // the short timer is only for an author that shows no sign of life.
-    let is_alive = sightings.contains(&Sighting::Header)
-        || cx.peers.is_heard_since(cx.schedule.author(slot, terms[1]), opened_at + cx.timers.silent() / 2);
-    let patience = if is_alive { cx.timers.late() } else { cx.timers.silent() };
+    // the short timers are only for an author that shows no sign of life.
+    let (author, halfway) = (cx.schedule.author(slot, terms[1]), cx.timers.silent() / 2);
+    let patience =
+        if sightings.contains(&Sighting::Header) || cx.peers.is_heard_since(author, opened_at + halfway) {
+            cx.timers.late()
+        } else if cx.peers.is_gone(author, cx.now) {
+            halfway
+        } else {
+            cx.timers.silent()
+        };
     cx.is_due(opened_at + patience).then_some(None)
 }
