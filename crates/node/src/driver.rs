@@ -190,6 +190,17 @@ impl Wire for Network {
         self.datagram.clear();
         self.links.wrap(to, payload, &mut self.datagram);
         self.counts.sent_datagrams += 1;
+        let k = [
+            "Vo", "Su", "Ce", "Sh", "Wa", "Of", "Ta", "Pl", "Pr", "Pd", "He", "An", "Fe", "Fr", "Hr", "Dr",
+            "Wn",
+        ]
+        .get(payload[0] as usize)
+        .unwrap_or(&"x");
+        let k = if payload[0] == 3 && payload[1] == 3 { &"Rp" } else { k };
+        match self.counts.rejected.get_mut(*k) {
+            Some(c) => *c += 1,
+            None => _ = self.counts.rejected.insert(k.to_string(), 1),
+        }
         self.counts.sent_bytes += self.datagram.len() as u64;
         self.transport.send(self.clock.now(), to, &self.datagram);
     }

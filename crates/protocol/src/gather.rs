@@ -275,9 +275,11 @@ impl Gathering {
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
             0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
-            _ if self.votes.has_grown(cx) => {
-                cx.is_due(self.sends.last_at + self.sends.pause(cx).max(cx.timers.retry()) / 4)
-            }
+            _ if self.votes.has_grown(cx) => cx.is_due(
+                self.sends.last_at
+                    + cx.timers.retry()
+                        / if self.sends.count > 2 { crate::timers::knob("GROW", 4) } else { 4 },
+            ),
             _ => self.sends.is_due(cx),
         }
     }
@@ -312,6 +314,10 @@ impl Sends {
     fn pause(&self, cx: &Context) -> Time {
         match self.count {
             1 if cx.lossy => cx.timers.retry() / 8,
+            count if crate::timers::knob("BACK", 0) > 0 => {
+                cx.timers.retry()
+                    * (1 << (count as u32).saturating_sub(crate::timers::knob("BACK", 0)).min(3))
+            }
             count => {
                 cx.timers.retry() * (count.saturating_sub(SENDS_STEADY) as u32 / 2).clamp(1, BACKOFF_MAX)
             }

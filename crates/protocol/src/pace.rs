@@ -58,6 +58,12 @@ impl Pace {
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
     fn period(&self, cx: &Context, dag: &Dag) -> Time {
         let period = cx.timers.pace() * 4 / 5 + self.closing_took.min(cx.timers.lapsed()) / 4;
+        let period = period.max(cx.timers.round_trip() * crate::timers::knob("PACE", 0));
+        let period = if crate::timers::knob("SP", 0) > 0 {
+            period.max(cx.timers.pace().mul_f64(cx.timers.stretch() * 0.8))
+        } else {
+            period
+        };
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }

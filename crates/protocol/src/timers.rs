@@ -38,6 +38,9 @@ pub(crate) struct Timers {
     doubled_at: Time,
     barren_since: Time,
     barren_rounds: u32,
+    strained_until: Time,
+    stretch: f64,
+    slip: f64,
 }
 
 impl Timers {
@@ -50,6 +53,9 @@ impl Timers {
             doubled_at: now,
             barren_since: now,
             barren_rounds: 0,
+            strained_until: now,
+            stretch: 1.0,
+            slip: 0.0,
         }
     }
 
@@ -63,12 +69,13 @@ impl Timers {
 
     /// Until a request that got no reply is repeated.
     pub(crate) fn retry(&self) -> Time {
-        Time::from_millis(8) + self.round_trip * 5 / 4
+        (Time::from_millis(8) + self.r() * 5 / 4).mul_f64(self.stretch)
     }
 
     /// From a round's start until a node gives up on an author that it has not heard from.
     pub(crate) fn silent(&self) -> Time {
-        (Time::from_millis(80) + self.pace / 4 + self.round_trip * 9 / 2) * (1 << self.doublings)
+        (Time::from_millis(80) + self.pace / 4 + self.r() * 9 / 2).mul_f64(self.stretch)
+            * (1 << self.doublings)
     }
 
     /// Until it stops holding back its votes in the other lanes for one that it cannot decide. Once nothing
@@ -95,7 +102,27 @@ impl Timers {
         sorted.sort_unstable();
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
-        self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
+        self.round_trip = sorted[sorted.len() / 2].min(*quick * knob("CAP", 3) + Time::from_millis(10));
+    }
+
+    fn r(&self) -> Time {
+        self.round_trip + Time::from_secs_f64(self.slip * f64::from(knob("SLIP", 0)))
+    }
+    pub(crate) fn stretch(&self) -> f64 {
+        self.stretch
+    }
+    pub(crate) fn strained(&mut self, now: Time) {
+        self.strained_until = (self.strained_until.max(now) + Time::from_secs(knob("STRAIN", 0).into()))
+            .min(now + Time::from_secs(knob("STRAIN", 0).into()) * 12);
+    }
+    pub(crate) fn tick(&mut self, last: Time, due: Time, now: Time) {
+        let slip = now.saturating_sub(due.max(last)).as_secs_f64().min(0.5);
+        let w = ((now - last).as_secs_f64() / 2.0).min(0.25);
+        self.slip += (slip - self.slip) * w;
+        if knob("STRAIN", 0) > 0 {
+            let strain = self.strained_until.saturating_sub(now).as_secs_f64() / f64::from(knob("STRAIN", 0));
+            self.stretch = 1.0 + (strain - 2.0).max(0.0) * 0.5;
+        }
     }
 
     /// Notes that a round closed. An outage closes none, so it does not lengthen the waits.
@@ -114,4 +141,13 @@ impl Timers {
             (self.doublings, self.doubled_at) = (self.doublings - 1, now);
         }
     }
+}
+
+pub(crate) fn knob(name: &str, default: u32) -> u32 {
+    static ALL: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?)))
+            .collect()
+    });
+    ALL.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
 }

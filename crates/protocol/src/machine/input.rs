@@ -98,7 +98,15 @@ impl Machine {
                 certificate.to_seal().into_iter().for_each(|seal| self.ledger.add_seal(seal, cx.now));
                 self.sealed_at = cx.now;
             }
-            Statement::Dismiss { .. } => self.blame.new_term(),
+            &Statement::Dismiss { lane, term } => {
+                if !cx
+                    .peers
+                    .is_gone(cx.schedule.author(Slot { round: self.pace.entered(), lane }, term), cx.now)
+                {
+                    cx.timers.strained(cx.now);
+                }
+                self.blame.new_term()
+            }
         }
         self.dag.add_certificate(certificate);
     }

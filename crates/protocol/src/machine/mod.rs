@@ -56,6 +56,7 @@ pub struct Machine {
 
     /// When the newest seal became known.
     sealed_at: Time,
+    stepped_at: Time,
     /// The newest round whose seal this node votes for.
     seal_voted: Round,
     checkpoint_at: Time,
@@ -114,6 +115,7 @@ impl Machine {
             blame: Blame::default(),
             prober: Prober::default(),
             sealed_at: now,
+            stepped_at: now,
             seal_voted: 0,
             cx,
             storage,
@@ -169,6 +171,7 @@ impl Engine for Machine {
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
+        self.cx.timers.tick(std::mem::replace(&mut self.stepped_at, now), self.cx.wake, now);
         (self.cx.now, self.cx.wake) = (now, Time::MAX);
         self.prober.resume(now);
         self.run(wire)
