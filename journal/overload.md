@@ -7,7 +7,7 @@ On 12 machines of 8 cores, 1,000 nodes need about 85% of the processors. One run
 stable states, one of them useless, is a fault of the design and not of the machines.
 
 The simulator did not show it, even with processors 20 times as slow: its nodes do not share cores. So we reproduced it
-on real machines, with a profiler and a count of datagrams by kind. Four machines with 440 nodes collapse every time.
+on real machines, with a profiler and a count of datagrams by kind. Four machines with 440 nodes did it at a third of the price.
 
 ## What fed it
 
