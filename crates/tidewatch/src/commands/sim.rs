@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use tidewatch_drill::check::Progress;
 use tidewatch_drill::report::Report;
 use tidewatch_drill::scenario::{Overrides, Scenario};
-use tidewatch_drill::sim::swarm::{self, Tally, Trial};
+use tidewatch_drill::sim::swarm::{self, Sizes, Tally, Trial};
 use tidewatch_drill::sim::{self, Options, Outcome, Scene};
 use tidewatch_protocol::Status;
 
@@ -48,6 +48,9 @@ pub(crate) struct Args {
     /// FROM..TO, without TO; or one seed, to replay it in full
     #[arg(long, requires = "swarm", default_value = "0..1000", value_parser = seeds, help_heading = "Swarm")]
     seeds: Range<u64>,
+    /// Draw valleys of 129 to 160 nodes, which gather votes in two levels, not of 4 to 40
+    #[arg(long, conflicts_with = "file", help_heading = "Swarm")]
+    large: bool,
     /// Start no more seeds after this long
     #[arg(long, requires = "swarm", value_name = "SECONDS", help_heading = "Swarm")]
     stop_after: Option<u32>,
@@ -63,7 +66,7 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match &self.file {
             Some(file) => self.simulate(file),
-            None if !self.swarm => self.conclude_swarm(&add_up(&self.add)?),
+            None if !self.swarm => self.conclude_swarm(&add_up(&self.add, self.sizes())?),
             None if self.seeds.end - self.seeds.start == 1 => self.replay(),
             None => self.hunt(),
         }
@@ -82,23 +85,33 @@ impl Args {
     }
 
     fn replay(&self) -> anyhow::Result<()> {
-        let trial = Trial::draw(self.seeds.start);
+        let trial = Trial::draw(self.seeds.start, self.sizes());
         println!("{}\n# {:?}\n", trial.scenario.to_toml()?, trial.options);
         self.play(&trial.scenario, &trial.options)
     }
 
     fn hunt(&self) -> anyhow::Result<()> {
+        let sizes = self.sizes();
         let usual_hook = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             usual_hook(panic);
-            swarm::running_seed().into_iter().for_each(|seed| print_failure(seed, "a panic"));
+            swarm::running_seed().into_iter().for_each(|seed| print_failure((seed, sizes), "a panic"));
         }));
         let until = self.stop_after.map(|seconds| Instant::now() + Duration::from_secs(seconds.into()));
         let on_seed = |report: &Report, tally: &Tally| {
-            report.violations.first().into_iter().for_each(|first| print_failure(report.seed, first));
+            report
+                .violations
+                .first()
+                .into_iter()
+                .for_each(|first| print_failure((report.seed, sizes), first));
             show_progress(&format!("{} seeds, {} failed", tally.seeds, tally.failures.len()));
         };
-        self.conclude_swarm(&swarm::hunt(self.seeds.clone(), self.threads(usize::MAX), until, &on_seed)?)
+        self.conclude_swarm(&swarm::hunt(
+            (self.seeds.clone(), sizes),
+            self.threads(usize::MAX),
+            until,
+            &on_seed,
+        )?)
     }
 
     fn play(&self, scenario: &Scenario, options: &Options) -> anyhow::Result<()> {
@@ -121,19 +134,23 @@ impl Args {
         Ok(())
     }
 
+    fn sizes(&self) -> Sizes {
+        if self.large { Sizes::Large } else { Sizes::Small }
+    }
+
     fn threads(&self, useful: usize) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         self.threads.map_or(useful.clamp(1, cores), NonZero::get)
     }
 }
 
-fn add_up(files: &[PathBuf]) -> anyhow::Result<Tally> {
+fn add_up(files: &[PathBuf], sizes: Sizes) -> anyhow::Result<Tally> {
     let mut sum = Tally::default();
     for file in files {
         let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
         sum.add(read().with_context(|| format!("cannot read a tally from {}", file.display()))?);
     }
-    sum.failures.iter().for_each(|(seed, first)| print_failure(*seed, first));
+    sum.failures.iter().for_each(|(seed, first)| print_failure((*seed, sizes), first));
     Ok(sum)
 }
 
@@ -154,9 +171,10 @@ fn trace(headline: &str, scene: &Scene) {
     }
 }
 
-fn print_failure(seed: u64, why: &str) {
+fn print_failure((seed, sizes): (u64, Sizes), why: &str) {
     show_progress("");
-    println!("tidewatch sim --swarm --seeds {seed}  # {why}");
+    let large = if sizes == Sizes::Large { " --large" } else { "" };
+    println!("tidewatch sim --swarm{large} --seeds {seed}  # {why}");
 }
 
 /// Rewrites the terminal's last line.

@@ -33,6 +33,15 @@ pub struct Trial {
     pub options: Options,
 }
 
+/// The valleys that a swarm draws.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Sizes {
+    /// 4 to 40 nodes, mostly few, since a seed is then cheap and a quorum is soon lost.
+    Small,
+    /// 129 to 160 nodes: the cheapest that gather their votes in two levels.
+    Large,
+}
+
 struct Dice {
     rng: ChaCha8Rng,
     nodes: usize,
@@ -41,10 +50,11 @@ struct Dice {
 
 impl Trial {
     /// The same seed always gives the same trial.
-    pub fn draw(seed: u64) -> Self {
+    pub fn draw(seed: u64, sizes: Sizes) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let real_signatures = seed.is_multiple_of(REAL_SIGNATURES_EVERY);
+        let real_signatures = sizes == Sizes::Small && seed.is_multiple_of(REAL_SIGNATURES_EVERY);
         let nodes = match rng.random_range(0..100) {
+            _ if sizes == Sizes::Large => rng.random_range(129..=160),
             _ if real_signatures => rng.random_range(4..=6),
             0..40 => 4,
             40..82 => rng.random_range(5..=7),

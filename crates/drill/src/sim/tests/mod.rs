@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use rayon::prelude::*;
 
-use super::swarm::Trial;
+use super::swarm::{Sizes, Trial};
 use super::*;
 use crate::scenario::{Choice, Effect, Overrides};
 
@@ -81,13 +81,15 @@ fn a_freeze_fails_a_backlog_that_drains_too_slowly() {
 
 #[test]
 fn every_drawn_scenario_is_valid() {
-    (0..5000).for_each(|seed| Trial::draw(seed).scenario.validate().unwrap());
+    for sizes in [Sizes::Small, Sizes::Large] {
+        (0..5000).for_each(|seed| Trial::draw(seed, sizes).scenario.validate().unwrap());
+    }
 }
 
 #[test]
 fn the_first_seeds_of_the_swarm_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(4);
-    let tally = swarm::hunt(1..61, threads, None, &|_, _| {}).unwrap();
+    let tally = swarm::hunt((1..61, Sizes::Small), threads, None, &|_, _| {}).unwrap();
     assert_eq!((tally.seeds, &tally.failures), (60, &Default::default()));
 }
 
