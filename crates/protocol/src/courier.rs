@@ -58,7 +58,8 @@ const REPEATS_SAVED_MAX: f64 = 32.0;
 pub(crate) struct Courier {
     /// Sensors with an entry that has not been looked at.
     fresh: BTreeSet<SensorId>,
-    review_at: Time,
+    /// When the last review was, plus a pause for its work.
+    rested_at: Time,
     shunned: BTreeMap<NodeId, Time>,
     /// The entries that may be offered again, as of when.
     repeats: f64,
@@ -106,14 +107,15 @@ impl Courier {
         (entered, is_stalled): (Round, bool),
     ) {
         let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));
-        if pool.len() > 0 && !is_stalled && cx.is_due(self.review_at) {
+        let pause = cx.timers.retry() * 3 / 4;
+        if pool.len() > 0 && !is_stalled && cx.is_due(self.rested_at + pause) {
             sensors = pool.runs().map(|(sensor, _)| sensor).collect();
             let first = cx.rng.random_range(0..sensors.len().max(1));
             sensors.rotate_left(first);
             self.shunned.retain(|_, until| cx.now < *until);
             // The pause grows with the work, so that reviews never take more than a sliver of the time.
             let work = Time::from_micros(20 * sensors.len() as u64 + 2 * pool.len() as u64);
-            self.review_at = cx.after(cx.timers.retry() * 3 / 4 + work);
+            self.rested_at = cx.after(pause + work) - pause;
         }
         let authors = || dag.slots(entered + 1).map(|slot| cx.schedule.author(slot, dag.term(slot.lane)));
         if sensors.is_empty() || authors().any(|author| author == cx.me) {

@@ -63,7 +63,7 @@ struct Arrival {
     /// A term whose author signed two vertices here.
     equivocated: Option<Term>,
     asks: u32,
-    ask_at: Time,
+    asked_at: Time,
     /// The shards that peers have had on request.
     served: Quota,
 }
@@ -308,7 +308,7 @@ impl Arrival {
             None if is_expected => (Time::ZERO, 4),
             None => return false,
         };
-        if cx.is_due(quiet_at.max(self.ask_at)) {
+        if cx.is_due(quiet_at.max(self.asked_at + self.pause(cx))) {
             let held: Bits =
                 assembly.and_then(Assembly::shortfall).into_iter().flat_map(|(_, held)| held).collect();
             let digest = assembly.map(|held| held.digest).or(certified);
@@ -321,10 +321,15 @@ impl Arrival {
             peers.sort_unstable();
             peers.dedup();
             cx.outbox.send_all(peers, &Message::Want(want));
-            self.asks += 1;
-            self.ask_at = cx.after(retry * (self.asks / 6).clamp(1, 8));
+            (self.asks, self.asked_at) = (self.asks + 1, cx.now);
+            cx.after(self.pause(cx));
         }
         true
+    }
+
+    /// From one request to the next.
+    fn pause(&self, cx: &Context) -> Time {
+        if self.asks == 0 { Time::ZERO } else { cx.timers.retry() * (self.asks / 6).clamp(1, 8) }
     }
 }
 

@@ -1,5 +1,8 @@
 //! How long to wait. Every wait follows the median round trip to random peers, which a third of the
 //! valley cannot move far; none follows how a lane behaves, which its author controls.
+//!
+//! Keep the start of a wait, and not its end: one probe across a pause can make a round trip of seconds, and
+//! an end that was fixed just then would outlast the estimate.
 
 use std::collections::VecDeque;
 

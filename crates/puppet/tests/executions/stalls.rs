@@ -3,7 +3,7 @@
 use tidewatch_proof::VoteSignature;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, author, certificate, slot};
+use tidewatch_puppet::{CHARTER, Puppet, author, certificate, reading, slot};
 
 use crate::{JOINED, NEXT};
 
@@ -82,4 +82,50 @@ fn in_a_stall_a_good_lane_does_not_wait_for_a_silent_one() {
     let digest = node.propose((slot(round, 0), 0), Puppet::body(NEXT, &[]));
     node.wait_ms(node.status().patience.silent_ms / 2);
     assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(Some(digest)));
+}
+
+/// The node's next probe is answered, so many milliseconds after it was sent.
+fn answer_probe(node: &mut Puppet, after_ms: u64) {
+    node.said.clear();
+    let (peer, nonce) = loop {
+        node.wait_ms(1);
+        if let Some((peer, Message::Probe(probe))) =
+            node.said.iter().find(|(_, said)| matches!(said, Message::Probe(_)))
+        {
+            break (*peer, probe.nonce);
+        }
+    };
+    node.wait_ms(after_ms);
+    assert_eq!(node.hear(peer, &Message::Probed(nonce)), Ok(()));
+}
+
+/// No seal comes while a node that the quorum needs lacks a kept vertex, and it might not ask again for a minute.
+#[test]
+fn a_wait_that_began_under_a_long_round_trip_shrinks_with_it() {
+    let mut node = entered();
+    node.wait_ms(3000);
+    answer_probe(&mut node, 5000);
+    assert_eq!(node.status().round_trip_ms, 5000.0);
+    node.certify_slot(Stage::Ready, slot(NEXT, 0), Some([7; 32]));
+    while node.status().round_trip_ms > 100.0 {
+        answer_probe(&mut node, 10);
+    }
+    node.said.clear();
+    node.wait_ms(500);
+    assert!(node.said.iter().any(|(_, said)| matches!(said, Message::Want(want) if want.digest.is_some())));
+}
+
+/// The same for a reading whose offer was lost.
+#[test]
+fn an_offer_made_under_a_long_round_trip_is_repeated_once_it_is_short() {
+    let mut node = entered();
+    node.wait_ms(3000);
+    answer_probe(&mut node, 5000);
+    node.submit(reading(0, 1)).unwrap();
+    while node.status().round_trip_ms > 100.0 {
+        answer_probe(&mut node, 10);
+    }
+    node.said.clear();
+    (NEXT..NEXT + 4).for_each(|round| node.seal_round(round, &[], &[]));
+    assert!(node.said.iter().any(|(_, said)| matches!(said, Message::Offer(_))));
 }
