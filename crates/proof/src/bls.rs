@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
-use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p2_affine};
+use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_affine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,11 @@ impl Voters {
         let (Some(key), Ok(signature)) = (self.key_of(signers), Signature::uncompress(&signature.0)) else {
             return false;
         };
+        // Liars can choose keys that cancel. The library refuses their sum, and a gatherer that had checked
+        // each vote would be banned for it. No quorum's keys cancel, as some of them are correct nodes'.
+        if key == PublicKey::default() {
+            return signature == Signature::from(blst_p1_affine::default());
+        }
         // e(hash, key) × e(signature, -generator) = 1. The library's own check runs two Miller loops
         // one after the other; queued together, they share their squarings.
         let mut pairing = Pairing::new(true, VOTE_SUITE);
@@ -129,5 +134,32 @@ impl Voters {
     fn add_up(&self, signers: &Signers) -> Option<AggregatePublicKey> {
         let keys: Vec<_> = signers.iter().map(|node| self.keys[node.index()]).collect();
         (!keys.is_empty()).then(|| keys.add())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A gatherer that has checked both votes answers for their sum, so that must hold too.
+    #[test]
+    fn two_valid_votes_have_a_valid_sum_though_their_keys_cancel() {
+        let minus_one =
+            hex::decode("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000000").unwrap();
+        let one = [[0; 31].as_slice(), &[1]].concat();
+        let [first, second] = [one, minus_one].map(|bytes| Secret(SecretKey::from_bytes(&bytes).unwrap()));
+        let secrets = [first, second, Secret::from_seed(&[2; 32]), Secret::from_seed(&[3; 32])];
+        let keys = secrets.each_ref().map(|secret| secret.public().0);
+        let (voters, votes) =
+            (Voters::decode(keys.iter()).unwrap(), secrets.map(|secret| secret.sign(b"up")));
+        let holds = |signers: &[u16], votes: &[VoteSignature]| {
+            let signers = Signers::of(4, signers.iter().copied().map(NodeId));
+            voters.check(&signers, b"up", &VoteSignature::sum(votes).unwrap())
+        };
+        assert!(holds(&[0], &votes[..1]) && holds(&[1], &votes[1..2]) && holds(&[0, 1], &votes[..2]));
+        assert!(!holds(&[0, 1], &votes[..1]));
+        for signers in [&[][..], &[0], &[2, 3], &[0, 1, 2]] {
+            assert!(!holds(signers, &votes[..2]), "{signers:?}");
+        }
     }
 }
