@@ -44,7 +44,7 @@ const UNANSWERED_MAX: usize = 256;
 /// How far a sensor's offers run ahead of the vertices: enough to fill the next two.
 const AHEAD_MAX: usize = 2 * SENSOR_ENTRIES_MAX;
 
-/// An author whose vertex carries this many of a sensor's entries is serving it, whatever it left for the next.
+/// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next.
 const SERVED_ENTRIES: usize = 16;
 
 /// The repeats that each new entry earns, and those that the whole valley earns each second besides.
@@ -126,14 +126,21 @@ impl Courier {
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
-                self.offer(cx, &mut pass, run.chain_mut(outlook.last(sensor)).take(AHEAD_MAX));
+                let chain = run.chain_mut(outlook.last(sensor)).take(AHEAD_MAX);
+                self.offer(cx, &mut pass, ledger.last(sensor), chain);
             }
         }
         pass.parcels.into_iter().for_each(|(author, entries)| send(cx, author, &entries));
     }
 
-    /// Offers those of a sensor's entries that are due.
-    fn offer<'a>(&mut self, cx: &Context, pass: &mut Pass, chain: impl Iterator<Item = &'a mut Waiting>) {
+    /// Offers those of a sensor's entries that are due. The log has those up to `logged`.
+    fn offer<'a>(
+        &mut self,
+        cx: &Context,
+        pass: &mut Pass,
+        logged: u64,
+        chain: impl Iterator<Item = &'a mut Waiting>,
+    ) {
         let (mut before, mut unanswered) = (None, 0);
         for held in chain {
             let may_send = held.offer.is_none() || self.repeats >= 1.0;
@@ -146,7 +153,8 @@ impl Courier {
                 let (lane, author) =
                     before.map_or_else(|| self.lane_for(cx, &pass.authors, held), |to| (to.lane, to.author));
                 let unanswered = held.offer.map_or(0, |offer| offer.unanswered) + 1;
-                held.offer = Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None });
+                held.offer =
+                    Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None, spent: logged });
                 pass.parcels.entry(author).or_default().push(held.entry.clone());
                 pass.room -= 1;
             }
@@ -180,8 +188,11 @@ impl Courier {
             return is_due;
         };
         let vertex = dag.likely_vertex(Slot { round, lane: offer.lane });
-        if vertex.is_some_and(|vertex| vertex.entries_of(held.entry.sensor()).len() >= SERVED_ENTRIES) {
-            held.offer = Some(Offer { taken_for: Some(round + 1), ..offer });
+        let carried = vertex.into_iter().flat_map(|vertex| vertex.entries_of(held.entry.sensor()));
+        let served =
+            carried.map(Entry::number).filter(|&number| offer.spent < number && number < held.entry.number());
+        if let Some(spent) = served.skip(SERVED_ENTRIES - 1).last() {
+            held.offer = Some(Offer { taken_for: Some(round + 1), spent, ..offer });
             return false;
         }
         let has_failed = match vertex {

@@ -42,6 +42,8 @@ pub(crate) struct Offer {
     pub(crate) unanswered: u32,
     /// The round in which the author said that it would carry the entry.
     pub(crate) taken_for: Option<Round>,
+    /// The sensor's entries up to this number are logged, or have excused the author once already.
+    pub(crate) spent: u64,
 }
 
 impl Run {

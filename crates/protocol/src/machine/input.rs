@@ -187,10 +187,12 @@ impl Machine {
         }
         let is_next = entry.follows(self.ledger.last(entry.sensor()));
         if is_next && !self.pool.holds(&entry) && self.blame.hears_pleas(self.cx.now) {
-            if self.take_up(entry.clone()) == Err(Refusal::BadSignature) {
-                return Err(Rejected::Forged);
+            match self.take_up(entry.clone()) {
+                Ok(()) => self.blame.plead(&mut self.cx, entry),
+                Err(Refusal::BadSignature) => return Err(Rejected::Forged),
+                // It may be unchecked, and peers ban whoever passes on a forgery.
+                Err(_) => {}
             }
-            self.blame.plead(&mut self.cx, entry);
         }
         Ok(())
     }

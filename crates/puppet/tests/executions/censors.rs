@@ -1,10 +1,11 @@
 //! Keeping a reading out of the log, and making correct authors seem to do so.
 
 use tidewatch_proof::{Entry, Gap, Payload, SensorId};
+use tidewatch_protocol::Refusal;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, head, reading, shards, slot};
+use tidewatch_puppet::{CHARTER, Puppet, author, head, reading, shards, slot};
 
 use crate::{JOINED, NEXT};
 
@@ -79,6 +80,32 @@ fn a_trickle_of_a_sensors_backlog_does_not_keep_it_from_being_pleaded() {
         node.seal_round(round, &log[..at / 4], &log[at / 4..(at + 1) / 4]);
     }
     assert!(node.said.iter().any(|(_, message)| matches!(message, Message::Plea(_))));
+}
+
+/// Entries that are in the log already cost an author nothing to carry again, and serve nobody.
+#[test]
+fn an_author_that_carries_only_a_sensors_old_readings_is_passed_over() {
+    let mut node = Puppet::serving(JOINED);
+    let (log, next) = (Vec::from_iter((1..=32).map(|number| reading(0, number))), reading(0, 33));
+    node.seal_round(NEXT, &[], &log);
+    node.submit(next.clone()).unwrap();
+    node.hear(author(slot(NEXT + 1, 0), 0), &Message::Taken(NEXT + 1, vec![(SensorId(0), 33)])).unwrap();
+    for round in NEXT + 1..NEXT + 4 {
+        node.commit_round(round, &log);
+        node.certify(Statement::Seal(head(round, &log)));
+    }
+    assert!(node.said.contains(&(author(slot(NEXT + 1, 1), 0), Message::Offer(vec![next]))));
+}
+
+/// A node with no room refuses an entry before it checks it. Its peers do check, and would ban it.
+#[test]
+fn a_forged_plea_is_not_passed_on_by_a_node_that_has_no_room_for_it() {
+    let mut node = Puppet::serving(JOINED);
+    let refusal = (1..).find_map(|number| node.submit(reading(0, number)).err());
+    assert_eq!(refusal, Some(Refusal::Overloaded));
+    let forged = Entry::new(&Payload::Gap(Gap { sensor: SensorId(0), from: 1, to: 1 }), [1; 64]).unwrap();
+    _ = node.hear(node.peers()[0], &Message::Plea(forged));
+    assert!(!node.said.iter().any(|(_, message)| matches!(message, Message::Plea(_))));
 }
 
 fn gap(from: u64, to: u64) -> Entry {
