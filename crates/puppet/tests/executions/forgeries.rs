@@ -6,7 +6,7 @@ use tidewatch_protocol::message::{Fragment, Message};
 use tidewatch_protocol::order::{Edges, OVERLAP};
 use tidewatch_protocol::vertex::Body;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, certificate, head, piece, reading, slot};
+use tidewatch_puppet::{CHARTER, Puppet, author, certificate, head, piece, reading, shards, slot};
 
 use crate::{JOINED, NEXT};
 
@@ -15,6 +15,19 @@ fn a_vertex_with_one_forged_reading_is_echoed_nil() {
     let mut node = Puppet::serving(JOINED);
     let forged = Entry::new(&reading(1, 1).payload(), [1; 64]).unwrap();
     assert_eq!(echo_of(&mut node, Puppet::body(NEXT, &[reading(0, 1), forged, reading(2, 1)])), Some(None));
+}
+
+#[test]
+fn a_forgery_in_a_batch_of_two_vertices_costs_only_its_own_lane() {
+    let mut node = Puppet::serving(JOINED);
+    let forged = Entry::new(&reading(1, 1).payload(), [1; 64]).unwrap();
+    let (_, bad) = shards((slot(NEXT, 0), 0), Puppet::body(NEXT, &[forged]));
+    let (digest, good) = shards((slot(NEXT, 1), 0), Puppet::body(NEXT, &[reading(0, 1)]));
+    node.wait_ms(CHARTER.pace_ms.into());
+    let payload: Vec<_> = bad.iter().chain(&good).flat_map(Message::encode).collect();
+    node.receive(author(slot(NEXT, 0), 0), &payload).unwrap();
+    node.wait_ms(node.status().patience.lapsed_ms);
+    assert_eq!([0, 1].map(|lane| node.vote(Stage::Echo, slot(NEXT, lane))), [Some(None), Some(Some(digest))]);
 }
 
 /// A node that is not sealed as far would take this vertex as an anchor, and skip a committed slot.
