@@ -1,7 +1,8 @@
 # Where a node's processor time goes
 
 A node of the full valley cost about 65 ms of CPU a second. The target is 3.5 times the cost of batch-checking the
-readings, which came to 48 ms. We looked for the difference outside the protocol's logic, and found about 1.5 ms of it.
+readings, which came to 48 ms. A first search found about 1.5 ms of the difference. [A second](#the-second-search), with
+a finer measure, found about 6.
 
 The stand-in was `tidewatch drill` on a shortened `valley.toml` with `--nodes 40 --pace-ms 250`. It has the full load of
 readings and rounds, but each node serves 25 times as many gauges, and certificates have few signers.
@@ -38,15 +39,77 @@ Microseconds are the best of hundreds of runs. The waits are from two seeds of t
   give out coordinates. At 2,200 readings a second, sparing those square roots saves 1.5 ms. The x is not trusted: it
   passes the same curve and sign checks as a new one, and every test vector runs with new keys and with remembered ones.
 - **The allocator was our wrong guess.** The C library's took 8% of the samples and `mimalloc` 6%, yet the nodes cost the
-  same. Perhaps most of that time is the first touch of cold memory, which someone has to pay.
+  same. The second search, which could see a smaller difference, found one.
 - **Longer gathering** cuts a third of the wake-ups and does save CPU. But the wait is the number that matters most.
 - **Stored lines** lose as much as they save, since the two loops can then no longer share their squarings.
 
 Two more were priced and not built. Reusing the hash of a vote that the node has just signed would save 66 µs eight times
 a second: 0.5 ms. A link tag takes 0.7 µs for 700 bytes, so even a free one would save under 1 ms.
 
+## The second search
+
+Again the variants ran side by side in one valley: 48 nodes on six cores, at a pace of 200 ms, for 38 s. What blurred the
+first trials was the nodes' roles. Leaving out each variant's busiest quarter, which holds the authors, brought the
+standard error down to 0.2 ms. Each row is one or two such runs, on a protocol thread that cost 63 to 69 ms a second.
+
+| Change | Saves, ms/s | Its price | Kept |
+|---|---|---|---|
+| Pippenger's buckets in the eight-lane code | 1.1 | 90 lines | yes |
+| A round's early vertices in one batch, on top of that | 3.9 | 50 lines | yes |
+| One codegen unit for the whole program | 1.5 | a release build of 2.5 minutes, not 1.5 | yes |
+| A quorum's key from all who have signed lately | 0.6 at 750 of 1,000, by reckoning | none | yes |
+| `mimalloc`, with its huge pages | 2.7 to 4.9 | 22 MB; **159 to 173 MB** under hostile clients | no |
+| `mimalloc`, without them | 1.4 | 7 MB; **155 MB** under hostile clients | no |
+| Huge pages for the first 12 MB of the C library's heap | 1.3 | `unsafe`, and a guess at that library's ways | no |
+| The same by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 1.0 | a setting that tests would not share | no |
+| Entries held inline, not behind a pointer | 1.1 | nearly twice the bytes for a usual entry | no |
+| Fat link-time optimisation, with one codegen unit | 1.5 | a build of 4 minutes, for no more than the unit alone | no |
+| The drill's shim sleeps until its next datagram is due | 0.4 | helps no real node; clients wait longer | no |
+| No step for input that changes nothing | 0.4 | a list of what matters, to keep right for ever | no |
+
+- **Buckets and batches go together.** Buckets have a fixed cost for each batch, so they barely help a vertex of 80 readings.
+  A reading now costs 5.5 µs in a batch of 90, 4.6 in one of 180 and 4.1 in one of 540; it was 5.5 in 180 and 5.2 in 540.
+  We had counted additions and expected 40% off. But moving buckets in and out of lanes takes up to a sixth of the time.
+- **Waiting for a batch costs no time,** since the early vertices go when one is still missing. Three seeds of the simulator, at 200
+  nodes, gave medians of 301 to 303 ms without and 301 to 305 with, and a p99 of 500 to 672 ms against 502 to 683.
+  At 16 nodes both changes together save 10 of 197 ms. With three lanes they saved nothing, and the waiting added a tenth to the
+  wake-ups, so there nothing waits.
+- **A quorum lacks few of the live.** Its key takes 83 subtractions from their sum, and took about 150 steps from the last
+  quorum's. The whole check fell from 1,100 µs to 1,040. With all nodes up nothing changes.
+- **We were wrong about the allocator twice.** It does matter. But most of its gain is huge pages, and it broke
+  [the bound on memory](memory.md) with or without them.
+- **Rotating in place of shifting** kept the compiler from turning a multiplication by 19 into slower code. It changed nothing.
+
+Priced and not built: a node's own vote can stand in for the hash in a check, with no `unsafe`, but would save only 50 µs
+nine times a second, for a second way to accept a certificate. Two certificates under one final exponentiation would make one
+wait for the other, half a round later.
+
+## Small valleys
+
+Their cost is the number of rounds, so only the pace moves it. One run each of 12 s, with 2,000 readings a second and no delay or loss,
+on six cores of a busy machine, where the p99 is rough:
+
+| Nodes | Pace, ms | CPU, ms/s | p50, ms | p99, ms |
+|--:|--:|--:|--:|--:|
+| 4 | 20, the default | 393 | 17 | 27 |
+| 4 | 30 | 270 | 21 | 34 |
+| 4 | 40 | 285 | 27 | 45 |
+| 16 | 40, the default | 199 | 39 | 121 |
+| 16 | 60 | 157 | 50 | 92 |
+| 16 | 80 | 141 | 62 | 108 |
+
+Half as long again would take a fifth to a third off the CPU, and add a quarter to the median wait. The wait matters
+more, so the default stays, and `--pace-ms` is there for those who would choose otherwise.
+
 ## What is left
 
-The target is missed, and tuning will not meet it. Over half of the time is curve arithmetic that the promises need.
-The saving above even makes the ratio worse, since it lowers the yardstick as much as the node. Real gains would take
-fewer certificates a second, through a slower pace, or a pairing written for AVX-512, which is much more code to trust.
+At 1,000 nodes the simulator counts, for each node and second, 9 votes signed, 9 certificates, 23 headers and 230 steps.
+With 2,200 readings that is about 22 ms of curve arithmetic on a quiet core, and half as much again on a crowded one. Some
+300 sleeps take 5 ms more. So 28 ms in all is out of reach at this pace. Real gains would take fewer certificates a second,
+or a pairing written for AVX-512, which is much more code to trust.
+
+The yardstick fell too, to 10.1 ms, so the ratio to it is no better, though the node is cheaper.
+
+The simulator's prices stay. It charges 10 µs for a reading in a batch, which is now twice too much, but nothing for
+hashing, coding or bookkeeping, and too little for a wake-up. Its total was 47 ms where real nodes took 63, so
+lowering that price would only make it less true, and every simulated drill easier.

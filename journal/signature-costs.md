@@ -36,7 +36,7 @@ these things keep it safe:
 A CPU without IFMA gets the first row, from the same binary; we ran the vectors under QEMU as a Haswell and a Nehalem to see
 that. **So "the cost of batch-checking the readings" is 13.6 ms a second here, and 34 on such a CPU.** A node's cost as a
 multiple of it looks worse for this work, though the node is cheaper.
-(A [later change](cpu.md) took another ninth off the IFMA figure.)
+([Later changes](cpu.md) brought the IFMA figure to 10.1 ms, with buckets after all, and found a quorum's key sooner.)
 
 ## Votes
 
