@@ -1,11 +1,11 @@
 //! The sensors of one site, each with the client's real policy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_client::api::Outcome;
-use tidewatch_client::{Action, Request, RequestId, Submitter, Verifier};
+use tidewatch_client::{Action, Request, RequestId, Submitter, UNSAVED_MAX, Verifier};
 use tidewatch_proof::{Charter, Entry, SensorId};
 
 use super::post::{Content, Evidence, Post, Reply};
@@ -27,6 +27,8 @@ pub(super) struct Sensors {
 
 struct Sensor {
     submitter: Submitter,
+    /// What the submitter has no room for yet, as a gauge keeps it on disk. Its wait has begun all the same.
+    spool: VecDeque<Entry>,
     /// The earliest alarm that is on its way.
     alarm: Option<Duration>,
 }
@@ -90,7 +92,10 @@ impl Sensors {
 
     /// Does what the sensor's policy wants done, and sets its alarm.
     pub(super) fn wake(&mut self, now: Duration, id: SensorId, post: &mut Post) {
-        let Some(Sensor { submitter, alarm }) = self.honest.get_mut(&id) else { return };
+        let Some(Sensor { submitter, spool, alarm }) = self.honest.get_mut(&id) else { return };
+        for entry in spool.drain(..spool.len().min(UNSAVED_MAX - submitter.unsaved())) {
+            submitter.push(entry).expect("it has room");
+        }
         while let Some(action) = submitter.poll(now) {
             match action {
                 Action::Send(request) => {
@@ -114,13 +119,14 @@ impl Sensors {
         }
     }
 
-    fn push(&mut self, entry: Entry, post: &mut Post) {
+    fn push(&mut self, entry: Entry, post: &Post) {
         let seed = self.seed.rotate_left(32) ^ u64::from(entry.sensor().0);
-        let new = || Sensor { submitter: Submitter::new(&self.charter, post.me, seed), alarm: None };
-        if let Err(full) = self.honest.entry(entry.sensor()).or_insert_with(new).submitter.push(entry.clone())
-        {
-            post.evidence.push(Evidence::Refused(entry, full.to_string()));
-        }
+        let new = || Sensor {
+            submitter: Submitter::new(&self.charter, post.me, seed),
+            spool: VecDeque::new(),
+            alarm: None,
+        };
+        self.honest.entry(entry.sensor()).or_insert_with(new).spool.push_back(entry);
     }
 
     /// A liar's receipts are evidence too: two for one number would break a promise.
