@@ -15,6 +15,11 @@ const SHIFT_MS: u64 = 120_000;
 /// Up to this size an author sends its shards to everyone itself, which saves a hop.
 const DIRECT_NODES_MAX: usize = 8;
 
+/// More shards than this in all go by relays even so. They would overflow a thin link's queue, and the loss
+/// would call for yet more parity. Only in the very smallest valley do relays spare the author nothing.
+const DIRECT_SHARDS_MAX: usize = 64;
+const ALWAYS_DIRECT_NODES_MAX: usize = 4;
+
 /// Up to this size votes are gathered in one level, which saves two hops.
 const ONE_LEVEL_NODES_MAX: usize = 128;
 
@@ -97,9 +102,11 @@ impl Layout {
         Self { order, place, groups }
     }
 
-    /// Whether the valley is so small that authors use no relays.
-    pub fn is_direct(&self) -> bool {
-        self.order.len() <= DIRECT_NODES_MAX
+    /// Whether the valley is so small that an author uses no relays for a vertex that needs this many shards.
+    pub fn is_direct(&self, shards: u16) -> bool {
+        let nodes = self.order.len();
+        nodes <= ALWAYS_DIRECT_NODES_MAX
+            || nodes <= DIRECT_NODES_MAX && nodes * usize::from(shards) <= DIRECT_SHARDS_MAX
     }
 
     /// A node's group.

@@ -94,7 +94,7 @@ impl Spread {
         let layout = cx.schedule.layout(slot.round);
         let mut assembly = Assembly::whole(vertex, Some(coded), cx.now);
         for index in 0..vertex.header().shape.total {
-            if layout.is_direct() {
+            if layout.is_direct(vertex.header().shape.needed) {
                 send(cx, &assembly, index, Hop::Push, live_members(cx, layout.group_of(cx.me)));
             } else {
                 send(cx, &assembly, index, Hop::Feed, porters(cx, layout.feeding(slot, index), slot, index));
@@ -353,12 +353,13 @@ fn relay(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: 
     let (slot, term) = (assembly.signed.header.slot, assembly.signed.header.term);
     let layout = cx.schedule.layout(slot.round);
     let group = layout.group_of(cx.me);
-    let porter = match layout.is_direct() {
+    let is_direct = layout.is_direct(assembly.signed.header.shape.needed);
+    let porter = match is_direct {
         true => cx.schedule.author(slot, term),
         false => group.porter(slot, index, |member| cx.is_relay(member)),
     };
     match hop {
-        Hop::Feed | Hop::Port if porter == cx.me && !layout.is_direct() && assembly.ported.insert(index) => {
+        Hop::Feed | Hop::Port if porter == cx.me && !is_direct && assembly.ported.insert(index) => {
             if porters(cx, layout.feeding(slot, index), slot, index).contains(&cx.me) {
                 send(cx, assembly, index, Hop::Port, porters(cx, layout.fed(slot, index), slot, index));
             }

@@ -64,15 +64,16 @@ impl Draft {
     pub(super) fn spread(&self, kit: &mut Kit, at: Time, shards: Range<u16>) {
         let slot = self.header().slot;
         let layout = kit.schedule.layout(slot.round);
+        let is_direct = layout.is_direct(self.header().shape.needed);
         for index in shards {
             let is_live = |node| kit.status.live.binary_search(&node).is_ok();
             let mut feeders =
                 Vec::from_iter(layout.feeding(slot, index).map(|group| group.porter(slot, index, is_live)));
-            if layout.is_direct() || feeders.contains(&kit.me) {
+            if is_direct || feeders.contains(&kit.me) {
                 let group = Vec::from_iter(layout.group_of(kit.me).members());
                 self.post(kit, at, Hop::Push, index, &group);
             }
-            feeders.retain(|_| !layout.is_direct());
+            feeders.retain(|_| !is_direct);
             self.post(kit, at, Hop::Feed, index, &feeders);
         }
     }

@@ -63,3 +63,15 @@ fn a_flooding_liar_cannot_keep_the_budgets_of_its_peers_busy() {
     let report = simulate(&scenario(4, 20, rest), &Options::default()).report;
     assert!(report.passed && report.node.sent_kb_per_s < 400.0, "{report}");
 }
+
+#[test]
+fn large_vertices_in_a_small_valley_do_not_overflow_their_authors_link() {
+    let rest = "
+        lanes = 2
+        pace_ms = 150
+        load = { sensors = 1, values = 16, hot = { sensors = 1, period_ms = 1 } }
+        network = { delay_ms = [5, 5], loss = 0.02, uplink_mbit = 10 }
+        event = [{ at = 0, do = 'hold', nodes = 'all', for = 9.9 }]";
+    let report = simulate(&scenario(8, 10, rest), &Options::default()).report;
+    assert!(report.passed && report.saved_ms.max < 10_000, "{report}");
+}
