@@ -22,5 +22,5 @@ mod tests;
 
 pub use disk::{Counts, Disk, DiskFile, FolderDisk, MemoryDisk, TearableDisk};
 pub use error::{OpenError, ReadError};
-pub use log::{EXCERPT_ENTRIES_MAX, Excerpt, Health, Inspection, RECENT_ENTRIES_MAX, Reader};
+pub use log::{EXCERPT_ENTRIES_MAX, Excerpt, Health, Inspection, RECENT_ENTRIES_MAX, Reader, Selection};
 pub use store::Store;

@@ -12,8 +12,8 @@ use tidewatch_client::api::{
     Consistency, ConsistencyQuery, FollowQuery, Fresh, FreshQuery, LogQuery, LoggedReading, PAGE_ENTRIES_MAX,
     Page, Problem, RECENT_READINGS_MAX, Readings, RecentQuery, SensorLast, path,
 };
-use tidewatch_proof::{Entry, Payload, Receipt, Round, SensorId};
-use tidewatch_store::ReadError;
+use tidewatch_proof::{Payload, Receipt, Round, SensorId};
+use tidewatch_store::{ReadError, Selection};
 use tokio::time::timeout;
 use utoipa::IntoResponses;
 
@@ -94,12 +94,7 @@ pub(super) async fn receipt(
 ))]
 pub(super) async fn latest(State(api): State<Arc<Api>>) -> Answer<Readings> {
     api.seal()?;
-    api.on_disk(|api| {
-        let sensors = (0..).map(SensorId).take(api.roster.sensors().len());
-        let newest: Result<_, _> = sensors.filter_map(|sensor| api.log.latest(sensor).transpose()).collect();
-        Ok(readings(api, newest?))
-    })
-    .await
+    api.on_disk(|api| Ok(readings(api.log.latest_of_all()?))).await
 }
 
 /// A sensor's last number, with its receipt
@@ -135,7 +130,7 @@ pub(super) async fn recent(
     let limit = query?.limit.unwrap_or(RECENT_READINGS_MAX).min(RECENT_READINGS_MAX);
     let sensor = known(&api, sensor?.0)?;
     api.seal()?;
-    api.on_disk(move |api| Ok(readings(api, api.log.recent(sensor, limit as usize)?))).await
+    api.on_disk(move |api| Ok(readings(api.log.recent(sensor, limit as usize)?))).await
 }
 
 /// The proof that the log at one size is a prefix of the log at another
@@ -206,10 +201,10 @@ fn known(api: &Api, sensor: SensorId) -> Result<SensorId, Failure> {
     api.roster.sensor(sensor).map(|_| sensor).ok_or_else(unknown)
 }
 
-fn readings(api: &Api, entries: Vec<(u64, Entry)>) -> Json<Readings> {
+fn readings(Selection { size, entries }: Selection) -> Json<Readings> {
     let readings = entries.into_iter().filter_map(|(index, entry)| match entry.payload() {
         Payload::Reading(reading) => Some(LoggedReading { index, reading }),
         Payload::Gap(_) => None,
     });
-    Json(Readings { size: api.log.size(), readings: readings.collect() })
+    Json(Readings { size, readings: readings.collect() })
 }

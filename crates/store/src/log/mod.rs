@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 pub(crate) use checkpoint::CHECKPOINT;
 pub use inspection::Inspection;
-pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader};
+pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader, Selection};
 pub(crate) use writer::Writer;
 
 /// What the writer shares with its readers.

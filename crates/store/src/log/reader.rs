@@ -9,6 +9,7 @@ use tidewatch_proof::{Entry, Hash, Receipt, Seal, SensorId, merkle};
 use super::Shared;
 use super::index::Index;
 use super::lookup::Lookup;
+use super::view::Latest;
 use crate::error::ReadError::{self, Damaged, NotSealed};
 
 /// The most entries that [`Reader::range`] gives at once.
@@ -32,6 +33,15 @@ pub struct Excerpt {
     pub proof: Vec<Hash>,
     /// The newest seal.
     pub seal: Seal,
+}
+
+/// Some entries with their indices, all chosen from one state of the log.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Selection {
+    /// The size of the log then.
+    pub size: u64,
+    /// The entries.
+    pub entries: Vec<(u64, Entry)>,
 }
 
 /// The state of the disk, and the work done on it since the store was opened.
@@ -123,24 +133,30 @@ impl Reader {
     /// The sensor's last sealed entry and its index. Only the first call after a restart reads the disk.
     pub fn latest(&self, sensor: SensorId) -> Result<Option<(u64, Entry)>, ReadError> {
         let latest = self.0.view.lock().sensors.get(sensor.index()).cloned().unwrap_or_default();
-        if latest.number == 0 || latest.entry.is_some() {
-            return Ok(latest.entry);
-        }
-        let found = Lookup::new(&self.0).find(sensor, latest.number).ok_or(Damaged)?;
-        // A seal may have come meanwhile.
-        let kept = &mut self.0.view.lock().sensors[sensor.index()];
-        if kept.number == latest.number {
-            kept.entry = Some(found.clone());
-        }
-        Ok(Some(found))
+        self.entry_of(sensor, latest)
+    }
+
+    /// The same for every sensor that has one.
+    pub fn latest_of_all(&self) -> Result<Selection, ReadError> {
+        let (size, sensors) = {
+            let view = self.0.view.lock();
+            (view.sealed_size(), view.sensors.clone())
+        };
+        let entries =
+            (0..).zip(sensors).filter_map(|(id, latest)| self.entry_of(SensorId(id), latest).transpose());
+        Ok(Selection { size, entries: entries.collect::<Result<_, _>>()? })
     }
 
     /// The sensor's last sealed entries with their indices, oldest first, and [`RECENT_ENTRIES_MAX`] at most.
-    pub fn recent(&self, sensor: SensorId, count: usize) -> Result<Vec<(u64, Entry)>, ReadError> {
-        let (last, count) = (self.last_number(sensor), count.min(RECENT_ENTRIES_MAX));
+    pub fn recent(&self, sensor: SensorId, count: usize) -> Result<Selection, ReadError> {
+        let (size, last) = {
+            let view = self.0.view.lock();
+            (view.sealed_size(), view.last_number(sensor))
+        };
+        let count = count.min(RECENT_ENTRIES_MAX);
         let mut entries = Lookup::new(&self.0).back_from(sensor, last, count).ok_or(Damaged)?;
         entries.reverse();
-        Ok(entries)
+        Ok(Selection { size, entries })
     }
 
     /// Checks the next stored piece and its part of the index, and wraps round at the end. Ten calls
@@ -168,5 +184,18 @@ impl Reader {
             logged_bytes: archive.counters.logged_bytes.load(Relaxed),
             syncs: archive.files.syncs(),
         }
+    }
+
+    fn entry_of(&self, sensor: SensorId, latest: Latest) -> Result<Option<(u64, Entry)>, ReadError> {
+        if latest.number == 0 || latest.entry.is_some() {
+            return Ok(latest.entry);
+        }
+        let found = Lookup::new(&self.0).find(sensor, latest.number).ok_or(Damaged)?;
+        // A seal may have come meanwhile.
+        let kept = &mut self.0.view.lock().sensors[sensor.index()];
+        if kept.number == latest.number {
+            kept.entry = Some(found.clone());
+        }
+        Ok(Some(found))
     }
 }

@@ -234,7 +234,9 @@ pub(super) fn refused_reads(reader: &Reader) -> usize {
         assert_eq!(reader.last_number(sensor), last);
         results.push(reader.latest(sensor).map(|latest| assert_eq!(latest.as_ref(), own.last())));
         results.push(
-            reader.recent(sensor, 9).map(|recent| assert_eq!(recent, own[own.len().saturating_sub(9)..])),
+            reader
+                .recent(sensor, 9)
+                .map(|recent| assert_eq!(recent.entries, own[own.len().saturating_sub(9)..])),
         );
         for number in [1, last.div_ceil(2).max(1), last + 1] {
             let expected = own.iter().find(|(_, entry)| entry.number() >= number).map(|(index, _)| *index);

@@ -180,3 +180,30 @@ fn a_reader_on_another_thread_sees_only_whole_seals() {
     });
     assert_eq!((store.damage(), reader.health().rebuilt_cells), (None, 0));
 }
+
+#[test]
+fn a_selection_is_of_the_size_that_it_names_though_seals_keep_coming() {
+    let (_disk, mut store) = sealed_store(1);
+    let (reader, end) = (store.reader(), 601);
+    let read = || {
+        let mut seen = vec![(reader.latest_of_all().unwrap(), reader.recent(SensorId(0), 2).unwrap())];
+        while seen.last().is_some_and(|(all, _)| all.size < end) {
+            seen.push((reader.latest_of_all().unwrap(), reader.recent(SensorId(0), 2).unwrap()));
+            seen.dedup();
+        }
+        seen
+    };
+    let seen = std::thread::scope(|scope| {
+        let reading = scope.spawn(read);
+        while store.frontier().size() < end {
+            append(&mut store, 3).and_then(|()| publish(&mut store)).unwrap();
+        }
+        reading.join().unwrap()
+    });
+    for (all, recent) in seen {
+        let latest = (0..SENSORS).filter_map(|sensor| HISTORY.of_sensor(SensorId(sensor), all.size).pop());
+        assert_eq!(all.entries, Vec::from_iter(latest));
+        let own = HISTORY.of_sensor(SensorId(0), recent.size);
+        assert_eq!(recent.entries, own[own.len().saturating_sub(2)..]);
+    }
+}
