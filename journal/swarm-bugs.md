@@ -43,12 +43,7 @@ an unfair demand. That would have passed seed 634 and its three real bugs. The f
 
 ## Still slow
 
-These pass, since the freeze allows 30 s, but they are far from the 3 s of a steady valley. About one seed in a hundred
-stalls for 9 s or more after its storm. Most of the worst are of two kinds:
-
-- **Uneven distances in a tiny valley**, such as 1 ms between neighbours and 60 ms end to end. Near nodes set their timers
-  by each other, and split the votes of a far node that the quorum needs, until the timers have doubled.
-- **One lane**, with several dead authors drawn in a row.
+About one seed in a hundred used to stall for 9 s or more after its storm. [stalls.md](stalls.md) tells why, and what cured it.
 
 **One more.** At `0ec771a`, seed 2361 fails: a sensor with a backlog of some 5,000 readings has 168 left after the freeze's 60 s.
 It keeps 256 in flight at a correct node, which holds them, yet the log takes only about 130 a second, or one vertex's 64 in every
