@@ -2,9 +2,10 @@
 //!
 //! A side that finished a certificate first would show it to the other, and there would be no fork. So
 //! a twin takes in the votes on a topic only once every correct node and every copy of every twin has
-//! voted, and then both of its copies finish at the same moment.
+//! voted, and then both of its copies finish at the same moment. The correct nodes finish seals themselves,
+//! so those votes wait until each has repeated its own, and has by then sent it to all of its side.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::Time;
@@ -18,31 +19,33 @@ use super::band::Side;
 const SLOT_HELD: Time = Time::from_millis(500);
 pub(super) const SEAL_HELD: Time = Time::from_secs(10);
 
+const SEAL_SENDS: usize = 4;
 const TOPICS_MAX: usize = 256;
 
 pub(super) struct Lockstep {
-    /// How many voters a topic waits for.
-    voters: usize,
+    correct: usize,
+    copies: usize,
     topics: VecDeque<Held>,
 }
 
 struct Held {
     topic: Topic,
     until: Time,
-    voters: BTreeSet<(NodeId, Side)>,
+    /// How often each has voted.
+    voters: BTreeMap<(NodeId, Side), usize>,
     votes: Vec<(NodeId, Message)>,
 }
 
 impl Lockstep {
-    pub(super) fn new(voters: usize) -> Self {
-        Self { voters, topics: VecDeque::new() }
+    pub(super) fn new(correct: usize, copies: usize) -> Self {
+        Self { correct, copies, topics: VecDeque::new() }
     }
 
     /// Notes the votes that a copy of a twin sends.
     pub(super) fn note(&mut self, now: Time, copy: (NodeId, Side), payload: &[u8]) {
         for message in Message::decode_all(payload).into_iter().flatten() {
             if let Message::Vote(statement, _) = message {
-                self.held(now, statement.topic()).voters.insert(copy);
+                self.held(now, statement.topic()).voters.insert(copy, 0);
             }
         }
     }
@@ -50,21 +53,24 @@ impl Lockstep {
     /// Takes a correct node's message, and returns those that may now be heard.
     pub(super) fn pass(&mut self, now: Time, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
         let Message::Vote(statement, _) = &message else { return vec![(from, message)] };
-        let (voters, held) = (self.voters, self.held(now, statement.topic()));
-        held.voters.insert((from, 0));
+        let (correct, copies, held) = (self.correct, self.copies, self.held(now, statement.topic()));
+        *held.voters.entry((from, 0)).or_default() += 1;
         let vote = (from, message);
         if !held.votes.contains(&vote) {
             held.votes.push(vote);
         }
-        let is_free = held.voters.len() == voters || now >= held.until;
-        if is_free { std::mem::take(&mut held.votes) } else { Vec::new() }
+        let is_level = match held.topic {
+            Topic::Seal(_) => held.voters.values().filter(|&&sends| sends >= SEAL_SENDS).count() == correct,
+            _ => held.voters.len() == correct + copies,
+        };
+        if is_level || now >= held.until { std::mem::take(&mut held.votes) } else { Vec::new() }
     }
 
     fn held(&mut self, now: Time, topic: Topic) -> &mut Held {
         let at = self.topics.iter().position(|held| held.topic == topic).unwrap_or_else(|| {
             let until = now + if matches!(topic, Topic::Seal(_)) { SEAL_HELD } else { SLOT_HELD };
             self.topics.truncate(TOPICS_MAX - 1);
-            self.topics.push_front(Held { topic, until, voters: BTreeSet::new(), votes: Vec::new() });
+            self.topics.push_front(Held { topic, until, voters: BTreeMap::new(), votes: Vec::new() });
             0
         });
         &mut self.topics[at]

@@ -49,7 +49,7 @@ impl Twin {
     /// The second copy takes its empty journal as sound, or it would see its twin's votes and stand back.
     fn split(&mut self, now: Time) -> io::Result<()> {
         let twins = (0..self.setup.charter.nodes as u16).filter(|&node| self.is_twin(NodeId(node))).count();
-        let lockstep = Lockstep::new(self.band.correct().len() + 2 * twins);
+        let lockstep = Lockstep::new(self.band.correct().len(), 2 * twins);
         self.lockstep = self.band.has_sway(&self.setup.charter).then_some(lockstep);
         let entropy = blake3::derive_key("tidewatch twin", &self.setup.entropy);
         let setup = Setup { entropy, trust_lost_journal: true, ..self.setup.clone() };
@@ -84,12 +84,11 @@ impl Twin {
 
     /// Signs whatever head a correct node has voted for. A side may take one slot from its own copies and
     /// the next from the others, and then no copy has its log, so the fork would never be sealed.
-    fn second_seal(&mut self, now: Time, voter: NodeId, message: &Message) {
-        if let Message::Vote(statement @ Statement::Seal(_), _) = message {
-            let signature = self.setup.keys.sign_vote(&statement.message(&self.setup.charter));
-            let vote = Message::Vote(statement.clone(), signature).encode();
-            self.held.push((now + self.band.head_start(self.setup.me, voter), voter, vote));
-        }
+    /// The copies do not get these votes, or one might seal its side's log before the other side could.
+    fn second_seal(&mut self, now: Time, voter: NodeId, statement: Statement) {
+        let signature = self.setup.keys.sign_vote(&statement.message(&self.setup.charter));
+        let vote = Message::Vote(statement, signature).encode();
+        self.held.push((now + self.band.head_start(self.setup.me, voter), voter, vote));
     }
 
     /// Both copies hear the shards of authors that are not twins, or one would lag in every round.
@@ -119,8 +118,10 @@ impl Engine for Twin {
         let messages = Message::decode_all(payload)?.into_iter();
         for (from, message) in Vec::from_iter(messages.flat_map(|message| lockstep.pass(now, from, message)))
         {
-            self.second_seal(now, from, &message);
-            _ = self.deliver(now, from, &message.encode());
+            match message {
+                Message::Vote(statement @ Statement::Seal(_), _) => self.second_seal(now, from, statement),
+                message => _ = self.deliver(now, from, &message.encode()),
+            }
         }
         Ok(())
     }
