@@ -80,6 +80,14 @@ fn a_freeze_fails_a_backlog_that_drains_too_slowly() {
 }
 
 #[test]
+fn an_event_that_strikes_no_node_fails_the_run() {
+    let kills = "event = [{ at = 1, do = 'kill', nodes = 'f' }, { at = 2, do = 'kill', nodes = 'f' }]";
+    let report = simulate(&scenario(4, 3, &format!("load.sensors = 4\n{kills}")), &Options::default()).report;
+    assert!(!report.passed && report.violations.len() == 1, "{report}");
+    assert!(report.violations[0].ends_with("the `kill` of f nodes at 2 s never fired"), "{report}");
+}
+
+#[test]
 fn every_drawn_scenario_is_valid() {
     for sizes in [Sizes::Small, Sizes::Large] {
         (0..5000).for_each(|seed| Trial::draw(seed, sizes).scenario.validate().unwrap());
