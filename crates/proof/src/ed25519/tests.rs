@@ -146,3 +146,25 @@ fn one_forgery_spoils_a_batch_of_any_size_wherever_it_stands() {
         }
     }
 }
+
+/// Hashed weights seldom have long runs of equal bits, which give the largest digits and the longest borrows.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn weights_with_a_run_of_ones_anywhere_are_added_up_exactly() {
+    let powers = Vec::from_iter(std::iter::successors(Some(Scalar::ONE), |it| Some(it + it)).take(253));
+    let points = Vec::from_iter((1..300).map(|at| EdwardsPoint::mul_base(&Scalar::from(1 + at % 90u64))));
+    let encodings =
+        Vec::from_iter(points.iter().zip(EIGHT_TORSION.iter().cycle()).map(|(a, b)| (a + b).compress().0));
+    for (count, run) in
+        [63, 200, 299].into_iter().flat_map(|count| [1, 3, 4, 5, 6, 49, 252].map(|run| (count, run)))
+    {
+        let weight = |at: usize| powers[(at * 2 % 253 + run).min(252)] - powers[at * 2 % 253];
+        let sum = EdwardsPoint::vartime_multiscalar_mul((0..count).map(weight), &points[..count]);
+        let balance = (-sum).compress().0;
+        for (last, is_zero) in [(Scalar::ONE, true), (-Scalar::ONE, false)] {
+            let terms = (0..count).map(|at| (weight(at), &encodings[at])).chain([(last, &balance)]);
+            let terms = Vec::from_iter(terms.map(|(weight, encoding)| Term { weight, encoding, key: None }));
+            assert_ne!(wide::sum_has_small_order(&terms), Some(!is_zero), "{count} runs of {run}");
+        }
+    }
+}
