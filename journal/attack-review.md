@@ -162,3 +162,48 @@ Each was read by someone who did not write it, and found justified and as strict
 - **The shim's test** lost a race for a port. Only its set-up now retries.
 - **The freeze's own test** needs a backlog that drains too slowly, and `21ff08e` made its backlog drain in time. It now has
   1,000 readings a second, not 500, with the same limit and assertion.
+
+## The review of drafts, polls, quotas and the door
+
+A reviewer who wrote none of it read every change after `db895b9`, and found no fork, loss, forgery or panic. It found
+three ways to hurt progress. Each has a test that was seen to fail without its fix.
+
+| Needs | Attack | Fix | Test |
+|---|---|---|---|
+| a node and a sensor | `bc76b4a` let a full pool refuse an entry before checking it, but a refused plea was still passed on. Fill one sensor's run and plead a forged gap: the node's peers ban it for ten minutes, which stalls a bare quorum. | pass on only what was taken | `censors.rs` |
+| one author | `bc76b4a` gave an author another round for each vertex with 16 entries of the sensor. Sixteen *logged* ones did as well, so the victim waited for pleas, which dismiss the correct authors too. | only new entries count, each once | `censors.rs` |
+| two nodes | Vote keys k and −k both have proofs of possession. Each vote holds, but `blst` refuses their sum, the identity. A gatherer that had checked both could be banned for it. This was there from the start. | the identity holds for keys that cancel | proof: `bls.rs` |
+
+The first two came from one change for speed. Each line was right where it stood, and broke what a caller had assumed.
+The third test shows the refused sum; the ban follows from reading `sift`. No quorum's keys can cancel, so seals are
+judged as before.
+
+What held, by argument:
+
+- **Drafts.** No ban rests on one: a collector drops all drafts before it searches. Every certificate is still checked whole.
+- **Polls and haste** lead only to nil votes, dismissals and signing lanes alone, which timers already allow.
+- **Batches of vertices.** A vertex enters the DAG only after its check, and a failed batch is checked again vertex by vertex.
+- **The regulars' key** is at all times the sum of the regulars' keys, whatever signers a liar claims. Liars can only make it slower.
+- **The sum by buckets** replaced the table of digits described above. A digit's size is at most half its range, so it
+  has a bucket, and the top bit of a weight is zero, so no borrow is lost. The published vectors, all 196 small-order
+  pairs and the mixed-order cases get the same verdict alone, in both kinds of batch, and from `ed25519-zebra`. A new
+  test feeds it the runs of ones that hashed weights seldom have.
+- **The door** cannot wait for ever: a closed connection ends its requests, and so frees its seat.
+
+The lock file has not changed since `cargo audit` ran, and no newer database was to be had. It was not run again.
+
+### The tests that changed meanwhile
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `788343c`: twins need fork only two runs of four | No. The liar was too weak: a copy could seal its side's log first. | **No**, and it excused `equivocate` too. `9e91b55` demands a sealed fork of every run, on the old seed and three more, and mends the twins: seeds 1 to 48 all fork, at 4 nodes and at 7. |
+| `788343c`: the freeze's own test has eight times the load | Yes. It needs a backlog that drains too slowly, and its own now drained in time. | Yes: the same limit and assertion. |
+| `26b2cc1`: a scenario replaces 999 seeds for one planted bug | Yes. The seeds met the bug by luck, and had stopped doing so. | Yes: the same edit and the same check. It no longer shows that the swarm finds it unaided. |
+| `0cfe3fa`: a drill's load follows the plan's times | Yes. A late drill signed other readings than its file asks for. | Stricter. Waits still run from when a reading was due. |
+| `97d5032`: liars and the simulator's checks know drafts | They would have missed the new message | Yes. A draft is forged, delayed and searched for double votes as a sum is. |
+| `d9fa0f3`: events that never fired are named | No, but it tested a function that nothing used | **Nearly.** No test showed that such an event fails a run. `c2fd2a6` adds one. |
+| `932fabd`: a simulated sensor spools what its client has no room for | Yes. It failed a run where a real gauge loses nothing. | Yes. The reading must still be saved, and its wait runs from when it was due. |
+| `6274705`: lying authors use relays for large vertices | They follow the protocol's new route | Yes |
+| `d0fda21`, `71beb3e`, `9fa2355`: the swarm's tally, large valleys, a drill's busy cores | They add reports and draws | Yes. No verdict changes, and each old seed draws what it did. |
+
+The simulator's prices for work are as they were.
