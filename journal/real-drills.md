@@ -43,6 +43,9 @@ sudo unshare -n sh -c "ip link set lo up
 The kernel counted 19.9 to 20.0% dropped. Medians agree within 3%, and traffic within 2%. The shim flatters CPU by 1 to
 2%, since what it loses is never sent. The p99s of the first seed differ: in 30 s, one slow spell decides that figure.
 
+Repeated later on quiet cores with two seeds, shim against kernel: p50 112 and 113 ms against 111 and 111, p99 203 and 208 against
+205 and 200, and 339 and 341 kB/s against 340 and 345.
+
 A two-state chain with a mean run of exactly 1 never loses two datagrams in a row, which is kinder than chance. So runs
 are never made shorter than independent loss would make them.
 
@@ -82,3 +85,21 @@ p99 of 583 ms before, and 574 and 622 ms after. (A first run of the old code, at
 The drill's process costs 0.2 to 0.3 ms a reading. At 4,000 a second, a quarter of that is the kernel's, a sixth the checker's,
 an eighth the allocator's and about a tenth signing; clients already share one check of each seal. Letting the checker nap between
 batches changed nothing that we could measure, and was dropped.
+
+## A miss: `storm.toml` on seven nodes
+
+On five cores, `storm.toml --nodes 7` signs the simulator's 460,000 readings and saves them all, and takes the surge with a p99 under
+2 s. But it fails `timely`: p99 12.2 s in a run that shared a core with other work, and 13.7 s in one that did not. The
+simulator, in which HTTP is free, passes. The backlog of the 20 s split is logged in under 10 s, but its receipts take up to 40 s.
+
+A cut of 20 s alone shows the same, with the bound on memory and without, and that bound closed no connection. Each node has 570
+gauges here, against 4 in the file. The cores are over 90% busy: a third goes to the drill's clients, and a fifth to receipts
+that have left the store's 32 pieces in memory, each of which costs a piece's hashes.
+
+| Change | p99 of the readings signed as the cut ends |
+|---|---|
+| as it is | 25 s |
+| a submission's receipts share one read | 22 s, and 33 s in a second run |
+| 128 pieces in memory | 16 s |
+
+Neither is taken. The first shows no gain, and the second would cost each node about 10 MB and still miss.
