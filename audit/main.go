@@ -72,6 +72,7 @@ func run(flags *flag.FlagSet, arguments []string) error {
 func load(flags *flag.FlagSet, arguments []string) error {
 	period := flags.Duration("period", 2*time.Second, "the time between a gauge's readings")
 	length := flags.Duration("for", 3*time.Minute, "how long the gauges sign")
+	program := flags.String("tidewatch", "", "also run this program's gauge and follower, and ask what a page and a load balancer would")
 	if flags.Parse(arguments); flags.NArg() != 2 {
 		return errors.New(usage)
 	}
@@ -79,6 +80,10 @@ func load(flags *flag.FlagSet, arguments []string) error {
 		load, err := clients.New(flags.Arg(0), out)
 		if err == nil {
 			load.Start(*period)
+			if *program != "" {
+				load.StartWatchers()
+				load.StartPrograms(*program)
+			}
 			time.Sleep(*length)
 			load.Finish()
 		}

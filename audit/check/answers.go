@@ -30,7 +30,7 @@ type placed struct {
 func (t *trial) readAnswers() {
 	t.answers = make([]*answer, len(t.events))
 	inParallel(len(t.events), func(i int) {
-		if event := &t.events[i]; event.Path != "" && event.Status != 0 {
+		if event := &t.events[i]; event.Path != "" && event.Status != 0 && event.Kind != record.Balancer {
 			t.answers[i] = t.readAnswer(event)
 		}
 	})
@@ -54,6 +54,8 @@ func (t *trial) readAnswer(event *record.Event) *answer {
 	case a.Kind == record.Garbage:
 		refused := a.Status/100 == 4 || a.Status == http.StatusServiceUnavailable
 		t.expect(TrueAnswers, refused && a.Error != "", event, "status %d for garbage", a.Status)
+	case a.lists():
+		t.expect(TrueAnswers, a.Readings != nil, event, "a list without readings")
 	case a.Outcomes != nil:
 		t.readOutcomes(a)
 	case a.Status == http.StatusOK && a.Sent == nil:
@@ -167,9 +169,12 @@ func (t *trial) checkConsistency() {
 
 func (a *answer) asks(what string) bool { return strings.HasPrefix(a.url.Path, "/v1/"+what) }
 
+// lists says whether the answer is a list of decoded readings.
+func (a *answer) lists() bool { return a.Kind == record.Viewer && a.Status == http.StatusOK }
+
 // subject is the index or the sensor that the path names.
 func (a *answer) subject() uint64 {
-	number, _ := strconv.ParseUint(path.Base(a.url.Path), 10, 64)
+	number, _ := strconv.ParseUint(path.Base(strings.TrimSuffix(a.url.Path, "/readings")), 10, 64)
 	return number
 }
 

@@ -25,27 +25,33 @@ const (
 	NoForgery   Promise = "no-forgery"
 	NeedsQuorum Promise = "needs-quorum"
 	CatchesUp   Promise = "catches-up"
+	Fenced      Promise = "fenced"
 	NeverBack   Promise = "never-back"
 	Drains      Promise = "drains"
 	Idempotent  Promise = "idempotent"
 	TrueAnswers Promise = "true-answers"
+	TrueLists   Promise = "true-lists"
 	StopsClean  Promise = "stops-clean"
 	Bounded     Promise = "bounded"
 	GaugeKeeps  Promise = "gauge-keeps"
 	FollowsAll  Promise = "follows-all"
 	SaysStale   Promise = "says-stale"
+	SaysUnwell  Promise = "says-unwell"
 	Timely      Promise = "timely"
 	Resumes     Promise = "resumes"
 )
 
 // Promises are all that are checked, in the order of the report.
 var Promises = []Promise{
-	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, NeedsQuorum, CatchesUp, NeverBack,
-	Drains, Idempotent, TrueAnswers, StopsClean, Bounded, GaugeKeeps, FollowsAll, SaysStale, Timely, Resumes,
+	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, NeedsQuorum, CatchesUp, Fenced,
+	NeverBack, Drains, Idempotent, TrueAnswers, TrueLists, StopsClean, Bounded, GaugeKeeps, FollowsAll, SaysStale,
+	SaysUnwell, Timely, Resumes,
 }
 
 // Timed says whether a slow machine alone can break the promise.
-func (p Promise) Timed() bool { return p == SaysStale || p == Timely || p == Resumes }
+func (p Promise) Timed() bool {
+	return p == SaysStale || p == SaysUnwell || p == Timely || p == Resumes
+}
 
 // Verdict is what a record shows of one promise.
 type Verdict struct {
@@ -88,7 +94,7 @@ func (c *Checker) Check(events []record.Event) Report {
 	for _, check := range []func(){
 		t.checkDurable, t.checkOneOrder, t.checkOnePayload, t.checkSensorOrder, t.checkNoForgery, t.checkConsistency,
 		t.checkFreshness, t.checkGauges, t.checkOutages, t.checkTimes, t.checkProcesses, t.checkSpool, t.checkExports,
-		t.checkStaleness,
+		t.checkStaleness, t.checkLists, t.checkAsking, t.checkFences, t.checkReadiness,
 	} {
 		check()
 	}

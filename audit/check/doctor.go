@@ -64,6 +64,13 @@ var Lies = []Lie{
 		}
 		d.last(finalOf(node), func(a *answer) { a.Seal = &old })
 	}},
+	{CatchesUp, "a node answers though it was started alone", func(d *doctor) {
+		d.note(record.Event{Kind: record.Start, Nodes: []int{0}})
+		d.note(record.Event{Kind: record.Kill, Nodes: d.allBut(0)})
+	}},
+	{Fenced, "nodes with empty disks sign the very next seal", func(d *doctor) {
+		d.every(func(a *answer) bool { return a.Seal != nil }, func(a *answer) { a.Seal.Head.Round = 1 })
+	}},
 	{NeverBack, "a node denies the first receipt", func(d *doctor) {
 		d.last(reads("receipts"), func(a *answer) {
 			a.Event.Path, a.Status, a.Body = "/v1/receipts/0", http.StatusNotFound, record.Body{Error: "not yet"}
@@ -81,6 +88,12 @@ var Lies = []Lie{
 	{TrueAnswers, "a consistency proof has a hash too many", func(d *doctor) {
 		d.last(reads("consistency"), func(a *answer) { a.Proof = append(a.Proof, a.Seal.Head.Root) })
 	}},
+	{TrueLists, "a list has a value that the log lacks", func(d *doctor) {
+		d.last(listing, func(a *answer) { a.Readings[0].Reading.Measurements[0].Value++ })
+	}},
+	{TrueLists, "a list lacks its newest reading", func(d *doctor) {
+		d.last(listing, func(a *answer) { a.Readings = a.Readings[:len(a.Readings)-1] })
+	}},
 	{StopsClean, "a node panics", func(d *doctor) { d.note(record.Event{Kind: record.Exit, Status: 101, Text: "panicked"}) }},
 	{Bounded, "a node holds 129 MB", func(d *doctor) { d.note(record.Event{Kind: record.Memory, Kilobytes: 129_000_000 / 1024}) }},
 	{GaugeKeeps, "a gauge held a reading that the log lacks", func(d *doctor) { d.note(record.Event{Kind: record.Spooled, Number: 1, Level: -1}) }},
@@ -89,6 +102,9 @@ var Lies = []Lie{
 	}},
 	{SaysStale, "the follower never says that it is stale", func(d *doctor) {
 		d.events = slices.DeleteFunc(d.events, func(e record.Event) bool { return strings.HasPrefix(e.Text, "STALE") })
+	}},
+	{SaysUnwell, "nodes always say that they are ready", func(d *doctor) {
+		d.every(func(a *answer) bool { return a.Kind == record.Balancer }, func(a *answer) { a.Status = http.StatusOK })
 	}},
 	{Timely, "every receipt comes 3 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += waitMax }) }},
 	{Resumes, "every receipt comes 5 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += returnMax }) }},
@@ -153,6 +169,8 @@ func (d *doctor) allBut(spared int) (nodes []int) {
 }
 
 func saved(a *answer) bool { return a.Kind == record.Gauge && a.Status == http.StatusOK }
+
+func listing(a *answer) bool { return a.lists() && len(a.Readings) > 1 }
 
 func lostRace(a *answer) bool {
 	return a.Kind == record.Rogue && len(a.Outcomes) == 1 && a.Outcomes[0].Logged != nil && !a.Outcomes[0].Logged.Entry.IsGap()

@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"tidewatch/audit/proof"
-	"tidewatch/audit/record"
 )
 
 // checkFreshness bounds each answer from below: by all that was saved anywhere before its node started, and by all
@@ -18,12 +17,7 @@ func (t *trial) checkFreshness() {
 	places := newPlaces(t.log)
 	for node := range t.roster.Nodes {
 		own := newTide(t.answers, func(a *answer) bool { return a.Node == node })
-		var starts []int64
-		for _, event := range t.events {
-			if event.Kind == record.Start && slices.Contains(event.Nodes, node) {
-				starts = append(starts, event.At)
-			}
-		}
+		lives := t.lives(node)
 		for _, a := range t.answers {
 			if a.Node != node {
 				continue
@@ -34,8 +28,8 @@ func (t *trial) checkFreshness() {
 			}
 			shown := own.before(a.At)
 			t.expect(NeverBack, size >= shown, a.Event, "answers from %d entries at most, having shown %d", size, shown)
-			if started, _ := slices.BinarySearch(starts, a.At+1); started > 0 {
-				saved := anywhere.before(starts[started-1])
+			if life, started := lifeAt(lives, a.At); started {
+				saved := anywhere.before(life.from)
 				t.expect(CatchesUp, size >= saved, a.Event, "answers from %d entries at most, but %d were saved before it started", size, saved)
 			}
 		}
@@ -65,6 +59,8 @@ func (p places) sizeAtMost(a *answer) uint64 {
 		size = a.Seal.Head.Size
 	}
 	switch {
+	case a.lists():
+		return a.Size
 	case a.Status == http.StatusNotFound && a.asks("receipts"):
 		return a.subject()
 	case a.Status == http.StatusNotFound && a.asks("consistency"):
@@ -101,6 +97,8 @@ func newTide(answers []*answer, counts func(*answer) bool) (marks tide) {
 	for _, a := range answers {
 		if a.Seal != nil && counts(a) {
 			marks = append(marks, mark{a.Done, a.Seal.Head.Size})
+		} else if a.lists() && counts(a) {
+			marks = append(marks, mark{a.Done, a.Size})
 		}
 	}
 	slices.SortFunc(marks, func(a, b mark) int { return cmp.Compare(a.at, b.at) })

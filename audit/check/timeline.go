@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"tidewatch/audit/record"
 )
@@ -17,8 +18,11 @@ func (s span) holds(at int64) bool { return s.from <= at && at < s.to }
 // condition is what the notes say of one node.
 type condition struct{ up, paused, cutOff, emptied, spoiled bool }
 
+// mayAnswer is the most generous: where too few may, a node that starts cannot learn how far the log has come.
+func (c condition) mayAnswer() bool { return c.up && !c.paused }
+
 // mayVote is generous: where too few may, no seal can form. An emptied node waits for a quorum of others.
-func (c condition) mayVote() bool { return c.up && !c.paused && !c.emptied }
+func (c condition) mayVote() bool { return c.mayAnswer() && !c.emptied }
 
 // correct is strict: where enough are, progress is promised.
 func (c condition) correct() bool { return c.mayVote() && !c.spoiled }
@@ -46,6 +50,39 @@ func (t *trial) spans(counts func(condition) bool, there bool) (spans []span) {
 		open = wanted
 	}
 	return spans
+}
+
+// life is the time from one start of a node to its next.
+type life struct {
+	span
+	condition       // at the start
+	killed    int64 // when the life before was over
+}
+
+func (t *trial) lives(node int) (lives []life) {
+	var next life
+	for _, event := range t.events {
+		if !slices.Contains(event.Nodes, node) {
+			continue
+		}
+		if next.follow(event.Kind, true); event.Kind == record.Kill {
+			next.killed = event.At
+		} else if event.Kind == record.Start {
+			if len(lives) > 0 {
+				lives[len(lives)-1].to = event.At
+			}
+			next.span = span{event.At, never}
+			lives = append(lives, next)
+		}
+	}
+	return lives
+}
+
+func lifeAt(lives []life, at int64) (life, bool) {
+	if count := sort.Search(len(lives), func(i int) bool { return lives[i].from > at }); count > 0 {
+		return lives[count-1], true
+	}
+	return life{}, false
 }
 
 func (c *condition) follow(note record.Kind, named bool) {

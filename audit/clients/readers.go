@@ -25,6 +25,20 @@ func (c *Clients) read(node int) {
 	c.get(node, paths[rand.IntN(len(paths))])
 }
 
+// StartWatchers asks every node what an operator's page and a load balancer would.
+func (c *Clients) StartWatchers() {
+	watch := func(kind record.Kind, node int, path string) {
+		c.exchange(record.Event{Kind: kind, Node: node, Path: path}, nil, requestTimeout)
+	}
+	for node := range c.Roster.Nodes {
+		c.readers.repeat(50*time.Millisecond, func() {
+			watch(record.Balancer, node, "/readyz")
+			watch(record.Viewer, node, fmt.Sprintf("/v1/sensors/%d/readings?limit=3", rand.IntN(len(c.keys))))
+		})
+	}
+	c.readers.repeat(3*time.Second, func() { watch(record.Viewer, c.anyNode(), "/v1/sensors") })
+}
+
 // follow reads a node's stream for a few seconds, and says where the next should take over.
 func (c *Clients) follow(node int, from uint64) uint64 {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)

@@ -16,6 +16,7 @@ func (v *Valley) Run(load *clients.Clients, period, hold time.Duration) error {
 	v.start(v.all()...)
 	r.awaitHealth()
 	load.Start(period)
+	load.StartWatchers()
 	load.StartPrograms(v.program)
 	stop := make(chan struct{})
 	defer close(stop)

@@ -26,6 +26,11 @@ type Seal struct {
 	Signature Bytes `json:"signature"`
 }
 
+// Names says whether the node is among the signers.
+func (s Seal) Names(node int) bool {
+	return node/8 < len(s.Signers) && s.Signers[node/8]>>(node%8)&1 == 1
+}
+
 // Inclusion places an entry in the log. With a seal, it is a receipt.
 type Inclusion struct {
 	Entry Entry   `json:"entry,omitzero"`
@@ -47,7 +52,7 @@ func (r *Roster) Certifies(seal Seal) bool {
 	var sum bls.G2Affine
 	signers := 0
 	for id := range 8 * len(seal.Signers) {
-		if seal.Signers[id/8]>>(id%8)&1 == 0 {
+		if !seal.Names(id) {
 			continue
 		}
 		if id >= len(r.Nodes) {

@@ -19,6 +19,21 @@ type Body struct {
 	Receipt   *proof.Receipt `json:"receipt,omitzero"`
 	Signature proof.Bytes    `json:"signature,omitzero"`
 	Error     string         `json:"error,omitzero"`
+	Size      uint64         `json:"size,omitzero"`
+	Readings  []Listed       `json:"readings,omitzero"`
+}
+
+// Listed is a decoded reading, and where a node says that it is.
+type Listed struct {
+	Index   uint64 `json:"index"`
+	Reading struct {
+		Sensor       uint32 `json:"sensor"`
+		Number       uint64 `json:"number"`
+		TimeMs       int64  `json:"time_ms"`
+		Measurements []struct {
+			Value int32 `json:"value"`
+		} `json:"measurements"`
+	} `json:"reading"`
 }
 
 // Outcome is what became of one entry.

@@ -29,6 +29,8 @@ const (
 	Garbage  Kind = "garbage"  // a body that is not well formed
 	Reader   Kind = "reader"   // any read
 	Follower Kind = "follower" // one line of an endless stream
+	Viewer   Kind = "viewer"   // a list of decoded readings, which comes with no proof
+	Balancer Kind = "balancer" // asks whether a node is ready
 	Final    Kind = "final"    // a page of a node's whole log, after the last fault
 )
 
