@@ -6,7 +6,7 @@ import (
 )
 
 // checkLists holds the answers that carry no proof against the final log. Each must be just what that log gives at the
-// size that the answer names.
+// size that the answer names. A gap counts toward a list's limit, and is left out.
 func (t *trial) checkLists() {
 	places := newPlaces(t.log)
 	newest := func(sensor uint32, size, limit uint64) []uint64 {
