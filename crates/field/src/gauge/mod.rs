@@ -31,8 +31,8 @@ use self::spool::{Held, Spool};
 
 /// The most readings that wait on disk: 23 days at one every 2 s, in 192 MB. Input is then left unread.
 const WAITING_MAX: u64 = 1_000_000;
-/// The most entries in memory, on their way to the valley.
-const IN_FLIGHT_MAX: usize = 256;
+/// The most entries in memory, on their way to the valley: enough for the client's widest window.
+const IN_FLIGHT_MAX: usize = 2048;
 /// The most deliveries that share one sync.
 const DELIVERIES_MAX: usize = 256;
 /// How long a gauge that has a spool waits to hear its last number, before it goes by the spool.
