@@ -202,6 +202,10 @@ impl Submitter {
         self.trouble
     }
 
+    fn has_backlog(&self) -> bool {
+        self.unsaved.len() > 2 * TRIAL_ENTRIES_MAX
+    }
+
     fn route(&mut self, node: NodeId) -> Option<&mut Route> {
         self.routes.iter_mut().find(|route| route.node == node)
     }
@@ -274,11 +278,12 @@ impl Submitter {
     fn send(&mut self, now: Duration) {
         let patience =
             if self.silences > SILENCES_EAGER { route::REPEAT_MAX } else { self.round_trip.limit() };
+        let has_backlog = self.has_backlog();
         for route in &mut self.routes {
             // A backlog goes in large runs, not in a trickle as each receipt makes room.
             let room = self.window.room(route.taken_count()).max(route.in_flight());
             // A receipt is also overdue when all hand in a backlog, and copies of it would only make that worse.
-            let on_trial = route.node != self.choice.current() && self.unsaved.len() > 2 * TRIAL_ENTRIES_MAX;
+            let on_trial = route.node != self.choice.current() && has_backlog;
             let room = if on_trial { TRIAL_ENTRIES_MAX.max(route.in_flight()) } else { room };
             let is_busy = self.unsaved.len() > room || self.open.len() >= OPEN_MAX / 2;
             let trickle = !on_trial
@@ -385,9 +390,17 @@ impl Submitter {
         if let Some(age) = cure.or(self.routes.iter().find(|route| route.node == node)).and_then(age) {
             self.latency.learn(age);
         }
-        let relied_on = self.choice.current();
-        self.choice.served(now, node, cure.map(|route| route.node));
-        self.trial = trial.filter(|_| self.choice.current() == relied_on);
+        // Under a backlog receipts are often late, and a liar on trial may be first with one. What the log
+        // does after the trial tells more. Nor may a node that was left win the sensor back on an old request.
+        let was_left =
+            self.has_backlog() && current.is_some() && self.routes.iter().all(|route| route.node != node);
+        let (next, cure) =
+            (if was_left { self.choice.current() } else { node }, cure.map(|route| route.node));
+        self.trial = trial;
+        match trial {
+            Some(_) => self.choice.served(now, self.choice.current(), None),
+            None => self.choice.served(now, next, cure),
+        }
         self.keep_only_current();
         // What was sent during the trouble is old through no fault of the node that now has it.
         self.hedged = (if self.hedged.1 > 0 { now } else { self.hedged.0 }, 0);
