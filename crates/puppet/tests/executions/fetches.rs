@@ -2,7 +2,7 @@
 
 use tidewatch_proof::{Entry, Round};
 use tidewatch_protocol::PIECE_ENTRIES;
-use tidewatch_protocol::message::{Fragment, Message};
+use tidewatch_protocol::message::{Fragment, Message, Span};
 use tidewatch_protocol::vote::Statement;
 use tidewatch_puppet::{Puppet, head, piece, reading};
 
@@ -75,4 +75,17 @@ fn a_saved_reading_outlives_a_power_cut_after_an_unanswered_fetch() {
     node.power_cut();
     node.certify(newest);
     assert_eq!(node.status().log_size, 1);
+}
+
+/// Each peer's quota grows with the log, so only the slow start keeps a flood of requests off a thin link.
+#[test]
+fn history_is_served_from_a_slow_start_though_every_peer_is_within_its_quota() {
+    let mut node = Puppet::serving(JOINED);
+    let log = Vec::from_iter((1..=512).map(|number| reading(0, number)));
+    node.seal_round(NEXT, &[], &log);
+    let request = Message::Fetch(Span { start: 0, end: 512, size: 512 }, u128::MAX);
+    node.peers().into_iter().for_each(|peer| _ = node.hear(peer, &request));
+    let is_first = |message: &Message| matches!(message, Message::Fragment(fragment) if fragment.index == 0);
+    let served = node.said.iter().filter(|(_, message)| is_first(message)).count();
+    assert!((1..=2).contains(&served), "{served} of six peers were served at once");
 }
