@@ -205,5 +205,10 @@ The lock file has not changed since `cargo audit` ran, and no newer database was
 | `932fabd`: a simulated sensor spools what its client has no room for | Yes. It failed a run where a real gauge loses nothing. | Yes. The reading must still be saved, and its wait runs from when it was due. |
 | `6274705`: lying authors use relays for large vertices | They follow the protocol's new route | Yes |
 | `d0fda21`, `71beb3e`, `9fa2355`: the swarm's tally, large valleys, a drill's busy cores | They add reports and draws | Yes. No verdict changes, and each old seed draws what it did. |
+| `bb78862`: the audit's new check of lists leaves out gaps | Its first draft followed `api.md`, and failed: a gap hides a sensor's newest reading. `9734a9e` changed the document, not the node. | It is exact for the narrower promise. The audit's older checks are unchanged, and now see lists too. |
 
 The simulator's prices for work are as they were.
+
+**A test grew weaker with no edit.** Once peers had quotas, `requests_for_history_cannot_fill_a_thin_link` passed without the
+slow start that it was written for, as its log is short. Only `mutants/run` showed that. The test stays, and a script in
+`fetches.rs` now catches the planted bug. The reviewer wrote that script, and the change to the twins.
