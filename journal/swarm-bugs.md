@@ -59,7 +59,7 @@ them. Offers may now run a whole backlog ahead. With only that change on `0ec771
 | `9ac2228` | 20,000 to 27,850 | none | 16 s | 0.31 s |
 | `21ff08e` | 280,276, from ranges between 400,000 and 1,179,999 | **19**, all stalls | over 30 s | 0.16 s |
 
-**Those 19 are not mended, and the million seeds are not reached.** None gave a wrong answer or lost a reading. In 16, a bare
+**Those 19 were not mended then;** [backlogs.md](backlogs.md) has what became of 16. None gave a wrong answer or lost a reading. In 16, a bare
 quorum had not drained its backlog after 60 s: 462218, 512880, 660543, 660877, 700776, 721322, 721586, 763760, 861212, 1011841,
 1052623, 1102898, 1123132, 1132157, 1133660 and 1173268. In three it saved nothing for 30 s: 960373, 1022502 and 1112583.
 
