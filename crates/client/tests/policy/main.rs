@@ -145,15 +145,17 @@ fn a_censor_is_found_out_when_the_log_stops_where_a_trial_did() {
 /// A censor that was left still holds open requests, and is often first with their receipts.
 #[test]
 fn a_backlog_stays_with_the_node_that_gets_it_saved() {
-    for seed in 0..3 {
+    for (seed, has_home) in (0..10).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut world = World::new(seed);
         world.acts = (0..1000).map(|node| if node % 2 == 0 { Act::Censors } else { Act::Well }).collect();
-        world.acts[HOME.index()] = Act::Dead;
-        world.report(400, 0);
+        if !has_home {
+            world.acts[HOME.index()] = Act::Dead;
+        }
+        world.report(if has_home { 200 } else { 400 }, 0);
         let mut has_found_one = false;
         while world.submitter.unsaved() > 20 {
             let is_well = world.acts[world.submitter.node().index()] == Act::Well;
-            assert!(is_well || !has_found_one, "{seed}, at {:?}", world.now);
+            assert!(is_well || !has_found_one, "{seed}, home {has_home}, at {:?}", world.now);
             has_found_one = is_well;
             world.pass(10);
         }
