@@ -206,9 +206,17 @@ The lock file has not changed since `cargo audit` ran, and no newer database was
 | `6274705`: lying authors use relays for large vertices | They follow the protocol's new route | Yes |
 | `d0fda21`, `71beb3e`, `9fa2355`: the swarm's tally, large valleys, a drill's busy cores | They add reports and draws | Yes. No verdict changes, and each old seed draws what it did. |
 | `bb78862`: the audit's new check of lists leaves out gaps | Its first draft followed `api.md`, and failed: a gap hides a sensor's newest reading. `9734a9e` changed the document, not the node. | It is exact for the narrower promise. The audit's older checks are unchanged, and now see lists too. |
+| `37499cc`: the test of a deserted censor has a dead home, and three seeds for ten | Yes. It passed without its fix. | **No**: it dropped seeds, and the censoring home. Both cases now run on all ten, and pass. |
 
 The simulator's prices for work are as they were.
 
 **A test grew weaker with no edit.** Once peers had quotas, `requests_for_history_cannot_fill_a_thin_link` passed without the
 slow start that it was written for, as its log is short. Only `mutants/run` showed that. The test stays, and a script in
-`fetches.rs` now catches the planted bug. The reviewer wrote that script, and the change to the twins.
+`fetches.rs` now catches the planted bug.
+
+**So did a scenario.** At `468adc9`, `mutants/run` caught 57 of 58 planted bugs, and missed the node that checks no signature.
+The lone forger of `forger.toml` soon loses its lane, and with that bug it gets a forgery logged in only 8 of seeds 1 to 16. Seed 1
+had stopped being one of them. Two forgers of seven manage 24 seeds of 32. `forgers.toml` gives them all five lanes, and
+catches it in 32 of 32, with the same edit and the same check. Other planted bugs still use the old file.
+
+The reviewer itself wrote that scenario, the script in `fetches.rs`, and the change to the twins.
