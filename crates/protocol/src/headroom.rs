@@ -6,6 +6,7 @@
 //! and returns there when nobody asks: a full link stalls rounds sooner than probes can tell.
 
 use crate::Time;
+use crate::schedule::ONE_LEVEL_NODES_MAX;
 
 /// The round trips that must all be long. A late liar or a far peer seldom makes so many in a row.
 const SAMPLES: usize = 3;
@@ -24,6 +25,8 @@ const RISE_DIVISOR: u32 = 128;
 
 const SHARE_MIN: f64 = 1.0 / 64.0;
 const SHARE_FIRST: f64 = 0.125;
+/// In a large valley laggards have many to ask, and liars are many enough to keep every node at its limit.
+const SHARE_MAX_LARGE: f64 = 0.2;
 const SHARE_GROWTH: f64 = 1.07;
 const SHARE_DECAY: f64 = 0.98;
 
@@ -32,6 +35,7 @@ pub(crate) struct Headroom {
     usual: Time,
     share: f64,
     share_min: f64,
+    share_max: f64,
     /// Whether anything has been served since the last change.
     is_used: bool,
     /// Whether seals have stopped, perhaps until those who ask have caught up.
@@ -44,6 +48,7 @@ impl Headroom {
     pub(crate) fn new(nodes: usize) -> Self {
         Self {
             share_min: SHARE_MIN.max(0.5 / nodes as f64),
+            share_max: if nodes > ONE_LEVEL_NODES_MAX { SHARE_MAX_LARGE } else { 1.0 },
             latest: [Time::MAX; SAMPLES],
             usual: Time::MAX,
             share: SHARE_FIRST,
@@ -69,7 +74,7 @@ impl Headroom {
             false if is_used || self.share < SHARE_FIRST => SHARE_GROWTH,
             false => SHARE_DECAY,
         };
-        self.share = (self.share * change).clamp(self.share_min, 1.0);
+        self.share = (self.share * change).clamp(self.share_min, self.share_max);
     }
 
     /// What to charge to the budget for sending these bytes.
