@@ -133,7 +133,8 @@ impl Author {
             (false, true) => 1.3,
             (false, false) => 0.99,
         };
-        self.bytes_per_s = (self.bytes_per_s * factor).clamp(BYTES_PER_S_MIN, BYTES_PER_S_MAX);
+        self.bytes_per_s = (self.bytes_per_s * factor)
+            .clamp(f64::from(crate::timers::knob("FLOOR", 320)) * 1e3, BYTES_PER_S_MAX);
         let elapsed = cx.now - std::mem::replace(&mut self.wrote_at, cx.now);
         // A pause is not made up for in one burst, but however slow the rounds, the floor is kept.
         let burst = self.bytes_per_s * elapsed.min(CLOSING_SLOW / 2).as_secs_f64();

@@ -330,7 +330,7 @@ impl Sends {
     /// repeat is repeated again above, and may be what the links are full of, so there it backs off sooner.
     fn pause(&self, cx: &Context) -> Time {
         let overdue = (self.count as u32).saturating_sub(SENDS_STEADY as u32 - 1);
-        let retries = if is_one_level(&cx.charter) {
+        let retries = if is_one_level(&cx.charter) || crate::timers::knob("OLD", 0) > 0 {
             overdue.saturating_sub(1) / 2
         } else {
             2_u32.saturating_pow(overdue)

@@ -10,6 +10,7 @@ use tidewatch_proof::{Charter, NodeId, Round};
 use crate::vote::{Slot, Stage, Term, Topic};
 
 /// An author serves this long at most, at the charter's pace.
+#[allow(dead_code)]
 const SHIFT_MS: u64 = 120_000;
 
 /// Up to this size an author sends its shards to everyone itself, which saves a hop.
@@ -53,7 +54,9 @@ impl Schedule {
     /// dismissal, so f + 1 of those must reach a correct node, and at the end of every shift.
     pub fn author(&self, slot: Slot, term: Term) -> NodeId {
         let (nodes, lanes) = (self.rota.len() as u64, u64::from(self.charter.lanes));
-        let shift_rounds = (SHIFT_MS / u64::from(self.charter.pace_ms)).max(lanes);
+        let shift_rounds = (u64::from(crate::timers::knob("SHIFT", 120)) * 1000
+            / u64::from(self.charter.pace_ms))
+        .max(lanes);
         let lane = u64::from(slot.lane);
         let shift = (slot.round + lane * shift_rounds / lanes) / shift_rounds;
         self.rota[((lane * nodes / lanes + shift + u64::from(term)) % nodes) as usize]

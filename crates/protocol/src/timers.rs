@@ -68,7 +68,7 @@ impl Timers {
             doubled_at: now,
             barren_since: now,
             barren_rounds: 0,
-            may_hasten: is_one_level(charter),
+            may_hasten: is_one_level(charter) || knob("HASTE", 0) > 0,
             haste_left: Time::ZERO,
             watched_at: now,
         }
@@ -120,7 +120,7 @@ impl Timers {
 
     /// Until it gives up on any other slot.
     pub(crate) fn lapsed(&self) -> Time {
-        self.silent() * 2 + self.retry() * 10 * (1 << self.doublings)
+        self.silent() * 2 + self.retry() * knob("LAPSE", 10) * (1 << self.doublings)
     }
 
     pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time, now: Time) {
@@ -158,4 +158,13 @@ impl Timers {
             (self.doublings, self.doubled_at) = (self.doublings - 1, now);
         }
     }
+}
+
+pub(crate) fn knob(name: &str, default: u32) -> u32 {
+    static ALL: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?)))
+            .collect()
+    });
+    ALL.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
 }

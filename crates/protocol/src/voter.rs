@@ -221,11 +221,28 @@ impl Ballot {
         if !self.ready.choices.contains_key(&slot.lane) && known.empty & bit == 0 {
             let certified = sight.dag.certified(slot);
             let is_split = echoes.is_some_and(|poll| poll.is_split(&cx.charter));
-            let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
+            let e = crate::timers::knob("END", 0);
+            let is_ended = e > 0
+                && sight.dag.term(slot.lane) > term
+                && sight.spread.sighting(slot, term) != Sighting::Nothing;
+            let patience = if is_ended {
+                cx.timers.silent() + cx.timers.retry() * e
+            } else if is_split {
+                cx.timers.split()
+            } else {
+                cx.timers.lapsed()
+            };
             if certified.is_some() || is_forsaken || cx.is_due(opened_at + patience) {
                 failed |= certified.is_none();
                 self.decide(cx, Stage::Ready, slot, certified);
             }
+        }
+        let k = crate::timers::knob("BLAME", 0);
+        if k > 0 && (known.certified | known.omittable()) & bit == 0 {
+            failed |= cx.is_due(
+                opened_at
+                    + if k == 1 { cx.timers.late() } else { cx.timers.silent() + cx.timers.retry() * k },
+            );
         }
         // A slot that is certified but never committed makes others wait for an anchor.
         if known.committed & bit == 0 && entered >= slot.round + OVERLAP {
