@@ -17,7 +17,7 @@ accepted the node's first seal with no change.
 ## Every full run
 
 No promise about the log's contents was broken in any. The limits, load and seed were the same in all runs on one machine; the
-project's own gauge and follower joined after the first.
+project's own gauge and follower joined after the first, and the requests for lists and readiness in the last.
 
 | Commit | Where | Missed |
 |---|---|---|
@@ -27,6 +27,9 @@ project's own gauge and follower joined after the first.
 | `bf1d286` | One machine, load 30 to 50 | p99 3.0 to 3.7 s in three stages |
 | `b84c1ab` | One machine, load 40 to 90 | Nothing. The worst stage had a p99 of 2.2 s |
 | `21ff08e` | One machine, load about 13 | Nothing. The worst stage had a p99 of 1.3 s. One node held 121 MB: see [memory](memory.md) |
+| `468adc9` | One machine, load about 6 | Nothing. The worst stage had a p99 of 2.5 s |
+| `468adc9` | Eight machines, first plan | `resumes`, once: nothing was signed after the last outage |
+| `468adc9` | Eight machines, second plan | Nothing. It took 4.2 s to resume after a power cut at 20% loss |
 
 The first miss did not come back: that stage had a p99 of 81 ms on separate machines. The shared disk was the suspect, so the audit now
 times its own syncs. That is a guess, and was never shown.
@@ -37,4 +40,37 @@ this by accident: a stage starts as soon as every node calls itself healthy, whi
 A node that was one seal behind stopped voting on seals until its fetch had ended. Since `2ffc8dc` it goes on ordering.
 One miss at `4cd0138` was of another kind: the backlog of a 15 s outage drained at about 8,000 readings a second, ahead of new ones.
 
-On eight machines the stage with loss was named a second after its faults began, so its worst wait is reported under the stage before.
+At `b4b970d` the stage with loss was named a second after its faults began, so its worst wait is reported under the stage before.
+
+## A second reading of the documents
+
+Another reader, who had not seen the node's code either, found four promises with no check.
+
+- **It catches up before it votes.** The first list held that votes cannot be seen. But a seal names its signers, and one that covers a reading
+  signed after a node's death has that node's vote only from its next life. That is `fenced`.
+- **A starting node asks a quorum before it answers.** This joined `catches-up`.
+- **`/readyz`** is `says-unwell`, and **the lists without proofs** are `true-lists`.
+
+Only the lists were at fault, in trials at a quarter of the load or less.
+
+| Seen | What was done |
+|---|---|
+| 63 of 1,946 lists were short. A gap takes a place in a list, so a sensor whose last entry is a gap is missing from `/v1/sensors` | The node is unchanged. The API's document now says so, and the check demands exactly that |
+| 3 of 14,308 lists named a size that was newer than their readings | Mended in `f297b87`. The same trial then had none in 14,750 |
+
+## Eight machines again
+
+A run before the last fixes was planned, but no machines were to be had. The final one borrowed eight of 8 cores, where a fault could
+be aimed at only one at a time. So it differs from the run at `b4b970d`:
+
+- The programs were held to 2 cores, but the tunnels between machines were not. The nodes had more processor time than before, and the
+  gain at 20% loss (a p99 of 0.4 to 0.6 s, from 3.0 to 4.8) may owe something to that.
+- For a blackout, all nodes were frozen at once, so that none could sync, and then lost power in turn. That took 2 to 3 s.
+- The packet filter made the loss. The 20 ms each way also delayed answers to clients. The stage was named as it began.
+- Peak memory was read twice a second.
+
+My mistake was not to see that each slow step delays all that follow. The last blackout came a second after the load's 185 s had ended, and
+`resumes` failed for want of a new reading. Every reading that was signed was saved. But that was the stage that had missed before, so
+it could not be left untested. The second plan was written before either record was judged. It has the same two stages of loss, with
+the same limits, and with 30 s of load after the blackout. It adds the project's gauge and follower, pauses, and three blackouts that each
+wake a different quorum.
