@@ -220,3 +220,6 @@ had stopped being one of them. Two forgers of seven manage 24 seeds of 32. `forg
 catches it in 32 of 32, with the same edit and the same check. Other planted bugs still use the old file.
 
 The reviewer itself wrote that scenario, the script in `fetches.rs`, and the change to the twins.
+A second reader checked all three. The twins change only where they are more than f, and the test's assertion is the
+original one, on more seeds. The script is an addition, beside the old test. The scenario keeps the planted bug and the
+verdict that must show. The same reader checked the audit's `lists.go`, which demands the exact list for the size named.
