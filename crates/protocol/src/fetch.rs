@@ -153,8 +153,11 @@ impl Fetch {
             return Err(Rejected::Malformed);
         }
         let (size, piece) = (log.frontier().size() as f64, PIECE_ENTRIES as f64);
-        if self.served.left(from, size * COPIES_MAX + piece, size / COPY_EVERY_S + piece / 2.0, cx.now) <= 0.0
-        {
+        // A piece that was begun may be finished on credit. Otherwise new pieces would take the whole trickle,
+        // each would lose a fragment, and none would ever be complete.
+        let credit = if wanted == u128::MAX { 0.0 } else { 2.0 * piece };
+        let need = size * COPIES_MAX + piece + credit;
+        if self.served.left(from, need, size / COPY_EVERY_S + piece / 2.0, cx.now) <= 0.0 {
             return Err(Rejected::OverBudget);
         }
         self.serving.spend(from, REQUEST_BYTES_MIN, cx.now)?;

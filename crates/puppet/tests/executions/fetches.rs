@@ -89,3 +89,17 @@ fn history_is_served_from_a_slow_start_though_every_peer_is_within_its_quota() {
     let served = node.said.iter().filter(|(_, message)| is_first(message)).count();
     assert!((1..=2).contains(&served), "{served} of six peers were served at once");
 }
+
+#[test]
+fn a_peer_that_has_used_up_its_quota_may_still_finish_a_piece() {
+    let mut node = Puppet::serving(JOINED);
+    node.seal_round(NEXT, &[], &Vec::from_iter((1..=512).map(|number| reading(0, number))));
+    let (peer, span) = (node.peers()[0], Span { start: 0, end: 512, size: 512 });
+    let mut is_served = |wanted| {
+        node.wait_ms(300);
+        node.hear(peer, &Message::Fetch(span, wanted)).is_ok()
+    };
+    assert!((0..10).any(|_| !is_served(u128::MAX)));
+    while !is_served(u128::MAX) {}
+    assert!(is_served(1 << 5), "a lost fragment of the last piece was refused");
+}
