@@ -153,9 +153,12 @@ fn a_backlog_stays_with_the_node_that_gets_it_saved() {
         }
         world.report(if has_home { 200 } else { 400 }, 0);
         let mut has_found_one = false;
-        while world.submitter.unsaved() > 20 {
+        loop {
             let is_well = world.acts[world.submitter.node().index()] == Act::Well;
             assert!(is_well || !has_found_one, "{seed}, home {has_home}, at {:?}", world.now);
+            if world.submitter.unsaved() <= 20 {
+                break;
+            }
             has_found_one = is_well;
             world.pass(10);
         }
