@@ -118,7 +118,7 @@ impl Timers {
         self.late() + self.retry() * (1 << self.doublings)
     }
 
-    /// Until it gives up on a slot whose author has been dismissed. A sound vertex is certified by then.
+    /// Until it gives up on a slot whose author has been dismissed. It spares a vertex that is only new.
     pub(crate) fn orphaned(&self) -> Time {
         self.silent() + self.retry() * 2
     }
