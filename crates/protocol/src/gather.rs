@@ -329,8 +329,12 @@ impl Sends {
     /// By the time that the sample rotates, loss is seldom what holds a topic up. In two levels every
     /// repeat is repeated again above, and may be what the links are full of, so there it backs off sooner.
     fn pause(&self, cx: &Context) -> Time {
-        let overdue = self.count.saturating_sub(SENDS_STEADY) as u32;
-        let retries = if is_one_level(&cx.charter) { overdue / 2 } else { overdue };
+        let overdue = (self.count as u32).saturating_sub(SENDS_STEADY as u32 - 1);
+        let retries = if is_one_level(&cx.charter) {
+            overdue.saturating_sub(1) / 2
+        } else {
+            2_u32.saturating_pow(overdue)
+        };
         match self.count {
             1 if cx.lossy => cx.timers.retry() / 8,
             _ => cx.timers.retry() * retries.clamp(1, BACKOFF_MAX),

@@ -118,11 +118,6 @@ impl Timers {
         self.late() + self.retry() * (1 << self.doublings)
     }
 
-    /// Until it gives up on a slot whose author has been dismissed. It spares a vertex that is only new.
-    pub(crate) fn orphaned(&self) -> Time {
-        self.silent() + self.retry() * 2
-    }
-
     /// Until it gives up on any other slot.
     pub(crate) fn lapsed(&self) -> Time {
         self.silent() * 2 + self.retry() * 10 * (1 << self.doublings)

@@ -19,12 +19,8 @@ use crate::gather::Gather;
 use crate::order::{Known, OVERLAP};
 use crate::outbox::Record;
 use crate::pace::Pace;
-use crate::schedule::is_one_level;
 use crate::spread::{Sighting, Spread};
 use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Statement, Term};
-
-/// Retries that a slot gets once half of its round has closed, before its author is blamed.
-const BEHIND_RETRIES: u32 = 2;
 
 /// Retries that a seal gets, before the readies behind it are signed.
 const SEAL_RETRIES: u32 = 8;
@@ -42,7 +38,6 @@ struct Ballot {
     head: Option<Head>,
     /// Set when the node becomes free to cast new votes here. Its timers run from then.
     opening: Option<Opening>,
-    half_closed_at: Option<Time>,
     is_closed: bool,
     /// The lanes whose authors it has blamed for this round.
     blamed: Lanes,
@@ -79,13 +74,6 @@ pub(crate) struct Findings {
     pub(crate) failed: Vec<(Slot, Term)>,
     /// Slots whose vertex should have begun to arrive.
     pub(crate) overdue: Vec<Slot>,
-}
-
-impl Sight<'_> {
-    /// Whether a term's author wrote in a slot, and has been dismissed since.
-    fn is_orphan(&self, slot: Slot, term: Term) -> bool {
-        self.dag.term(slot.lane) > term && self.spread.sighting(slot, term) != Sighting::Nothing
-    }
 }
 
 impl Voter {
@@ -217,7 +205,6 @@ impl Ballot {
         let Some(Opening { at, terms }) = &self.opening else { return };
         let (opened_at, term, bit) = (*at, terms[usize::from(slot.lane)], 1 << slot.lane);
         let mut failed = known.omittable() & bit != 0;
-        let has_polls = is_one_level(&cx.charter);
         let (echoes, readies) = (gather.poll(Stage::Echo, slot), gather.poll(Stage::Ready, slot));
         let is_forsaken = readies.is_some_and(|poll| poll.is_lost(&cx.charter));
         if !self.echo.choices.contains_key(&slot.lane) {
@@ -233,25 +220,12 @@ impl Ballot {
         }
         if !self.ready.choices.contains_key(&slot.lane) && known.empty & bit == 0 {
             let certified = sight.dag.certified(slot);
-            let patience = if echoes.is_some_and(|poll| poll.is_split(&cx.charter)) {
-                cx.timers.split()
-            } else if !has_polls && sight.is_orphan(slot, term) {
-                cx.timers.orphaned()
-            } else {
-                cx.timers.lapsed()
-            };
+            let is_split = echoes.is_some_and(|poll| poll.is_split(&cx.charter));
+            let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
             if certified.is_some() || is_forsaken || cx.is_due(opened_at + patience) {
                 failed |= certified.is_none();
                 self.decide(cx, Stage::Ready, slot, certified);
             }
-        }
-        // With no poll to show a split, the dismissal does. It must also come before the round that waits for
-        // this slot begins, or the same author would split that too.
-        // One bad lane delays them all, so only a slot that is left behind by the others is to blame.
-        let closed = known.certified | known.omittable();
-        if !has_polls && closed & bit == 0 && 2 * closed.count_ones() >= u32::from(cx.charter.lanes) {
-            let behind_at = *self.half_closed_at.get_or_insert(cx.now) + cx.timers.retry() * BEHIND_RETRIES;
-            failed |= cx.is_due(behind_at.max(opened_at + cx.timers.late()));
         }
         // A slot that is certified but never committed makes others wait for an anchor.
         if known.committed & bit == 0 && entered >= slot.round + OVERLAP {

@@ -75,20 +75,3 @@ fn large_vertices_in_a_small_valley_do_not_overflow_their_authors_link() {
     let report = simulate(&scenario(8, 10, rest), &Options::default()).report;
     assert!(report.passed && report.saved_ms.max < 10_000, "{report}");
 }
-
-/// Waiting for the slots to lapse, as a large valley once did, stalls for 1.3 s in the mean.
-#[test]
-fn a_large_valley_gives_up_the_slots_of_an_author_that_it_has_dismissed() {
-    let rest = "
-        pace_ms = 200
-        load = { sensors = 60 }
-        network = { loss = 0.2 }
-        liars = [{ nodes = 'f', act = ['equivocate', 'twin', 'late', 'withhold'], from = 1 }]";
-    let stall_ms = |seed| {
-        let report = simulate(&Scenario { seed, ..scenario(130, 8, rest) }, &Options::default()).report;
-        assert!(report.passed, "{report}");
-        report.longest_stall_ms
-    };
-    let stalls: Vec<_> = (1..=6).into_par_iter().map(stall_ms).collect();
-    assert!(stalls.iter().sum::<u32>() < 6 * 1150, "{stalls:?}");
-}
