@@ -17,7 +17,7 @@ accepted the node's first seal with no change.
 ## Every full run
 
 No promise about the log's contents was broken in any. The limits, load and seed were the same in all runs on one machine; the
-project's own gauge and follower joined after the first, and the requests for lists and readiness in the last.
+project's own gauge and follower joined after the first, and the requests for lists and readiness at `468adc9`.
 
 | Commit | Where | Missed |
 |---|---|---|
@@ -30,6 +30,7 @@ project's own gauge and follower joined after the first, and the requests for li
 | `468adc9` | One machine, load about 6 | Nothing. The worst stage had a p99 of 2.5 s |
 | `468adc9` | Eight machines, first plan | `resumes`, once: nothing was signed after the last outage |
 | `468adc9` | Eight machines, second plan | Nothing. It took 4.2 s to resume after a power cut at 20% loss |
+| `abde902` | One machine, load about 6 | Nothing. The worst stage had a p99 of 2.8 s |
 
 The first miss did not come back: that stage had a p99 of 81 ms on separate machines. The shared disk was the suspect, so the audit now
 times its own syncs. That is a guess, and was never shown.
@@ -39,6 +40,9 @@ sealed round stands still for 2 to 3 s, each time just after f nodes have return
 this by accident: a stage starts as soon as every node calls itself healthy, which is within 0.1 s of a cut's end.
 A node that was one seal behind stopped voting on seals until its fetch had ended. Since `2ffc8dc` it goes on ordering.
 One miss at `4cd0138` was of another kind: the backlog of a 15 s outage drained at about 8,000 readings a second, ahead of new ones.
+
+The last two runs on one machine were slower than `21ff08e` where authors are cut off or deaf, on a quieter machine. The audit's gauges give a
+silent node 1.25 s before they try another, so a few such tries may be most of that wait. The new requests add load too. Neither was shown to be the cause.
 
 At `b4b970d` the stage with loss was named a second after its faults began, so its worst wait is reported under the stage before.
 
