@@ -108,7 +108,7 @@ With 2,200 readings that is about 22 ms of curve arithmetic on a quiet core, and
 300 sleeps take 5 ms more. So 28 ms in all is out of reach at this pace. Real gains would take fewer certificates a second,
 or a pairing written for AVX-512, which is much more code to trust.
 
-The yardstick fell too, to 10.1 ms, so the ratio to it is no better, though the node is cheaper.
+The yardstick fell too, to 10.1 ms, so the ratio to it is worse, though the node is cheaper.
 
 The simulator's prices stay. It charges 10 µs for a reading in a batch, which is now twice too much, but nothing for
 hashing, coding or bookkeeping, and too little for a wake-up. Its total was 47 ms where real nodes took 63, so

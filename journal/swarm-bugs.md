@@ -58,15 +58,40 @@ them. Offers may now run a whole backlog ahead. With only that change on `0ec771
 | `988498e` | 0 to 12,630 | 1, seed 6926 | 28 s | 0.28 s |
 | `9ac2228` | 20,000 to 27,850 | none | 16 s | 0.31 s |
 | `21ff08e` | 280,276, from ranges between 400,000 and 1,179,999 | **19**, all stalls | over 30 s | 0.16 s |
+| `7f4bc1b` | 179,967, from ranges below 300,000 | 1, a backlog behind a censor | 19 s | 0.19 s |
+| `f744100` | 230,815, from ranges below 480,000 | none | 11 s | 0.17 s |
+| `f744100`, `--large` | 1,537 | none | 17 s | 14 s |
+| `468adc9` | **1,043,261**: 870,000 to 999,999, and ranges from 10,000,000 on | **6** | over 30 s | 0.17 s |
 
 **Those 19 were not mended then;** [backlogs.md](backlogs.md) has what became of 16. None gave a wrong answer or lost a reading. In 16, a bare
 quorum had not drained its backlog after 60 s: 462218, 512880, 660543, 660877, 700776, 721322, 721586, 763760, 861212, 1011841,
 1052623, 1102898, 1123132, 1132157, 1133660 and 1173268. In three it saved nothing for 30 s: 960373, 1022502 and 1112583.
 
-## After that run
+[stalls.md](stalls.md) has the stalls, and seed 8202, which stalled for 33 s under a flood on thin links.
 
-Seed 8202 stalled for 33 s: seven nodes on 10 Mbit/s, two of them flooding. Nodes that restarted under the flood took its queue for
-their usual round trip, and since seals had stopped, they served the flood's requests for history ever faster. A round trip over
-200 ms now always counts as a queue, and a stall hastens serving only up to a quarter of the limit. The seed's stall is now 17 s,
-so this is a mitigation and not a cure. Seeds 0 to 23,192 pass at `6d90d69`, and so does `audit/short`. The 19 seeds above, the drills
-and the full audit were not run again after it.
+## The million
+
+[The tally](../benchmarks/reports/swarm.json). 5,229 of the seeds had real signatures. None gave a wrong answer or lost a saved reading.
+From the freeze on, 99% stalled for under 5 s and 99.9% for under 7 s. Most seeds were new: the ranges that we had been mending
+against were clean by then, and would have flattered us. Of the seeds below a million, 90,000 ran on `6845ec2`, which differs only above 128 nodes.
+
+**One was a bug, and our own fix had made it.** In seed 10327653, a node spent 10 s behind a link with 90% loss, and used up its
+quota of history on fragments that never came. Then the quorum needed it. The quota's trickle went to whichever whole piece asked
+first, each piece lost a fragment, and the request for that fragment was refused. It fetched 50 entries a second, and nothing was
+sealed for 32 s. A piece that was begun may now be finished on credit: `a_peer_that_has_used_up_its_quota_may_still_finish_a_piece`.
+The seed passes, with a stall of 18 s, which is still the trickle's pace. The million was not run again after that fix; seeds 0 to
+1,499 give the same tally with it as without.
+
+**Five still fail, so the swarm is not clean.** In each, three or more surges overlap and multiply, and a dozen sensors at most sign in a
+few seconds what they would in hours. The log goes on, but too slowly for the freeze's 60 s.
+
+| Seed | Readings | Links | Drained after |
+|---|--:|---|--:|
+| 11053509 | 39,906 | 10 Mbit/s, 20% loss | 65 s |
+| 11242232 | 137,282 | 10 Mbit/s, 15% loss | 66 s |
+| 10337718 | 56,259 | 10 Mbit/s, 10% loss | 71 s |
+| 10723311 | 210,372 | 10 Mbit/s, 20% loss | not when the run ended |
+| 11029221 | 354,960 | 50 Mbit/s, 15% loss | not when the run ended |
+
+They drain at 400 to 2,600 readings a second. [backlogs.md](backlogs.md) tells how that rate was raised to where it is. We left the draw and the
+limit as they are.
