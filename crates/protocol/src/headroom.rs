@@ -6,7 +6,6 @@
 //! and returns there when nobody asks: a full link stalls rounds sooner than probes can tell.
 
 use crate::Time;
-use crate::schedule::ONE_LEVEL_NODES_MAX;
 
 /// The round trips that must all be long. A late liar or a far peer seldom makes so many in a row.
 const SAMPLES: usize = 3;
@@ -25,8 +24,6 @@ const RISE_DIVISOR: u32 = 128;
 
 const SHARE_MIN: f64 = 1.0 / 64.0;
 const SHARE_FIRST: f64 = 0.125;
-/// In a large valley laggards have many to ask, and liars are many enough to keep every node at its limit.
-const SHARE_MAX_LARGE: f64 = 0.2;
 const SHARE_GROWTH: f64 = 1.07;
 const SHARE_DECAY: f64 = 0.98;
 
@@ -35,7 +32,6 @@ pub(crate) struct Headroom {
     usual: Time,
     share: f64,
     share_min: f64,
-    share_max: f64,
     /// Whether anything has been served since the last change.
     is_used: bool,
     /// Whether seals have stopped, perhaps until those who ask have caught up.
@@ -48,7 +44,6 @@ impl Headroom {
     pub(crate) fn new(nodes: usize) -> Self {
         Self {
             share_min: SHARE_MIN.max(0.5 / nodes as f64),
-            share_max: if nodes > ONE_LEVEL_NODES_MAX { SHARE_MAX_LARGE } else { 1.0 },
             latest: [Time::MAX; SAMPLES],
             usual: Time::MAX,
             share: SHARE_FIRST,
@@ -74,7 +69,7 @@ impl Headroom {
             false if is_used || self.share < SHARE_FIRST => SHARE_GROWTH,
             false => SHARE_DECAY,
         };
-        self.share = (self.share * change).clamp(self.share_min, self.share_max);
+        self.share = (self.share * change).clamp(self.share_min, 1.0);
     }
 
     /// What to charge to the budget for sending these bytes.

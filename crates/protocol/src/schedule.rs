@@ -21,7 +21,7 @@ const DIRECT_SHARDS_MAX: usize = 64;
 const ALWAYS_DIRECT_NODES_MAX: usize = 4;
 
 /// Up to this size votes are gathered in one level, which saves two hops.
-pub(crate) const ONE_LEVEL_NODES_MAX: usize = 128;
+const ONE_LEVEL_NODES_MAX: usize = 128;
 
 /// Smaller groups would spend more on reaching their porters than they save.
 const GROUP_NODES_MIN: usize = 24;
