@@ -43,3 +43,8 @@ Eight runs of the test then peaked at 105 to 112 MB, in a debug build.
 Closing alone served the herd badly. Connections were closed just as their receipts were ready, and the backlog took over 20 s to
 drain, against 5 s with no bound. Now the last quarter of the memory is kept for those that are in, and it takes about 14 s.
 The default limit of 2,048 connections, which the audit lifts, already made it 11 s. Real gauges would go to another node.
+
+Later the test failed on a busy machine, at 160 to 220 MB, in 8 runs of 12. We guessed at gaps between allocations, at reads that were
+too large, and at large tasks, and measured each away. The clue was that the kernel's figure stood a constant 75 MB above our count. The
+HTTP/2 library has an assertion, in debug builds only, that can fail when a connection is cut off with requests open. Printing its
+backtrace loaded the program's debug information. That library is now built without its assertions, as in a release, and the test is as it was.
