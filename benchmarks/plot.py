@@ -37,12 +37,16 @@ def waits(title, runs):
     return title, "saved_p99_ms", "p99 of each second, ms", runs
 
 
+def seeds(name):
+    return {f"seed {seed}": f"{name}-{seed}" for seed in (1, 2, 3)}
+
+
 save(
     "waits",
-    waits("valley.toml, 1,000 nodes", {"baseline, real": "baseline-valley-1000", "now, simulated": "sim-valley-1000-1"}),
-    waits("bare-quorum.toml, 1,000 nodes", {"simulated": "sim-bare-quorum-1000-1"}),
-    waits("churn.toml, 1,000 nodes", {"simulated": "sim-churn-1000-1"}),
-    waits("storm.toml, 1,000 nodes", {"simulated": "sim-storm-1000-1"}),
-    waits("thin-links.toml, 100 nodes", {"real": "thin-links-1"}),
+    waits("valley.toml, 1,000 real nodes", seeds("valley-1000") | {"baseline": "baseline-valley-1000"}),
+    waits("bare-quorum.toml, 1,000 real nodes", seeds("bare-quorum-1000")),
+    waits("churn.toml, 1,000 real nodes", seeds("churn-1000")),
+    waits("storm.toml", {"1,000 real nodes": "storm-1000-1", "100 real nodes": "storm-100"}),
+    waits("thin-links.toml, 100 real nodes", seeds("thin-links")),
 )
 save("memory", ("soak.toml: 2,000 readings a second for half an hour", "rss_mb_max", "MB", {"largest node": "soak-2"}))

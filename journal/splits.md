@@ -52,21 +52,26 @@ The commit before it has a large valley serve history at a fifth of the limit at
 
 The p99 of `bare-quorum.toml`, on the same 24 machines, one run each:
 
-| | Seed 1 | Seed 2 | A node sends |
-|---|--:|--:|--:|
-| `468adc9` | 2.4 s | 4.7 s | 1.9 MB/s |
-| `6845ec2`: less history, early dismissal, more repeats | 1.8 s | **15.5 s** | 1.3 MB/s |
-| `abde902`: less history alone | SEED1 s | 3.7 s | 1.3 MB/s |
+| | Seed 1 | Seed 2 | Seed 3 | A node sends |
+|---|--:|--:|--:|--:|
+| Neither change (`468adc9`; seed 3 at `a9f3e38`) | 2.4 s | 4.7 s | 22 s | 1.9 MB/s |
+| `6845ec2`: less history, early dismissal, more repeats | 1.8 s | 15.5 s | not run | 1.3 MB/s |
+| `abde902`: less history alone | 3.6 s | 3.7 s | 10.5 s | 1.3 MB/s |
 
-**We took the early dismissal back.** In seed 2, one stall at 80 s led to the next for 45 s, with the nodes at 130 ms of CPU a second
-and the machines full. A reviewer had predicted the likely way, from the code alone: on full machines, correct slots are also left
-behind by the others, and their authors are dismissed. The extra repeats may have helped it along; we did not part the two.
-The simulator could not have shown it, since its nodes share no cores. We knew that from [the last collapse](overload.md), and still trusted it.
+**We took the early dismissal back** after seed 2, where one stall led to the next for 45 s. A reviewer had predicted from the code that on
+full machines correct slots would be left behind too, and their authors dismissed. But seed 3 then did the same without it. There we watched
+a node: 29 dismissals in 27 s, with nodes at half as much CPU again as usual. So the cascade is older than our change, and we do not know
+that the change made it likelier.
 
-The cap on history stays. With it, seed 2's three stalls in mid-run keep nearly all readings under 3 s. **The run still misses,**
-by its first four seconds, in which little is saved: probably while the liars that the rota starts with are dismissed one after another.
+**We took the cap on history back too.** With it, 250 returning nodes took 34 s to catch up, not 11, and all three seeds still missed. Seed 3
+without the cap ran only after that decision, and suggests that the cap did help.
+
+One run each cannot rank these. The same seed meets other liars from one run to the next, and one cascade decides the p99. **None of the three
+keeps the promise on these machines.** The simulator, whose nodes share no cores, shows no cascade. We knew that from
+[the last collapse](overload.md), and still tuned against it.
 
 ## What we did not try
 
 Longer shifts would hand lanes to liars less often. They would also have changed which authors the failed run meets, and so hidden
-whether anything was mended. Giving up a dismissed author's slots *without* blaming earlier adds no dismissals, and is the next thing to measure.
+whether anything was mended. Giving up a dismissed author's slots *without* blaming earlier adds no dismissals, and is worth measuring. But the cascade comes first:
+a round that has gone wrong should cost no more work than one that has not.
