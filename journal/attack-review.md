@@ -223,3 +223,14 @@ The reviewer itself wrote that scenario, the script in `fetches.rs`, and the cha
 A second reader checked all three. The twins change only where they are more than f, and the test's assertion is the
 original one, on more seeds. The script is an addition, beside the old test. The scenario keeps the planted bug and the
 verdict that must show. The same reader checked the audit's `lists.go`, which demands the exact list for the size named.
+
+### The last changes
+
+Readers who had not written them checked these.
+
+| Change | Verdict |
+|---|---|
+| `6845ec2`: early dismissal in large valleys | No fork, loss or panic, but a likely loop of dismissals on full machines. [Taken back](splits.md), with its test. |
+| A peer out of quota may finish a piece | Nothing checks that it had begun one. A liar gains 1,024 entries from each node, and is charged for them. |
+| The test of a deserted censor checks its last state too | Stricter |
+| `597d2df`: the HTTP/2 library is tested without its debug assertions | The test of crowds and the release are unchanged. The assertion that failed is on a counter in state that is being freed. The tests also lose the library's other assertions. |

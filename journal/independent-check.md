@@ -31,6 +31,7 @@ project's own gauge and follower joined after the first, and the requests for li
 | `468adc9` | Eight machines, first plan | `resumes`, once: nothing was signed after the last outage |
 | `468adc9` | Eight machines, second plan | Nothing. It took 4.2 s to resume after a power cut at 20% loss |
 | `abde902` | One machine, load about 6 | Nothing. The worst stage had a p99 of 2.8 s |
+| `a9f3e38` | One machine | Nothing. The worst stage had a p99 of 2.7 s |
 
 The first miss did not come back: that stage had a p99 of 81 ms on separate machines. The shared disk was the suspect, so the audit now
 times its own syncs. That is a guess, and was never shown.

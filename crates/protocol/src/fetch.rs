@@ -154,7 +154,7 @@ impl Fetch {
         }
         let (size, piece) = (log.frontier().size() as f64, PIECE_ENTRIES as f64);
         // A piece that was begun may be finished on credit. Otherwise new pieces would take the whole trickle,
-        // each would lose a fragment, and none would ever be complete.
+        // each would lose a fragment, and none would ever be complete. A liar can claim that too, for two pieces.
         let credit = if wanted == u128::MAX { 0.0 } else { 2.0 * piece };
         let need = size * COPIES_MAX + piece + credit;
         if self.served.left(from, need, size / COPY_EVERY_S + piece / 2.0, cx.now) <= 0.0 {
