@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Charter, NodeId};
 
 use crate::{Rejected, Time};
 
@@ -59,6 +59,12 @@ impl Budget {
         let reserve = capacity * RESERVE_MAX * *used / (*used + capacity);
         if self.level > reserve { Ok(()) } else { Err(Rejected::OverBudget) }
     }
+}
+
+/// The part of a peer's needs that one node answers for. More than f correct nodes hold whatever was certified,
+/// so an asker that goes round them gets all that it needs, and a liar that asks everyone gets it thrice at most.
+pub(crate) fn portion(charter: &Charter) -> f64 {
+    1.0 / charter.faults().max(1) as f64
 }
 
 /// How much of one thing each peer has had. A correct peer needs only so much, so what any asks beyond that

@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Charter, NodeId};
 
-use crate::budget::{Budget, Quota};
+use crate::budget::{Budget, Quota, portion};
 use crate::headroom::Headroom;
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -19,8 +19,12 @@ use crate::{Keys, Rejected, Setup, Time};
 
 const REPLY_BYTES_PER_S: u32 = 200_000;
 
-/// The part of that which one peer may have.
+/// One peer may have a portion of that, up to this much. It may save up for a second, and a little more.
 const PEER_REPLY_BYTES_PER_S: f64 = 50e3;
+const SPARE_REPLY_BYTES: f64 = 2000.0;
+
+/// The least that a reply takes from a peer's quota, since even a short one may cost a datagram.
+const REPLY_BYTES_MIN: usize = 128;
 
 pub(crate) struct Context {
     pub(crate) charter: Charter,
@@ -96,16 +100,28 @@ impl Context {
         self.peers.pick(self.now, &mut self.rng)
     }
 
-    /// Answers a peer, within its share of the bytes set aside for answers.
-    pub(crate) fn reply(&mut self, to: NodeId, message: &Message) -> Result<(), Rejected> {
-        if self.replied.left(to, PEER_REPLY_BYTES_PER_S, PEER_REPLY_BYTES_PER_S, self.now) <= 0.0 {
+    /// Answers a peer, within its share of the bytes set aside for answers. Its quota admits all of these
+    /// messages or none, so that a trickle is not spent on the first of them time after time.
+    pub(crate) fn reply_all(
+        &mut self,
+        to: NodeId,
+        messages: impl IntoIterator<Item = Message>,
+    ) -> Result<(), Rejected> {
+        let rate = (f64::from(REPLY_BYTES_PER_S) * portion(&self.charter)).min(PEER_REPLY_BYTES_PER_S);
+        if self.replied.left(to, rate + SPARE_REPLY_BYTES, rate, self.now) <= 0.0 {
             return Err(Rejected::OverBudget);
         }
-        let bytes = borsh::object_length(message).unwrap_or(usize::MAX);
-        self.replies.spend(to, bytes, self.now)?;
-        self.replied.charge(to, bytes as f64);
-        self.outbox.send(to, message);
+        for message in messages {
+            let bytes = borsh::object_length(&message).unwrap_or(usize::MAX);
+            self.replies.spend(to, bytes, self.now)?;
+            self.replied.charge(to, bytes.max(REPLY_BYTES_MIN) as f64);
+            self.outbox.send(to, &message);
+        }
         Ok(())
+    }
+
+    pub(crate) fn reply(&mut self, to: NodeId, message: &Message) -> Result<(), Rejected> {
+        self.reply_all(to, [message.clone()])
     }
 
     pub(crate) fn reply_with<'a>(
@@ -113,8 +129,6 @@ impl Context {
         to: NodeId,
         certificates: impl IntoIterator<Item = &'a Certificate>,
     ) -> Result<(), Rejected> {
-        certificates
-            .into_iter()
-            .try_for_each(|held| self.reply(to, &Message::Certificate(held.sum().clone())))
+        self.reply_all(to, certificates.into_iter().map(|held| Message::Certificate(held.sum().clone())))
     }
 }

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use tidewatch_proof::merkle::verify_range;
-use tidewatch_proof::{Entry, Hash, Head, NodeId, Seal};
+use tidewatch_proof::{Charter, Entry, Hash, Head, NodeId, Seal};
 
-use crate::budget::{Budget, Quota};
+use crate::budget::Budget;
 use crate::context::Context;
 use crate::message::{Fragment, Message, Span, encode};
+use crate::ration::Ration;
 use crate::{Log, PIECE_ENTRIES, Rejected, Time};
 
 /// The bytes of a piece in one datagram.
@@ -25,12 +26,12 @@ const FETCH_BYTES_PER_S: f64 = 5.6e6;
 /// The most that one node serves to all who are catching up, when its link has the headroom.
 const SERVE_BYTES_PER_S: u32 = 2_500_000;
 
-/// A peer may have the log this many times over, which allows for loss, and once more in each such time.
-const COPIES_MAX: f64 = 1.5;
-const COPY_EVERY_S: f64 = 120.0;
-
 /// The least charge for a request, since even one fragment costs reading its piece.
 const REQUEST_BYTES_MIN: usize = 4096;
+const REQUEST_ENTRIES_MIN: f64 = 16.0;
+
+/// What an asker expects a piece to take of its ration, with the fragments that are lost and sent again.
+const WITH_REPEATS: f64 = 1.3;
 
 /// A peer that fails a piece is left alone for this long.
 const DROPPED_FOR: Time = Time::from_secs(5);
@@ -51,8 +52,9 @@ pub(crate) struct Fetch {
     proven: VecDeque<NodeId>,
     dropped: BTreeMap<NodeId, Time>,
     serving: Budget,
-    /// The entries that peers have had.
-    served: Quota,
+    /// What peers have had of this node, and what it has asked of them.
+    served: Ration,
+    asked: Ration,
 }
 
 struct Piece {
@@ -76,7 +78,7 @@ struct Transfer {
 }
 
 impl Fetch {
-    pub(crate) fn new(nodes: usize) -> Self {
+    pub(crate) fn new(charter: &Charter) -> Self {
         Self {
             target: None,
             progress_at: Time::ZERO,
@@ -86,8 +88,9 @@ impl Fetch {
             entry_bytes: 100.0,
             proven: VecDeque::new(),
             dropped: BTreeMap::new(),
-            serving: Budget::new(nodes, SERVE_BYTES_PER_S),
-            served: Quota::default(),
+            serving: Budget::new(charter.nodes, SERVE_BYTES_PER_S),
+            served: Ration::new(charter),
+            asked: Ration::new(charter),
         }
     }
 
@@ -152,12 +155,10 @@ impl Fetch {
         if span.start >= span.end || span.end > span.size || span.end > piece_end(span.start) {
             return Err(Rejected::Malformed);
         }
-        let (size, piece) = (log.frontier().size() as f64, PIECE_ENTRIES as f64);
         // A piece that was begun may be finished on credit. Otherwise new pieces would take the whole trickle,
         // each would lose a fragment, and none would ever be complete. A liar can claim that too, for two pieces.
-        let credit = if wanted == u128::MAX { 0.0 } else { 2.0 * piece };
-        let need = size * COPIES_MAX + piece + credit;
-        if self.served.left(from, need, size / COPY_EVERY_S + piece / 2.0, cx.now) <= 0.0 {
+        let credit = if wanted == u128::MAX { 0.0 } else { 2.0 * PIECE_ENTRIES as f64 };
+        if self.served.left(from, log.frontier().size(), cx.now) + credit <= 0.0 {
             return Err(Rejected::OverBudget);
         }
         self.serving.spend(from, REQUEST_BYTES_MIN, cx.now)?;
@@ -171,7 +172,8 @@ impl Fetch {
             sent += bytes.len();
             cx.outbox.send(from, &Message::Fragment(Fragment { span, index, count, bytes: bytes.to_vec() }));
         }
-        self.served.charge(from, (span.end - span.start) as f64 * sent as f64 / bytes.len() as f64);
+        let entries = (span.end - span.start) as f64 * sent as f64 / bytes.len() as f64;
+        self.served.charge(from, entries.max(REQUEST_ENTRIES_MIN));
         self.serving.charge(from, cx.headroom.price(sent).saturating_sub(REQUEST_BYTES_MIN));
         Ok(())
     }
@@ -247,6 +249,7 @@ impl Fetch {
             if matches!(piece.state, State::Unassigned) {
                 // An idle proven peer, or else the least busy of a few strangers. A retry takes no
                 // chances, and nor does a first try: the seal's signers are sure to hold its log.
+                // First tries leave the last of each ration to retries.
                 let strangers: Vec<_> = (0..4).map(|_| cx.pick_peer()).collect();
                 let load = |peer: &NodeId| busy.iter().filter(|&other| other == peer).count();
                 let has_signed =
@@ -255,10 +258,14 @@ impl Fetch {
                     true => (false, false),
                     false => (piece.failures > 0, !has_signed(peer)),
                 };
+                let spared = if piece.failures == 0 { PIECE_ENTRIES as f64 } else { 0.0 };
+                let mut is_spent = |peer: &NodeId| self.asked.left(*peer, piece.span.size, cx.now) <= spared;
                 let candidates = self.proven.iter().copied().chain(strangers);
-                let peer =
-                    candidates.min_by_key(|peer| (self.dropped.contains_key(peer), doubt(peer), load(peer)));
+                let peer = candidates.min_by_key(|peer| {
+                    (self.dropped.contains_key(peer), is_spent(peer), doubt(peer), load(peer))
+                });
                 let peer = peer.expect("strangers were drawn");
+                self.asked.charge(peer, (piece.span.end - piece.span.start) as f64 * WITH_REPEATS);
                 busy.push(peer);
                 piece.state =
                     State::Asked(Transfer { peer, fragments: Vec::new(), since: cx.now, ask_at: cx.now });

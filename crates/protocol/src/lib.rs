@@ -39,6 +39,7 @@ mod peers;
 mod poll;
 mod pool;
 mod probe;
+mod ration;
 mod rejoin;
 mod run;
 pub mod schedule;

@@ -92,9 +92,9 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
         return Err(Rejected::Malformed);
     }
     cx.reply(from, &Message::Probed(probe.nonce))?;
-    cx.reply_with(from, dag.seal().filter(|_| dag.sealed() > probe.sealed))?;
+    let seal = dag.seal().filter(|_| dag.sealed() > probe.sealed);
     let ended = (0..).zip(&probe.terms).filter(|&(lane, &term)| term < dag.term(lane));
-    cx.reply_with(from, ended.filter_map(|(lane, _)| dag.dismissal(lane)))?;
+    let dismissals = ended.filter_map(|(lane, _)| dag.dismissal(lane));
 
     let mut lacking = Vec::new();
     for (round, mut known) in (probe.from..).zip(probe.known.iter().copied()).take(ROUNDS_MAX as usize) {
@@ -108,5 +108,5 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
             }
         }
     }
-    cx.reply_with(from, lacking.into_iter().take(CERTIFICATES_MAX))
+    cx.reply_with(from, seal.into_iter().chain(dismissals).chain(lacking.into_iter().take(CERTIFICATES_MAX)))
 }

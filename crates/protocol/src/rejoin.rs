@@ -149,10 +149,11 @@ impl Rejoin {
         let seal = dag.seal().filter(|_| sealed > hello.sealed);
         let highest = dag.certificates(top).first().filter(|_| top > hello.top.max(sealed));
         let forgotten = dag.vote_of(from, hello.voted);
-        cx.reply_with(from, seal.into_iter().chain(highest).chain(forgotten))?;
+        let evidence = seal.into_iter().chain(highest).chain(forgotten);
+        let evidence = evidence.map(|held| Message::Certificate(held.sum().clone()));
         let answer =
             Answer { nonce: hello.nonce, sound: self.is_sound(sealed), sealed, height: entered.max(top) };
-        cx.reply(from, &Message::Answer(answer))
+        cx.reply_all(from, evidence.chain([Message::Answer(answer)]))
     }
 
     pub(crate) fn on_answer(&mut self, from: NodeId, answer: Answer) {

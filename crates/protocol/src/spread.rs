@@ -15,7 +15,7 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::assembly::{Assembly, Bits};
-use crate::budget::{Budget, Quota};
+use crate::budget::{Budget, Quota, portion};
 use crate::coding::{Coded, Shard, total_for};
 use crate::context::Context;
 use crate::dag::Dag;
@@ -31,6 +31,12 @@ const REPAIR_BYTES_PER_S: u32 = 400_000;
 /// this share of the vertex.
 const SPARE_SHARDS: f64 = 8.0;
 const SPARE_SHARE: f64 = 0.25;
+
+/// Of all the vertices that are held, it may have a portion, and as much again in about the time that they are held.
+const HELD_FOR_S: f64 = 2.0;
+
+/// With few vertices held, the portion is of this many shards, so that repair never stops.
+const HELD_SHARDS_MIN: f64 = 128.0;
 
 /// Peers asked at once for missing shards.
 const REPAIR_PEERS: usize = 3;
@@ -50,6 +56,8 @@ pub(crate) struct Spread {
     /// Slots that have had a shard since the last step.
     stirred: Vec<Slot>,
     repair: Budget,
+    /// The shards that peers have had on request, of any vertex.
+    served: Quota,
     /// Decaying sums of the shards that arrived and that were pushed, up to round `measured`.
     arrived: f64,
     pushed: f64,
@@ -79,8 +87,15 @@ pub(crate) enum Sighting {
 
 impl Spread {
     pub(crate) fn new(nodes: usize) -> Self {
-        let repair = Budget::new(nodes, REPAIR_BYTES_PER_S);
-        Self { slots: BTreeMap::new(), stirred: Vec::new(), repair, arrived: 6.0, pushed: 10.0, measured: 0 }
+        Self {
+            slots: BTreeMap::new(),
+            stirred: Vec::new(),
+            repair: Budget::new(nodes, REPAIR_BYTES_PER_S),
+            served: Quota::default(),
+            arrived: 6.0,
+            pushed: 10.0,
+            measured: 0,
+        }
     }
 
     /// The share of pushed shards that lately reached this node.
@@ -158,11 +173,16 @@ impl Spread {
         from: NodeId,
         want: Want,
     ) -> Result<(), Rejected> {
+        self.repair.admit(from, cx.now)?;
+        let its_portion = self.held_shards().max(HELD_SHARDS_MIN) * portion(&cx.charter);
+        let of_all = self.served.left(from, its_portion + SPARE_SHARDS, its_portion / HELD_FOR_S, cx.now);
+        if of_all <= 0.0 {
+            return Err(Rejected::OverBudget);
+        }
         let Some(arrival) = self.slots.get_mut(&want.slot) else { return Ok(()) };
         let Some(assembly) = arrival.position(dag, want.digest).map(|at| &arrival.assemblies[at]) else {
             return Ok(());
         };
-        self.repair.admit(from, cx.now)?;
         let (shape, skip) = (assembly.signed.header.shape, Bits(want.held));
         let needed = f64::from(shape.needed);
         let left =
@@ -174,6 +194,7 @@ impl Spread {
         for shard in lacking.filter_map(|index| assembly.shard(index)).take(count.into()) {
             self.repair.spend(from, shard.data.len().max(PAYLOAD_BYTES_MAX / 2), cx.now)?;
             arrival.served.charge(from, 1.0);
+            self.served.charge(from, 1.0);
             cx.outbox.send(from, &Message::Shard(Hop::Repair, assembly.signed.clone(), shard));
         }
         Ok(())
@@ -253,6 +274,12 @@ impl Spread {
         while self.slots.first_key_value().is_some_and(|(slot, _)| slot.round <= floor) {
             self.slots.pop_first();
         }
+    }
+
+    /// The shards that it takes to rebuild every vertex here.
+    fn held_shards(&self) -> f64 {
+        let held = self.slots.values().flat_map(|arrival| &arrival.assemblies);
+        held.map(|held| f64::from(held.signed.header.shape.needed)).sum()
     }
 }
 

@@ -107,7 +107,7 @@ impl Machine {
             rejoin: Rejoin::new(&mut cx, memory, setup.trust_lost_journal, dag.sealed()),
             pace: Pace::new(voter.voted().max(dag.sealed()), now),
             author: Author::new(setup.charter.nodes),
-            fetch: Fetch::new(setup.charter.nodes),
+            fetch: Fetch::new(&setup.charter),
             checkpoint_at: now + CHECKPOINT_EVERY.mul_f64(cx.rng.random()),
             checkpointed: (storage.frontier().size(), ledger.applied()),
             pool: Pool::default(),

@@ -64,6 +64,24 @@ fn a_flooding_liar_cannot_keep_the_budgets_of_its_peers_busy() {
     assert!(report.passed && report.node.sent_kb_per_s < 400.0, "{report}");
 }
 
+/// With a whole quota from each of its peers it drew 4.7 MB/s here, and more from a larger valley.
+#[test]
+fn a_flooding_liar_gains_little_by_asking_everyone() {
+    let sent_kb_per_s = |act| {
+        let rest = format!(
+            "
+            load = {{ sensors = 400 }}
+            network = {{ uplink_mbit = 10 }}
+            liars = [{{ nodes = 1, act = ['{act}'] }}]"
+        );
+        let report = simulate(&scenario(60, 10, &rest), &Options::default()).report;
+        assert!(report.passed, "{report}");
+        report.node.sent_kb_per_s * 59.0
+    };
+    let drawn = sent_kb_per_s("flood") - sent_kb_per_s("silent");
+    assert!(drawn < 2500.0, "{drawn} kB/s");
+}
+
 #[test]
 fn large_vertices_in_a_small_valley_do_not_overflow_their_authors_link() {
     let rest = "
