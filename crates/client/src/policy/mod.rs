@@ -15,6 +15,7 @@
 
 mod action;
 mod choice;
+mod credit;
 mod estimate;
 mod judge;
 mod route;
@@ -27,6 +28,7 @@ use tidewatch_proof::{Charter, Entry, NodeId, Receipt};
 
 pub use self::action::{Action, Full, Refused, Request, RequestId, Trouble};
 use self::choice::Choice;
+use self::credit::Trial;
 use self::estimate::Estimate;
 use self::judge::Verdict;
 use self::route::{Route, TRIAL_ENTRIES_MAX};
@@ -67,8 +69,8 @@ pub struct Submitter {
     latency: Estimate,
     /// When nodes were last added for an overdue receipt, and how many such steps were taken in a row.
     hedged: (Duration, u32),
-    /// The node that was on trial when the last overdue receipt came, and the first entry that it was not sent.
-    trial: Option<(NodeId, Place)>,
+    /// The trial that the last overdue receipt left undecided.
+    trial: Option<Trial>,
     /// Nodes that have gone silent since any node last gave a sign of life, even a refused connection.
     silences: u32,
     trouble: Option<Trouble>,
@@ -236,15 +238,6 @@ impl Submitter {
         }
     }
 
-    /// Moves to the node of the last trial, if the log has stopped just where the trial did.
-    fn follow_trial(&mut self, now: Duration) -> bool {
-        let oldest = self.unsaved.keys().next();
-        let Some((node, _)) = self.trial.take().filter(|(_, end)| Some(end) == oldest) else { return false };
-        self.choice.desert(now, node);
-        self.routes = vec![Route::new(node)];
-        true
-    }
-
     /// How many nodes to add for an overdue receipt. One is a liar with odds of a third, and three all are
     /// once in 27. But a slow valley needs no more copies, and that is the likelier cause when a node that
     /// has served well is late for the first time, when entries pile up, and when the even steps are over.
@@ -364,47 +357,6 @@ impl Submitter {
                 open.expires = open.expires.min(now + LINGER);
             }
         }
-    }
-
-    /// Decides which node to stay with, now that `node` was first with a receipt.
-    ///
-    /// That alone does not show who got the entry saved: a censor drops it, sees it come into the log by
-    /// way of another node, and hands over a true receipt. What gives it away is the timing.
-    fn credit(&mut self, now: Duration, node: NodeId, place: Place) {
-        let age = |route: &Route| route.first_sent(place).map(|sent| now.saturating_sub(sent));
-        let (soonest, typical) = (self.latency.soonest(), self.latency.typical());
-        let current = self.routes.iter().find(|route| route.node == self.choice.current());
-        // What was in flight when a late entry was saved came with that one, and says nothing more.
-        let sent = current.and_then(|route| route.first_sent(place));
-        if self.hedged.1 == 0 && sent.is_some_and(|sent| sent < self.hedged.0) {
-            return;
-        }
-        let suspect = self.hedged.1 > 0 && current.is_some_and(|route| route.has_taken(place));
-        let is_added = |route: &Route| route.node != self.choice.current() && !route.is_probe();
-        let helpers =
-            self.routes.iter().rev().filter(|route| suspect && is_added(route) && route.has_taken(place));
-        let cure =
-            helpers.clone().find(|route| age(route).is_some_and(|age| soonest <= age && age <= typical * 3));
-        let trial = cure.or(helpers.clone().next()).map(|route| (route.node, route.end()));
-        let trial = trial.filter(|&(_, end)| current.is_some_and(|route| route.has_taken(end)));
-        if let Some(age) = cure.or(self.routes.iter().find(|route| route.node == node)).and_then(age) {
-            self.latency.learn(age);
-        }
-        // Under a backlog receipts are often late, and a liar on trial may be first with one. What the log
-        // does after the trial tells more. Nor may a node that was left win the sensor back on an old request.
-        let was_left =
-            self.has_backlog() && current.is_some() && self.routes.iter().all(|route| route.node != node);
-        let (next, cure) =
-            (if was_left { self.choice.current() } else { node }, cure.map(|route| route.node));
-        self.trial = trial;
-        match trial {
-            Some(_) => self.choice.served(now, self.choice.current(), None),
-            None => self.choice.served(now, next, cure),
-        }
-        self.keep_only_current();
-        // What was sent during the trouble is old through no fault of the node that now has it.
-        self.hedged = (if self.hedged.1 > 0 { now } else { self.hedged.0 }, 0);
-        self.trouble = None;
     }
 
     fn keep_only_current(&mut self) {

@@ -131,6 +131,11 @@ impl Route {
         self.sent.get(&place).map(|sent| sent.first)
     }
 
+    /// How long ago the entry first went to this node.
+    pub(super) fn age(&self, now: Duration, place: Place) -> Option<Duration> {
+        self.first_sent(place).map(|sent| now.saturating_sub(sent))
+    }
+
     pub(super) fn has_taken(&self, place: Place) -> bool {
         self.sent.get(&place).is_some_and(|sent| sent.taken)
     }

@@ -1,0 +1,91 @@
+//! What a receipt says of the nodes, and so which one the sensor stays with.
+//!
+//! Being first with a receipt does not show who got the entry saved: a censor drops it, sees it come into the
+//! log by way of another node, and hands over a true receipt. Two things give it away:
+//!
+//! - a **cure**: the receipt came one usual wait after another node got the entry;
+//! - a **trial**: another node got the first few entries of a backlog, and the log stops just where they did.
+
+use std::time::Duration;
+
+use tidewatch_proof::NodeId;
+
+use super::route::Route;
+use super::{Place, Submitter};
+
+/// A node that got only part of what the current one has taken.
+pub(super) struct Trial {
+    node: NodeId,
+    /// The first entry that it was not sent.
+    end: Place,
+}
+
+impl Submitter {
+    /// Learns from the oldest entry's receipt, which `first` was the first to bring.
+    pub(super) fn credit(&mut self, now: Duration, first: NodeId, place: Place) {
+        if self.came_with_a_late_entry(place) {
+            return;
+        }
+        let cure = self.cure(now, place);
+        self.trial = self.open_trial(place, cure);
+        if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
+            self.latency.learn(age);
+        }
+        match self.trial {
+            // What the log does next tells more than this receipt.
+            Some(_) => self.choice.served(now, self.choice.current(), None),
+            None => self.choice.served(now, self.winner(first), cure),
+        }
+        self.keep_only_current();
+        // What was sent during the trouble is old through no fault of the node that now has it.
+        self.hedged = (if self.hedged.1 > 0 { now } else { self.hedged.0 }, 0);
+        self.trouble = None;
+    }
+
+    /// Moves to the node of the last trial, if the log has stopped just where the trial did.
+    pub(super) fn follow_trial(&mut self, now: Duration) -> bool {
+        let oldest = self.unsaved.keys().next();
+        let Some(trial) = self.trial.take().filter(|trial| Some(&trial.end) == oldest) else { return false };
+        self.choice.desert(now, trial.node);
+        self.routes = vec![Route::new(trial.node)];
+        true
+    }
+
+    /// What was in flight when a late entry was saved came with that one, and says nothing more.
+    fn came_with_a_late_entry(&self, place: Place) -> bool {
+        let sent = self.current_route().and_then(|route| route.first_sent(place));
+        self.hedged.1 == 0 && sent.is_some_and(|sent| sent < self.hedged.0)
+    }
+
+    /// The nodes that took an entry after the current one had sat on it, the newest first.
+    fn helpers(&self, place: Place) -> impl Iterator<Item = &Route> {
+        let sat_on_it = self.hedged.1 > 0 && self.current_route().is_some_and(|route| route.has_taken(place));
+        let is_added = |route: &Route| route.node != self.choice.current() && !route.is_probe();
+        self.routes.iter().rev().filter(move |route| sat_on_it && is_added(route) && route.has_taken(place))
+    }
+
+    /// The helper that got the entry about one usual wait ago.
+    fn cure(&self, now: Duration, place: Place) -> Option<NodeId> {
+        let usual = self.latency.soonest()..=self.latency.typical() * 3;
+        let fits = |route: &&Route| route.age(now, place).is_some_and(|age| usual.contains(&age));
+        self.helpers(place).find(fits).map(|route| route.node)
+    }
+
+    /// The likeliest helper, if the current node has taken more than that one was sent.
+    fn open_trial(&self, place: Place, cure: Option<NodeId>) -> Option<Trial> {
+        let helper = self.helpers(place).find(|route| cure.is_none_or(|cure| route.node == cure))?;
+        let trial = Trial { node: helper.node, end: helper.end() };
+        self.current_route()?.has_taken(trial.end).then_some(trial)
+    }
+
+    /// The first with a receipt wins the sensor. But under a backlog a node that was left holds many old
+    /// requests, and may not win it back with one of those.
+    fn winner(&self, first: NodeId) -> NodeId {
+        let was_left = self.current_route().is_some() && self.routes.iter().all(|route| route.node != first);
+        if was_left && self.has_backlog() { self.choice.current() } else { first }
+    }
+
+    fn current_route(&self) -> Option<&Route> {
+        self.routes.iter().find(|route| route.node == self.choice.current())
+    }
+}
