@@ -86,7 +86,7 @@ with 2% more offers between nodes. In the scripted lying world the p99 went from
 **Tried and dropped,** with the scripted p99.9: two nodes a step (3.1 s), four even steps of one node (4.1 s), and five or more
 nodes in use at once (2.9 to 3.3 s), which broke the limit on requests in an outage.
 
-## What is left
+## What was left
 
-A censor costs its sensors two overdue timers, and so does each censor that they move to. A liar that delays each receipt by just
-under the timer, which is 1.8 s at most, keeps its sensors.
+A censor cost its sensors two overdue timers, and a liar that delayed each receipt by just under the timer kept them.
+[Asking a second node how slow the log is](slow-log-or-bad-node.md) mended both.

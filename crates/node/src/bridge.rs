@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use rustix::event::{EventfdFlags, eventfd};
 use tidewatch_proof::{Entry, Head, Round};
-use tidewatch_protocol::{Refusal, Status};
+use tidewatch_protocol::{Refusal, Status, Time};
 use tokio::sync::{oneshot, watch};
 
 use crate::driver::Counts;
@@ -36,9 +36,15 @@ impl Stop {
 
 /// Work for the protocol's thread.
 pub(crate) enum Request {
-    /// Hand these to the engine, and give its answer to each.
-    Submit(Vec<Entry>, oneshot::Sender<Vec<Result<(), Refusal>>>),
+    /// Hand these to the engine, and give its answers.
+    Submit(Vec<Entry>, oneshot::Sender<Answers>),
     Snapshot(oneshot::Sender<Arc<Snapshot>>),
+}
+
+/// What the engine says to a submission.
+pub(crate) struct Answers {
+    pub(crate) each: Vec<Result<(), Refusal>>,
+    pub(crate) lag: Time,
 }
 
 /// What only the protocol's thread knows.

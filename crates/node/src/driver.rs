@@ -14,7 +14,7 @@ use tidewatch_protocol::{Engine, Phase, Time, Wire};
 use tidewatch_store::Reader;
 use utoipa::ToSchema;
 
-use crate::bridge::{Bridge, Request, Snapshot};
+use crate::bridge::{Answers, Bridge, Request, Snapshot};
 use crate::diary::Diary;
 use crate::{Clock, Node, Transport};
 
@@ -119,8 +119,8 @@ impl Driver {
             match request {
                 Request::Submit(entries, reply) => {
                     submitted = true;
-                    let _ =
-                        reply.send(entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect());
+                    let each = entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect();
+                    let _ = reply.send(Answers { each, lag: self.engine.lag(now) });
                 }
                 Request::Snapshot(reply) => {
                     let snapshot = snapshot.get_or_insert_with(|| {

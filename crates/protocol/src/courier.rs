@@ -30,7 +30,7 @@ const SENDS_MAX: u32 = 3;
 
 /// How long an author is shunned for silence, and for leaving an entry out.
 const SHUN_SILENT: Time = Time::from_millis(600);
-const SHUN_CENSOR: Time = Time::from_secs(10);
+const SHUN_CENSOR: Time = Time::from_secs(60);
 
 /// Further rounds that an author gets while its vertices are crowded.
 const CROWDED_ROUNDS: Round = 4;

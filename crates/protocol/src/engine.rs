@@ -49,6 +49,10 @@ pub trait Engine: Send {
     /// Where the node stands. Cheap enough to ask after every step.
     fn phase(&self) -> Phase;
 
+    /// How long rounds take to reach the log just now: the age of the oldest that has not, or the fading
+    /// memory of a slow one that has.
+    fn lag(&self, now: Time) -> Time;
+
     /// The heads that the node has decided and not yet seen sealed. All correct nodes agree on them,
     /// and a simulator can hold them to it.
     fn decided(&self) -> Vec<Head> {

@@ -28,6 +28,7 @@ mod fetch;
 mod gather;
 mod headroom;
 mod keys;
+mod lag;
 mod ledger;
 pub mod link;
 mod machine;

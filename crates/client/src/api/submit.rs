@@ -1,5 +1,7 @@
 //! Handing in entries, and what became of each.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Entry, Hash, Receipt, Seal};
 
@@ -40,6 +42,10 @@ pub struct Submitted {
     /// If any refusal may be retried: when. The `Retry-After` header has it in whole seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u32>,
+    /// In a first answer that leaves anything waiting: how long the node's rounds were taking to be sealed when
+    /// the entries came. It is only the node's word. It helps a client to tell a slow log from a bad node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lag_ms: Option<u32>,
 }
 
 /// What became of one entry.
@@ -108,6 +114,17 @@ pub enum Reason {
 }
 
 impl Submitted {
+    /// An answer with no advice.
+    pub fn new(outcomes: Vec<Outcome>, seal: Option<Seal>) -> Self {
+        Self { outcomes, seal, retry_after_ms: None, lag_ms: None }
+    }
+
+    /// Tells the node's lag, if anything is waiting.
+    pub fn with_lag(self, lag: Option<Duration>) -> Self {
+        let ms = |lag: Duration| u32::try_from(lag.as_millis()).unwrap_or(u32::MAX);
+        Self { lag_ms: lag.filter(|_| self.is_waiting()).map(ms), ..self }
+    }
+
     /// The HTTP status of an answer that is not sent as lines, from its worst outcome: 422 for a refusal
     /// that stands, 503 for one to retry, 202 for waiting, and 200 when all are saved.
     pub fn status_code(&self) -> u16 {

@@ -11,8 +11,23 @@ use tidewatch_proof::NodeId;
 const FAILURES_FREE: u32 = 5;
 /// Nodes lately tried, which are not drawn again while there are others.
 const TRIED_MAX: usize = 8;
-/// A late reading that another node cured adds this to the suspicion, and a timely one takes 1 off.
-const SUSPICION_STEP: u32 = 4;
+/// The readings that a node must get saved by itself, and in time, to have a clean record: when it is new to the
+/// sensor, and after a cure.
+const DOUBT_NEW: u32 = 2;
+const DOUBT_CURED: u32 = 32;
+
+/// What a receipt shows of the current node.
+#[derive(Clone, Copy)]
+pub(super) enum Finding {
+    /// It got the entry saved in time.
+    Timely,
+    /// Nothing, as the log was slow or a trial is open.
+    Nothing,
+    /// It was late or beaten, for no known reason.
+    Late,
+    /// It sat on the entry until this node got it saved.
+    CuredBy(NodeId),
+}
 
 pub(super) struct Choice {
     nodes: usize,
@@ -23,10 +38,14 @@ pub(super) struct Choice {
     failures: u32,
     /// When a failed node is to be replaced.
     vacant_until: Option<Duration>,
-    /// That the current node takes entries and drops them.
-    suspicion: u32,
+    /// The timely readings that home still owes. It keeps its record, since the sensor may soon be back there.
+    home_doubt: u32,
+    /// The same for the current node, if that is another.
+    away_doubt: u32,
     /// The node that was relied on and gave the last receipt, unless another had to cure a delay.
     proven: Option<NodeId>,
+    /// The node that was relied on, if the last receipt said nothing of it.
+    excused: Option<NodeId>,
     probe_at: Duration,
     probes: u32,
     /// The home node seemed to censor, so its receipts do not win the sensor back before this.
@@ -44,8 +63,10 @@ impl Choice {
             tried: VecDeque::new(),
             failures: 0,
             vacant_until: None,
-            suspicion: 0,
+            home_doubt: DOUBT_NEW,
+            away_doubt: DOUBT_NEW,
             proven: None,
+            excused: None,
             probe_at: Duration::ZERO,
             probes: 0,
             barred_until: Duration::ZERO,
@@ -106,18 +127,28 @@ impl Choice {
         node
     }
 
-    /// `node` was first with a receipt. `cure` is another node that seems to have got the entry saved
-    /// after the current one sat on it. Once may be a slow round; twice close together is a censor.
-    pub(super) fn served(&mut self, now: Duration, node: NodeId, cure: Option<NodeId>) {
+    /// Takes what a receipt has shown, and who was `first` with it. A node with a clean record is forgiven one cure.
+    pub(super) fn served(&mut self, now: Duration, first: NodeId, finding: Finding) {
         (self.failures, self.vacant_until) = (0, None);
         self.tried.clear();
-        self.proven = (cure.is_none() && node == self.current).then_some(node);
-        let censors = cure.is_some() && self.suspicion > 0;
-        self.suspicion = if cure.is_some() { SUSPICION_STEP } else { self.suspicion.saturating_sub(1) };
-        if let Some(cure) = cure.filter(|_| censors) {
-            self.desert(now, cure);
-        } else if node != self.home || now >= self.barred_until {
-            self.move_to(now, node);
+        self.proven = (first == self.current && !matches!(finding, Finding::CuredBy(_))).then_some(first);
+        self.excused = matches!(finding, Finding::Nothing).then_some(self.current);
+        match finding {
+            Finding::Timely => *self.doubt() = self.doubt().saturating_sub(1),
+            Finding::Nothing => {}
+            Finding::Late => self.follow(now, first),
+            Finding::CuredBy(cure) if *self.doubt() > 0 => self.desert(now, cure),
+            Finding::CuredBy(_) => {
+                *self.doubt() = DOUBT_CURED;
+                self.follow(now, first);
+            }
+        }
+    }
+
+    /// Notes that a node had a receipt too. When the log is slow, who comes first is chance.
+    pub(super) fn came_second(&mut self, node: NodeId) {
+        if self.excused == Some(node) {
+            self.proven = Some(node);
         }
     }
 
@@ -127,7 +158,7 @@ impl Choice {
             self.barred_until = now + Duration::from_secs(240) * (1 << self.bars.min(4));
             self.bars += 1;
         }
-        self.suspicion = 0;
+        *self.doubt() = DOUBT_CURED;
         self.move_to(now, next);
     }
 
@@ -150,13 +181,22 @@ impl Choice {
         self.current = self.home;
     }
 
+    fn doubt(&mut self) -> &mut u32 {
+        if self.current == self.home { &mut self.home_doubt } else { &mut self.away_doubt }
+    }
+
+    fn follow(&mut self, now: Duration, first: NodeId) {
+        if first != self.home || now >= self.barred_until {
+            self.move_to(now, first);
+        }
+    }
+
     fn move_to(&mut self, now: Duration, next: NodeId) {
         if self.current == self.home && next != self.home {
             (self.probes, self.probe_at) = (0, now);
         }
-        // Home keeps its record, since the sensor may be back there with the next answer.
-        if next != self.current && self.current != self.home && next != self.home {
-            self.suspicion = 0;
+        if next != self.current {
+            self.away_doubt = DOUBT_NEW;
         }
         self.current = next;
     }

@@ -5,11 +5,14 @@
 //!
 //! - a **cure**: the receipt came one usual wait after another node got the entry;
 //! - a **trial**: another node got the first few entries of a backlog, and the log stops just where they did.
+//!
+//! A stall that ends looks like a cure too. So nothing is held against a node if the others say that the log was slow.
 
 use std::time::Duration;
 
 use tidewatch_proof::NodeId;
 
+use super::choice::Finding;
 use super::route::Route;
 use super::{Place, Submitter};
 
@@ -26,16 +29,20 @@ impl Submitter {
         if self.came_with_a_late_entry(place) {
             return;
         }
-        let cure = self.cure(now, place);
-        self.trial = self.open_trial(place, cure);
+        let is_excused = self.is_current_excused();
+        let cure = self.cure(now, place).filter(|_| !is_excused && !self.is_explained(now, place));
+        self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
-            self.latency.learn(age);
+            self.patience.learn(now, age, self.lag());
         }
-        match self.trial {
-            // What the log does next tells more than this receipt.
-            Some(_) => self.choice.served(now, self.choice.current(), None),
-            None => self.choice.served(now, self.winner(first), cure),
-        }
+        let finding = match cure {
+            // What the log does after a trial tells more than this receipt.
+            _ if is_excused || self.trial.is_some() => Finding::Nothing,
+            Some(cure) => Finding::CuredBy(cure),
+            None if self.hedged.1 == 0 && first == self.choice.current() => Finding::Timely,
+            None => Finding::Late,
+        };
+        self.choice.served(now, self.winner(first), finding);
         self.keep_only_current();
         // What was sent during the trouble is old through no fault of the node that now has it.
         self.hedged = (if self.hedged.1 > 0 { now } else { self.hedged.0 }, 0);
@@ -49,6 +56,30 @@ impl Submitter {
         self.choice.desert(now, trial.node);
         self.routes = vec![Route::new(trial.node)];
         true
+    }
+
+    /// Whether a receipt is overdue only because the log is slow: the current node has served well and has taken
+    /// the entry, and others say that one round takes longer than a whole receipt should.
+    pub(super) fn is_current_excused(&self) -> bool {
+        self.hedged.1 > 0
+            && self.choice.is_trusted()
+            && self.current_route().is_some_and(Route::is_answering)
+            && self.lag().is_some_and(|lag| lag > self.patience.typical())
+    }
+
+    /// How slow the log is, by the middle word of the other nodes in use. Of two it takes the slower, since
+    /// excusing a liar costs one late reading, and blaming a correct node may cost the way home.
+    fn lag(&self) -> Option<Duration> {
+        let others = self.routes.iter().filter(|route| route.node != self.choice.current());
+        let mut words = Vec::from_iter(others.filter_map(|route| route.lag));
+        words.sort_unstable();
+        words.get(words.len() / 2).copied()
+    }
+
+    /// Whether a correct node might have taken as long as the current one has, by the others' word.
+    fn is_explained(&self, now: Duration, place: Place) -> bool {
+        let waited = self.current_route().and_then(|route| route.age(now, place));
+        waited.zip(self.lag()).is_some_and(|(waited, lag)| waited <= self.patience.explained_by(lag))
     }
 
     /// What was in flight when a late entry was saved came with that one, and says nothing more.
@@ -66,7 +97,7 @@ impl Submitter {
 
     /// The helper that got the entry about one usual wait ago.
     fn cure(&self, now: Duration, place: Place) -> Option<NodeId> {
-        let usual = self.latency.soonest()..=self.latency.typical() * 3;
+        let usual = self.patience.soonest()..=self.patience.typical() * 3;
         let fits = |route: &&Route| route.age(now, place).is_some_and(|age| usual.contains(&age));
         self.helpers(place).find(fits).map(|route| route.node)
     }

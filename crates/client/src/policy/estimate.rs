@@ -4,7 +4,6 @@ use std::time::Duration;
 
 /// A running mean and deviation, as TCP keeps for its round trip (RFC 6298).
 pub(super) struct Estimate {
-    soonest: Duration,
     mean: Duration,
     deviation: Duration,
     floor: Duration,
@@ -15,15 +14,14 @@ impl Estimate {
     /// From a request to its first answer.
     pub(super) fn round_trip() -> Self {
         let ms = Duration::from_millis;
-        Self { soonest: Duration::ZERO, mean: ms(40), deviation: ms(10), floor: ms(70), cap: ms(1_000) }
+        Self { mean: ms(40), deviation: ms(10), floor: ms(70), cap: ms(1_000) }
     }
 
-    /// From a request to its receipt. The cap keeps a liar that slows down by degrees from teaching the
-    /// sensor to wait out the 3 s promise.
+    /// From a request to its receipt. The cap leaves time for another node within the 3 s promise.
     pub(super) fn latency(pace: Duration) -> Self {
         let ms = Duration::from_millis;
         let mean = ms(250) + pace * 3 / 2;
-        Self { soonest: pace, mean, deviation: mean / 8, floor: ms(400), cap: ms(1_800) }
+        Self { mean, deviation: mean / 8, floor: ms(400), cap: ms(1_800) }
     }
 
     pub(super) fn learn(&mut self, sample: Duration) {
@@ -35,12 +33,6 @@ impl Estimate {
 
     pub(super) fn typical(&self) -> Duration {
         self.mean
-    }
-
-    /// An answer that comes sooner than this after a request is not due to it. It does not grow with
-    /// the mean, or a node that makes every answer late would hide behind its own lateness.
-    pub(super) fn soonest(&self) -> Duration {
-        self.soonest.min(self.mean / 2)
     }
 
     /// How long to wait before taking the answer as lost.

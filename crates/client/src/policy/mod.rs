@@ -10,14 +10,16 @@
 //! A node that fails is dropped. In the other two cases it may only be slow, so it keeps its place
 //! beside the new one until a receipt shows which of them works.
 //!
-//! Of a backlog the new node gets only the first few entries, as a **trial**. If the log takes just
-//! those and then stops, the old node is sitting on the rest, and the sensor moves.
+//! The new node also says how slow the log is. If that explains the wait, the old node is **excused**, and
+//! further nodes get only the oldest entry, so that a slow log does not multiply its own work. If not,
+//! the receipt will show whether the sensor should move: see `credit`.
 
 mod action;
 mod choice;
 mod credit;
 mod estimate;
 mod judge;
+mod patience;
 mod route;
 mod window;
 
@@ -31,6 +33,7 @@ use self::choice::Choice;
 use self::credit::Trial;
 use self::estimate::Estimate;
 use self::judge::Verdict;
+use self::patience::Patience;
 use self::route::{Route, TRIAL_ENTRIES_MAX};
 use self::window::Window;
 use crate::Verifier;
@@ -65,8 +68,7 @@ pub struct Submitter {
     choice: Choice,
     window: Window,
     round_trip: Estimate,
-    /// From handing an entry to a node until its receipt.
-    latency: Estimate,
+    patience: Patience,
     /// When nodes were last added for an overdue receipt, and how many such steps were taken in a row.
     hedged: (Duration, u32),
     /// The trial that the last overdue receipt left undecided.
@@ -102,7 +104,7 @@ impl Submitter {
             choice: Choice::new(charter.nodes, home, seed),
             window: Window::new(),
             round_trip: Estimate::round_trip(),
-            latency: Estimate::latency(Duration::from_millis(charter.pace_ms.into())),
+            patience: Patience::new(Duration::from_millis(charter.pace_ms.into())),
             hedged: (Duration::ZERO, 0),
             trial: None,
             silences: 0,
@@ -156,10 +158,14 @@ impl Submitter {
         self.silences = 0;
         if let Some(route) = self.route(node) {
             route.heard(now);
+            route.lag = answer.lag_ms.map(|ms| Duration::from_millis(ms.into())).or(route.lag);
         }
         for ((place, entry), outcome) in entries.into_iter().zip(answer.outcomes) {
-            // A receipt for what is settled can only tell us that the home node is well again.
+            // A receipt for what is settled is worth checking only if it would bring the sensor home.
             if !self.unsaved.contains_key(&place) && !self.choice.would_return_to(now, node) {
+                if matches!(outcome, Outcome::Saved(_)) {
+                    self.choice.came_second(node);
+                }
                 continue;
             }
             match judge::outcome(&entry, outcome, answer.seal.as_ref(), verifier) {
@@ -229,7 +235,7 @@ impl Submitter {
         if is_overdue && !self.follow_trial(now) {
             self.window.shrink();
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
-            self.hedged = (now + self.choice.jitter(self.latency.limit()) / 8, self.hedged.1 + 1);
+            self.hedged = (now + self.choice.jitter(self.patience.limit()) / 8, self.hedged.1 + 1);
             (0..self.step_width()).for_each(|_| self.add_node());
         }
         let calm = self.trouble.is_none() && self.routes.len() == 1;
@@ -245,6 +251,7 @@ impl Submitter {
         let steps = self.hedged.1;
         let slow_valley = (steps == 1 && self.choice.is_trusted())
             || self.unsaved.len() > TRIAL_ENTRIES_MAX
+            || self.is_current_excused()
             || steps > EVEN_STEPS;
         if slow_valley { 1 } else { ROUTES_MAX - 1 }
     }
@@ -265,19 +272,20 @@ impl Submitter {
         let relied_on = self.routes.iter().filter(|route| !route.is_probe());
         let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
         let (since, steps) = self.hedged;
-        Some(sent.max(since) + self.latency.limit() * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
+        Some(sent.max(since) + self.patience.limit() * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
     }
 
     fn send(&mut self, now: Duration) {
         let patience =
             if self.silences > SILENCES_EAGER { route::REPEAT_MAX } else { self.round_trip.limit() };
-        let has_backlog = self.has_backlog();
+        let (has_backlog, is_excused) = (self.has_backlog(), self.is_current_excused());
         for route in &mut self.routes {
             // A backlog goes in large runs, not in a trickle as each receipt makes room.
             let room = self.window.room(route.taken_count()).max(route.in_flight());
             // A receipt is also overdue when all hand in a backlog, and copies of it would only make that worse.
-            let on_trial = route.node != self.choice.current() && has_backlog;
-            let room = if on_trial { TRIAL_ENTRIES_MAX.max(route.in_flight()) } else { room };
+            let on_trial = route.node != self.choice.current() && (has_backlog || is_excused);
+            let trial_entries = if has_backlog { TRIAL_ENTRIES_MAX } else { 1 };
+            let room = if on_trial { trial_entries.max(route.in_flight()) } else { room };
             let is_busy = self.unsaved.len() > room || self.open.len() >= OPEN_MAX / 2;
             let trickle = !on_trial
                 && is_busy
@@ -316,13 +324,15 @@ impl Submitter {
     /// The node has taken the entry. On the way from any node but home a receipt may be lost without a
     /// sign, so the sensor asks again about when it expects one.
     fn await_receipt(&mut self, now: Duration, node: NodeId, sent: Duration, place: Place) {
-        let eager = node != self.choice.home() && self.hedged.1 <= EVEN_STEPS;
-        let (typical, round_trip) = (self.latency.typical(), self.round_trip.limit());
+        let is_spare = node != self.choice.current() && self.is_current_excused();
+        let eager = node != self.choice.home() && self.hedged.1 <= EVEN_STEPS && !is_spare;
+        let (typical, round_trip) = (self.patience.typical(), self.round_trip.limit());
         let Some(route) = self.route(node) else { return };
         let Some(first_sent) = route.first_sent(place) else { return };
         let age = now.saturating_sub(first_sent);
         let again = if eager && age < typical * 4 {
-            (first_sent + typical).max(now + round_trip.max(age / 8))
+            let lag = route.lag.filter(|&lag| lag > typical).map_or(Duration::ZERO, |lag| lag.min(age));
+            (first_sent + typical).max(now + round_trip.max(age / 8).max(lag / 2))
         } else {
             sent + WAIT
         };

@@ -24,6 +24,8 @@ pub(super) struct Route {
     sent: BTreeMap<Place, Sent>,
     misses: u32,
     silence_told: bool,
+    /// How slow the log is, by the node's last word.
+    pub(super) lag: Option<Duration>,
 }
 
 struct Sent {
@@ -35,7 +37,7 @@ struct Sent {
 
 impl Route {
     pub(super) fn new(node: NodeId) -> Self {
-        Self { node, probe: false, sent: BTreeMap::new(), misses: 0, silence_told: false }
+        Self { node, probe: false, sent: BTreeMap::new(), misses: 0, silence_told: false, lag: None }
     }
 
     pub(super) fn probe(node: NodeId) -> Self {
@@ -75,6 +77,11 @@ impl Route {
             places.truncate(TRIAL_ENTRIES_MAX);
         }
         places
+    }
+
+    /// Whether the node has taken the oldest entry that it was sent, and is not silent.
+    pub(super) fn is_answering(&self) -> bool {
+        self.misses < MISSES_SILENT && self.sent.values().next().is_some_and(|sent| sent.taken)
     }
 
     /// True once for each spell of silence.

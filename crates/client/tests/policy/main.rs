@@ -201,6 +201,47 @@ fn one_slow_round_does_not_drive_a_sensor_from_home() {
 }
 
 #[test]
+fn stalls_bring_few_copies_and_cost_no_sensor_its_home() {
+    for (seed, stall_ms) in (0..40).map(|seed| (seed, 1_200 + 100 * seed)) {
+        let mut world = settled_in(seed);
+        world.sent.clear();
+        for _ in 0..5 {
+            world.quorum = false;
+            world.report(1, stall_ms);
+            world.quorum = true;
+            world.pass(1_500);
+            assert_eq!(world.submitter.node(), HOME, "{seed}");
+        }
+        assert!(world.sent.len() <= 5 * 4, "{seed}: {} requests", world.sent.len());
+    }
+}
+
+#[test]
+fn a_node_that_slows_down_by_degrees_is_left() {
+    for seed in 0..20 {
+        let mut world = settled_in(seed);
+        for hold_ms in (0..1_000).step_by(20) {
+            world.acts[HOME.index()] = Act::Holds(hold_ms);
+            world.report(1, 2_000);
+        }
+        world.report(10, 2_000);
+        let waits = world.waits();
+        assert!(waits.iter().rev().take(5).all(|wait| *wait < ms(770)), "{seed}: {waits:?}");
+    }
+}
+
+#[test]
+fn a_censor_that_has_never_served_delays_one_reading() {
+    for seed in 0..20 {
+        let mut world = World::new(seed);
+        world.acts[HOME.index()] = Act::Censors;
+        world.report(20, 2_000);
+        let waits = world.waits();
+        assert!(waits[1..].iter().all(|wait| *wait < ms(770)), "{seed}: {waits:?}");
+    }
+}
+
+#[test]
 fn only_a_proof_or_our_own_check_makes_a_refusal_final() {
     let mut world = World::new(1);
     world.log.push(reading(1, 999, [0; 64]));

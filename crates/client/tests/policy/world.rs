@@ -34,6 +34,8 @@ pub(crate) enum Act {
     Swallows,
     /// Drops entries, but hands over true receipts of those that others get saved.
     Censors,
+    /// Passes entries on after so many milliseconds.
+    Holds(u64),
     /// Shows the entry under a seal of its own making.
     ForgesSeals,
     /// Shows a true receipt of the log's first entry, whatever was asked.
@@ -55,6 +57,8 @@ pub(crate) struct World {
     pub(crate) settled: BTreeMap<u64, (Duration, Result<Receipt, Refused>)>,
     pub(crate) random: SmallRng,
     signed: Vec<Duration>,
+    /// When there last was a quorum.
+    quorum_at: Duration,
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
     ripe: BTreeSet<Entry>,
@@ -125,6 +129,7 @@ impl World {
             settled: BTreeMap::new(),
             random: SmallRng::seed_from_u64(!seed),
             signed: Vec::new(),
+            quorum_at: Duration::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
             ripe: BTreeSet::new(),
@@ -163,8 +168,12 @@ impl World {
                     self.happen(event);
                 }
                 None if deadline <= end => self.now = deadline,
-                None => return self.now = end,
+                None => break,
             }
+        }
+        self.now = end;
+        if self.quorum {
+            self.quorum_at = end;
         }
     }
 
@@ -227,6 +236,7 @@ impl World {
             outcomes: vec![outcome; request.entries.len()],
             seal,
             retry_after_ms: Some(u32::MAX),
+            lag_ms: None,
         };
         let answer = match self.acts[request.to.index()] {
             Act::Paused => return,
@@ -240,9 +250,10 @@ impl World {
             Act::SwapsReceipts => {
                 Some(all(Outcome::Saved(inclusion(&self.log, 0)), Some(seal_of(&self.log))))
             }
-            act @ (Act::Well | Act::Censors) => {
-                let span = ms(self.random.random_range(self.seal_ms.clone()));
-                for entry in request.entries.iter().filter(|_| act == Act::Well) {
+            act @ (Act::Well | Act::Censors | Act::Holds(_)) => {
+                let held = if let Act::Holds(held) = act { held } else { 0 };
+                let span = ms(held + self.random.random_range(self.seal_ms.clone()));
+                for entry in request.entries.iter().filter(|_| act != Act::Censors) {
                     self.after(span, Event::Ripens(entry.clone()));
                 }
                 self.after(request.wait, Event::Expires(request.id));
@@ -259,12 +270,18 @@ impl World {
                 None => Outcome::Waiting,
             };
         let outcomes = request.entries.iter().map(outcome).collect();
-        let answer = Submitted { outcomes, seal: Some(seal_of(&self.log)), retry_after_ms: None };
+        let answer = Submitted::new(outcomes, Some(seal_of(&self.log))).with_lag(Some(self.lag()));
         let waiting = answer.is_waiting();
         self.travel(request.to, Event::Answer(request.id, Some(answer)));
         if waiting {
             self.held.push(request);
         }
+    }
+
+    /// A round takes most of a receipt's time. Without a quorum, it takes for ever.
+    fn lag(&self) -> Duration {
+        let round = ms((self.seal_ms.start + self.seal_ms.end) / 3);
+        if self.quorum { round } else { round + (self.now - self.quorum_at) }
     }
 
     fn append(&mut self) {

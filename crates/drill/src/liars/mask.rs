@@ -13,6 +13,8 @@ use super::{Draft, Kit, Trick};
 /// The liar's own slots that are remembered.
 const SLOTS_MAX: usize = 256;
 
+const STALL_CLAIMED: Time = Time::from_secs(60);
+
 pub(super) struct Mask {
     engine: Box<dyn Engine>,
     trick: Box<dyn Trick>,
@@ -107,6 +109,14 @@ impl Engine for Mask {
 
     fn phase(&self) -> Phase {
         self.engine.phase()
+    }
+
+    /// Half the liars call the log stalled, to excuse their fellows. The rest call it quick, to blame correct nodes.
+    fn lag(&self, now: Time) -> Time {
+        match self.kit.cue.has_begun() {
+            true => STALL_CLAIMED * u32::from(self.kit.me.0 % 2),
+            false => self.engine.lag(now),
+        }
     }
 
     fn status(&self, now: Time) -> Status {

@@ -179,6 +179,10 @@ impl Engine for Twin {
         self.copies[0].phase()
     }
 
+    fn lag(&self, now: Time) -> Time {
+        self.copies[0].lag(now)
+    }
+
     fn status(&self, now: Time) -> Status {
         self.copies[0].status(now)
     }

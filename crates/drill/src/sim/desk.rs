@@ -28,6 +28,8 @@ struct Waiter {
     /// How many of the entries' numbers were in the log at the last answer.
     logged: usize,
     expires: Duration,
+    /// For the first line.
+    lag: Option<Duration>,
 }
 
 impl Desk {
@@ -42,7 +44,7 @@ impl Desk {
     ) {
         if engine.phase() != Phase::Serving {
             let outcomes = vec![Outcome::refused(Reason::NotReady); call.request.entries.len()];
-            return call.reply(now, Some(Submitted { outcomes, seal: None, retry_after_ms: None }), post);
+            return call.reply(now, Some(Submitted::new(outcomes, None)), post);
         }
         let submit = |entry: &Entry| match engine.submit(now, entry.clone()) {
             Ok(()) | Err(Refusal::AlreadyLogged) => None,
@@ -54,8 +56,8 @@ impl Desk {
         };
         let standing =
             call.request.entries.iter().map(submit).map(|refusal| refusal.map(Outcome::refused)).collect();
-        let mut waiter =
-            Waiter { logged: call.logged(log), expires: now + call.request.wait, call, standing };
+        let (logged, expires) = (call.logged(log), now + call.request.wait);
+        let mut waiter = Waiter { call, standing, logged, expires, lag: Some(engine.lag(now)) };
         if waiter.answer(now, log, post) {
             self.0.push(waiter);
         }
@@ -99,7 +101,7 @@ impl Waiter {
             outcome
         };
         let outcomes = self.call.request.entries.iter().zip(&mut self.standing).map(outcome).collect();
-        let line = Submitted { outcomes, seal: log.seal().filter(|_| self.logged > 0), retry_after_ms: None };
+        let line = Submitted::new(outcomes, log.seal().filter(|_| self.logged > 0)).with_lag(self.lag.take());
         let is_waiting = line.is_waiting();
         self.call.reply(now, Some(line), post);
         is_waiting

@@ -102,6 +102,8 @@ struct Run {
     entries: Vec<(Entry, Standing)>,
     arrived: Instant,
     deadline: Instant,
+    /// The engine's when it took the entries, until an answer has told it.
+    lag: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -129,10 +131,12 @@ impl Run {
             entries.into_iter().map(|entry| (entry.clone(), standing(&entry))).collect();
 
         let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
+        let mut lag = None;
         if !new.is_empty() {
             let handed = new.iter().map(|(entry, _)| entry.clone()).collect();
             let answers = api.bridge.ask(|reply| Request::Submit(handed, reply)).await;
-            let answers = answers.unwrap_or_else(|| vec![Err(Refusal::Overloaded); new.len()]);
+            lag = answers.as_ref().map(|answers| answers.lag);
+            let answers = answers.map_or_else(|| vec![Err(Refusal::Overloaded); new.len()], |all| all.each);
             for ((_, standing), answer) in new.into_iter().zip(answers) {
                 *standing = answer.err().and_then(reason).map_or(Standing::Waiting, Standing::Refused);
             }
@@ -144,7 +148,7 @@ impl Run {
                 None
             });
         }
-        Self { api, entries, arrived, deadline: arrived + wait }
+        Self { api, entries, arrived, deadline: arrived + wait, lag }
     }
 
     /// Waits until the log holds the number of one more entry. False if none is left, or time is up.
@@ -186,7 +190,7 @@ impl Run {
                 *standing = Standing::Told;
             }
         }
-        answer
+        answer.with_lag(self.lag.take())
     }
 
     /// `None` if too many wait for the disk already.
@@ -256,6 +260,7 @@ fn submitted(outcomes: Vec<Outcome>, seal: Option<Seal>) -> Submitted {
     Submitted {
         seal: seal.filter(|_| outcomes.iter().any(has_path)),
         retry_after_ms: may_retry.then_some(RETRY_AFTER_S * 1000),
+        lag_ms: None,
         outcomes,
     }
 }

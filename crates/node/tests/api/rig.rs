@@ -235,6 +235,10 @@ impl Engine for Scripted {
         self.script.lock().unwrap().status.phase
     }
 
+    fn lag(&self, _: Time) -> Time {
+        Time::from_millis(250)
+    }
+
     fn status(&self, _: Time) -> Status {
         self.script.lock().unwrap().status.clone()
     }

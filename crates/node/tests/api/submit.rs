@@ -40,7 +40,7 @@ fn without_a_seal_an_entry_is_only_ever_waiting() {
     let rig = Rig::serving();
     rig.script().sealing = false;
     let entry = [rig.reading(0, 1, 5)];
-    let waiting = Submitted { outcomes: vec![Outcome::Waiting], seal: None, retry_after_ms: None };
+    let waiting = Submitted { lag_ms: Some(250), ..Submitted::new(vec![Outcome::Waiting], None) };
     assert_eq!(rig.submit(&entry, 0), (202, waiting.clone()));
     assert_eq!(rig.submit(&entry, 100), (202, waiting.clone()));
 
@@ -124,7 +124,10 @@ fn a_refusal_that_may_pass_says_when_to_retry() {
     let response = rig.post("", "*/*", &submission(&[rig.reading(0, 1, 0)]));
     assert_eq!(response.headers()["retry-after"], "1");
     let outcomes = vec![Outcome::refused(Reason::Overloaded)];
-    assert_eq!(decode(response), (503, Submitted { outcomes, seal: None, retry_after_ms: Some(1000) }));
+    assert_eq!(
+        decode(response),
+        (503, Submitted { retry_after_ms: Some(1000), ..Submitted::new(outcomes, None) })
+    );
 }
 
 #[test]

@@ -18,6 +18,7 @@ use crate::courier::Courier;
 use crate::dag::Dag;
 use crate::fetch::Fetch;
 use crate::gather::Gather;
+use crate::lag::Lag;
 use crate::ledger::Ledger;
 use crate::message::Message;
 use crate::order::OVERLAP;
@@ -48,6 +49,7 @@ pub struct Machine {
     batch: Batch,
 
     pace: Pace,
+    lag: Lag,
     voter: Voter,
     gather: Gather,
     blame: Blame,
@@ -117,6 +119,7 @@ impl Machine {
             blame: Blame::default(),
             prober: Prober::default(),
             sealed_at: now,
+            lag: Lag::default(),
             seal_voted: 0,
             cx,
             storage,
@@ -183,6 +186,10 @@ impl Engine for Machine {
 
     fn phase(&self) -> Phase {
         self.rejoin.phase()
+    }
+
+    fn lag(&self, now: Time) -> Time {
+        self.lag.at(now)
     }
 
     fn decided(&self) -> Vec<Head> {

@@ -111,6 +111,7 @@ impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
     fn enter(&mut self) {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
+            self.lag.entered(round, self.cx.now);
             self.cx.authors = self
                 .dag
                 .slots(round)
@@ -122,6 +123,7 @@ impl Machine {
             self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(OVERLAP));
             spread::greet(&mut self.cx, round + 1);
         }
+        self.lag.logged(self.ledger.applied(), self.cx.now);
         let Some(fence) = self.rejoin.fence() else { return };
         for round in fence.max(self.dag.sealed()) + 1..=self.pace.entered() {
             self.voter.open(round, &self.dag, self.cx.now);

@@ -110,7 +110,7 @@ async fn submit(State(liar): Shared, body: Bytes) -> String {
     seal.head = Head { size: 1, root: entry.leaf(), ..seal.head };
     let outcomes =
         vec![Outcome::Saved(Receipt { entry, index: 0, path: Vec::new(), seal: seal.clone() }.into())];
-    format!("{}\n", serde_json::json!(Submitted { outcomes, seal: Some(seal), retry_after_ms: None }))
+    format!("{}\n", serde_json::json!(Submitted::new(outcomes, Some(seal))))
 }
 
 async fn receipt(State(liar): Shared) -> Result<Json<Receipt>, StatusCode> {

@@ -1,0 +1,55 @@
+//! How slow the log is just now. Clients are told, so that they can tell a slow log from a bad node.
+
+use std::collections::VecDeque;
+
+use tidewatch_proof::Round;
+
+use crate::Time;
+
+/// The unsealed rounds that are timed. In so long a stall, the oldest say all.
+const ROUNDS_MAX: usize = 64;
+
+/// A slow round is remembered for as long as it took, since its readings are still on their way, up to this.
+const MEMORY_MAX: Time = Time::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Lag {
+    /// When each unsealed round was entered.
+    entered: VecDeque<(Round, Time)>,
+    forgotten_at: Time,
+}
+
+impl Lag {
+    pub(crate) fn entered(&mut self, round: Round, now: Time) {
+        if self.entered.len() < ROUNDS_MAX {
+            self.entered.push_back((round, now));
+        }
+    }
+
+    /// Notes that the log has reached a round.
+    pub(crate) fn logged(&mut self, round: Round, now: Time) {
+        while let Some((_, since)) = self.entered.pop_front_if(|(entered, _)| *entered <= round) {
+            self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(MEMORY_MAX));
+        }
+    }
+
+    /// The age of the oldest unsealed round, or what is left of a recent one's if that is more.
+    pub(crate) fn at(&self, now: Time) -> Time {
+        let oldest = self.entered.front().map_or(Time::ZERO, |&(_, since)| now.saturating_sub(since));
+        oldest.max(self.forgotten_at.saturating_sub(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_shows_while_it_lasts_and_fades_after() {
+        let (ms, mut lag) = (Time::from_millis, Lag::default());
+        (1..=3).for_each(|round| lag.entered(round, ms(100 * round)));
+        assert_eq!(lag.at(ms(1_100)), ms(1_000));
+        lag.logged(3, ms(1_100));
+        assert_eq!([1_100, 1_700, 2_500].map(|now| lag.at(ms(now))), [1_000, 400, 0].map(ms));
+    }
+}
