@@ -66,6 +66,10 @@ logs for half a minute, but no seal came of it; our reading of the trace is that
 slots for 2 s mended that seed and broke another, 19 forks in 20 runs either way, so it was luck and we dropped it. Now twins in step
 also sign whatever head a correct node votes for. That forked 30 of 30 runs, and the test is as it was.
 
+A change to the client broke it again: one side sealed a few milliseconds early, and its seal overtook the other's votes. Seconding only
+the oldest round made that worse. The cause was a liar's idea of distance, which differed from the network's by 3 ms at four nodes.
+With one formula for both, 60 of 60 runs forked within their first second.
+
 ## What the checks cost
 
 The model check first looked like 195 million runs of the rule. Choosing a vertex's edges only when the rule reads them

@@ -3,6 +3,7 @@
 use tidewatch_proof::{Charter, NodeId};
 use tidewatch_protocol::Time;
 
+use crate::network;
 use crate::scenario::{Act, Scenario};
 
 /// The rate of a flood on a link with no cap.
@@ -62,7 +63,7 @@ impl Band {
 
     /// How long to hold a datagram so that it arrives with those for the valley's far end.
     pub(super) fn head_start(&self, from: NodeId, to: NodeId) -> Time {
-        self.delay_range.mul_f64(1.0 - f64::from(from.0.abs_diff(to.0)) / (self.acts.len() - 1) as f64)
+        self.delay_range.mul_f64(1.0 - network::distance(from, to, self.acts.len()))
     }
 
     pub(super) fn link_bytes_per_s(&self) -> f64 {

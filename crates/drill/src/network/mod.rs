@@ -83,8 +83,9 @@ impl Network {
 
     fn delay(&self, weather: &Weather, from: NodeId, to: NodeId, rng: &mut impl Rng) -> Duration {
         let [near, far] = weather.delay_ms;
-        let distance = f64::from(from.0.abs_diff(to.0).saturating_sub(1)) / (self.changes.len() - 2) as f64;
-        let ms = near + (far - near) * distance + weather.jitter_ms * rng.random::<f64>();
+        let ms = near
+            + (far - near) * distance(from, to, self.changes.len())
+            + weather.jitter_ms * rng.random::<f64>();
         Duration::from_nanos((ms * 1e6) as u64)
     }
 
@@ -94,6 +95,11 @@ impl Network {
         let [a, b, c, d, ..] = *blake3::hash(words.map(u64::to_le_bytes).as_flattened()).as_bytes();
         f64::from(u32::from_le_bytes([a, b, c, d])) / 2f64.powi(32)
     }
+}
+
+/// How far apart two of so many nodes are: 0 for neighbours, and 1 for the valley's two ends.
+pub(crate) fn distance(a: NodeId, b: NodeId, nodes: usize) -> f64 {
+    f64::from(a.0.abs_diff(b.0).saturating_sub(1)) / (nodes - 2) as f64
 }
 
 /// One node's way into the network.
