@@ -11,7 +11,9 @@ use tidewatch_proof::{Entry, NodeId, NodeSignature, Signers, VoteSignature};
 use tidewatch_protocol::Keys;
 
 /// To send a datagram, or to receive one.
-pub(super) const DATAGRAM_NS: u64 = 5_000;
+const DATAGRAM_NS: u64 = 5_000;
+/// What that costs a virtual machine besides, outside the node.
+const TUNNEL_NS: u64 = 25_000;
 /// To wake up and look around.
 pub(super) const STEP_NS: u64 = 10_000;
 const SIGN_VOTE_NS: u64 = 120_000;
@@ -28,15 +30,26 @@ pub(super) struct Meter {
     keys: Arc<dyn Keys>,
     factor: f64,
     spent_ns: AtomicU64,
+    datagrams: AtomicU64,
 }
 
 impl Meter {
     pub(super) fn new(keys: Arc<dyn Keys>, factor: f64) -> Self {
-        Self { keys, factor, spent_ns: AtomicU64::new(0) }
+        Self { keys, factor, spent_ns: AtomicU64::new(0), datagrams: AtomicU64::new(0) }
     }
 
     pub(super) fn charge(&self, nanoseconds: u64) {
         self.spent_ns.fetch_add(nanoseconds, Relaxed);
+    }
+
+    pub(super) fn charge_datagram(&self) {
+        self.charge(DATAGRAM_NS);
+        self.datagrams.fetch_add(1, Relaxed);
+    }
+
+    /// The time that its datagrams have cost the machine.
+    pub(super) fn tunnelled(&self) -> Duration {
+        Duration::from_nanos(self.datagrams.load(Relaxed) * TUNNEL_NS)
     }
 
     /// All the processor time used so far.

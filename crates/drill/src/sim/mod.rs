@@ -9,6 +9,7 @@
 //! A step takes time: the node is busy for its syncs, and for what its signatures and datagrams
 //! would cost on a real core. What it sends leaves when it would have, and input piles up meanwhile.
 
+mod cores;
 mod desk;
 mod heads;
 mod host;
@@ -29,6 +30,7 @@ use std::time::Duration;
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::Status;
 
+pub use self::cores::Sharing;
 pub use self::traffic::Traffic;
 use self::world::World;
 use crate::check::Progress;
@@ -46,6 +48,8 @@ pub struct Options {
     pub sync: Duration,
     /// How many times as long work takes as on the core that was measured. At 0 it takes no time.
     pub cpu_factor: f64,
+    /// The machines that the nodes share, if each has no core of its own.
+    pub sharing: Option<Sharing>,
     /// The size of the journal's segments, if not a real node's.
     pub segment_bytes: Option<u64>,
     /// The time from the nodes' first start to the load's.
@@ -62,6 +66,7 @@ impl Default for Options {
             threads: 1,
             sync: Duration::from_millis(1),
             cpu_factor: 1.0,
+            sharing: None,
             segment_bytes: None,
             warm_up: Duration::from_secs(6),
             freeze: None,

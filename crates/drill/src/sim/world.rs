@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use tidewatch_proof::NodeId;
 use tidewatch_store::MemoryDisk;
 
+use super::cores::Cores;
 use super::heads::Heads;
 use super::host::Host;
 use super::post::{self, Evidence, Mailboxes, Post};
@@ -45,6 +46,7 @@ pub(super) struct World {
     plan: Plan,
     network: Network,
     pool: Option<rayon::ThreadPool>,
+    cores: Option<Cores>,
     lookahead: Duration,
     /// No site has anything to do before this time.
     idle_until: Duration,
@@ -113,6 +115,7 @@ impl World {
             plan,
             network: Network::clone(&network),
             pool: pool.transpose()?,
+            cores: options.sharing.map(|sharing| Cores::new(scenario, sharing)),
             lookahead: post::lookahead(scenario),
             idle_until: Duration::ZERO,
             next_second: options.warm_up,
@@ -127,14 +130,16 @@ impl World {
 
     /// Runs one window, and does what falls due at its end. Returns false when the run is over.
     pub(super) fn advance(&mut self) -> bool {
-        let end = (self.idle_until.max(self.now).saturating_add(self.lookahead))
-            .min(self.next_second)
-            .min(self.next_fault());
+        let start = self.idle_until.max(self.now);
+        let end = start.saturating_add(self.lookahead).min(self.next_second).min(self.next_fault());
         let run = |site: &mut Site| site.run_until(end);
         let idle_until = match &self.pool {
             Some(pool) => pool.install(|| self.sites.par_iter_mut().map(run).min()),
             None => self.sites.iter_mut().map(run).min(),
         };
+        if let Some(cores) = &mut self.cores {
+            cores.settle(&mut self.sites, start.min(end));
+        }
         (self.now, self.idle_until) = (end, idle_until.unwrap_or(end));
         self.hear_evidence();
         let goes_on = self.now < self.next_second || self.end_second();

@@ -9,7 +9,7 @@ use tidewatch_drill::check::Progress;
 use tidewatch_drill::report::Report;
 use tidewatch_drill::scenario::{Overrides, Scenario};
 use tidewatch_drill::sim::swarm::{self, Sizes, Tally, Trial};
-use tidewatch_drill::sim::{self, Options, Outcome, Scene};
+use tidewatch_drill::sim::{self, Options, Outcome, Scene, Sharing};
 use tidewatch_protocol::Status;
 
 use super::verdict::{self, Verdict};
@@ -40,10 +40,16 @@ pub(crate) struct Args {
     /// How many times as slow as a server's core the nodes are; 0 makes work take no time
     #[arg(long, value_name = "X", default_value = "1", value_parser = non_negative)]
     cpu_factor: f64,
+    /// Put the nodes on this many virtual machines of uneven speed, not each on a core of its own
+    #[arg(long, value_name = "N")]
+    machines: Option<NonZero<usize>>,
+    /// The cores of each of those
+    #[arg(long, value_name = "N", default_value = "8", requires = "machines", value_parser = positive)]
+    cores: f64,
 
     /// Draw valleys and faults from seeds; --report then gets their tally
     #[arg(long, group = "what", help_heading = "Swarm")]
-    #[arg(conflicts_with_all = ["Overrides", "real_signatures", "sync_ms", "cpu_factor"])]
+    #[arg(conflicts_with_all = ["Overrides", "real_signatures", "sync_ms", "cpu_factor", "machines"])]
     swarm: bool,
     /// FROM..TO, without TO; or one seed, to replay it in full
     #[arg(long, requires = "swarm", default_value = "0..1000", value_parser = seeds, help_heading = "Swarm")]
@@ -79,6 +85,7 @@ impl Args {
             threads: self.threads(scenario.nodes / NODES_PER_THREAD_MIN),
             sync: Duration::from_secs_f64(self.sync_ms / 1e3),
             cpu_factor: self.cpu_factor,
+            sharing: self.machines.map(|machines| Sharing { machines, cores: self.cores }),
             ..Options::default()
         };
         self.play(&scenario, &options)
@@ -191,6 +198,12 @@ fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
     };
     ensure!(!seeds.is_empty(), "that range holds no seed");
     Ok(seeds)
+}
+
+fn positive(text: &str) -> anyhow::Result<f64> {
+    let number = non_negative(text)?;
+    ensure!(number >= 0.01, "it must be at least 0.01");
+    Ok(number)
 }
 
 fn non_negative(text: &str) -> anyhow::Result<f64> {

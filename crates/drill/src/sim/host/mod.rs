@@ -121,6 +121,16 @@ impl Host {
         self.process.as_ref().map(|process| process.engine.status(now.max(process.free_at)))
     }
 
+    /// All that the node has cost the machine that it shares.
+    pub(super) fn worked(&self) -> Duration {
+        self.meter.spent() + self.meter.tunnelled()
+    }
+
+    /// Keeps the node from its next step until a core is free.
+    pub(super) fn hold_until(&mut self, free_at: Duration) {
+        self.process.iter_mut().for_each(|process| process.hold_until(free_at));
+    }
+
     /// When to [`Host::wake`] it.
     pub(super) fn deadline(&self) -> Duration {
         let step = self.process.as_ref().filter(|_| !self.is_paused).map_or(Duration::MAX, Process::deadline);

@@ -10,7 +10,7 @@ use tidewatch_store::Reader;
 use super::Input;
 use super::wire::Line;
 use crate::sim::desk::Desk;
-use crate::sim::meter::{DATAGRAM_NS, STEP_NS};
+use crate::sim::meter::STEP_NS;
 use crate::sim::post::{Evidence, Post};
 
 /// What a socket's buffer holds. More is dropped.
@@ -33,6 +33,7 @@ pub(super) struct Process {
     /// When it has something to do, and the earliest that it may step again.
     due: Duration,
     rested_at: Duration,
+    held_until: Duration,
     gathering: Duration,
     scrub_at: Duration,
     /// What it had decided after its last step.
@@ -53,6 +54,7 @@ impl Process {
             inputs: Vec::new(),
             due: now,
             rested_at: now,
+            held_until: now,
             gathering: tidewatch_node::gathering(charter).max(STEP_GAP_MIN),
             scrub_at: now,
             decided: Vec::new(),
@@ -62,7 +64,15 @@ impl Process {
     }
 
     pub(super) fn deadline(&self) -> Duration {
-        if self.has_news() { self.free_at } else { self.due.max(self.rested_at).max(self.free_at) }
+        if self.has_news() {
+            self.free_at
+        } else {
+            self.due.max(self.rested_at).max(self.free_at).max(self.held_until)
+        }
+    }
+
+    pub(super) fn hold_until(&mut self, free_at: Duration) {
+        self.held_until = free_at;
     }
 
     /// Whether its last step gave it a new seal to show. That waits for the step's end.
@@ -84,7 +94,7 @@ impl Process {
             conduct.decided = self.decided.last().map(|head| head.round).max(self.answered).unwrap_or(0);
         }
         for input in self.inputs.drain(..) {
-            line.meter.charge(DATAGRAM_NS);
+            line.meter.charge_datagram();
             match input {
                 Input::Datagram(from, payload) => match self.engine.receive(woken, from, &payload) {
                     Ok(()) | Err(Rejected::OverBudget) => {}

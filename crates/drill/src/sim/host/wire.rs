@@ -12,7 +12,7 @@ use tidewatch_store::MemoryDisk;
 use super::conduct::Conduct;
 use crate::network::Uplink;
 use crate::sim::Traffic;
-use crate::sim::meter::{DATAGRAM_NS, Meter};
+use crate::sim::meter::Meter;
 use crate::sim::post::{Content, Post};
 
 /// What a node has sent, counted before any of it is lost.
@@ -79,7 +79,7 @@ impl<'a> Line<'a> {
 impl Wire for Line<'_> {
     fn send(&mut self, to: NodeId, payload: &[u8]) {
         assert!(to != self.post.me, "node {to} sends to itself");
-        self.meter.charge(DATAGRAM_NS);
+        self.meter.charge_datagram();
         self.sent.bytes += (payload.len() + OVERHEAD_BYTES) as u64;
         self.sent.packets += 1;
         let mut rest = payload;
