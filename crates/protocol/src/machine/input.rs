@@ -17,6 +17,7 @@ impl Machine {
         let (cx, dag) = (&mut self.cx, &self.dag);
         match message {
             Message::Vote(statement, signature) => {
+                self.spread.contest(cx, from, &statement);
                 self.gather.on_vote(cx, (dag, horizon), from, (statement, signature))?
             }
             Message::Sum(sum) => self.gather.on_sum(cx, (dag, horizon), from, (sum, Proof::Checked))?,
@@ -26,6 +27,7 @@ impl Machine {
             Message::Shard(hop, signed, shard) => {
                 self.spread.on_shard(cx, (dag, window), from, (hop, signed, shard))?
             }
+            Message::Header(signed) => self.spread.on_header(cx, (dag, window), signed)?,
             Message::Want(want) => self.spread.on_want(cx, dag, from, want)?,
             Message::Offer(entries) if self.is_author_of(entered + 1) => {
                 self.author.on_offer(
