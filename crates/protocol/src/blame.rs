@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{Entry, Round, SensorId};
 
 use crate::Time;
+use crate::ballot::Sight;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::gather::Gather;
@@ -20,7 +21,6 @@ use crate::message::Message;
 use crate::pool::Pool;
 use crate::spread::Sighting;
 use crate::vote::{Lane, Slot, Statement, Term, Topic};
-use crate::voter::Sight;
 
 /// An entry has been wronged when it is left out for this long, and for this many rounds with room for it.
 const WRONGED_AFTER: Time = Time::from_secs(2);
@@ -79,7 +79,7 @@ impl Blame {
     ) {
         let in_office = cx.schedule.author(Slot { round: entered, ..slot }, dag.term(slot.lane));
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
-            self.standing.insert((slot.lane, term), cx.now + cx.timers.lapsed());
+            self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
             gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
         }
     }

@@ -101,10 +101,10 @@ impl Gather {
         if desk.route.group_of(from) != desk.route.group_of(cx.me) {
             return Err(Rejected::Malformed);
         }
-        // A correct node signs each lane alone and all of them together, and no more.
+        // A correct node signs all lanes together, the undoubted ones, and each alone, and no more.
         let others =
             desk.gathering.iter().filter(|(held, tally)| **held != statement && tally.votes.has(from));
-        if others.count() <= usize::from(cx.charter.lanes) {
+        if others.count() <= usize::from(cx.charter.lanes) + 1 {
             desk.gather(cx, from, statement, signature);
         }
         Ok(())

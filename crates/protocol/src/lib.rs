@@ -15,6 +15,7 @@
 
 mod assembly;
 mod author;
+mod ballot;
 mod batch;
 mod blame;
 mod budget;
@@ -44,6 +45,7 @@ mod ration;
 mod rejoin;
 mod run;
 pub mod schedule;
+mod signing;
 mod spread;
 mod storage;
 mod tally;

@@ -94,6 +94,12 @@ impl Statement {
         }
     }
 
+    /// The signers that its certificate needs. A dismissal bears only on progress. If it took every correct
+    /// node, an author could stay in office by serving one of them on time and all others late.
+    pub fn signers_needed(&self, charter: &Charter) -> usize {
+        charter.quorum() - if matches!(self, Self::Dismiss { .. }) { charter.faults() / 4 } else { 0 }
+    }
+
     /// Whether its lanes and round exist in this valley.
     pub(crate) fn fits(&self, charter: &Charter) -> bool {
         match self {
@@ -139,7 +145,7 @@ impl Certificate {
     /// Checks a sum.
     pub fn verify(sum: Sum, charter: &Charter, keys: &dyn Keys) -> Result<Self, Rejected> {
         let valid = sum.fits(charter)
-            && sum.signers.count() >= charter.quorum()
+            && sum.signers.count() >= sum.statement.signers_needed(charter)
             && keys.check_votes(&sum.signers, &sum.statement.message(charter), &sum.signature);
         if valid { Ok(Self(sum)) } else { Err(Rejected::Forged) }
     }

@@ -103,6 +103,9 @@ impl Machine {
                     cx.timers.committed(cx.now);
                 }
                 certificate.to_seal().into_iter().for_each(|seal| self.ledger.add_seal(seal, cx.now));
+                if let Some(at) = self.voter.head_voted_at(head.round) {
+                    cx.timers.sealed(cx.now - at);
+                }
                 self.sealed_at = cx.now;
             }
             Statement::Dismiss { .. } => self.blame.new_term(),
