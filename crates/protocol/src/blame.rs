@@ -20,7 +20,7 @@ use crate::message::Message;
 use crate::pool::Pool;
 use crate::spread::Sighting;
 use crate::vote::{Lane, Slot, Statement, Term, Topic};
-use crate::voter::Sight;
+use crate::ballot::Sight;
 
 /// An entry has been wronged when it is left out for this long, and for this many rounds with room for it.
 const WRONGED_AFTER: Time = Time::from_secs(2);
@@ -79,7 +79,8 @@ impl Blame {
     ) {
         let in_office = cx.schedule.author(Slot { round: entered, ..slot }, dag.term(slot.lane));
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
-            self.standing.insert((slot.lane, term), cx.now + cx.timers.lapsed());
+            trace!(cx, "blame {} {} {term}", slot.round, slot.lane);
+            self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
             gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
         }
     }

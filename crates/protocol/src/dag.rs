@@ -25,6 +25,8 @@ pub(crate) struct Dag {
     doubted: Vec<Round>,
     /// For each lane, the last round that its previous author can have entered in office.
     handovers: Vec<Round>,
+    /// For each lane, the last round that this node could have entered when it learned of the dismissal.
+    orphaned: Vec<Round>,
     /// Counts changes, so that the ordering rule runs only when its answer may be new.
     version: u64,
 }
@@ -50,6 +52,7 @@ impl Dag {
             terms: vec![0; lanes.into()],
             doubted: vec![0; lanes.into()],
             handovers: vec![0; lanes.into()],
+            orphaned: vec![0; lanes.into()],
             version: 0,
         }
     }
@@ -91,6 +94,8 @@ impl Dag {
             &Statement::Dismiss { lane, term } => {
                 (self.terms[usize::from(lane)], self.doubted[usize::from(lane)]) = (term + 1, 0);
                 self.handovers[usize::from(lane)] = self.top() + OVERLAP;
+                let closed = (self.sealed..).take_while(|&round| self.is_closed(round)).last();
+                self.orphaned[usize::from(lane)] = closed.unwrap_or(self.sealed) + OVERLAP;
                 self.dismissals[usize::from(lane)] = Some(certificate);
             }
         }
@@ -151,6 +156,11 @@ impl Dag {
         let Slot { round, lane } = header.slot;
         let is_previous = self.term(lane).checked_sub(1) == Some(header.term);
         self.is_in_office(header) || is_previous && round <= self.handovers[usize::from(lane)]
+    }
+
+    /// Whether a slot's round may have begun under an author that has since been dismissed.
+    pub(crate) fn is_orphan(&self, slot: Slot) -> bool {
+        slot.round <= self.orphaned[usize::from(slot.lane)]
     }
 
     /// The certificate that ended the lane's last term.

@@ -101,10 +101,10 @@ impl Gather {
         if desk.route.group_of(from) != desk.route.group_of(cx.me) {
             return Err(Rejected::Malformed);
         }
-        // A correct node signs each lane alone and all of them together, and no more.
+        // A correct node signs each lane alone, all of them together, and the undoubted ones, and no more.
         let others =
             desk.gathering.iter().filter(|(held, tally)| **held != statement && tally.votes.has(from));
-        if others.count() <= usize::from(cx.charter.lanes) {
+        if others.count() <= usize::from(cx.charter.lanes) + 1 {
             desk.gather(cx, from, statement, signature);
         }
         Ok(())
@@ -213,7 +213,7 @@ impl Desk {
 
     fn gather(&mut self, cx: &Context, from: NodeId, statement: Statement, signature: VoteSignature) {
         if let Statement::Slots { choices, .. } = &statement
-            && self.route.groups() == 1
+            && self.route.groups() == 1 && knob!("POLL", 1) == 1
         {
             for &(lane, choice) in choices {
                 self.polls.entry(lane).or_insert_with(|| Poll::new(&cx.charter)).add(from, choice);
@@ -242,7 +242,7 @@ impl Desk {
         let mut kept = Vec::new();
         for (statement, tally) in &mut self.gathering {
             let agrees = self.cast.iter().any(|(cast, _)| cast == statement);
-            if !tally.is_ripe(cx, members, agrees) {
+            if !tally.is_ripe(cx, members, (statement.quorum(&cx.charter), agrees)) {
                 continue;
             }
             let collectors = tally.sends.take(cx, self.route.collectors());
@@ -281,20 +281,20 @@ impl Desk {
 impl Gathering {
     /// Whether to send the sum now. Each new sum costs the collectors work, so the first waits for most of
     /// the group, and none is made of a minority's statement unless this node `agrees` with it.
-    fn is_ripe(&self, cx: &mut Context, (members, live): (usize, usize), agrees: bool) -> bool {
+    fn is_ripe(&self, cx: &mut Context, (members, live): (usize, usize), (quorum, agrees): (usize, bool)) -> bool {
         let count = self.votes.count();
         if !agrees && 2 * count <= members {
             return false;
         }
         // If every group brought this share of its live members, that would make a quorum with a little to spare.
-        let share = cx.charter.quorum() as f64 / cx.peers.in_play().max(1) as f64;
+        let share = quorum as f64 / cx.peers.in_play().max(1) as f64;
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
-            0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
+            0 => count >= enough || cx.is_due(self.opened_at + cx.timers.repeat() * 3 / 4),
             1..SENDS_NARROW if self.votes.has_grown(cx) => {
-                cx.is_due(self.sends.last_at + cx.timers.retry() / 4)
+                cx.is_due(self.sends.last_at + cx.timers.repeat() / 4)
             }
-            _ if self.votes.has_grown(cx) => cx.is_due(self.sends.last_at + cx.timers.retry()),
+            _ if self.votes.has_grown(cx) => cx.is_due(self.sends.last_at + cx.timers.repeat()),
             _ => self.sends.is_due(cx),
         }
     }
@@ -336,8 +336,8 @@ impl Sends {
             2_u32.saturating_pow(overdue)
         };
         match self.count {
-            1 if cx.lossy => cx.timers.retry() / 8,
-            _ => cx.timers.retry() * retries.clamp(1, BACKOFF_MAX),
+            1 if cx.lossy => cx.timers.repeat() / 8,
+            _ => cx.timers.repeat() * retries.clamp(1, BACKOFF_MAX),
         }
     }
 }

@@ -13,8 +13,11 @@
 //! `pace`, `timers`, `poll` and `blame` keep that moving; `probe`, `fetch` and `rejoin` bring a node back to it.
 //! The public modules are the wire format, for tools that speak it.
 
+#[macro_use]
+mod knob;
 mod assembly;
 mod author;
+mod ballot;
 mod batch;
 mod blame;
 mod budget;
@@ -44,6 +47,7 @@ mod ration;
 mod rejoin;
 mod run;
 pub mod schedule;
+mod signing;
 mod spread;
 mod storage;
 mod tally;

@@ -48,6 +48,8 @@ pub enum Message {
     Draft(Sum),
     /// A collector's reply to a draft: votes are being forged, so check them for this many milliseconds.
     Warning(u32),
+    /// A header that the receiver may know a rival of. Two for one slot show that their author lies.
+    Header(SignedHeader),
 }
 
 impl Message {

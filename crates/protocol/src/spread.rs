@@ -22,7 +22,7 @@ use crate::dag::Dag;
 use crate::message::{Hop, Message, Want};
 use crate::schedule::Group;
 use crate::vertex::{SignedHeader, Vertex};
-use crate::vote::{Choice, Slot, Term};
+use crate::vote::{Choice, Slot, Stage, Statement, Term};
 use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
 
 const REPAIR_BYTES_PER_S: u32 = 400_000;
@@ -40,6 +40,9 @@ const HELD_SHARDS_MIN: f64 = 128.0;
 
 /// Peers asked at once for missing shards.
 const REPAIR_PEERS: usize = 3;
+
+/// Peers told of an author's two headers. With a third lying and a fifth lost, 98 in 100 nodes hear of it.
+const DENOUNCE_PEERS: usize = 8;
 
 /// If every node lacks a vertex, about this many ask its author too.
 const AUTHOR_ASKERS: usize = 10;
@@ -166,6 +169,36 @@ impl Spread {
         Ok(())
     }
 
+    pub(crate) fn on_header(
+        &mut self,
+        cx: &mut Context,
+        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        signed: SignedHeader,
+    ) -> Result<(), Rejected> {
+        let slot = signed.header.slot;
+        if !signed.header.fits(&cx.charter) {
+            return Err(Rejected::Malformed);
+        }
+        if rounds.contains(&slot.round) {
+            self.slots.entry(slot).or_default().admit(cx, dag, signed)?;
+        }
+        Ok(())
+    }
+
+    /// Shows this node's header to a peer that votes for another vertex. So an author is found out even
+    /// if it told each node only one story.
+    pub(crate) fn contest(&self, cx: &mut Context, voter: NodeId, statement: &Statement) {
+        let Statement::Slots { stage: Stage::Echo, round, ref choices } = *statement else { return };
+        for &(lane, choice) in choices {
+            if let Some(arrival) = self.slots.get(&Slot { round, lane })
+                && let ([held], None) = (&arrival.assemblies[..], arrival.equivocated)
+                && choice.is_some_and(|digest| digest != held.digest)
+            {
+                _ = cx.reply(voter, &Message::Header(held.signed.clone()));
+            }
+        }
+    }
+
     pub(crate) fn on_want(
         &mut self,
         cx: &mut Context,
@@ -287,7 +320,7 @@ impl Arrival {
     /// The assembly for a header, begun if the header is its author's first, or is the certified one.
     fn admit(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         dag: &Dag,
         signed: SignedHeader,
     ) -> Result<Option<&mut Assembly>, Rejected> {
@@ -306,8 +339,10 @@ impl Arrival {
         if !cx.keys.check_header(author, &header.message(&cx.charter), &signed.signature) {
             return Err(Rejected::Forged);
         }
-        if self.assemblies.iter().any(|held| held.signed.header.term == header.term) {
-            self.equivocated = Some(header.term);
+        if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.term == header.term) {
+            if self.equivocated.replace(header.term) != Some(header.term) {
+                denounce(cx, [&rival.signed, &signed]);
+            }
             if !is_certified {
                 return Ok(None);
             }
@@ -357,6 +392,14 @@ impl Arrival {
     /// From one request to the next.
     fn pause(&self, cx: &Context) -> Time {
         if self.asks == 0 { Time::ZERO } else { cx.timers.retry() * (self.asks / 6).clamp(1, 8) }
+    }
+}
+
+/// Tells random peers, once, of two headers for one slot. Each does the same.
+fn denounce(cx: &mut Context, headers: [&SignedHeader; 2]) {
+    let peers: Vec<_> = (0..DENOUNCE_PEERS).map(|_| cx.pick_peer()).collect();
+    for signed in headers {
+        cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed.clone()));
     }
 }
 

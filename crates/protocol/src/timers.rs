@@ -48,6 +48,8 @@ pub(crate) struct Timers {
     pace: Time,
     samples: VecDeque<Sample>,
     round_trip: Time,
+    /// How long the latest seals took, from this node's vote.
+    sealing: [Time; 2],
     doublings: u32,
     doubled_at: Time,
     barren_since: Time,
@@ -64,11 +66,12 @@ impl Timers {
             pace: Time::from_millis(charter.pace_ms.into()),
             samples: VecDeque::new(),
             round_trip: FIRST_GUESS,
+            sealing: [Time::ZERO; 2],
             doublings: 0,
             doubled_at: now,
             barren_since: now,
             barren_rounds: 0,
-            may_hasten: is_one_level(charter),
+            may_hasten: is_one_level(charter) && knob!("HASTE", 1) == 1,
             haste_left: Time::ZERO,
             watched_at: now,
         }
@@ -87,20 +90,50 @@ impl Timers {
         Time::from_millis(8) + self.round_trip * 5 / 4
     }
 
+    pub(crate) fn sealed(&mut self, took: Time) {
+        self.sealing = [took, self.sealing[0]];
+    }
+
+    fn trip(&self, divisor: u32) -> Time {
+        (self.sealing[0].min(self.sealing[1]) / divisor).clamp(self.round_trip, self.round_trip * 5)
+    }
+
+    pub(crate) fn slot_trip(&self) -> Time {
+        self.trip(knob!("KS", 4))
+    }
+
+    pub(crate) fn beat(&self) -> Time {
+        Time::from_millis(8) + self.slot_trip() * 5 / 4
+    }
+
+    pub(crate) fn repeat(&self) -> Time {
+        Time::from_millis(8) + self.trip(knob!("KR", 5)) * 5 / 4
+    }
+
     /// From a round's start until a node gives up on an author that it has not heard from.
     pub(crate) fn silent(&self) -> Time {
-        (Time::from_millis(80) + self.pace / 4 + self.round_trip * 9 / 2) * (1 << self.doublings)
+        (Time::from_millis(80) + self.pace / 4 + self.slot_trip() * 9 / 2) * (1 << self.doublings)
     }
 
-    /// Until it stops holding back its votes in the other lanes for one that it cannot decide. Once nothing
-    /// commits it does not hold them, or a far node would always sign after near nodes have given up.
-    pub(crate) fn apart(&self) -> Time {
-        if self.doublings == 0 && !self.is_hasty() { self.silent() } else { Time::ZERO }
-    }
-
-    /// From then, or from when it signed them together, until it signs each lane's vote alone.
+    /// From signing a round's votes together until it sets the doubtful lanes apart.
     pub(crate) fn together(&self) -> Time {
-        self.retry() * if self.is_hasty() { 1 } else { TOGETHER_RETRIES }
+        self.beat() * if self.is_hasty() { 1 } else { knob!("TOG", TOGETHER_RETRIES) }
+    }
+
+    /// From then until it gives up on an orphan.
+    pub(crate) fn orphan(&self) -> Time {
+        self.beat() * knob!("ORPHAN", 3)
+    }
+
+    /// From a round's start until it signs each lane's vote alone. Once nothing commits that comes early, or
+    /// a far node would always sign after near nodes have given up.
+    pub(crate) fn alone(&self) -> Time {
+        if self.doublings == 0 && !self.is_hasty() { self.overdue() } else { self.together() }
+    }
+
+    /// The same for readies, from signing them together.
+    pub(crate) fn readies_alone(&self) -> Time {
+        if self.is_hasty() { self.beat() } else { self.beat() * knob!("RALONE", 12) }
     }
 
     /// Whether the seals have lately stalled, so that time is worth more than votes are.
@@ -115,12 +148,17 @@ impl Timers {
 
     /// Until it gives up on a slot whose echoes are split. By then every correct node has cast one.
     pub(crate) fn split(&self) -> Time {
-        self.late() + self.retry() * (1 << self.doublings)
+        self.late() + self.beat() * (1 << self.doublings)
     }
 
-    /// Until it gives up on any other slot.
+    /// Until it gives up on a vertex whose author is still in office.
+    pub(crate) fn overdue(&self) -> Time {
+        self.late() + self.beat() * knob!("OVERDUE", 10) * (1 << self.doublings)
+    }
+
+    /// Until it gives up on any slot.
     pub(crate) fn lapsed(&self) -> Time {
-        self.silent() * 2 + self.retry() * 10 * (1 << self.doublings)
+        self.overdue() + self.beat() * knob!("LAPSED", 10) * (1 << self.doublings)
     }
 
     pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time, now: Time) {

@@ -48,6 +48,7 @@ impl Display for Traffic {
 fn kind(message: &Message) -> &'static str {
     match message {
         Message::Vote(..) => "vote",
+        Message::Header(_) => "header",
         Message::Sum(_) | Message::Draft(_) | Message::Warning(_) => "sum",
         Message::Certificate(_) => "certificate",
         Message::Shard(Hop::Feed, ..) => "shard, fed",

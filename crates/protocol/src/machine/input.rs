@@ -17,6 +17,7 @@ impl Machine {
         let (cx, dag) = (&mut self.cx, &self.dag);
         match message {
             Message::Vote(statement, signature) => {
+                self.spread.contest(cx, from, &statement);
                 self.gather.on_vote(cx, (dag, horizon), from, (statement, signature))?
             }
             Message::Sum(sum) => self.gather.on_sum(cx, (dag, horizon), from, (sum, Proof::Checked))?,
@@ -26,6 +27,7 @@ impl Machine {
             Message::Shard(hop, signed, shard) => {
                 self.spread.on_shard(cx, (dag, window), from, (hop, signed, shard))?
             }
+            Message::Header(signed) => self.spread.on_header(cx, (dag, window), signed)?,
             Message::Want(want) => self.spread.on_want(cx, dag, from, want)?,
             Message::Offer(entries) if self.is_author_of(entered + 1) => {
                 self.author.on_offer(
@@ -80,6 +82,13 @@ impl Machine {
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.sum().signers, cx.now);
         }
+        if cx.me.0 % 32 == 5 {
+            match certificate.statement() {
+                Statement::Slots { stage, round, choices } => trace!(cx, "cert {stage:?} {round} {}", choices.iter().map(|(l, c)| format!("{l}{}", if c.is_some() { "+" } else { "-" })).collect::<String>()),
+                Statement::Seal(head) => trace!(cx, "cert Seal {} rtt {:?}", head.round, cx.timers.slot_trip()),
+                Statement::Dismiss { lane, term } => trace!(cx, "cert Dismiss {lane} {term} author {}", cx.authors.get(*lane as usize).map_or(0, |a| a.0)),
+            }
+        }
         self.gather.announce(cx, &certificate);
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
         let keep_until = match certificate.statement().topic() {
@@ -101,6 +110,9 @@ impl Machine {
                     cx.timers.committed(cx.now);
                 }
                 certificate.to_seal().into_iter().for_each(|seal| self.ledger.add_seal(seal, cx.now));
+                if let Some(at) = self.voter.head_voted_at(head.round) {
+                    cx.timers.sealed(cx.now - at);
+                }
                 self.sealed_at = cx.now;
             }
             Statement::Dismiss { .. } => self.blame.new_term(),

@@ -9,7 +9,7 @@ use crate::order::{OVERLAP, View};
 use crate::outbox::Record;
 use crate::spread::Sighting;
 use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
-use crate::voter::Sight;
+use crate::ballot::Sight;
 use crate::{Time, Wire, spread};
 
 /// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
@@ -117,6 +117,9 @@ impl Machine {
                 .slots(round)
                 .map(|slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)))
                 .collect();
+            if self.cx.me.0 % 32 == 5 {
+                trace!(self.cx, "enter {round} {:?}", self.cx.authors.iter().map(|a| a.0).collect::<Vec<_>>());
+            }
             if let Some(known) = self.dag.known(round.saturating_sub(OVERLAP)) {
                 self.author.note_closed(known);
             }
@@ -140,7 +143,9 @@ impl Machine {
         }
         let entered = self.pace.entered();
         let sight = Sight { dag: &self.dag, spread: &self.spread, foreseen: self.ledger.foreseen() };
-        let findings = self.voter.step(&mut self.cx, sight, &mut self.gather, &mut self.pace);
+        let mut findings = self.voter.step(&mut self.cx, sight, &mut self.gather, &mut self.pace);
+        // An author that blamed itself would hold back its next vertex, and fail in earnest.
+        findings.failed.retain(|&(slot, term)| self.cx.schedule.author(slot, term) != self.cx.me);
         for failed in findings.failed {
             self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, failed);
         }
@@ -206,7 +211,7 @@ impl Machine {
         let cx = &mut self.cx;
         let undecided = (self.ledger.decided() + 1).max(*window.start())..=entered;
         self.spread.repair(cx, (&self.dag, undecided), overdue);
-        let is_stalled = cx.now > self.sealed_at + cx.timers.lapsed() * 3;
+        let is_stalled = cx.now > self.sealed_at + cx.timers.overdue() * 3;
         self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), (entered, is_stalled));
         let is_behind = self.ledger.behind_since().is_some() && !self.ledger.is_adrift();
         let is_stuck = is_behind || cx.is_due(self.sealed_at + cx.timers.pace() + cx.timers.silent());

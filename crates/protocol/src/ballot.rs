@@ -1,0 +1,253 @@
+//! What this node votes in one round, and when it gives up.
+//!
+//! A vote for nil cannot be taken back, and where every correct node is needed, one such vote sinks a
+//! slot. So a timer that runs out only makes the node *complain*, which binds it to nothing: it still
+//! echoes the vertex if that comes. It gives up once the complaints have dismissed the author and left
+//! the slot an *orphan*, and all nodes learn that at about one moment. A slow node thus delays a slot, and
+//! no more. Only much longer timers vote nil unasked, so that every slot closes whatever went wrong.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{Head, Round};
+
+use crate::Time;
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::gather::Gather;
+use crate::order::Known;
+use crate::outbox::Record;
+use crate::signing::{Cues, Votes};
+use crate::spread::{Sighting, Spread};
+use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Term};
+
+/// Retries that a seal gets, before the readies behind it are signed.
+const SEAL_RETRIES: u32 = 8;
+
+/// This node's part in one round.
+#[derive(Default)]
+pub(crate) struct Ballot {
+    pub(crate) echo: Votes,
+    pub(crate) ready: Votes,
+    pub(crate) head: Option<Head>,
+    pub(crate) head_at: Option<Time>,
+    /// Set when the node becomes free to cast new votes here. Its timers run from then.
+    pub(crate) opening: Option<Opening>,
+    pub(crate) is_closed: bool,
+    /// The lanes whose authors it has blamed for this round.
+    blamed: Lanes,
+    /// When it found each orphan.
+    orphans: BTreeMap<Lane, Time>,
+    /// The lanes in which nodes may differ, and whether they probably do.
+    doubtful: Lanes,
+    is_split: bool,
+}
+
+pub(crate) struct Opening {
+    pub(crate) at: Time,
+    pub(crate) terms: Vec<Term>,
+}
+
+/// What a vote depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct Sight<'a> {
+    pub(crate) dag: &'a Dag,
+    pub(crate) spread: &'a Spread,
+    /// The round up to which the order is known or foreseen.
+    pub(crate) foreseen: Round,
+}
+
+/// What a step of voting leaves for others to do.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// Slots whose author, in that term, has failed.
+    pub(crate) failed: Vec<(Slot, Term)>,
+    /// Slots whose vertex should have begun to arrive.
+    pub(crate) overdue: Vec<Slot>,
+}
+
+/// One slot, as it stands.
+#[derive(Clone, Copy)]
+struct Case {
+    slot: Slot,
+    opened_at: Time,
+    /// The lane's term at the opening, and now.
+    terms: [Term; 2],
+    sightings: [Sighting; 2],
+    certified: Choice,
+    is_orphan: bool,
+    /// Whether it is an orphan that has had its time.
+    is_abandoned: bool,
+    is_lie: bool,
+    /// Whether so many have readied nil that the slot can never be committed.
+    is_forsaken: bool,
+}
+
+impl Ballot {
+    pub(crate) fn votes(&mut self, stage: Stage) -> &mut Votes {
+        if stage == Stage::Echo { &mut self.echo } else { &mut self.ready }
+    }
+
+    pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
+        if choice.is_none() {
+            trace!(cx, "nil {stage:?} {} {}", slot.round, slot.lane);
+        }
+        let earlier = self.votes(stage).choices.insert(slot.lane, choice);
+        assert!(earlier.is_none(), "a node votes once in each stage of a slot");
+        cx.outbox.record(slot.round, &Record::Vote(stage, slot, choice));
+    }
+
+    /// Casts whichever votes can be decided now, and finds the authors that have failed.
+    pub(crate) fn consider(
+        &mut self,
+        cx: &mut Context,
+        (sight, gather): (Sight, &Gather),
+        round: Round,
+        findings: &mut Findings,
+    ) {
+        let known = sight.dag.known_in(round);
+        for slot in sight.dag.slots(round) {
+            let Some(case) = self.case(cx, (sight, gather), slot) else { return };
+            let bit = 1 << slot.lane;
+            self.doubtful |= Lanes::from(case.is_orphan || case.is_lie) << slot.lane;
+            self.is_split |= case.is_lie || case.is_abandoned && case.sightings[0] == Sighting::Header && knob!("QUICK", 1) == 1;
+            let mut failed = case.sightings[0] == Sighting::Lie || known.omittable() & bit != 0;
+            if !self.echo.choices.contains_key(&slot.lane) {
+                failed |= self.consider_echo(cx, (sight, gather), case, findings);
+            }
+            if !self.ready.choices.contains_key(&slot.lane) && known.empty & bit == 0 {
+                failed |= self.consider_ready(cx, gather, case);
+            }
+            failed |= is_in_limbo(cx, case, known);
+            if failed && self.blamed & bit == 0 {
+                self.blamed |= bit;
+                findings.failed.push((slot, case.terms[0]));
+            }
+        }
+    }
+
+    /// The sets of votes that should be signed now.
+    pub(crate) fn sign(
+        &mut self,
+        cx: &mut Context,
+        sight: Sight,
+        round: Round,
+    ) -> Vec<(Stage, Vec<(Lane, Choice)>)> {
+        let cues = Cues {
+            stage: Stage::Echo,
+            known: sight.dag.known_in(round),
+            opened_at: self.opening.as_ref().map_or(Time::ZERO, |opening| opening.at),
+            hold: Time::ZERO,
+            doubtful: self.doubtful,
+            is_split: self.is_split,
+        };
+        let hold = self.ready_hold(cx, sight, round);
+        let mut sets = Vec::new();
+        for cues in [cues, Cues { stage: Stage::Ready, hold, is_split: false, ..cues }] {
+            sets.extend(self.votes(cues.stage).sign(cx, cues).into_iter().map(|set| (cues.stage, set)));
+        }
+        for (stage, set) in &sets {
+            if set.len() < 5 {
+                trace!(cx, "sign {stage:?} {round} {}", set.iter().map(|(l, _)| l.to_string()).collect::<String>());
+            }
+        }
+        sets
+    }
+
+    fn case(&mut self, cx: &mut Context, (sight, gather): (Sight, &Gather), slot: Slot) -> Option<Case> {
+        let Opening { at, terms } = self.opening.as_ref()?;
+        let terms = [terms[usize::from(slot.lane)], sight.dag.term(slot.lane)];
+        let sightings = terms.map(|term| sight.spread.sighting(slot, term));
+        let mut case = Case {
+            slot,
+            opened_at: *at,
+            terms,
+            sightings,
+            certified: sight.dag.certified(slot),
+            is_orphan: terms[0] != terms[1] || sight.dag.is_orphan(slot),
+            is_lie: sightings.contains(&Sighting::Lie),
+            is_forsaken: gather.poll(Stage::Ready, slot).is_some_and(|poll| poll.is_lost(&cx.charter)),
+            is_abandoned: false,
+        };
+        if case.is_orphan {
+            let orphaned_at = *self.orphans.entry(slot.lane).or_insert(cx.now);
+            let abandon_at = match sightings.contains(&Sighting::Header) {
+                true => (case.opened_at + cx.timers.late()).max(orphaned_at + cx.timers.beat() * knob!("GRACE", 4)),
+                false => case.opened_at + patience(cx, case),
+            };
+            case.is_abandoned = cx.is_due(abandon_at);
+        }
+        Some(case)
+    }
+
+    /// Returns whether the author has failed.
+    fn consider_echo(
+        &mut self,
+        cx: &mut Context,
+        (Sight { dag, .. }, gather): (Sight, &Gather),
+        case: Case,
+        findings: &mut Findings,
+    ) -> bool {
+        let Case { slot, opened_at, terms, .. } = case;
+        let mut vertices = dag.vertices(slot).filter(|(_, vertex)| terms.contains(&vertex.header().term));
+        let sound = vertices.find(|(_, held)| held.body.edges.are_justified(dag, slot.round, dag.sealed()));
+        if let Some((digest, _)) = sound.filter(|_| !case.is_lie) {
+            self.decide(cx, Stage::Echo, slot, Some(digest));
+            return false;
+        }
+        let is_lost = case.is_lie
+            || case.is_forsaken
+            || gather.poll(Stage::Echo, slot).is_some_and(|poll| poll.is_lost(&cx.charter));
+        let is_late = cx.is_due(opened_at + patience(cx, case));
+        let is_moot = case.is_abandoned || is_late && case.certified.is_some();
+        if is_lost || is_moot || cx.is_due(opened_at + cx.timers.overdue()) {
+            self.decide(cx, Stage::Echo, slot, None);
+        } else if cx.is_due(opened_at + cx.timers.silent() / 2) {
+            findings.overdue.push(slot);
+        }
+        (is_lost || is_late) && case.certified.is_none()
+    }
+
+    /// Returns whether the author has failed.
+    fn consider_ready(&mut self, cx: &mut Context, gather: &Gather, case: Case) -> bool {
+        let is_split = gather.poll(Stage::Echo, case.slot).is_some_and(|poll| poll.is_split(&cx.charter));
+        let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
+        let is_given_up = case.is_forsaken || cx.is_due(case.opened_at + patience);
+        let is_abandoned = case.is_orphan
+            && (case.is_lie || self.echo.apart_at().is_some_and(|at| cx.is_due(at + cx.timers.orphan())));
+        if case.certified.is_some() || is_given_up || is_abandoned {
+            self.decide(cx, Stage::Ready, case.slot, case.certified);
+        }
+        is_given_up && case.certified.is_none()
+    }
+
+    /// How long a round's readies wait for the seal that would make them needless.
+    fn ready_hold(&self, cx: &Context, sight: Sight, round: Round) -> Time {
+        let is_doubtful = sight.dag.known_in(sight.foreseen + 1).passed != 0
+            || self.ready.choices.values().any(Option::is_none);
+        match (is_doubtful, round <= sight.foreseen) {
+            (true, _) => Time::ZERO,
+            (false, true) => cx.timers.beat() * SEAL_RETRIES,
+            (false, false) => cx.timers.beat() * SEAL_RETRIES / 2,
+        }
+    }
+}
+
+/// How long a vertex may take. The short timers are only for an author that shows no sign of life.
+/// A successor writes at once or never.
+fn patience(cx: &Context, Case { slot, opened_at, terms, sightings, .. }: Case) -> Time {
+    let (author, halfway) = (cx.schedule.author(slot, terms[1]), cx.timers.silent() / 2);
+    let is_alive = sightings.contains(&Sighting::Header)
+        || terms[0] == terms[1] && cx.peers.is_heard_since(author, opened_at + halfway);
+    match is_alive {
+        true => cx.timers.silent() * knob!("CP", 20) / 10,
+        false if cx.peers.is_gone(author, cx.now) => halfway,
+        false => cx.timers.silent(),
+    }
+}
+
+/// Whether a slot stays certified but not committed, while another of its round is. It makes all wait for an anchor.
+fn is_in_limbo(cx: &mut Context, case: Case, known: Known) -> bool {
+    known.committed != 0
+        && (known.certified & !known.committed) >> case.slot.lane & 1 == 1
+        && cx.is_due(case.opened_at + cx.timers.lapsed() + cx.timers.late())
+}

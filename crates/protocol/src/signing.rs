@@ -1,0 +1,100 @@
+//! Which of its votes a node signs under one signature.
+//!
+//! Every statement that finds a quorum costs every node a pairing, so a round's votes are signed *together*.
+//! That fails if nodes differ in any lane. Lanes in which they may well differ are then set *apart*, and
+//! the rest signed together again. Signing each lane *alone* always works but costs most, so it comes last,
+//! and late: a round that is merely slow must not make work that slows the next.
+
+use std::collections::BTreeMap;
+
+use crate::Time;
+use crate::context::Context;
+use crate::order::Known;
+use crate::vote::{Choice, Lane, Lanes, Stage, all_lanes};
+
+/// One stage's votes in one round.
+#[derive(Default)]
+pub(crate) struct Votes {
+    pub(crate) choices: BTreeMap<Lane, Choice>,
+    /// When the last of them was decided.
+    complete_at: Option<Time>,
+    together_at: Option<Time>,
+    apart_at: Option<Time>,
+    alone: Lanes,
+}
+
+/// What the signing of one stage depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct Cues {
+    pub(crate) stage: Stage,
+    pub(crate) known: Known,
+    pub(crate) opened_at: Time,
+    /// How long a complete set is held back.
+    pub(crate) hold: Time,
+    /// The lanes in which correct nodes may differ, and whether they probably do.
+    pub(crate) doubtful: Lanes,
+    pub(crate) is_split: bool,
+}
+
+impl Votes {
+    /// When the doubtful lanes were set apart.
+    pub(crate) fn apart_at(&self) -> Option<Time> {
+        self.apart_at
+    }
+
+    /// The sets of votes that should be signed now.
+    pub(crate) fn sign(&mut self, cx: &mut Context, cues: Cues) -> Vec<Vec<(Lane, Choice)>> {
+        // An empty slot needs no ready. Leaving it out keeps the statement alike at all nodes.
+        let needless = if cues.stage == Stage::Ready { cues.known.empty } else { 0 };
+        let counted = all_lanes(cx.charter.lanes) & !needless;
+        let mut sets = Vec::new();
+        if self.together_at.is_none() && self.has_decided(counted) {
+            if !cx.is_due(*self.complete_at.get_or_insert(cx.now) + cues.hold) {
+                return Vec::new();
+            }
+            self.together_at = Some(cx.now);
+            sets.push(counted);
+        }
+        let open = lanes(counted).filter(|&lane| cues.known.is_open(cues.stage, lane));
+        let open = open.fold(0, |open, lane| open | 1 << lane);
+        if open != 0 && self.is_due_apart(cx, cues, counted) {
+            self.apart_at = Some(cx.now);
+            sets.push(counted & !cues.doubtful);
+        }
+        let singled = match open != 0 && self.is_due_alone(cx, cues) {
+            true => open,
+            false if self.apart_at.is_some() => open & cues.doubtful,
+            false => 0,
+        };
+        for bit in lanes(singled & !self.alone).map(|lane| 1 << lane) {
+            if self.has_decided(bit) {
+                self.alone |= bit;
+                sets.push(bit);
+            }
+        }
+        let votes_in = |set| lanes(set).map(|lane| (lane, self.choices[&lane])).collect();
+        sets.into_iter().filter(|&set| set != 0).map(votes_in).collect()
+    }
+
+    fn has_decided(&self, set: Lanes) -> bool {
+        lanes(set).all(|lane| self.choices.contains_key(&lane))
+    }
+
+    fn is_due_apart(&self, cx: &mut Context, cues: Cues, counted: Lanes) -> bool {
+        self.apart_at.is_none()
+            && cues.doubtful & counted != 0
+            && self.together_at.is_some_and(|at| cues.is_split || cx.is_due(at + cx.timers.together()))
+    }
+
+    fn is_due_alone(&self, cx: &mut Context, cues: Cues) -> bool {
+        let at = match self.together_at.filter(|_| cues.stage == Stage::Ready) {
+            Some(at) => at + cx.timers.readies_alone(),
+            None => cues.opened_at + cx.timers.alone(),
+        };
+        cx.is_due(at)
+    }
+}
+
+fn lanes(set: Lanes) -> impl Iterator<Item = Lane> {
+    (0..Lanes::BITS as Lane).filter(move |lane| set >> lane & 1 == 1)
+}
