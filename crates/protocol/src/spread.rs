@@ -8,7 +8,7 @@
 //!
 //! Nodes that have not been heard of lately are neither used as relays nor sent to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use rand::Rng;
@@ -71,8 +71,8 @@ pub(crate) struct Spread {
 #[derive(Default)]
 struct Arrival {
     assemblies: Vec<Assembly>,
-    /// A term whose author signed two vertices here.
-    equivocated: Option<Term>,
+    /// The terms whose authors signed two vertices here.
+    equivocated: BTreeSet<Term>,
     asks: u32,
     asked_at: Time,
     /// The shards that peers have had on request.
@@ -191,8 +191,8 @@ impl Spread {
         let Statement::Slots { stage: Stage::Echo, round, ref choices } = *statement else { return };
         for &(lane, choice) in choices {
             if let Some(arrival) = self.slots.get(&Slot { round, lane })
-                && let ([held], None) = (&arrival.assemblies[..], arrival.equivocated)
-                && choice.is_some_and(|digest| digest != held.digest)
+                && let Some(held) = arrival.assemblies.last().filter(|_| arrival.equivocated.is_empty())
+                && choice.is_some_and(|digest| arrival.assemblies.iter().all(|held| held.digest != digest))
             {
                 _ = cx.reply(voter, &Message::Header(held.signed.clone()));
             }
@@ -254,7 +254,7 @@ impl Spread {
     pub(crate) fn sighting(&self, slot: Slot, term: Term) -> Sighting {
         let Some(arrival) = self.slots.get(&slot) else { return Sighting::Nothing };
         match arrival.assemblies.iter().find(|held| held.signed.header.term == term) {
-            Some(held) if held.is_broken() || arrival.equivocated == Some(term) => Sighting::Lie,
+            Some(held) if held.is_broken() || arrival.equivocated.contains(&term) => Sighting::Lie,
             Some(_) => Sighting::Header,
             None => Sighting::Nothing,
         }
@@ -332,7 +332,7 @@ impl Arrival {
         // The next author's vertex may overtake the dismissal that entitles it.
         let is_current =
             dag.was_in_office(header) || header.term.checked_sub(1) == Some(dag.term(header.slot.lane));
-        if !is_certified && (!is_current || self.equivocated == Some(header.term)) {
+        if !is_certified && (!is_current || self.equivocated.contains(&header.term)) {
             return Ok(None);
         }
         let author = cx.schedule.author(header.slot, header.term);
@@ -340,7 +340,7 @@ impl Arrival {
             return Err(Rejected::Forged);
         }
         if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.term == header.term) {
-            if self.equivocated.replace(header.term) != Some(header.term) {
+            if self.equivocated.insert(header.term) {
                 denounce(cx, [&rival.signed, &signed]);
             }
             if !is_certified {

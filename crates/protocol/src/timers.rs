@@ -87,7 +87,7 @@ impl Timers {
 
     /// Until a request that got no reply is repeated.
     pub(crate) fn retry(&self) -> Time {
-        Time::from_millis(8) + self.round_trip * 5 / 4
+        Time::from_millis(8) + if knob!("ALL", 0) == 1 { self.slot_trip() } else { self.round_trip } * 5 / 4
     }
 
     pub(crate) fn sealed(&mut self, took: Time) {
@@ -95,11 +95,11 @@ impl Timers {
     }
 
     fn trip(&self, divisor: u32) -> Time {
-        (self.sealing[0].min(self.sealing[1]) / divisor).clamp(self.round_trip, self.round_trip * 5)
+        (self.sealing[0].min(self.sealing[1]) / divisor).clamp(self.round_trip, self.round_trip * 4 + Time::from_millis(knob!("CAP", 40).into()))
     }
 
     pub(crate) fn slot_trip(&self) -> Time {
-        self.trip(knob!("KS", 4))
+        self.trip(knob!("KS", 3))
     }
 
     pub(crate) fn beat(&self) -> Time {
@@ -107,7 +107,7 @@ impl Timers {
     }
 
     pub(crate) fn repeat(&self) -> Time {
-        Time::from_millis(8) + self.trip(knob!("KR", 5)) * 5 / 4
+        Time::from_millis(8) + self.trip(knob!("KS", 3)) * 5 / 4
     }
 
     /// From a round's start until a node gives up on an author that it has not heard from.
@@ -153,7 +153,7 @@ impl Timers {
 
     /// Until it gives up on a vertex whose author is still in office.
     pub(crate) fn overdue(&self) -> Time {
-        self.late() + self.beat() * knob!("OVERDUE", 10) * (1 << self.doublings)
+        self.late() + self.beat() * knob!("OVERDUE", 12) * (1 << self.doublings)
     }
 
     /// Until it gives up on any slot.
