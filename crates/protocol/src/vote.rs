@@ -98,6 +98,7 @@ impl Statement {
     pub fn quorum(&self, charter: &Charter) -> usize {
         match self {
             Self::Dismiss { .. } if knob!("MAJ", 0) == 1 => charter.nodes / 2 + 1,
+            Self::Dismiss { .. } if knob!("MAJ", 0) > 1 => charter.quorum() - charter.faults() / knob!("MAJ", 0) as usize,
             _ => charter.quorum(),
         }
     }
