@@ -5,6 +5,7 @@
 
 mod authors;
 mod censors;
+mod complaints;
 mod fetches;
 mod forgeries;
 mod relays;
@@ -14,7 +15,17 @@ mod stalls;
 mod timing;
 
 use tidewatch_proof::Round;
+use tidewatch_puppet::Puppet;
 
 /// A new node's fence is behind it after this round, so it votes in the next.
 const JOINED: Round = 4;
 const NEXT: Round = JOINED + 1;
+
+/// A node that has just entered the next round.
+fn entered() -> Puppet {
+    let mut node = Puppet::serving(JOINED);
+    while node.status().round < NEXT {
+        node.wait_ms(1);
+    }
+    node
+}

@@ -5,16 +5,7 @@ use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Stage, Statement};
 use tidewatch_puppet::{CHARTER, Puppet, author, certificate, reading, slot};
 
-use crate::{JOINED, NEXT};
-
-/// A node that has just entered the next round.
-fn entered() -> Puppet {
-    let mut node = Puppet::serving(JOINED);
-    while node.status().round < NEXT {
-        node.wait_ms(1);
-    }
-    node
-}
+use crate::{NEXT, entered};
 
 fn in_first_lane(stage: Stage, choice: Choice) -> Statement {
     Statement::Slots { stage, round: NEXT, choices: vec![(0, choice)] }

@@ -1,0 +1,124 @@
+//! Timers that only complain, and the dismissals and proofs that make a node give up.
+
+use tidewatch_proof::{NodeId, VoteSignature};
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::vertex::SignedHeader;
+use tidewatch_protocol::vote::{Digest, Stage, Statement, Term};
+use tidewatch_puppet::{CHARTER, Puppet, author, head, reading, shards, slot};
+
+use crate::{JOINED, NEXT, entered};
+
+const DISMISSAL: Statement = Statement::Dismiss { lane: 0, term: 0 };
+
+/// One of the vertices that a term's author could sign for the next round's first lane.
+fn version(term: Term, sensor: u32) -> (Digest, SignedHeader) {
+    let (digest, shards) = shards((slot(NEXT, 0), term), Puppet::body(NEXT, &[reading(sensor, 1)]));
+    let Message::Shard(_, signed, _) = &shards[0] else { panic!("not a shard") };
+    (digest, signed.clone())
+}
+
+fn told_of_headers(node: &Puppet) -> Vec<NodeId> {
+    node.said.iter().filter(|(_, said)| matches!(said, Message::Header(_))).map(|&(peer, _)| peer).collect()
+}
+
+/// Where every correct node is needed, one nil would sink the slot, and get a correct author dismissed.
+#[test]
+fn a_node_that_has_complained_still_echoes_the_vertex() {
+    let mut node = entered();
+    node.wait_ms(node.status().patience.late_ms + 1);
+    assert!(node.has_signed(&DISMISSAL));
+    let digest = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
+    node.wait_ms(CHARTER.pace_ms.into());
+    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digest)));
+}
+
+#[test]
+fn a_silent_authors_slot_is_given_up_as_soon_as_it_is_dismissed() {
+    let mut node = entered();
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.wait_ms(node.status().patience.silent_ms + 1);
+    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), None);
+    node.certify(DISMISSAL);
+    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(None));
+}
+
+/// Other nodes may have echoed it already, and a split costs far more than the wait.
+#[test]
+fn a_dismissed_authors_vertex_that_has_begun_to_arrive_gets_a_little_longer() {
+    for is_in_time in [true, false] {
+        let mut node = entered();
+        node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+        let (digest, signed) = version(0, 0);
+        node.hear(node.peers()[0], &Message::Header(signed)).unwrap();
+        let patience = node.status().patience;
+        node.wait_ms(patience.late_ms + 1);
+        node.certify(DISMISSAL);
+        node.wait_ms(if is_in_time { patience.silent_ms / 2 } else { patience.silent_ms });
+        node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(0, 1)]));
+        assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(is_in_time.then_some(digest)));
+    }
+}
+
+/// The node has echoed one version, so no timer of its own would run out before the slot lapsed.
+#[test]
+fn a_second_header_ends_the_term_and_then_the_slot_with_no_wait() {
+    let mut node = entered();
+    node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
+    let other = node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.hear(node.peers()[0], &Message::Header(version(0, 0).1)).unwrap();
+    assert!(node.has_signed(&DISMISSAL) && !told_of_headers(&node).is_empty());
+    node.certify_slot(Stage::Echo, slot(NEXT, 1), Some(other));
+    node.certify(DISMISSAL);
+    assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
+}
+
+/// Two liars in a row once had nodes tell each other of their headers in turn, without end.
+#[test]
+fn each_terms_two_headers_are_passed_on_only_once() {
+    let mut node = entered();
+    let headers = [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(term, sensor)| version(term, sensor).1);
+    for is_news in [true, false] {
+        node.said.clear();
+        for signed in &headers {
+            node.hear(node.peers()[0], &Message::Header(signed.clone())).unwrap();
+        }
+        assert_eq!(told_of_headers(&node).is_empty(), !is_news);
+    }
+}
+
+/// Liars can hand each node its version directly, so that none ever sees both.
+#[test]
+fn a_voter_for_another_vertex_is_shown_the_gatherers_header() {
+    let mut node = entered();
+    let own = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
+    let peers = node.peers();
+    for (peer, choice) in [(peers[0], Some(own)), (peers[1], None), (peers[2], Some(version(0, 0).0))] {
+        let statement = Statement::Slots { stage: Stage::Echo, round: NEXT, choices: vec![(0, choice)] };
+        node.hear(peer, &Message::Vote(statement, VoteSignature([0; 48]))).unwrap();
+    }
+    assert_eq!(told_of_headers(&node), [peers[2]]);
+}
+
+/// It would hold back its next vertex, and so turn one slow round into a dismissal.
+#[test]
+fn an_author_does_not_blame_itself_for_a_slot_that_lapsed() {
+    let mut node = Puppet::serving(JOINED);
+    let term = (0..).find(|&term| author(slot(NEXT, 1), term) == node.me).unwrap();
+    (0..term).for_each(|term| node.certify(Statement::Dismiss { lane: 1, term }));
+    node.wait_ms(2 * node.status().patience.lapsed_ms);
+    assert_eq!(node.vote(Stage::Ready, slot(NEXT, 1)), Some(None));
+    assert!(node.has_signed(&DISMISSAL) && !node.has_signed(&Statement::Dismiss { lane: 1, term }));
+}
+
+/// Probes come back quickly from a valley whose slowest third is overworked. One slow seal may be an outage.
+#[test]
+fn the_waits_grow_while_seals_are_slow_and_only_then() {
+    let mut node = Puppet::serving(JOINED);
+    let before = node.status().patience.late_ms;
+    for (round, (seal_ms, is_longer)) in (NEXT..).zip([(600, false), (600, true), (1, false)]) {
+        node.commit_round(round, &[]);
+        node.wait_ms(seal_ms);
+        node.certify(Statement::Seal(head(round, &[])));
+        assert_eq!(node.status().patience.late_ms > before, is_longer, "round {round}");
+    }
+}
