@@ -118,7 +118,8 @@ impl Ballot {
                 failed |= self.consider_ready(cx, gather, case);
             }
             failed |= is_in_limbo(cx, case, known);
-            if failed && self.blamed & bit == 0 {
+            let is_bystander = knob!("TIER", 1) == 1 && self.doubtful != 0 && self.doubtful & bit == 0 && matches!(self.echo.choices.get(&slot.lane), Some(Some(_)));
+            if failed && !is_bystander && self.blamed & bit == 0 {
                 self.blamed |= bit;
                 findings.failed.push((slot, case.terms[0]));
             }

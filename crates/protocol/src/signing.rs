@@ -91,7 +91,8 @@ impl Votes {
             Some(at) => at + cx.timers.readies_alone(),
             None => cues.opened_at + cx.timers.alone(),
         };
-        cx.is_due(at)
+        let after_apart = self.apart_at.filter(|_| knob!("TIER", 1) == 1).map(|at| at + cx.timers.together() * 3 / 2);
+        cx.is_due(at.min(after_apart.unwrap_or(at)))
     }
 }
 

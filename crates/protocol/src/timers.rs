@@ -87,7 +87,7 @@ impl Timers {
 
     /// Until a request that got no reply is repeated.
     pub(crate) fn retry(&self) -> Time {
-        Time::from_millis(8) + if knob!("ALL", 0) == 1 { self.slot_trip() } else { self.round_trip } * 5 / 4
+        Time::from_millis(8) + if knob!("ALL", 1) == 1 { self.slot_trip() } else { self.round_trip } * 5 / 4
     }
 
     pub(crate) fn sealed(&mut self, took: Time) {
@@ -95,7 +95,7 @@ impl Timers {
     }
 
     fn trip(&self, divisor: u32) -> Time {
-        (self.sealing[0].min(self.sealing[1]) / divisor).clamp(self.round_trip, self.round_trip * 4 + Time::from_millis(knob!("CAP", 40).into()))
+        (self.sealing[0].min(self.sealing[1]) / divisor).clamp(self.round_trip, self.round_trip + Time::from_millis(knob!("CAP", 200).into()))
     }
 
     pub(crate) fn slot_trip(&self) -> Time {
