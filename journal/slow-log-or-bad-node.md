@@ -1,6 +1,6 @@
 # A slow log, or a bad node?
 
-A sensor whose receipt is overdue could not tell which it had, and so got both wrong. All figures are simulated, at a pace
+A sensor whose receipt is overdue could not tell which it had, and so got both wrong. Figures are simulated unless marked, at a pace
 of 200 ms as in a valley of 1,000.
 
 ## What a trace showed
@@ -51,7 +51,33 @@ With the same change, a node shuns an author that left a reading out for a minut
 | Excuse any node, not only one that has served | Where seals are always slow, liars were excused too: the scripted p99 rose to 2.7 s. |
 | Go on polling the witnesses, slowly | Three times the requests in a stall's worst seconds. |
 
+## On full machines
+
+The simulator's HTTP is free, so we overloaded real nodes on six cores: 31 of them, with a surge of 12,000 readings a second for 10 s.
+There the cure above made things **worse**, with a p99 of 28.5 s against the old policy's 12.4 s. Sensors sent 2.3 million copies of 152,000
+readings, and receipts from the disk took 28% of the processors. The log was quick, and HTTP was slow. So no witness answered before the
+receipt came, the timer stayed at its first guess, and no round trip was learned, since each first line already held a receipt.
+
+- Every first line now has the lag, which also marks it as first. A slow first line, or none, counts as a word that things are slow.
+- The lag includes how long entries wait for crowded vertices.
+- A witness gets one entry until it says that the log is quick. Silence repeats only what is unanswered, and from the second time one entry.
+- A client takes all the answers that are waiting before it looks at its timers.
+- Hashes and entries go through `const-hex`. Reading hex had been 13% of the client's time.
+
+| Real, one run each | Old policy | Now |
+|---|--:|--:|
+| That surge: p50 and p99, in s | 4.6, 12.4 | 4.2, 10.3 |
+| processor seconds of the clients, the HTTP threads and the disk threads | 93 | 57 |
+| 60 nodes, 1,000 sensors, a surge of 6,000 a second: p50 and p99, in s | 2.3, 4.4 | 1.1, 3.3 |
+| the same processor seconds | 31 | 23 |
+
+Near the limit, two runs of one build differed by a factor of three, so trust the processor seconds more than the waits. The simulated
+figures above stayed within 3%.
+
 ## What is left
 
 A sensor at a liar still pays one timer to find out, and again for each liar that it moves to. A liar can hold readings for as long as
 the first guess allows, 825 ms at 1,000 nodes, or up to 1.8 s while the log is slow.
+
+Where receipts usually take longer than three quarters of that guess, sensors ask for a witness more often. With links of 30 to 110 ms and a
+median of 640 ms, `valley` takes 1.45 requests a reading where it took 1.33, at a p99 of 1,292 ms against 1,271.

@@ -14,7 +14,7 @@ use tidewatch_protocol::{Engine, Phase, Time, Wire};
 use tidewatch_store::Reader;
 use utoipa::ToSchema;
 
-use crate::bridge::{Answers, Bridge, Request, Snapshot};
+use crate::bridge::{Bridge, Request, Snapshot};
 use crate::diary::Diary;
 use crate::{Clock, Node, Transport};
 
@@ -114,13 +114,14 @@ impl Driver {
     fn answer_requests(&mut self, now: Time) -> bool {
         let mut submitted = false;
         let mut snapshot = None;
+        self.bridge.set_lag(self.engine.lag(now));
         // A reply fails if its client has left, which is no concern of this thread.
         for request in self.bridge.take_requests() {
             match request {
                 Request::Submit(entries, reply) => {
                     submitted = true;
-                    let each = entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect();
-                    let _ = reply.send(Answers { each, lag: self.engine.lag(now) });
+                    let _ =
+                        reply.send(entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect());
                 }
                 Request::Snapshot(reply) => {
                     let snapshot = snapshot.get_or_insert_with(|| {

@@ -50,7 +50,7 @@ pub trait Engine: Send {
     fn phase(&self) -> Phase;
 
     /// How long rounds take to reach the log just now: the age of the oldest that has not, or the fading
-    /// memory of a slow one that has.
+    /// memory of a slow one that has, or of an entry that crowded rounds left waiting.
     fn lag(&self, now: Time) -> Time;
 
     /// The heads that the node has decided and not yet seen sealed. All correct nodes agree on them,

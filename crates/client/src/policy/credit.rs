@@ -31,9 +31,11 @@ impl Submitter {
         }
         let is_excused = self.is_current_excused();
         let cure = self.cure(now, place).filter(|_| !is_excused && !self.is_explained(now, place));
-        self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
+        self.trial = self.open_trial(place, cure).filter(|_| !is_excused);
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
-            self.patience.learn(now, age, self.lag());
+            // If others were asked and had not even answered long after, they are slow too.
+            let silence = (self.hedged.1 > 0 && age > self.patience.limit() * 3 / 2).then_some(age);
+            self.patience.learn(now, age, self.lag().or(silence));
         }
         let finding = match cure {
             // What the log does after a trial tells more than this receipt.
@@ -58,13 +60,18 @@ impl Submitter {
         true
     }
 
-    /// Whether a receipt is overdue only because the log is slow: the current node has served well and has taken
-    /// the entry, and others say that one round takes longer than a whole receipt should.
+    /// Whether a receipt is overdue only because the log is slow, by the word of other nodes.
     pub(super) fn is_current_excused(&self) -> bool {
+        self.may_be_excused() && self.lag().is_some()
+    }
+
+    /// Whether the late node has served well and has taken the entry, and others have not denied that the log's lag
+    /// alone is longer than a whole receipt should take.
+    pub(super) fn may_be_excused(&self) -> bool {
         self.hedged.1 > 0
             && self.choice.is_trusted()
             && self.current_route().is_some_and(Route::is_answering)
-            && self.lag().is_some_and(|lag| lag > self.patience.typical())
+            && self.lag().is_none_or(|lag| lag > self.patience.typical())
     }
 
     /// How slow the log is, by the middle word of the other nodes in use. Of two it takes the slower, since

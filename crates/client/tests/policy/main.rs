@@ -217,6 +217,21 @@ fn stalls_bring_few_copies_and_cost_no_sensor_its_home() {
 }
 
 #[test]
+fn a_stall_does_not_multiply_a_hot_sensors_readings() {
+    for seed in 0..10 {
+        let mut world = settled_in(seed);
+        world.quorum = false;
+        world.report(100, 100);
+        let elsewhere = world.sent.iter().filter(|(_, request)| request.to != HOME);
+        let copies: usize = elsewhere.map(|(_, request)| request.entries.len()).sum();
+        assert!((1..10).contains(&copies), "{seed}: {copies}");
+        world.quorum = true;
+        world.pass(100);
+        assert_eq!(world.submitter.node(), HOME);
+    }
+}
+
+#[test]
 fn a_node_that_slows_down_by_degrees_is_left() {
     for seed in 0..20 {
         let mut world = settled_in(seed);

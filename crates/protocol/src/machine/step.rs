@@ -6,6 +6,7 @@ use tidewatch_proof::Round;
 
 use super::{CHECKPOINT_EVERY, Machine};
 use crate::ballot::Sight;
+use crate::ledger::Room;
 use crate::order::{OVERLAP, View};
 use crate::outbox::Record;
 use crate::spread::Sighting;
@@ -68,6 +69,11 @@ impl Machine {
                 self.cx.timers.committed(self.cx.now);
             }
             self.pool.sweep(&self.ledger, self.cx.now);
+            if logged.room == Room::Crowded
+                && let Some(since) = self.pool.waiting_since(&self.ledger)
+            {
+                self.lag.waited_since(since, self.cx.now);
+            }
             let is_wronged = self.blame.weigh(&mut self.cx, &self.pool, &self.ledger, entered, logged);
             let scapegoat = self.blame.scapegoat(&self.cx, &self.dag);
             if self.rejoin.fence().is_some() {
