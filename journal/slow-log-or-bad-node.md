@@ -49,6 +49,7 @@ With the same change, a node shuns an author that left a reading out for a minut
 | Witnesses, and a timer that only ignores a single late receipt | Two in a row still stretched it. The calm p99 fell only to 933 ms. |
 | Believe the witness with the shortest lag | A liar that says 0 drove sensors from correct homes. Now the middle one counts. |
 | Excuse any node, not only one that has served | Where seals are always slow, liars were excused too: the scripted p99 rose to 2.7 s. |
+| Hold no trial while the log is slow | In swarm seed 3499 a liar sat on a backlog and was excused, one reading at a time. A failed trial now ends the excuse. |
 | Go on polling the witnesses, slowly | Three times the requests in a stall's worst seconds. |
 
 ## On full machines

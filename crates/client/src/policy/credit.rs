@@ -21,6 +21,8 @@ pub(super) struct Trial {
     node: NodeId,
     /// The first entry that it was not sent.
     end: Place,
+    /// A slow log may stop anywhere, so a trial that was held in one only costs the current node its excuse.
+    in_slow_log: bool,
 }
 
 impl Submitter {
@@ -31,7 +33,7 @@ impl Submitter {
         }
         let is_excused = self.is_current_excused();
         let cure = self.cure(now, place).filter(|_| !is_excused && !self.is_explained(now, place));
-        self.trial = self.open_trial(place, cure).filter(|_| !is_excused);
+        self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
             // If others were asked and had not even answered long after, they are slow too.
             let silence = (self.hedged.1 > 0 && age > self.patience.limit() * 3 / 2).then_some(age);
@@ -55,6 +57,10 @@ impl Submitter {
     pub(super) fn follow_trial(&mut self, now: Duration) -> bool {
         let oldest = self.unsaved.keys().next();
         let Some(trial) = self.trial.take().filter(|trial| Some(&trial.end) == oldest) else { return false };
+        if trial.in_slow_log {
+            self.choice.distrust();
+            return false;
+        }
         self.choice.desert(now, trial.node);
         self.routes = vec![Route::new(trial.node)];
         true
@@ -112,7 +118,7 @@ impl Submitter {
     /// The likeliest helper, if the current node has taken more than that one was sent.
     fn open_trial(&self, place: Place, cure: Option<NodeId>) -> Option<Trial> {
         let helper = self.helpers(place).find(|route| cure.is_none_or(|cure| route.node == cure))?;
-        let trial = Trial { node: helper.node, end: helper.end() };
+        let trial = Trial { node: helper.node, end: helper.end(), in_slow_log: self.is_current_excused() };
         self.current_route()?.has_taken(trial.end).then_some(trial)
     }
 

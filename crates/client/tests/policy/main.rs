@@ -232,6 +232,17 @@ fn a_stall_does_not_multiply_a_hot_sensors_readings() {
 }
 
 #[test]
+fn a_slow_log_does_not_excuse_a_censor_of_a_backlog_for_ever() {
+    for seed in 0..10 {
+        let mut world = settled_in(seed);
+        (world.seal_ms, world.acts[HOME.index()]) = (3_000..3_100, Act::Censors);
+        world.report(200, 0);
+        world.pass(30_000);
+        assert_eq!(world.submitter.unsaved(), 0, "{seed}");
+    }
+}
+
+#[test]
 fn a_node_that_slows_down_by_degrees_is_left() {
     for seed in 0..20 {
         let mut world = settled_in(seed);
