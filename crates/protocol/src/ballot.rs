@@ -18,7 +18,7 @@ use crate::order::Known;
 use crate::outbox::Record;
 use crate::signing::{Cues, Votes};
 use crate::spread::{Sighting, Spread};
-use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Term};
+use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Term, all_lanes};
 
 /// Retries that a seal gets, before the readies behind it are signed.
 const SEAL_RETRIES: u32 = 8;
@@ -211,16 +211,22 @@ impl Ballot {
         let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
         let is_given_up = case.is_forsaken || cx.is_due(case.opened_at + patience);
         let is_hopeless = case.is_orphan
-            && (case.is_lie || self.echo.apart_at().is_some_and(|at| cx.is_due(at + cx.timers.grace())));
+            && (case.is_lie || self.echo.outrun_at().is_some_and(|at| cx.is_due(at + cx.timers.grace() / 2)));
         if case.certified.is_some() || is_given_up || is_hopeless {
             self.decide(cx, Stage::Ready, case.slot, case.certified);
         }
         is_given_up && case.certified.is_none()
     }
 
-    /// How long a round's readies wait for the seal that would make them needless.
+    /// How long a round's readies wait for the seal that would make them needless. None will come while an
+    /// earlier round's readies have been counted and left a slot in doubt.
     fn ready_hold(&self, cx: &Context, sight: Sight, round: Round) -> Time {
-        let is_doubtful = sight.dag.known_in(sight.foreseen + 1).passed != 0
+        let needs_anchor = |earlier: Round| {
+            let known = sight.dag.known_in(earlier);
+            known.committed | known.passed != 0
+                && known.committed | known.empty != all_lanes(cx.charter.lanes)
+        };
+        let is_doubtful = (sight.dag.sealed() + 1..round).any(needs_anchor)
             || self.ready.choices.values().any(Option::is_none);
         match (is_doubtful, round <= sight.foreseen) {
             (true, _) => Time::ZERO,

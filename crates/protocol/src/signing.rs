@@ -20,6 +20,7 @@ pub(crate) struct Votes {
     complete_at: Option<Time>,
     together_at: Option<Time>,
     apart_at: Option<Time>,
+    outrun_at: Option<Time>,
     alone: Lanes,
 }
 
@@ -37,9 +38,10 @@ pub(crate) struct Cues {
 }
 
 impl Votes {
-    /// When the doubtful lanes were set apart.
-    pub(crate) fn apart_at(&self) -> Option<Time> {
-        self.apart_at
+    /// When the other lanes were seen to be certified, after the doubtful ones had been set apart. Those
+    /// were signed at the same time, so if they agreed, their own certificates would soon follow.
+    pub(crate) fn outrun_at(&self) -> Option<Time> {
+        self.outrun_at
     }
 
     /// The sets of votes that should be signed now.
@@ -60,6 +62,10 @@ impl Votes {
         if open != 0 && self.is_due_apart(cx, cues, counted) {
             self.apart_at = Some(cx.now);
             sets.push(counted & !cues.doubtful);
+        }
+        if self.apart_at.is_some() && open & !cues.doubtful == 0 && self.outrun_at.is_none() {
+            let has_others = counted & !cues.doubtful != 0;
+            self.outrun_at = Some(cx.after(if has_others { Time::ZERO } else { cx.timers.grace() }));
         }
         let singled = match open != 0 && self.is_due_alone(cx, cues) {
             true => open,

@@ -26,7 +26,7 @@ const SAMPLE_LIFE: Time = Time::from_secs(4);
 const SEAL_ROUND_TRIPS: u32 = 3;
 
 /// The most that slow seals add to the working trip. A stall brings no seal that would take it off again.
-const STRAIN_MAX: Time = Time::from_millis(200);
+const STRAIN_MAX: Time = Time::from_millis(150);
 
 /// The waits for a slot double when rounds keep closing with no commit for this long.
 const BARREN_FOR: Time = Time::from_secs(3);
@@ -134,7 +134,7 @@ impl Timers {
         self.retry() * if self.is_hasty() { 1 } else { TOGETHER_RETRIES }
     }
 
-    /// How long an orphan's vertex gets to arrive, and then its echoes to agree.
+    /// How long an orphan's vertex gets to arrive. Its certificate gets half as long.
     pub(crate) fn grace(&self) -> Time {
         self.retry() * 4
     }
