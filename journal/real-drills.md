@@ -86,7 +86,7 @@ The drill's process costs 0.2 to 0.3 ms a reading. At 4,000 a second, a quarter 
 an eighth the allocator's and about a tenth signing; clients already share one check of each seal. Letting the checker nap between
 batches changed nothing that we could measure, and was dropped.
 
-## A miss: `storm.toml` on seven nodes
+## A miss, since mended: `storm.toml` on seven nodes
 
 On five cores, `storm.toml --nodes 7` signs the simulator's 460,000 readings and saves them all, and takes the surge with a p99 under
 2 s. But it fails `timely`: p99 12.2 s in a run that shared a core with other work, and 13.7 s in one that did not. The
@@ -103,3 +103,6 @@ that have left the store's 32 pieces in memory, each of which costs a piece's ha
 | 128 pieces in memory | 16 s |
 
 Neither is taken. The first shows no gain, and the second would cost each node about 10 MB and still miss.
+
+The cold receipts were a symptom: sensors had copied their backlogs to other nodes all through the split, and each copy earned a receipt.
+Once they could [tell a slow log from a bad node](slow-log-or-bad-node.md), one run on five cores passed, with a p99 of 827 ms and the store as it was.
