@@ -63,6 +63,19 @@ everyone's, and works out the same ranking. The same notes give the start and th
 needless: machines leave a barrier within one real trip of each other, whereas wall clocks may differ by tens of
 milliseconds, all of which would go into `seen_ms`.
 
+## One moment at which it ends
+
+A drill used to wait until all logs had rested at one size for 4 s, and then read them. But liars keep the valid entries
+that lying sensors hand them, and let them into the log one at a time, for minutes. At 1,000 nodes, one run of
+`bare-quorum.toml` took 110 s to find 4 quiet seconds. In another, the log grew by 4 entries between two machines' reads, and
+the judge reported a node that "ends with 30599 of 30603 entries". Nothing was lost; the test was wrong.
+
+Killing the liars when the load ends would excuse a valley that cannot finish beside them. Comparing prefixes would excuse a
+node that stops short. So all that is promised is demanded first, the whole read included, and the liars die after that. This
+makes growth rare, not impossible, as a correct node may still hold an entry. Hence each checker stops taking evidence while
+the machines compare sizes, and the drill ends only on notes that agree. A machine with liars alone now reads another's node;
+before, it had no log to hold its receipts against.
+
 ## Leaving nothing
 
 A node exits when its input closes, but a frozen one cannot, so it also asks the kernel for SIGKILL at its parent's
