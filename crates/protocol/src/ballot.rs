@@ -163,8 +163,10 @@ impl Ballot {
         };
         if case.is_orphan {
             let orphaned_at = *self.orphans.entry(slot.lane).or_insert(cx.now);
-            // Others may have echoed a vertex that has begun to arrive, and a split costs more than waiting.
-            let grace = if sightings.contains(&Sighting::Header) { cx.timers.grace() } else { Time::ZERO };
+            // A vertex may be on its way, if only the successor's, and a split costs more than waiting.
+            let may_come =
+                sightings.contains(&Sighting::Header) || orphaned_at < case.opened_at + cx.timers.silent();
+            let grace = if may_come { cx.timers.grace() } else { Time::ZERO };
             case.is_abandoned = cx.is_due((case.opened_at + patience(cx, case)).max(orphaned_at + grace));
         }
         Some(case)

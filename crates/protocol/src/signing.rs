@@ -38,8 +38,8 @@ pub(crate) struct Cues {
 }
 
 impl Votes {
-    /// When the other lanes were seen to be certified, after the doubtful ones had been set apart. Those
-    /// were signed at the same time, so if they agreed, their own certificates would soon follow.
+    /// When some lane was seen to be settled, after the doubtful ones had been set apart. All were signed at
+    /// the same time, so the certificates of all that agree will soon follow.
     pub(crate) fn outrun_at(&self) -> Option<Time> {
         self.outrun_at
     }
@@ -63,9 +63,8 @@ impl Votes {
             self.apart_at = Some(cx.now);
             sets.push(counted & !cues.doubtful);
         }
-        if self.apart_at.is_some() && open & !cues.doubtful == 0 && self.outrun_at.is_none() {
-            let has_others = counted & !cues.doubtful != 0;
-            self.outrun_at = Some(cx.after(if has_others { Time::ZERO } else { cx.timers.grace() }));
+        if self.apart_at.is_some() && open != counted && self.outrun_at.is_none() {
+            self.outrun_at = Some(cx.after(Time::ZERO));
         }
         let singled = match open != 0 && self.is_due_alone(cx, cues) {
             true => open,
