@@ -193,6 +193,8 @@ pub struct Patience {
     pub late_ms: u64,
     /// It gives up on the slot, even if the author is still in office.
     pub lapsed_ms: u64,
+    /// It gives up on a vertex that has begun to arrive. This one runs from its author's dismissal.
+    pub grace_ms: u64,
 }
 
 /// One round of the DAG, as a node sees it.

@@ -38,6 +38,7 @@ impl Machine {
                 silent_ms: cx.timers.silent().as_millis() as u64,
                 late_ms: cx.timers.late().as_millis() as u64,
                 lapsed_ms: cx.timers.lapsed().as_millis() as u64,
+                grace_ms: cx.timers.grace().as_millis() as u64,
             },
             shard_yield: self.spread.shard_yield(),
             dag: shown.map(round_status).collect(),
