@@ -313,10 +313,10 @@ impl Sends {
         ranking: impl ExactSizeIterator<Item = NodeId> + Clone,
     ) -> Vec<NodeId> {
         let width = if self.count < SENDS_NARROW { SAMPLE } else { 2 * SAMPLE };
-        let is_overdue = self.count >= SENDS_STEADY;
+        let is_rotating = self.count >= SENDS_STEADY;
         let mut chosen: Vec<_> =
-            ranking.clone().filter(|&peer| is_overdue || cx.is_in_play(peer)).take(width).collect();
-        if is_overdue {
+            ranking.clone().filter(|&peer| is_rotating || cx.is_in_play(peer)).take(width).collect();
+        if is_rotating {
             let turn = ranking.clone().cycle().skip(self.count * SAMPLE % ranking.len()).take(SAMPLE);
             let further: Vec<_> = turn.filter(|peer| !chosen.contains(peer)).collect();
             chosen.extend(further);
@@ -329,11 +329,11 @@ impl Sends {
     /// By the time that the sample rotates, loss is seldom what holds a topic up. In two levels every
     /// repeat is repeated again above, and may be what the links are full of, so there it backs off sooner.
     fn pause(&self, cx: &Context) -> Time {
-        let overdue = (self.count as u32).saturating_sub(SENDS_STEADY as u32 - 1);
+        let rotations = (self.count as u32).saturating_sub(SENDS_STEADY as u32 - 1);
         let retries = if is_one_level(&cx.charter) {
-            overdue.saturating_sub(1) / 2
+            rotations.saturating_sub(1) / 2
         } else {
-            2_u32.saturating_pow(overdue)
+            2_u32.saturating_pow(rotations)
         };
         match self.count {
             1 if cx.lossy => cx.timers.retry() / 8,

@@ -56,7 +56,7 @@ pub enum Statement {
     },
     /// The log as it stands after a round.
     Seal(Head),
-    /// A lane's author should go.
+    /// A complaint: a lane's author should go.
     Dismiss {
         /// The lane.
         lane: Lane,
@@ -137,7 +137,7 @@ impl From<Seal> for Sum {
     }
 }
 
-/// A sum known to hold valid votes from a quorum.
+/// A sum known to hold valid votes from [as many as it needs](Statement::signers_needed).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Certificate(Sum);
 

@@ -80,7 +80,7 @@ impl Machine {
                 for slot in self.dag.slots(entered).filter(|slot| is_wronged || scapegoat == Some(slot.lane))
                 {
                     let term = self.dag.term(slot.lane);
-                    self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, (slot, term));
+                    self.blame.complain(&mut self.cx, &self.dag, &mut self.gather, entered, (slot, term));
                 }
             }
         }
@@ -147,12 +147,12 @@ impl Machine {
         let entered = self.pace.entered();
         let sight = Sight { dag: &self.dag, spread: &self.spread, foreseen: self.ledger.foreseen() };
         let mut findings = self.voter.step(&mut self.cx, sight, &mut self.gather, &mut self.pace);
-        // An author that blamed itself would hold back its next vertex, and fail in earnest.
+        // An author that complained of itself would hold back its next vertex, and fail in earnest.
         findings.failed.retain(|&(slot, term)| self.cx.schedule.author(slot, term) != self.cx.me);
         for failed in findings.failed {
-            self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, failed);
+            self.blame.complain(&mut self.cx, &self.dag, &mut self.gather, entered, failed);
         }
-        self.blame.absent_authors(&mut self.cx, sight, &mut self.gather, entered);
+        self.blame.complain_of_absent(&mut self.cx, sight, &mut self.gather, entered);
         self.blame.step(&self.cx, &mut self.gather);
         self.vote_for_seals();
         findings.overdue
