@@ -78,7 +78,7 @@ impl Blame {
         entered: Round,
         (slot, term): (Slot, Term),
     ) {
-        let in_office = cx.schedule.author(Slot { round: entered, ..slot }, dag.term(slot.lane));
+        let in_office = cx.author_in(dag, Slot { round: entered, ..slot });
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
             self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
             gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });

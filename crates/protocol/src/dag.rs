@@ -178,6 +178,11 @@ impl Dag {
         round <= self.sealed || self.known_in(round).is_closed(self.lanes)
     }
 
+    /// Whether a slot is empty or passed.
+    pub(crate) fn is_omittable(&self, slot: Slot) -> bool {
+        self.known_in(slot.round).omittable() >> slot.lane & 1 == 1
+    }
+
     pub(crate) fn certificates(&self, round: Round) -> &[Certificate] {
         self.rounds.get(&round).map_or(&[], |level| &level.certificates)
     }
@@ -228,7 +233,7 @@ impl Dag {
 
     /// The vertex that a slot will probably keep. It is a guess, and steers only what is offered again.
     pub(crate) fn likely_vertex(&self, slot: Slot) -> Option<&Vertex> {
-        if self.known_in(slot.round).omittable() >> slot.lane & 1 == 1 {
+        if self.is_omittable(slot) {
             return None;
         }
         match self.certified(slot) {

@@ -142,7 +142,7 @@ impl Machine {
 
     /// Whether this node has a lane in a round, as the terms stand, and is free to use it.
     fn is_author_of(&self, round: u64) -> bool {
-        let is_mine = |slot: Slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)) == self.cx.me;
+        let is_mine = |slot: Slot| self.cx.author_in(&self.dag, slot) == self.cx.me;
         self.rejoin.fence().is_some_and(|fence| round > fence) && self.dag.slots(round).any(is_mine)
     }
 

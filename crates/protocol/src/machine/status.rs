@@ -28,7 +28,7 @@ impl Machine {
             log_size: self.storage.frontier().size(),
             seal_age_ms: now.saturating_sub(self.sealed_at).as_millis() as u64,
             waiting: self.pool.len(),
-            authors: dag.slots(round).map(|slot| cx.schedule.author(slot, dag.term(slot.lane))).collect(),
+            authors: cx.authors_in(dag, round),
             terms: dag.terms().to_vec(),
             live: cx.peers.all().filter(|&peer| cx.peers.is_live(peer, now)).collect(),
             banned: cx.peers.all().filter(|&peer| cx.peers.is_banned(peer, now)).collect(),

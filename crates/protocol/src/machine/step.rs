@@ -118,11 +118,7 @@ impl Machine {
     fn enter(&mut self) {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.lag.entered(round, self.cx.now);
-            self.cx.authors = self
-                .dag
-                .slots(round)
-                .map(|slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)))
-                .collect();
+            self.cx.authors = self.cx.authors_in(&self.dag, round);
             if let Some(known) = self.dag.known(round.saturating_sub(OVERLAP)) {
                 self.author.note_closed(known);
             }

@@ -50,7 +50,7 @@ impl Spread {
         let mut repairs = 0;
         for slot in rounds.flat_map(|round| dag.slots(round)) {
             let certified = dag.certified(slot);
-            let is_moot = certified.is_none() && dag.known_in(slot.round).omittable() >> slot.lane & 1 == 1;
+            let is_moot = certified.is_none() && dag.is_omittable(slot);
             let is_expected = certified.is_some() || overdue.contains(&slot);
             if is_moot || !is_expected && !self.slots.contains_key(&slot) {
                 continue;
@@ -131,7 +131,7 @@ impl Arrival {
             let mut peers: Vec<_> = (0..REPAIR_PEERS).map(|_| cx.pick_peer()).collect();
             // At worst only the author has the shards.
             if cx.rng.random_range(0..cx.charter.nodes) < AUTHOR_ASKERS {
-                peers.push(cx.schedule.author(slot, dag.term(slot.lane)));
+                peers.push(cx.author_in(dag, slot));
             }
             peers.sort_unstable();
             peers.dedup();
