@@ -71,7 +71,7 @@ pub(crate) struct Findings {
 struct Case {
     slot: Slot,
     opened_at: Time,
-    /// The lane's term at the opening, and now.
+    /// The first term that may have written it, and the present one.
     terms: [Term; 2],
     sightings: [Sighting; 2],
     certified: Choice,
@@ -81,6 +81,15 @@ struct Case {
     is_lie: bool,
     /// Whether so many have readied nil that the slot can never be committed.
     is_forsaken: bool,
+}
+
+impl Sight<'_> {
+    /// The term under which the node opened a slot, or the one before if that has written there. Nodes that
+    /// opened it a moment earlier go by that author's vertex, so this one must too.
+    pub(crate) fn first_term(&self, slot: Slot, opening: Term) -> Term {
+        let earlier = opening.checked_sub(1).filter(|_| self.dag.is_orphan(slot));
+        earlier.filter(|&term| self.spread.sighting(slot, term) != Sighting::Nothing).unwrap_or(opening)
+    }
 }
 
 impl Ballot {
@@ -148,7 +157,7 @@ impl Ballot {
 
     fn case(&mut self, cx: &mut Context, (sight, gather): (Sight, &Gather), slot: Slot) -> Option<Case> {
         let Opening { at, terms } = self.opening.as_ref()?;
-        let terms = [terms[usize::from(slot.lane)], sight.dag.term(slot.lane)];
+        let terms = [sight.first_term(slot, terms[usize::from(slot.lane)]), sight.dag.term(slot.lane)];
         let sightings = terms.map(|term| sight.spread.sighting(slot, term));
         let mut case = Case {
             slot,

@@ -157,13 +157,16 @@ impl Machine {
     /// Writes the slot's vertex if this node is its author. It holds back where a second vertex might
     /// split the vote: when it is being dismissed, or took over a slot that has one.
     fn write(&mut self, slot: Slot) {
-        let (cx, term) = (&mut self.cx, self.dag.term(slot.lane));
+        let (sight, term) = (
+            Sight { dag: &self.dag, spread: &self.spread, foreseen: self.ledger.foreseen() },
+            self.dag.term(slot.lane),
+        );
+        let first = sight.first_term(slot, self.voter.opening_term(slot).unwrap_or(term));
+        let cx = &mut self.cx;
         if cx.schedule.author(slot, term) != cx.me
             || self.voter.vote(Stage::Echo, slot).is_some()
             || self.blame.stands_against(slot.lane, term)
-            || self.voter.opening_term(slot).is_some_and(|earlier| {
-                earlier != term && self.spread.sighting(slot, earlier) != Sighting::Nothing
-            })
+            || first != term && self.spread.sighting(slot, first) != Sighting::Nothing
         {
             return;
         }
