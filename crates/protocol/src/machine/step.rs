@@ -213,6 +213,7 @@ impl Machine {
         let cx = &mut self.cx;
         let undecided = (self.ledger.decided() + 1).max(*window.start())..=entered;
         self.spread.repair(cx, (&self.dag, undecided), overdue);
+        self.spread.denounce(cx, &self.dag, entered);
         let is_stalled = cx.now > self.sealed_at + cx.timers.overdue() * 3;
         self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), (entered, is_stalled));
         let is_behind = self.ledger.behind_since().is_some() && !self.ledger.is_adrift();

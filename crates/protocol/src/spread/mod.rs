@@ -54,6 +54,8 @@ struct Arrival {
     assemblies: Vec<Assembly>,
     /// The terms whose authors signed two vertices here.
     equivocated: BTreeSet<Term>,
+    /// The pairs of headers that show it, until peers have been told.
+    untold: Vec<[SignedHeader; 2]>,
     asks: u32,
     asked_at: Time,
     /// The shards that peers have had on request.
@@ -146,6 +148,19 @@ impl Spread {
             self.slots.entry(slot).or_default().admit(cx, dag, signed)?;
         }
         Ok(())
+    }
+
+    /// Tells random peers, once, of two headers for one slot. Each does the same. It waits until the round and
+    /// the term have begun, since peers drop what is too far ahead, and this node would be alone in its nil.
+    pub(crate) fn denounce(&mut self, cx: &mut Context, dag: &Dag, entered: Round) {
+        for (slot, arrival) in self.slots.iter_mut().take_while(|(slot, _)| slot.round <= entered) {
+            for pair in arrival.untold.extract_if(.., |pair| pair[0].header.term <= dag.term(slot.lane)) {
+                let peers: Vec<_> = (0..DENOUNCE_PEERS).map(|_| cx.pick_peer()).collect();
+                for signed in pair {
+                    cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed));
+                }
+            }
+        }
     }
 
     /// Shows this node's header to a peer that votes for another vertex. So an author is found out even
@@ -242,7 +257,7 @@ impl Arrival {
         }
         if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.term == header.term) {
             if self.equivocated.insert(header.term) {
-                denounce(cx, [&rival.signed, &signed]);
+                self.untold.push([rival.signed.clone(), signed.clone()]);
             }
             if !is_certified {
                 return Ok(None);
@@ -250,14 +265,6 @@ impl Arrival {
         }
         self.assemblies.push(Assembly::new(signed, cx.now));
         Ok(self.assemblies.last_mut())
-    }
-}
-
-/// Tells random peers, once, of two headers for one slot. Each does the same.
-fn denounce(cx: &mut Context, headers: [&SignedHeader; 2]) {
-    let peers: Vec<_> = (0..DENOUNCE_PEERS).map(|_| cx.pick_peer()).collect();
-    for signed in headers {
-        cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed.clone()));
     }
 }
 

@@ -137,3 +137,23 @@ fn a_dismissed_authors_lie_counts_in_a_round_that_began_after_the_dismissal() {
     assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(None));
     assert!(!node.has_signed(&Statement::Dismiss { lane: 0, term: 1 }));
 }
+
+/// Peers drop headers that are too far ahead. A node that spoke then, and never again, would be alone in its nil.
+#[test]
+fn two_headers_are_passed_on_only_once_their_round_and_their_term_have_begun() {
+    for (round, term) in [(NEXT + 1, 0), (NEXT, 1)] {
+        let mut node = entered();
+        for sensor in 0..2 {
+            let (_, shards) = shards((slot(round, 0), term), Puppet::body(round, &[reading(sensor, 1)]));
+            node.hear(node.peers()[0], &shards[0]).unwrap();
+        }
+        assert_eq!(told_of_headers(&node), [], "round {round}, term {term}");
+        if term > 0 {
+            node.certify(DISMISSAL);
+        }
+        while node.status().round < round {
+            node.wait_ms(1);
+        }
+        assert_ne!(told_of_headers(&node), [], "round {round}, term {term}");
+    }
+}
