@@ -75,7 +75,7 @@ mod tests {
             assert!((2.9..3.1).contains(&paces), "{paces} times the pace from {nodes} nodes");
             // Half as much again for loss, a minute of the trickle, and up to two pieces from each node.
             let copies = drawn(nodes, short, 60) / short as f64;
-            assert!((4.5..6.0).contains(&copies), "{copies} copies from {nodes} nodes");
+            assert!((4.5..5.8).contains(&copies), "{copies} copies from {nodes} nodes");
         }
     }
 }
