@@ -66,7 +66,9 @@ impl Votes {
         if self.apart_at.is_some() && open != counted && self.outrun_at.is_none() {
             self.outrun_at = Some(cx.after(Time::ZERO));
         }
-        let singled = match open != 0 && self.is_due_alone(cx, cues) {
+        // Doubts come one by one, so with two of them nodes may have set different lanes apart.
+        let is_tangled = self.apart_at.is_some() && (cues.doubtful & counted).count_ones() > 1;
+        let singled = match open != 0 && (is_tangled || self.is_due_alone(cx, cues)) {
             true => open,
             false if self.apart_at.is_some() => open & cues.doubtful,
             false => 0,
@@ -104,4 +106,34 @@ impl Votes {
 
 fn lanes(set: Lanes) -> impl Iterator<Item = Lane> {
     (0..Lanes::BITS as Lane).filter(move |lane| set >> lane & 1 == 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewatch_proof::{NodeId, Valley};
+
+    use super::*;
+    use crate::{RosterKeys, Setup};
+
+    /// Two liars can time their dismissals so that some nodes doubt one lane when they sign, and some both.
+    #[test]
+    fn nodes_that_came_to_doubt_two_lanes_at_different_times_share_a_statement_for_the_others() {
+        let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 4, 1).unwrap();
+        let charter = roster.charter();
+        let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
+        let setup = Setup { charter, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
+        let signed = |doubts: &[Lanes]| {
+            let mut cx = Context::new(&setup, Time::ZERO);
+            let choices = (0..charter.lanes).map(|lane| (lane, None)).collect();
+            let mut votes = Votes { choices, ..Votes::default() };
+            let (stage, known, opened_at, hold) = (Stage::Echo, Known::default(), Time::ZERO, Time::ZERO);
+            let cues = |doubtful| Cues { stage, known, opened_at, hold, doubtful, is_split: true };
+            Vec::from_iter(doubts.iter().flat_map(|&doubtful| votes.sign(&mut cx, cues(doubtful))))
+        };
+        for sets in [signed(&[0b01, 0b11]), signed(&[0b10, 0b11]), signed(&[0b11])] {
+            assert!(sets.contains(&vec![(2, None)]), "{sets:?}");
+        }
+    }
 }
