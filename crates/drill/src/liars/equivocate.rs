@@ -93,9 +93,8 @@ impl Trick for Equivocate {
     }
 
     fn tick(&mut self, kit: &mut Kit) -> Time {
-        let topics = Vec::from_iter(self.finished.iter().map(|(_, sum)| sum.statement.topic()));
-        let has_rival =
-            |sum: &Sum| topics.iter().filter(|&&topic| topic == sum.statement.topic()).count() > 1;
+        let statements = Vec::from_iter(self.finished.iter().map(|(_, sum)| sum.statement.clone()));
+        let has_rival = |sum: &Sum| statements.iter().any(|other| are_rivals(&sum.statement, other));
         let now = kit.now;
         for (_, sum) in self.finished.extract_if(.., |(until, sum)| now >= *until || has_rival(sum)) {
             for signer in sum.signers.iter() {
@@ -166,6 +165,15 @@ impl Tally {
 fn hold(kit: &Kit, statement: &Statement) -> Time {
     let is_decisive = matches!(statement, Statement::Seal(_)) && kit.band.has_sway(&kit.charter);
     if is_decisive { SEAL_HELD } else { kit.round_trip() * 2 }
+}
+
+/// Whether two statements answer the very same question differently. Those for other lanes of a round do not.
+fn are_rivals(a: &Statement, b: &Statement) -> bool {
+    let lanes = |statement: &Statement| match statement {
+        Statement::Slots { choices, .. } => Vec::from_iter(choices.iter().map(|&(lane, _)| lane)),
+        _ => Vec::new(),
+    };
+    a != b && a.topic() == b.topic() && lanes(a) == lanes(b)
 }
 
 /// Nil for every vertex, or another root.
