@@ -30,7 +30,7 @@ impl Batch {
     pub(crate) fn take(&mut self, cx: &mut Context, dag: &Dag) -> Vec<Vertex> {
         let is_missing = |&slot: &Slot| {
             dag.vertices(slot).next().is_none()
-                && dag.known_in(slot.round).omittable() >> slot.lane & 1 == 0
+                && !dag.is_omittable(slot)
                 && self.vertices.iter().all(|held| held.header().slot != slot)
         };
         let is_needed = |held: &Vertex| {

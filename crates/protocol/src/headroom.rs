@@ -16,7 +16,7 @@ const QUEUE_MAX: Time = Time::from_millis(50);
 /// It is long beyond this in any case: a node that starts under a flood takes the queue for usual.
 const ROUND_TRIP_MAX: Time = Time::from_millis(200);
 
-/// The least time between two changes. A stuck node probes in haste, which must not hasten them.
+/// The least time between two changes. A stuck node probes faster, which must not hasten them.
 const PAUSE: Time = Time::from_millis(150);
 
 /// The usual round trip falls at once, and rises by this part of the difference at each change.
