@@ -220,7 +220,8 @@ impl<'a> Drill<'a> {
         let events = self.scenario.events.iter().map(|event| event.effect.name());
         let mut faults: BTreeMap<_, _> = acts.chain(events).map(|name| (name.to_owned(), 0)).collect();
         for (name, count) in self.records.iter().flat_map(|record| &record.faults) {
-            *faults.entry(name.clone()).or_default() += count;
+            let total: &mut u64 = faults.entry(name.clone()).or_default();
+            *total = total.saturating_add(*count);
         }
         faults
     }
@@ -229,10 +230,9 @@ impl<'a> Drill<'a> {
         let mut marks = BTreeMap::new();
         for Firing { id, what, at, until, nodes } in self.records.iter().flat_map(|record| &record.firings) {
             let (at_s, until_s) = (f64::from(*at) / 1e3, f64::from(*until) / 1e3);
-            marks
-                .entry((at, id))
-                .or_insert_with(|| Mark { what: what.clone(), at_s, until_s, nodes: 0 })
-                .nodes += nodes;
+            let blank = || Mark { what: what.clone(), at_s, until_s, nodes: 0 };
+            let mark = marks.entry((at, id)).or_insert_with(blank);
+            mark.nodes = mark.nodes.saturating_add(*nodes);
         }
         marks.into_values().collect()
     }
