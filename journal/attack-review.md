@@ -151,7 +151,11 @@ the reviewer's was. Run them on one after any change.
 
 `cargo audit` 0.22.2 found nothing in the 265 crates of the lock file, against the RustSec database of 21 August 2026,
 the newest to be had. With an old `h2` put into the lock file, it did complain. Yanked versions, and the Python client's
-two dependencies, were not checked.
+two dependencies, were not checked. Once `const-hex` had come in, 0.23.0 found nothing in 270 crates, against the same
+database, and again complained of an old `h2`.
+
+After the voter's rewrite, each of the ten fuzz targets ran for 300 s, now with a seed for every kind of message. Nine found
+nothing. The tenth overflowed a count in the judge of drill records, which is mended; no node runs that code.
 
 ## Three last changes to tests
 
