@@ -4,11 +4,11 @@
 //! one slot. Even so the node must not panic or vote twice, which the puppet checks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Entry, NodeId, VoteSignature};
-use tidewatch_protocol::message::{Fragment, Hello, Message, Probe, Span, Want};
+use tidewatch_proof::{Entry, NodeId, Signers, VoteSignature};
+use tidewatch_protocol::message::{Answer, Fragment, Hello, Message, Probe, Span, Want};
 use tidewatch_protocol::order::Known;
 use tidewatch_protocol::vertex::Body;
-use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_protocol::vote::{Stage, Statement, Sum};
 use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, piece, reading, shards, slot};
 
 use crate::encode;
@@ -70,7 +70,7 @@ fn play(node: &mut Puppet, step: Move) {
     }
 }
 
-/// A node that logs a reading through the DAG or by fetching it, and then hears one kind of message.
+/// A node that logs a reading through the DAG or by fetching it, and then hears one kind of message, or all.
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
     let log = || vec![reading(0, 1)];
     let joined = || {
@@ -96,19 +96,31 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
         Move::Welcome { height: 3 },
         Move::Wait { centiseconds: 255 },
     ]);
-    endings
-        .extend(messages().iter().map(|message| vec![Move::Datagram { from: 1, payload: message.encode() }]));
+    let hear = |message: &Message| Move::Datagram { from: 1, payload: message.encode() };
+    endings.extend(messages().iter().map(|message| vec![hear(message)]));
+    endings.push(messages().iter().map(hear).collect());
     scripts.extend(endings.into_iter().map(|ending| joined().into_iter().chain(ending).collect()));
     scripts.iter().map(|script| script.iter().flat_map(encode).collect()).collect()
 }
 
-/// One of nearly every kind.
+/// One of every kind, and a header that rivals that of the shards.
 pub(crate) fn messages() -> Vec<Message> {
     let echo =
         Statement::Slots { stage: Stage::Echo, round: 4, choices: vec![(0, None), (1, Some([2; 32]))] };
     let (quorum, span) = ([0, 1, 2, 3, 4].map(NodeId), Span { start: 0, end: 1, size: 1 });
     let mut messages = shards((slot(4, 0), 0), Puppet::body(4, &[reading(1, 1)])).1;
+    if let Some(Message::Shard(_, rival, _)) = shards((slot(4, 0), 0), Puppet::body(4, &[])).1.pop() {
+        messages.push(Message::Header(rival));
+    }
+    let signers = Signers::of(CHARTER.nodes, [NodeId(1), NodeId(2)]);
+    let sum = Sum { statement: echo.clone(), signers, signature: VoteSignature([0; 48]) };
     messages.extend([
+        Message::Sum(sum.clone()),
+        Message::Draft(sum),
+        Message::Warning(60_000),
+        Message::Here,
+        Message::Probed(1),
+        Message::Answer(Answer { nonce: [1; 16], sound: true, sealed: 3, height: 4 }),
         Message::Vote(echo.clone(), VoteSignature([0; 48])),
         certificate(echo, &quorum),
         certificate(Statement::Dismiss { lane: 1, term: 2 }, &quorum),
@@ -128,4 +140,12 @@ pub(crate) fn messages() -> Vec<Message> {
         Message::Fragment(Fragment { span, index: 0, count: 1, bytes: vec![0; 8] }),
     ]);
     messages
+}
+
+#[test]
+fn the_seeds_hold_every_kind_of_message() {
+    let is_kind = |&tag: &u8| Message::deserialize(&mut &[&[tag], &[0; 1000][..]].concat()[..]).is_ok();
+    let last = (0..=u8::MAX).rfind(is_kind).unwrap();
+    let seeded = std::collections::BTreeSet::from_iter(messages().iter().map(|message| message.encode()[0]));
+    assert_eq!(seeded, (0..=last).collect());
 }

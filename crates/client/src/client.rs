@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures_util::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures_util::{FutureExt, StreamExt};
@@ -13,6 +14,9 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::api::Submitted;
 use crate::{Action, Full, Refused, Request, RequestId, Submitter, Trouble, UNSAVED_MAX, Verifier};
+
+/// Answers taken before the timers get their turn, so that a node cannot stop those by talking.
+const ANSWERS_AT_ONCE_MAX: usize = 64;
 
 /// A node's answers to one request. The stream ends when no more can come, and dropping it cancels the request.
 pub type Answers = BoxStream<'static, Submitted>;
@@ -116,21 +120,29 @@ impl Task {
             }
             shown.send_replace(State::of(&self.submitter));
             let deadline = self.submitter.deadline();
-            // Answers come before timers: on a busy machine, one that is waiting here was not lost.
             tokio::select! {
                 biased;
                 count = entries.recv_many(&mut arrived, UNSAVED_MAX) => match count {
                     0 => return,
                     _ => arrived.drain(..).for_each(|(entry, reply)| self.take(entry, reply)),
                 },
-                Some((id, answer)) = self.answers.next() => match answer {
-                    Some(answer) => self.submitter.answered(start.elapsed(), id, answer, &*self.verifier),
-                    None => {
-                        self.open.remove(&id);
-                        self.submitter.ended(start.elapsed(), id);
-                    }
-                },
+                Some((id, answer)) = self.answers.next() => self.hear(start.elapsed(), id, answer),
                 () = sleep_until(start + deadline.unwrap_or_default()), if deadline.is_some() => {}
+            }
+            // Answers come before timers: on a busy machine, one that is waiting here was not lost.
+            for _ in 0..ANSWERS_AT_ONCE_MAX {
+                let Some(Some((id, answer))) = self.answers.next().now_or_never() else { break };
+                self.hear(start.elapsed(), id, answer);
+            }
+        }
+    }
+
+    fn hear(&mut self, now: Duration, id: RequestId, answer: Option<Submitted>) {
+        match answer {
+            Some(answer) => self.submitter.answered(now, id, answer, &*self.verifier),
+            None => {
+                self.open.remove(&id);
+                self.submitter.ended(now, id);
             }
         }
     }

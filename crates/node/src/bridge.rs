@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use rustix::event::{EventfdFlags, eventfd};
@@ -36,15 +36,9 @@ impl Stop {
 
 /// Work for the protocol's thread.
 pub(crate) enum Request {
-    /// Hand these to the engine, and give its answers.
-    Submit(Vec<Entry>, oneshot::Sender<Answers>),
+    /// Hand these to the engine, and give its answer to each.
+    Submit(Vec<Entry>, oneshot::Sender<Vec<Result<(), Refusal>>>),
     Snapshot(oneshot::Sender<Arc<Snapshot>>),
-}
-
-/// What the engine says to a submission.
-pub(crate) struct Answers {
-    pub(crate) each: Vec<Result<(), Refusal>>,
-    pub(crate) lag: Time,
 }
 
 /// What only the protocol's thread knows.
@@ -65,6 +59,7 @@ pub(crate) struct Bridge {
     /// Readable when the protocol's thread should look at the requests.
     bell: OwnedFd,
     serving: AtomicBool,
+    lag_ms: AtomicU64,
     pub(crate) stopped: watch::Sender<bool>,
     /// Changes with every seal.
     pub(crate) sealed_round: watch::Sender<Round>,
@@ -78,6 +73,7 @@ impl Bridge {
             requests: Mutex::default(),
             bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
             serving: AtomicBool::new(false),
+            lag_ms: AtomicU64::new(0),
             stopped: watch::Sender::new(false),
             sealed_round: watch::Sender::new(0),
             sealed_size: watch::Sender::new(0),
@@ -120,6 +116,15 @@ impl Bridge {
     pub(crate) fn announce_seal(&self, head: &Head) {
         self.sealed_round.send_replace(head.round);
         self.sealed_size.send_if_modified(|size| std::mem::replace(size, head.size) != head.size);
+    }
+
+    pub(crate) fn set_lag(&self, lag: Time) {
+        self.lag_ms.store(lag.as_millis() as u64, SeqCst);
+    }
+
+    /// The engine's lag, as of its thread's last turn.
+    pub(crate) fn lag(&self) -> Time {
+        Time::from_millis(self.lag_ms.load(SeqCst))
     }
 
     pub(crate) fn set_serving(&self, serving: bool) {

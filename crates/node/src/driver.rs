@@ -14,13 +14,13 @@ use tidewatch_protocol::{Engine, Phase, Time, Wire};
 use tidewatch_store::Reader;
 use utoipa::ToSchema;
 
-use crate::bridge::{Answers, Bridge, Request, Snapshot};
+use crate::bridge::{Bridge, Request, Snapshot};
 use crate::diary::Diary;
 use crate::{Clock, Node, Transport};
 
-/// From this many nodes on, input gathers between steps. In a smaller valley a node gets so few
+/// From this many nodes on, input piles up between steps. In a smaller valley a node gets so few
 /// datagrams that waiting would add delay to every hop, and save few wake-ups.
-const GATHERING_NODES_MIN: usize = 32;
+const WAKE_GAP_NODES_MIN: usize = 32;
 /// The longest wait, so that the diary is kept even if the engine has nothing to do.
 const WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -48,7 +48,7 @@ pub(crate) struct Driver {
     bridge: Arc<Bridge>,
     diary: Diary,
     /// The least time from one wake-up to the next.
-    gathering: Duration,
+    wake_gap: Duration,
     announced_round: Round,
 }
 
@@ -82,7 +82,7 @@ impl Driver {
             log,
             bridge: node.bridge.clone(),
             diary: Diary::new(charter, node.clock.now()),
-            gathering: gathering(&charter),
+            wake_gap: wake_gap(&charter),
             announced_round: 0,
         }
     }
@@ -100,9 +100,9 @@ impl Driver {
             }
             self.network.flush();
             self.announce(woken);
-            if received && !self.gathering.is_zero() {
+            if received && !self.wake_gap.is_zero() {
                 // More is likely to follow. Asleep, the thread is not woken for each datagram.
-                std::thread::sleep((woken + self.gathering).saturating_sub(clock.now()));
+                std::thread::sleep((woken + self.wake_gap).saturating_sub(clock.now()));
             } else {
                 self.wait(woken).map_err(crate::Error::System)?;
             }
@@ -114,13 +114,14 @@ impl Driver {
     fn answer_requests(&mut self, now: Time) -> bool {
         let mut submitted = false;
         let mut snapshot = None;
+        self.bridge.set_lag(self.engine.lag(now));
         // A reply fails if its client has left, which is no concern of this thread.
         for request in self.bridge.take_requests() {
             match request {
                 Request::Submit(entries, reply) => {
                     submitted = true;
-                    let each = entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect();
-                    let _ = reply.send(Answers { each, lag: self.engine.lag(now) });
+                    let _ =
+                        reply.send(entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect());
                 }
                 Request::Snapshot(reply) => {
                     let snapshot = snapshot.get_or_insert_with(|| {
@@ -150,7 +151,7 @@ impl Driver {
     fn wait(&self, woken: Time) -> io::Result<()> {
         let transport = &self.network.transport;
         let due = self.engine.deadline().min(transport.deadline().unwrap_or(Time::MAX));
-        let wait = due.max(woken + self.gathering).saturating_sub(self.network.clock.now()).min(WAIT_MAX);
+        let wait = due.max(woken + self.wake_gap).saturating_sub(self.network.clock.now()).min(WAIT_MAX);
         let wait = Timespec::try_from(wait).map_err(io::Error::other)?;
         let mut watched =
             [transport.socket(), self.bridge.bell()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
@@ -199,9 +200,9 @@ impl Wire for Network {
     }
 }
 
-/// The least time from one wake-up of the protocol's thread to the next, in which input gathers.
-pub fn gathering(charter: &Charter) -> Duration {
-    if charter.nodes < GATHERING_NODES_MIN {
+/// The least time from one wake-up of the protocol's thread to the next, in which input piles up.
+pub fn wake_gap(charter: &Charter) -> Duration {
+    if charter.nodes < WAKE_GAP_NODES_MIN {
         return Duration::ZERO;
     }
     Duration::from_millis(charter.pace_ms.into()) / 100

@@ -23,7 +23,7 @@ pub use clock::Clock;
 pub use condition::{Condition, STALE_MS};
 pub use config::{Config, HTTP_DEFAULT, Limits};
 pub use diary::init_logging;
-pub use driver::{Counts, gathering};
+pub use driver::{Counts, wake_gap};
 pub use error::{Error, Result};
 pub use heap::CountedHeap;
 pub use http::{DiskCounts, NodeStatus, Waits, page};

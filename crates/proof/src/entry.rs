@@ -270,10 +270,7 @@ impl Serialize for Entry {
 
 impl<'de> Deserialize<'de> for Entry {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        // `hex::deserialize` would grow its vector a byte at a time, and every receipt holds an entry.
-        let digits: String = Deserialize::deserialize(deserializer)?;
-        let mut bytes = vec![0; digits.len() / 2];
-        hex::decode_to_slice(digits, &mut bytes).map_err(serde::de::Error::custom)?;
-        Self::parse(&bytes).map_err(serde::de::Error::custom)
+        Self::parse(hex_list::read(deserializer, &mut [0; Self::BYTES_MAX])?)
+            .map_err(serde::de::Error::custom)
     }
 }

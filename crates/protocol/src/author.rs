@@ -128,15 +128,16 @@ impl Author {
 
     /// The size of the next vertex. It goes by time, so that slow rounds do not also carry less.
     fn allowance(&mut self, cx: &Context, closing_took: Time) -> usize {
-        let factor = match (closing_took > CLOSING_SLOW, self.was_full) {
-            (true, _) => 0.8,
+        let factor = match (closing_took > Time::from_millis(knob!("SLOW", 600).into()), self.was_full) {
+            (true, _) => knob!("DOWN", 80) as f64 / 100.0,
             (false, true) => 1.3,
             (false, false) => 0.99,
         };
         self.bytes_per_s = (self.bytes_per_s * factor).clamp(BYTES_PER_S_MIN, BYTES_PER_S_MAX);
+        trace!(cx, "allow {} {:?}", self.bytes_per_s as u32 / 1000, closing_took.as_millis());
         let elapsed = cx.now - std::mem::replace(&mut self.wrote_at, cx.now);
         // A pause is not made up for in one burst, but however slow the rounds, the floor is kept.
-        let burst = self.bytes_per_s * elapsed.min(CLOSING_SLOW / 2).as_secs_f64();
+        let burst = self.bytes_per_s * elapsed.min(Time::from_millis(knob!("BURST", 300).into())).as_secs_f64();
         let share = burst.max(BYTES_PER_S_MIN * elapsed.as_secs_f64()) / f64::from(cx.charter.lanes);
         let ceiling = self.ceiling * body_bytes_max(&cx.charter) as f64;
         (share.min(ceiling) as usize).max(crowded_bytes(&cx.charter))

@@ -18,7 +18,7 @@ use crate::order::Known;
 use crate::outbox::Record;
 use crate::signing::{Cues, Votes};
 use crate::spread::{Sighting, Spread};
-use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Term};
+use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Term, all_lanes};
 
 /// Retries that a seal gets, before the readies behind it are signed.
 const SEAL_RETRIES: u32 = 8;
@@ -29,6 +29,7 @@ pub(crate) struct Ballot {
     pub(crate) echo: Votes,
     pub(crate) ready: Votes,
     pub(crate) head: Option<Head>,
+    /// When it chose that head, if in this life.
     pub(crate) head_at: Option<Time>,
     /// Set when the node becomes free to cast new votes here. Its timers run from then.
     pub(crate) opening: Option<Opening>,
@@ -70,7 +71,7 @@ pub(crate) struct Findings {
 struct Case {
     slot: Slot,
     opened_at: Time,
-    /// The lane's term at the opening, and now.
+    /// The first term that may have written it, and the present one.
     terms: [Term; 2],
     sightings: [Sighting; 2],
     certified: Choice,
@@ -80,6 +81,15 @@ struct Case {
     is_lie: bool,
     /// Whether so many have readied nil that the slot can never be committed.
     is_forsaken: bool,
+}
+
+impl Sight<'_> {
+    /// The term under which the node opened a slot, or the one before if that has written there. Nodes that
+    /// opened it a moment earlier go by that author's vertex, so this one must too.
+    pub(crate) fn first_term(&self, slot: Slot, opening: Term) -> Term {
+        let earlier = opening.checked_sub(1).filter(|_| self.dag.is_orphan(slot));
+        earlier.filter(|&term| self.spread.sighting(slot, term) != Sighting::Nothing).unwrap_or(opening)
+    }
 }
 
 impl Ballot {
@@ -108,8 +118,8 @@ impl Ballot {
         for slot in sight.dag.slots(round) {
             let Some(case) = self.case(cx, (sight, gather), slot) else { return };
             let bit = 1 << slot.lane;
-            self.doubtful |= Lanes::from(case.is_orphan || case.is_lie) << slot.lane;
-            self.is_split |= case.is_lie || case.is_abandoned && case.sightings[0] == Sighting::Header && knob!("QUICK", 1) == 1;
+            self.doubtful |= if case.is_orphan || case.is_lie { bit } else { 0 };
+            self.is_split |= case.is_lie || case.is_abandoned && case.sightings[0] == Sighting::Header;
             let mut failed = case.sightings[0] == Sighting::Lie || known.omittable() & bit != 0;
             if !self.echo.choices.contains_key(&slot.lane) {
                 failed |= self.consider_echo(cx, (sight, gather), case, findings);
@@ -118,8 +128,7 @@ impl Ballot {
                 failed |= self.consider_ready(cx, gather, case);
             }
             failed |= is_in_limbo(cx, case, known);
-            let is_bystander = knob!("TIER", 1) == 1 && self.doubtful != 0 && self.doubtful & bit == 0 && matches!(self.echo.choices.get(&slot.lane), Some(Some(_)));
-            if failed && !is_bystander && self.blamed & bit == 0 {
+            if failed && self.blamed & bit == 0 && !self.is_bystander(slot.lane) {
                 self.blamed |= bit;
                 findings.failed.push((slot, case.terms[0]));
             }
@@ -156,7 +165,7 @@ impl Ballot {
 
     fn case(&mut self, cx: &mut Context, (sight, gather): (Sight, &Gather), slot: Slot) -> Option<Case> {
         let Opening { at, terms } = self.opening.as_ref()?;
-        let terms = [terms[usize::from(slot.lane)], sight.dag.term(slot.lane)];
+        let terms = [sight.first_term(slot, terms[usize::from(slot.lane)]), sight.dag.term(slot.lane)];
         let sightings = terms.map(|term| sight.spread.sighting(slot, term));
         let mut case = Case {
             slot,
@@ -171,13 +180,20 @@ impl Ballot {
         };
         if case.is_orphan {
             let orphaned_at = *self.orphans.entry(slot.lane).or_insert(cx.now);
-            let abandon_at = match sightings.contains(&Sighting::Header) {
-                true => (case.opened_at + cx.timers.late()).max(orphaned_at + cx.timers.beat() * knob!("GRACE", 4)),
-                false => case.opened_at + patience(cx, case),
-            };
-            case.is_abandoned = cx.is_due(abandon_at);
+            // A vertex may be on its way, if only the successor's, and a split costs more than waiting.
+            let may_come =
+                sightings.contains(&Sighting::Header) || orphaned_at < case.opened_at + cx.timers.silent();
+            let grace = if may_come { cx.timers.grace() } else { Time::ZERO };
+            case.is_abandoned = cx.is_due((case.opened_at + patience(cx, case)).max(orphaned_at + grace));
         }
         Some(case)
+    }
+
+    /// Whether a lane's vertex came, and another lane is the likely cause of whatever befell it.
+    fn is_bystander(&self, lane: Lane) -> bool {
+        self.doubtful != 0
+            && self.doubtful >> lane & 1 == 0
+            && self.echo.choices.get(&lane).is_some_and(Option::is_some)
     }
 
     /// Returns whether the author has failed.
@@ -213,22 +229,28 @@ impl Ballot {
         let is_split = gather.poll(Stage::Echo, case.slot).is_some_and(|poll| poll.is_split(&cx.charter));
         let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
         let is_given_up = case.is_forsaken || cx.is_due(case.opened_at + patience);
-        let is_abandoned = case.is_orphan
-            && (case.is_lie || self.echo.apart_at().is_some_and(|at| cx.is_due(at + cx.timers.orphan())));
-        if case.certified.is_some() || is_given_up || is_abandoned {
+        let is_hopeless = case.is_orphan
+            && (case.is_lie || self.echo.outrun_at().is_some_and(|at| cx.is_due(at + cx.timers.grace() / 2)));
+        if case.certified.is_some() || is_given_up || is_hopeless {
             self.decide(cx, Stage::Ready, case.slot, case.certified);
         }
         is_given_up && case.certified.is_none()
     }
 
-    /// How long a round's readies wait for the seal that would make them needless.
+    /// How long a round's readies wait for the seal that would make them needless. None will come while an
+    /// earlier round's readies have been counted and left a slot in doubt.
     fn ready_hold(&self, cx: &Context, sight: Sight, round: Round) -> Time {
-        let is_doubtful = sight.dag.known_in(sight.foreseen + 1).passed != 0
+        let needs_anchor = |earlier: Round| {
+            let known = sight.dag.known_in(earlier);
+            known.committed | known.passed != 0
+                && known.committed | known.empty != all_lanes(cx.charter.lanes)
+        };
+        let is_doubtful = (sight.dag.sealed() + 1..round).any(needs_anchor)
             || self.ready.choices.values().any(Option::is_none);
         match (is_doubtful, round <= sight.foreseen) {
             (true, _) => Time::ZERO,
-            (false, true) => cx.timers.beat() * SEAL_RETRIES,
-            (false, false) => cx.timers.beat() * SEAL_RETRIES / 2,
+            (false, true) => cx.timers.retry() * SEAL_RETRIES,
+            (false, false) => cx.timers.retry() * SEAL_RETRIES / 2,
         }
     }
 }
@@ -240,7 +262,7 @@ fn patience(cx: &Context, Case { slot, opened_at, terms, sightings, .. }: Case) 
     let is_alive = sightings.contains(&Sighting::Header)
         || terms[0] == terms[1] && cx.peers.is_heard_since(author, opened_at + halfway);
     match is_alive {
-        true => cx.timers.silent() * knob!("CP", 20) / 10,
+        true => cx.timers.late(),
         false if cx.peers.is_gone(author, cx.now) => halfway,
         false => cx.timers.silent(),
     }

@@ -1,6 +1,7 @@
-//! Getting rid of bad authors. A quorum of dismissals ends a term; no grudge outlasts it.
+//! Getting rid of bad authors. The complaints of nearly a quorum are a dismissal, which ends a term;
+//! no grudge outlasts it.
 //!
-//! A node blames an author whose slot failed. It blames all of them when every lane keeps leaving out
+//! A node complains of an author whose slot failed, and of all of them when every lane keeps leaving out
 //! an entry that the log could take, and then *pleads* that entry to random peers, so that they can
 //! see the same for themselves.
 //!
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{Entry, Round, SensorId};
 
 use crate::Time;
+use crate::ballot::Sight;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::gather::Gather;
@@ -20,7 +22,6 @@ use crate::message::Message;
 use crate::pool::Pool;
 use crate::spread::Sighting;
 use crate::vote::{Lane, Slot, Statement, Term, Topic};
-use crate::ballot::Sight;
 
 /// An entry has been wronged when it is left out for this long, and for this many rounds with room for it.
 const WRONGED_AFTER: Time = Time::from_secs(2);
@@ -42,7 +43,7 @@ const PLEA_PAUSE: Time = Time::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Blame {
-    /// Until when the dismissal of each term is repeated. A lone complaint is not repeated for ever.
+    /// Until when the complaint against each term is repeated. A lone one is not repeated for ever.
     standing: BTreeMap<(Lane, Term), Time>,
     grievances: BTreeMap<SensorId, Grievance>,
     plea_at: Time,
@@ -68,8 +69,8 @@ impl Blame {
         self.unrest = None;
     }
 
-    /// Votes to dismiss the author who failed a slot, if it is still in office.
-    pub(crate) fn author_of(
+    /// Complains of the author who failed a slot, if it is still in office.
+    pub(crate) fn complain(
         &mut self,
         cx: &mut Context,
         dag: &Dag,
@@ -77,7 +78,7 @@ impl Blame {
         entered: Round,
         (slot, term): (Slot, Term),
     ) {
-        let in_office = cx.schedule.author(Slot { round: entered, ..slot }, dag.term(slot.lane));
+        let in_office = cx.author_in(dag, Slot { round: entered, ..slot });
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
             trace!(cx, "blame {} {} {term}", slot.round, slot.lane);
             self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
@@ -85,9 +86,9 @@ impl Blame {
         }
     }
 
-    /// In a stall, votes to dismiss the authors that are out of play without waiting for their slots to fail.
+    /// In a stall, complains of the authors that are out of play without waiting for their slots to fail.
     /// Several dead nodes in a row on the rota then cost a round trip each, and not a timer.
-    pub(crate) fn absent_authors(
+    pub(crate) fn complain_of_absent(
         &mut self,
         cx: &mut Context,
         sight: Sight,
@@ -102,17 +103,17 @@ impl Blame {
             if !cx.is_in_play(cx.schedule.author(slot, term))
                 && sight.spread.sighting(slot, term) == Sighting::Nothing
             {
-                self.author_of(cx, sight.dag, gather, entered, (slot, term));
+                self.complain(cx, sight.dag, gather, entered, (slot, term));
             }
         }
     }
 
-    /// Whether this node is voting to end a term.
+    /// Whether this node has a standing complaint against a term.
     pub(crate) fn stands_against(&self, lane: Lane, term: Term) -> bool {
         self.standing.contains_key(&(lane, term))
     }
 
-    /// Withdraws the dismissals that have found no quorum.
+    /// Withdraws the complaints that have brought no dismissal.
     pub(crate) fn step(&mut self, cx: &Context, gather: &mut Gather) {
         self.standing.retain(|&(lane, term), until| {
             if cx.now >= *until {

@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{Charter, NodeId, Round};
 
 use crate::budget::{Budget, Quota, portion};
+use crate::dag::Dag;
 use crate::headroom::Headroom;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::schedule::Schedule;
 use crate::timers::Timers;
-use crate::vote::Certificate;
+use crate::vote::{Certificate, Slot};
 use crate::wariness::Wariness;
 use crate::{Keys, Rejected, Setup, Time};
 
@@ -83,6 +84,16 @@ impl Context {
     pub(crate) fn after(&mut self, wait: Time) -> Time {
         self.wake = self.wake.min(self.now + wait);
         self.now + wait
+    }
+
+    /// A slot's author, as the terms stand.
+    pub(crate) fn author_in(&self, dag: &Dag, slot: Slot) -> NodeId {
+        self.schedule.author(slot, dag.term(slot.lane))
+    }
+
+    /// A round's authors by lane, as the terms stand.
+    pub(crate) fn authors_in(&self, dag: &Dag, round: Round) -> Vec<NodeId> {
+        dag.slots(round).map(|slot| self.author_in(dag, slot)).collect()
     }
 
     pub(crate) fn is_in_play(&self, peer: NodeId) -> bool {

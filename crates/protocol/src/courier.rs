@@ -117,7 +117,7 @@ impl Courier {
             let work = Time::from_micros(20 * sensors.len() as u64 + 2 * pool.len() as u64);
             self.rested_at = cx.after(pause + work) - pause;
         }
-        let authors = || dag.slots(entered + 1).map(|slot| cx.schedule.author(slot, dag.term(slot.lane)));
+        let authors = || dag.slots(entered + 1).map(|slot| cx.author_in(dag, slot));
         if sensors.is_empty() || authors().any(|author| author == cx.me) {
             return;
         }
@@ -187,7 +187,8 @@ impl Courier {
             }
             return is_due;
         };
-        let vertex = dag.likely_vertex(Slot { round, lane: offer.lane });
+        let slot = Slot { round, lane: offer.lane };
+        let vertex = dag.likely_vertex(slot);
         let carried = vertex.into_iter().flat_map(|vertex| vertex.entries_of(held.entry.sensor()));
         let served =
             carried.map(Entry::number).filter(|&number| offer.spent < number && number < held.entry.number());
@@ -198,7 +199,7 @@ impl Courier {
         let has_failed = match vertex {
             Some(vertex) if vertex.is_crowded(&cx.charter) => entered > round + CROWDED_ROUNDS,
             Some(_) => true,
-            None => entered > round + 1 || dag.known_in(round).omittable() >> offer.lane & 1 == 1,
+            None => entered > round + 1 || dag.is_omittable(slot),
         };
         if has_failed {
             // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.

@@ -9,7 +9,7 @@ use crate::vertex::{Header, Vertex};
 use crate::vote::{Certificate, Choice, Digest, Lane, Slot, Statement, Term};
 
 /// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
-const DOUBT_ROUNDS: Round = 64;
+const DISTRUST_ROUNDS: Round = 64;
 
 /// Certificates and checked vertices. It only gains knowledge, apart from pruning behind the seal.
 pub(crate) struct Dag {
@@ -21,8 +21,8 @@ pub(crate) struct Dag {
     sealed: Round,
     dismissals: Vec<Option<Certificate>>,
     terms: Vec<Term>,
-    /// For each lane, the round up to which its author is doubted.
-    doubted: Vec<Round>,
+    /// For each lane, the round up to which its author is distrusted.
+    distrusted: Vec<Round>,
     /// For each lane, the last round that its previous author can have entered in office.
     handovers: Vec<Round>,
     /// For each lane, the last round that this node could have entered when it learned of the dismissal.
@@ -50,7 +50,7 @@ impl Dag {
             sealed: 0,
             dismissals: vec![None; lanes.into()],
             terms: vec![0; lanes.into()],
-            doubted: vec![0; lanes.into()],
+            distrusted: vec![0; lanes.into()],
             handovers: vec![0; lanes.into()],
             orphaned: vec![0; lanes.into()],
             version: 0,
@@ -79,7 +79,9 @@ impl Dag {
         self.version += 1;
         match certificate.statement() {
             Statement::Slots { stage, round, choices } => {
-                choices.iter().for_each(|&(lane, choice)| self.doubt(Slot { round: *round, lane }, choice));
+                choices
+                    .iter()
+                    .for_each(|&(lane, choice)| self.distrust(Slot { round: *round, lane }, choice));
                 let level = self.rounds.entry(*round).or_default();
                 level.known.add(*stage, choices);
                 for (lane, digest) in choices.iter().filter_map(|&(lane, choice)| Some((lane, choice?))) {
@@ -92,7 +94,7 @@ impl Dag {
                 self.seal = Some(certificate);
             }
             &Statement::Dismiss { lane, term } => {
-                (self.terms[usize::from(lane)], self.doubted[usize::from(lane)]) = (term + 1, 0);
+                (self.terms[usize::from(lane)], self.distrusted[usize::from(lane)]) = (term + 1, 0);
                 self.handovers[usize::from(lane)] = self.top() + OVERLAP;
                 let closed = (self.sealed..).take_while(|&round| self.is_closed(round)).last();
                 self.orphaned[usize::from(lane)] = closed.unwrap_or(self.sealed) + OVERLAP;
@@ -176,6 +178,11 @@ impl Dag {
         round <= self.sealed || self.known_in(round).is_closed(self.lanes)
     }
 
+    /// Whether a slot is empty or passed.
+    pub(crate) fn is_omittable(&self, slot: Slot) -> bool {
+        self.known_in(slot.round).omittable() >> slot.lane & 1 == 1
+    }
+
     pub(crate) fn certificates(&self, round: Round) -> &[Certificate] {
         self.rounds.get(&round).map_or(&[], |level| &level.certificates)
     }
@@ -226,12 +233,12 @@ impl Dag {
 
     /// The vertex that a slot will probably keep. It is a guess, and steers only what is offered again.
     pub(crate) fn likely_vertex(&self, slot: Slot) -> Option<&Vertex> {
-        if self.known_in(slot.round).omittable() >> slot.lane & 1 == 1 {
+        if self.is_omittable(slot) {
             return None;
         }
         match self.certified(slot) {
             Some(_) => self.certified_vertex(slot),
-            None if slot.round <= self.doubted[usize::from(slot.lane)] => None,
+            None if slot.round <= self.distrusted[usize::from(slot.lane)] => None,
             None => self.shown(slot).map(|(_, vertex)| vertex),
         }
     }
@@ -251,11 +258,11 @@ impl Dag {
         self.vertices(slot).find(|(_, held)| self.is_in_office(held.header()))
     }
 
-    /// Doubts an author that showed this node one vertex and a quorum another. If it lies to few, it is
+    /// Distrusts an author that showed this node one vertex and a quorum another. If it lies to few, it is
     /// never dismissed, and could go on seeming to carry whatever they wait for.
-    fn doubt(&mut self, slot: Slot, certified: Choice) {
+    fn distrust(&mut self, slot: Slot, certified: Choice) {
         if self.shown(slot).zip(certified).is_some_and(|((shown, _), certified)| shown != certified) {
-            self.doubted[usize::from(slot.lane)] = slot.round + DOUBT_ROUNDS;
+            self.distrusted[usize::from(slot.lane)] = slot.round + DISTRUST_ROUNDS;
         }
     }
 }

@@ -50,7 +50,7 @@ pub trait Engine: Send {
     fn phase(&self) -> Phase;
 
     /// How long rounds take to reach the log just now: the age of the oldest that has not, or the fading
-    /// memory of a slow one that has.
+    /// memory of a slow one that has, or of an entry that crowded rounds left waiting.
     fn lag(&self, now: Time) -> Time;
 
     /// The heads that the node has decided and not yet seen sealed. All correct nodes agree on them,
@@ -176,7 +176,7 @@ pub struct Status {
     pub equivocating_sensors: Vec<SensorId>,
     /// The median round trip to peers.
     pub round_trip_ms: f64,
-    /// How long it waits before it votes nil, which follows that round trip.
+    /// How long it waits for a slot, which follows that round trip and the time that seals take.
     pub patience: Patience,
     /// The share of pushed shards that arrive.
     pub shard_yield: f64,
@@ -184,15 +184,17 @@ pub struct Status {
     pub dag: Vec<RoundStatus>,
 }
 
-/// The times from a round's start at which a node gives up.
+/// The times from a round's start at which a node's patience ends.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Patience {
-    /// On an author that it has not heard from.
+    /// It complains of an author that it has not heard from.
     pub silent_ms: u64,
-    /// On a vertex that has begun to arrive.
+    /// It complains of a vertex that has begun to arrive.
     pub late_ms: u64,
-    /// On the slot.
+    /// It gives up on the slot, even if the author is still in office.
     pub lapsed_ms: u64,
+    /// It gives up on a vertex that has begun to arrive. This one runs from its author's dismissal.
+    pub grace_ms: u64,
 }
 
 /// One round of the DAG, as a node sees it.

@@ -101,7 +101,7 @@ impl Gather {
         if desk.route.group_of(from) != desk.route.group_of(cx.me) {
             return Err(Rejected::Malformed);
         }
-        // A correct node signs each lane alone, all of them together, and the undoubted ones, and no more.
+        // A correct node signs all lanes together, the undoubted ones, and each alone, and no more.
         let others =
             desk.gathering.iter().filter(|(held, tally)| **held != statement && tally.votes.has(from));
         if others.count() <= usize::from(cx.charter.lanes) + 1 {
@@ -213,7 +213,7 @@ impl Desk {
 
     fn gather(&mut self, cx: &Context, from: NodeId, statement: Statement, signature: VoteSignature) {
         if let Statement::Slots { choices, .. } = &statement
-            && self.route.groups() == 1 && knob!("POLL", 1) == 1
+            && self.route.groups() == 1
         {
             for &(lane, choice) in choices {
                 self.polls.entry(lane).or_insert_with(|| Poll::new(&cx.charter)).add(from, choice);
@@ -242,7 +242,7 @@ impl Desk {
         let mut kept = Vec::new();
         for (statement, tally) in &mut self.gathering {
             let agrees = self.cast.iter().any(|(cast, _)| cast == statement);
-            if !tally.is_ripe(cx, members, (statement.quorum(&cx.charter), agrees)) {
+            if !tally.is_ripe(cx, members, agrees) {
                 continue;
             }
             let collectors = tally.sends.take(cx, self.route.collectors());
@@ -281,20 +281,20 @@ impl Desk {
 impl Gathering {
     /// Whether to send the sum now. Each new sum costs the collectors work, so the first waits for most of
     /// the group, and none is made of a minority's statement unless this node `agrees` with it.
-    fn is_ripe(&self, cx: &mut Context, (members, live): (usize, usize), (quorum, agrees): (usize, bool)) -> bool {
+    fn is_ripe(&self, cx: &mut Context, (members, live): (usize, usize), agrees: bool) -> bool {
         let count = self.votes.count();
         if !agrees && 2 * count <= members {
             return false;
         }
         // If every group brought this share of its live members, that would make a quorum with a little to spare.
-        let share = quorum as f64 / cx.peers.in_play().max(1) as f64;
+        let share = cx.charter.quorum() as f64 / cx.peers.in_play().max(1) as f64;
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
         match self.sends.count {
-            0 => count >= enough || cx.is_due(self.opened_at + cx.timers.repeat() * 3 / 4),
+            0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
             1..SENDS_NARROW if self.votes.has_grown(cx) => {
-                cx.is_due(self.sends.last_at + cx.timers.repeat() / 4)
+                cx.is_due(self.sends.last_at + cx.timers.retry() / 4)
             }
-            _ if self.votes.has_grown(cx) => cx.is_due(self.sends.last_at + cx.timers.repeat()),
+            _ if self.votes.has_grown(cx) => cx.is_due(self.sends.last_at + cx.timers.retry()),
             _ => self.sends.is_due(cx),
         }
     }
@@ -313,10 +313,10 @@ impl Sends {
         ranking: impl ExactSizeIterator<Item = NodeId> + Clone,
     ) -> Vec<NodeId> {
         let width = if self.count < SENDS_NARROW { SAMPLE } else { 2 * SAMPLE };
-        let is_overdue = self.count >= SENDS_STEADY;
+        let is_rotating = self.count >= SENDS_STEADY;
         let mut chosen: Vec<_> =
-            ranking.clone().filter(|&peer| is_overdue || cx.is_in_play(peer)).take(width).collect();
-        if is_overdue {
+            ranking.clone().filter(|&peer| is_rotating || cx.is_in_play(peer)).take(width).collect();
+        if is_rotating {
             let turn = ranking.clone().cycle().skip(self.count * SAMPLE % ranking.len()).take(SAMPLE);
             let further: Vec<_> = turn.filter(|peer| !chosen.contains(peer)).collect();
             chosen.extend(further);
@@ -329,15 +329,15 @@ impl Sends {
     /// By the time that the sample rotates, loss is seldom what holds a topic up. In two levels every
     /// repeat is repeated again above, and may be what the links are full of, so there it backs off sooner.
     fn pause(&self, cx: &Context) -> Time {
-        let overdue = (self.count as u32).saturating_sub(SENDS_STEADY as u32 - 1);
+        let rotations = (self.count as u32).saturating_sub(SENDS_STEADY as u32 - 1);
         let retries = if is_one_level(&cx.charter) {
-            overdue.saturating_sub(1) / 2
+            rotations.saturating_sub(1) / 2
         } else {
-            2_u32.saturating_pow(overdue)
+            2_u32.saturating_pow(rotations)
         };
         match self.count {
-            1 if cx.lossy => cx.timers.repeat() / 8,
-            _ => cx.timers.repeat() * retries.clamp(1, BACKOFF_MAX),
+            1 if cx.lossy => cx.timers.retry() / 8,
+            _ => cx.timers.retry() * retries.clamp(1, BACKOFF_MAX),
         }
     }
 }

@@ -7,5 +7,5 @@ macro_rules! knob {
     }};
 }
 macro_rules! trace {
-    ($cx:expr, $($arg:tt)*) => { if knob!("TRACE", 0) == 1 { eprintln!("{} {} {}", $cx.now.as_millis(), $cx.me, format!($($arg)*)); } };
+    ($cx:expr, $($arg:tt)*) => { if knob!("TRACE", 0) == 1 { eprint!("{}", format!("{} {} {}\n", if knob!("WALL", 0) == 1 { std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() } else { $cx.now.as_millis() }, $cx.me, format!($($arg)*))); } };
 }

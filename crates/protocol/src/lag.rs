@@ -29,8 +29,13 @@ impl Lag {
     /// Notes that the log has reached a round.
     pub(crate) fn logged(&mut self, round: Round, now: Time) {
         while let Some((_, since)) = self.entered.pop_front_if(|(entered, _)| *entered <= round) {
-            self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(MEMORY_MAX));
+            self.waited_since(since, now);
         }
+    }
+
+    /// Notes a wait that was the log's doing. When vertices are crowded, entries wait though rounds are quick.
+    pub(crate) fn waited_since(&mut self, since: Time, now: Time) {
+        self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(MEMORY_MAX));
     }
 
     /// The age of the oldest unsealed round, or what is left of a recent one's if that is more.

@@ -6,9 +6,10 @@
 //! 1. `pool`, `courier`: it waits at the node that took it, and is offered to a lane's author.
 //! 2. `author`, [`vertex`]: it is batched into a vertex.
 //! 3. [`coding`], `spread`: the vertex reaches everyone as coded shards.
-//! 4. `voter`, `gather`, `tally`: everyone echoes and readies it, and the votes become certificates.
-//! 5. `dag`, [`order`]: each node decides alone which vertices are kept.
-//! 6. `ledger`: their entries are put in order, sealed by a last vote, and appended to the log.
+//! 4. `voter`, `ballot`, `signing`: everyone echoes and readies it, or gives it up.
+//! 5. `gather`, `tally`: the votes become certificates.
+//! 6. `dag`, [`order`]: each node decides alone which vertices are kept.
+//! 7. `ledger`: their entries are put in order, sealed by a last vote, and appended to the log.
 //!
 //! `pace`, `timers`, `poll` and `blame` keep that moving; `probe`, `fetch` and `rejoin` bring a node back to it.
 //! The public modules are the wire format, for tools that speak it.

@@ -59,6 +59,7 @@ impl Pace {
     fn period(&self, cx: &Context, dag: &Dag) -> Time {
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
         let period = cx.timers.pace() * 4 / 5 + self.closing_took.min(cx.timers.silent()) / 4;
+        let period = period.max(self.closing_took.min(cx.timers.silent()) * knob!("PER", 0) / 100);
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }

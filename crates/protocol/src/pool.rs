@@ -74,6 +74,12 @@ impl Pool {
         self.runs.get_mut(&sensor)
     }
 
+    /// When the oldest entry came that this node answers for, and that the log could take next.
+    pub(crate) fn waiting_since(&self, ledger: &Ledger) -> Option<Time> {
+        let next = self.runs().filter_map(|(sensor, run)| run.chain(ledger.last(sensor)).next());
+        next.filter(|held| held.is_mine).map(|held| held.since).min()
+    }
+
     /// Whether there is room for an entry of a sensor whose last number is `last`.
     pub(crate) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
         let run = self.runs.get(&entry.sensor());

@@ -29,7 +29,7 @@ pub(crate) struct Waiting {
     /// Whether this node answers for getting it to an author.
     pub(crate) is_mine: bool,
     pub(crate) offer: Option<Offer>,
-    since: Time,
+    pub(crate) since: Time,
 }
 
 /// Where an entry was last sent.

@@ -20,6 +20,7 @@ pub(crate) struct Votes {
     complete_at: Option<Time>,
     together_at: Option<Time>,
     apart_at: Option<Time>,
+    outrun_at: Option<Time>,
     alone: Lanes,
 }
 
@@ -37,9 +38,10 @@ pub(crate) struct Cues {
 }
 
 impl Votes {
-    /// When the doubtful lanes were set apart.
-    pub(crate) fn apart_at(&self) -> Option<Time> {
-        self.apart_at
+    /// When some lane was seen to be settled, after the doubtful ones had been set apart. All were signed at
+    /// the same time, so the certificates of all that agree will soon follow.
+    pub(crate) fn outrun_at(&self) -> Option<Time> {
+        self.outrun_at
     }
 
     /// The sets of votes that should be signed now.
@@ -60,6 +62,9 @@ impl Votes {
         if open != 0 && self.is_due_apart(cx, cues, counted) {
             self.apart_at = Some(cx.now);
             sets.push(counted & !cues.doubtful);
+        }
+        if self.apart_at.is_some() && open != counted && self.outrun_at.is_none() {
+            self.outrun_at = Some(cx.after(Time::ZERO));
         }
         let singled = match open != 0 && self.is_due_alone(cx, cues) {
             true => open,
@@ -86,13 +91,14 @@ impl Votes {
             && self.together_at.is_some_and(|at| cues.is_split || cx.is_due(at + cx.timers.together()))
     }
 
+    /// Readies are decided late, so their time runs from their signing. So does that of a round in known
+    /// trouble, where nodes may have doubted different lanes.
     fn is_due_alone(&self, cx: &mut Context, cues: Cues) -> bool {
-        let at = match self.together_at.filter(|_| cues.stage == Stage::Ready) {
-            Some(at) => at + cx.timers.readies_alone(),
-            None => cues.opened_at + cx.timers.alone(),
-        };
-        let after_apart = self.apart_at.filter(|_| knob!("TIER", 1) == 1).map(|at| at + cx.timers.together() * 3 / 2);
-        cx.is_due(at.min(after_apart.unwrap_or(at)))
+        let (at_last, patience) = (cues.opened_at + cx.timers.alone(), cx.timers.together() * 2);
+        cx.is_due(match cues.stage {
+            Stage::Echo => self.apart_at.map_or(at_last, |at| at_last.min(at + patience)),
+            Stage::Ready => self.together_at.map_or(at_last, |at| at + patience),
+        })
     }
 }
 

@@ -75,7 +75,7 @@ impl Gathered {
 
     /// The certificate, if the valid votes make a quorum.
     pub(crate) fn certify(&mut self, cx: &mut Context, statement: &Statement) -> Option<Certificate> {
-        while self.count() >= statement.quorum(&cx.charter) {
+        while self.count() >= statement.signers_needed(&cx.charter) {
             let parts: Vec<_> = self.parts().cloned().collect();
             let certificate = certify(cx, statement, &parts);
             if certificate.is_some() || self.unchecked.is_empty() {
@@ -135,7 +135,7 @@ impl Collected {
     pub(crate) fn certify(&mut self, cx: &mut Context, statement: &Statement) -> Option<Certificate> {
         while std::mem::take(&mut self.grown) {
             let largest = self.largest(cx);
-            if largest.iter().map(|held| held.votes).sum::<usize>() < statement.quorum(&cx.charter) {
+            if largest.iter().map(|held| held.votes).sum::<usize>() < statement.signers_needed(&cx.charter) {
                 break;
             }
             let parts: Vec<_> = largest.iter().map(|held| held.part.clone()).collect();

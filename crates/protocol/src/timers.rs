@@ -1,5 +1,6 @@
-//! How long to wait. Every wait follows the median round trip to random peers, which a third of the
-//! valley cannot move far; none follows how a lane behaves, which its author controls.
+//! How long to wait. Every wait follows the *working trip*: the median round trip to random peers, or more
+//! while seals are slow. A third of the valley can move neither far. No wait follows how a lane behaves,
+//! which its author controls.
 //!
 //! Keep the start of a wait, and not its end: one probe across a pause can make a round trip of seconds, and
 //! an end that was fixed just then would outlast the estimate.
@@ -20,6 +21,13 @@ const SAMPLES_MAX: usize = 15;
 /// A sample is dropped after this long, or a peer that died in fair weather would speak for ever.
 const SAMPLE_LIFE: Time = Time::from_secs(4);
 
+/// A seal takes about this many round trips from a node's vote. A median does not show that a third of the
+/// valley is overworked, but seals do, as they need that third.
+const SEAL_ROUND_TRIPS: u32 = 3;
+
+/// The most that slow seals add to the working trip. A stall brings no seal that would take it off again.
+const STRAIN_MAX: Time = Time::from_millis(150);
+
 /// The waits for a slot double when rounds keep closing with no commit for this long.
 const BARREN_FOR: Time = Time::from_secs(3);
 const BARREN_ROUNDS_MIN: u32 = 7;
@@ -35,7 +43,7 @@ const STALL_ROUND_TRIPS: u32 = 5;
 /// A node stays in haste this long after a stall, as one seal seldom ends the trouble.
 const HASTE_FOR: Time = Time::from_secs(2);
 
-/// Retries that the votes of a whole round get, before each is signed alone.
+/// Retries that the votes of a whole round get, before the doubtful ones are set apart.
 const TOGETHER_RETRIES: u32 = 5;
 
 struct Sample {
@@ -48,8 +56,8 @@ pub(crate) struct Timers {
     pace: Time,
     samples: VecDeque<Sample>,
     round_trip: Time,
-    /// How long the latest seals took, from this node's vote.
-    sealing: [Time; 2],
+    /// How long the last two seals took. One alone may have spanned an outage.
+    sealings: [Time; 2],
     doublings: u32,
     doubled_at: Time,
     barren_since: Time,
@@ -66,12 +74,12 @@ impl Timers {
             pace: Time::from_millis(charter.pace_ms.into()),
             samples: VecDeque::new(),
             round_trip: FIRST_GUESS,
-            sealing: [Time::ZERO; 2],
+            sealings: [Time::ZERO; 2],
             doublings: 0,
             doubled_at: now,
             barren_since: now,
             barren_rounds: 0,
-            may_hasten: is_one_level(charter) && knob!("HASTE", 1) == 1,
+            may_hasten: is_one_level(charter),
             haste_left: Time::ZERO,
             watched_at: now,
         }
@@ -87,78 +95,53 @@ impl Timers {
 
     /// Until a request that got no reply is repeated.
     pub(crate) fn retry(&self) -> Time {
-        Time::from_millis(8) + if knob!("ALL", 1) == 1 { self.slot_trip() } else { self.round_trip } * 5 / 4
+        Time::from_millis(8) + self.working_trip() * 5 / 4
     }
 
-    pub(crate) fn sealed(&mut self, took: Time) {
-        self.sealing = [took, self.sealing[0]];
-    }
-
-    fn trip(&self, divisor: u32) -> Time {
-        (self.sealing[0].min(self.sealing[1]) / divisor).clamp(self.round_trip, self.round_trip + Time::from_millis(knob!("CAP", 200).into()))
-    }
-
-    pub(crate) fn slot_trip(&self) -> Time {
-        self.trip(knob!("KS", 3))
-    }
-
-    pub(crate) fn beat(&self) -> Time {
-        Time::from_millis(8) + self.slot_trip() * 5 / 4
-    }
-
-    pub(crate) fn repeat(&self) -> Time {
-        Time::from_millis(8) + self.trip(knob!("KS", 3)) * 5 / 4
-    }
-
-    /// From a round's start until a node gives up on an author that it has not heard from.
+    /// From a round's start until a node complains of an author that it has not heard from.
     pub(crate) fn silent(&self) -> Time {
-        (Time::from_millis(80) + self.pace / 4 + self.slot_trip() * 9 / 2) * (1 << self.doublings)
+        (Time::from_millis(80) + self.pace / 4 + self.working_trip() * 9 / 2) * (1 << self.doublings)
     }
 
-    /// From signing a round's votes together until it sets the doubtful lanes apart.
-    pub(crate) fn together(&self) -> Time {
-        self.beat() * if self.is_hasty() { 1 } else { knob!("TOG", TOGETHER_RETRIES) }
+    /// Until it complains of a vertex that has begun to arrive.
+    pub(crate) fn late(&self) -> Time {
+        self.silent() * 2
     }
 
-    /// From then until it gives up on an orphan.
-    pub(crate) fn orphan(&self) -> Time {
-        self.beat() * knob!("ORPHAN", 3)
+    /// Until it gives up on a slot whose echoes are known to be split.
+    pub(crate) fn split(&self) -> Time {
+        self.late() + self.retry() * (1 << self.doublings)
     }
 
-    /// From a round's start until it signs each lane's vote alone. Once nothing commits that comes early, or
-    /// a far node would always sign after near nodes have given up.
+    /// Until it gives up on a vertex whose author is still in office.
+    pub(crate) fn overdue(&self) -> Time {
+        self.late() + self.retry() * 12 * (1 << self.doublings)
+    }
+
+    /// Until it gives up on any slot.
+    pub(crate) fn lapsed(&self) -> Time {
+        self.overdue() + self.retry() * 10 * (1 << self.doublings)
+    }
+
+    /// Until it signs each lane's vote alone. Once nothing commits that comes early, or a far node would
+    /// always sign after near nodes have given up.
     pub(crate) fn alone(&self) -> Time {
         if self.doublings == 0 && !self.is_hasty() { self.overdue() } else { self.together() }
     }
 
-    /// The same for readies, from signing them together.
-    pub(crate) fn readies_alone(&self) -> Time {
-        if self.is_hasty() { self.beat() } else { self.beat() * knob!("RALONE", 12) }
+    /// How long votes that were signed together get to find a quorum.
+    pub(crate) fn together(&self) -> Time {
+        self.retry() * if self.is_hasty() { 1 } else { TOGETHER_RETRIES }
+    }
+
+    /// How long an orphan's vertex gets to arrive. Its certificate gets half as long.
+    pub(crate) fn grace(&self) -> Time {
+        self.retry() * 4
     }
 
     /// Whether the seals have lately stalled, so that time is worth more than votes are.
     pub(crate) fn is_hasty(&self) -> bool {
         !self.haste_left.is_zero()
-    }
-
-    /// Until it gives up on a vertex that has begun to arrive.
-    pub(crate) fn late(&self) -> Time {
-        self.silent() * 2
-    }
-
-    /// Until it gives up on a slot whose echoes are split. By then every correct node has cast one.
-    pub(crate) fn split(&self) -> Time {
-        self.late() + self.beat() * (1 << self.doublings)
-    }
-
-    /// Until it gives up on a vertex whose author is still in office.
-    pub(crate) fn overdue(&self) -> Time {
-        self.late() + self.beat() * knob!("OVERDUE", 12) * (1 << self.doublings)
-    }
-
-    /// Until it gives up on any slot.
-    pub(crate) fn lapsed(&self) -> Time {
-        self.overdue() + self.beat() * knob!("LAPSED", 10) * (1 << self.doublings)
     }
 
     pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time, now: Time) {
@@ -170,6 +153,11 @@ impl Timers {
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
         self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
+    }
+
+    /// Notes how long after this node's vote a seal came.
+    pub(crate) fn sealed(&mut self, took: Time) {
+        self.sealings = [took, self.sealings[0]];
     }
 
     /// Notes how old the newest seal is.
@@ -195,5 +183,10 @@ impl Timers {
         if self.doublings > 0 && now >= self.doubled_at + CALM_FOR {
             (self.doublings, self.doubled_at) = (self.doublings - 1, now);
         }
+    }
+
+    fn working_trip(&self) -> Time {
+        let sealing = self.sealings[0].min(self.sealings[1]);
+        (sealing / SEAL_ROUND_TRIPS).clamp(self.round_trip, self.round_trip + STRAIN_MAX)
     }
 }

@@ -131,7 +131,7 @@ pub fn sort_key(entry: &Entry) -> (SensorId, u64, bool) {
 
 /// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes.
 pub fn body_bytes_max(charter: &Charter) -> usize {
-    (1536 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
+    (knob!("BODY", 1536) as usize * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
 }
 
 /// An author whose vertices are slow to spread may shrink them, but not below this.

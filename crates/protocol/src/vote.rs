@@ -56,7 +56,7 @@ pub enum Statement {
     },
     /// The log as it stands after a round.
     Seal(Head),
-    /// A lane's author should go.
+    /// A complaint: a lane's author should go.
     Dismiss {
         /// The lane.
         lane: Lane,
@@ -94,13 +94,10 @@ impl Statement {
         }
     }
 
-    /// The signers that its certificate needs.
-    pub fn quorum(&self, charter: &Charter) -> usize {
-        match self {
-            Self::Dismiss { .. } if knob!("MAJ", 0) == 1 => charter.nodes / 2 + 1,
-            Self::Dismiss { .. } if knob!("MAJ", 0) > 1 => charter.quorum() - charter.faults() / knob!("MAJ", 0) as usize,
-            _ => charter.quorum(),
-        }
+    /// The signers that its certificate needs. A dismissal bears only on progress. If it took every correct
+    /// node, an author could stay in office by serving one of them on time and all others late.
+    pub fn signers_needed(&self, charter: &Charter) -> usize {
+        charter.quorum() - if matches!(self, Self::Dismiss { .. }) { charter.faults() / 4 } else { 0 }
     }
 
     /// Whether its lanes and round exist in this valley.
@@ -140,7 +137,7 @@ impl From<Seal> for Sum {
     }
 }
 
-/// A sum known to hold valid votes from a quorum.
+/// A sum known to hold valid votes from [as many as it needs](Statement::signers_needed).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Certificate(Sum);
 
@@ -148,7 +145,7 @@ impl Certificate {
     /// Checks a sum.
     pub fn verify(sum: Sum, charter: &Charter, keys: &dyn Keys) -> Result<Self, Rejected> {
         let valid = sum.fits(charter)
-            && sum.signers.count() >= sum.statement.quorum(charter)
+            && sum.signers.count() >= sum.statement.signers_needed(charter)
             && keys.check_votes(&sum.signers, &sum.statement.message(charter), &sum.signature);
         if valid { Ok(Self(sum)) } else { Err(Rejected::Forged) }
     }

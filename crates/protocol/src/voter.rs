@@ -103,12 +103,13 @@ impl Voter {
         let mut findings = Findings::default();
         for (&round, ballot) in self.ballots.range_mut(sight.dag.sealed() + 1..) {
             let known = sight.dag.known_in(round);
-            if let Some(opened_at) = ballot.opening.as_ref().map(|opening| opening.at) {
-                if !ballot.is_closed && known.is_closed(cx.charter.lanes) {
-                    ballot.is_closed = true;
-                    pace.closed(round, cx.now - opened_at);
-                    cx.timers.closed(cx.now);
-                }
+            if let Some(opening) = &ballot.opening
+                && !ballot.is_closed
+                && known.is_closed(cx.charter.lanes)
+            {
+                ballot.is_closed = true;
+                pace.closed(round, cx.now - opening.at);
+                cx.timers.closed(cx.now);
             }
             ballot.consider(cx, (sight, gather), round, &mut findings);
             for (stage, choices) in ballot.sign(cx, sight, round) {

@@ -36,17 +36,9 @@ fn smoke_keeps_its_promises_and_leaves_nothing() {
 #[test]
 fn two_machines_inject_every_event_and_are_judged_together() {
     let (_turn, folder) = take_turn();
-    let (file, hosts) = (scenario("every-event"), free_hosts());
-    let records = [0, 1].map(|index| folder.path().join(format!("record-{index}")));
-    let machines = [0, 1].map(|index| {
-        let mut drill = drill(&file, &folder);
-        drill.args(["--hosts", &hosts, "--index", &index.to_string(), "--record"]).arg(&records[index]);
-        drill.stderr(Stdio::piped()).spawn().unwrap()
-    });
-    let [first, second] = machines.map(|machine| {
-        let output = machine.wait_with_output().unwrap();
-        let log = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.success(), "{log}");
+    let file = scenario("every-event");
+    let (records, logs) = drill_on_machines::<2>(&file, &folder);
+    let [first, second] = logs.map(|log| {
         let events = log.lines().filter_map(|line| line.split_once(" s  ")).map(|(_, what)| what);
         events.filter(|what| what.contains(": ")).map(String::from).collect::<Vec<_>>()
     });
@@ -60,6 +52,18 @@ fn two_machines_inject_every_event_and_are_judged_together() {
     judge(&records).unwrap();
     let report = kept_promises(&report);
     assert!(report.faults.len() >= 14 && report.faults.values().all(|&count| count > 0), "{report}");
+}
+
+#[test]
+fn machines_end_with_one_log_though_one_of_them_has_only_a_liar() {
+    let (_turn, folder) = take_turn();
+    let (file, report) = (folder.path().join("apart.toml"), folder.path().join("report.json"));
+    let text = "name='apart'\nnodes=4\nseconds=6\nload={sensors=400, lying_sensors=20}
+        liars=[{nodes=1, act=['censor']}]";
+    fs::write(&file, text).unwrap();
+    let (records, _) = drill_on_machines::<4>(&file, &folder);
+    assert!(tidewatch("judge", &file).args(records).arg("--report").arg(&report).status().unwrap().success());
+    assert!(kept_promises(&report).faults["lying-sensor"] > 0);
 }
 
 #[test]
@@ -132,6 +136,24 @@ fn drill(file: &Path, folder: &TempDir) -> Command {
     drill
 }
 
+/// Runs a drill on `N` machines, and returns each one's record and what it said.
+fn drill_on_machines<const N: usize>(file: &Path, folder: &TempDir) -> ([PathBuf; N], [String; N]) {
+    let hosts = free_hosts(N as u16);
+    let records: [_; N] = std::array::from_fn(|index| folder.path().join(format!("record-{index}")));
+    let machines = std::array::from_fn(|index| {
+        let mut drill = drill(file, folder);
+        drill.args(["--hosts", &hosts, "--index", &index.to_string(), "--record"]).arg(&records[index]);
+        drill.stderr(Stdio::piped()).spawn().unwrap()
+    });
+    let logs = machines.map(|machine| {
+        let output = machine.wait_with_output().unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{log}");
+        log
+    });
+    (records, logs)
+}
+
 fn leftovers(folder: &TempDir) -> usize {
     folder.path().join("data").read_dir().unwrap().count()
 }
@@ -150,13 +172,14 @@ fn kept_promises(path: &Path) -> Report {
     report
 }
 
-/// Two hosts on loopback, each with room for its bulletin and five nodes.
-fn free_hosts() -> String {
+/// Hosts on loopback, each with room for its bulletin and five nodes.
+fn free_hosts(count: u16) -> String {
     let is_free =
         |port| UdpSocket::bind(("127.0.0.1", port)).is_ok() && TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut firsts = std::iter::repeat_with(|| rand::random_range(2000..9000_u16)).take(1000);
-    let first = firsts.find(|&first| (first..first + 12).all(is_free)).unwrap();
-    format!("127.0.0.1:{first},localhost:{}", first + 6)
+    let first = firsts.find(|&first| (first..first + 6 * count).all(is_free)).unwrap();
+    let hosts = (0..count).zip(["127.0.0.1", "localhost"].iter().cycle());
+    hosts.map(|(index, name)| format!("{name}:{}", first + 6 * index)).collect::<Vec<_>>().join(",")
 }
 
 /// The processes that have not ended, among those whose parent fits.

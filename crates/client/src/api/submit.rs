@@ -42,8 +42,8 @@ pub struct Submitted {
     /// If any refusal may be retried: when. The `Retry-After` header has it in whole seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u32>,
-    /// In a first answer that leaves anything waiting: how long the node's rounds were taking to be sealed when
-    /// the entries came. It is only the node's word. It helps a client to tell a slow log from a bad node.
+    /// In the first line of an answer, and no other: how long the node's log is taking to seal
+    /// entries. It is only the node's word. It helps a client to tell a slow log from a bad node.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lag_ms: Option<u32>,
 }
@@ -119,10 +119,9 @@ impl Submitted {
         Self { outcomes, seal, retry_after_ms: None, lag_ms: None }
     }
 
-    /// Tells the node's lag, if anything is waiting.
-    pub fn with_lag(self, lag: Option<Duration>) -> Self {
-        let ms = |lag: Duration| u32::try_from(lag.as_millis()).unwrap_or(u32::MAX);
-        Self { lag_ms: lag.filter(|_| self.is_waiting()).map(ms), ..self }
+    /// Makes it a first line.
+    pub fn with_lag(self, lag: Duration) -> Self {
+        Self { lag_ms: Some(lag.as_millis().try_into().unwrap_or(u32::MAX)), ..self }
     }
 
     /// The HTTP status of an answer that is not sent as lines, from its worst outcome: 422 for a refusal

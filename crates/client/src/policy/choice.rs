@@ -152,6 +152,10 @@ impl Choice {
         }
     }
 
+    pub(super) fn distrust(&mut self) {
+        (self.proven, self.excused) = (None, None);
+    }
+
     /// Leaves the current node, which has been found to drop entries.
     pub(super) fn desert(&mut self, now: Duration, next: NodeId) {
         if self.current == self.home {

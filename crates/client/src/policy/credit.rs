@@ -21,6 +21,8 @@ pub(super) struct Trial {
     node: NodeId,
     /// The first entry that it was not sent.
     end: Place,
+    /// A slow log may stop anywhere, so a trial that was held in one only costs the current node its excuse.
+    in_slow_log: bool,
 }
 
 impl Submitter {
@@ -33,7 +35,9 @@ impl Submitter {
         let cure = self.cure(now, place).filter(|_| !is_excused && !self.is_explained(now, place));
         self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
-            self.patience.learn(now, age, self.lag());
+            // If others were asked and had not even answered long after, they are slow too.
+            let silence = (self.hedged.1 > 0 && age > self.patience.limit() * 3 / 2).then_some(age);
+            self.patience.learn(now, age, self.lag().or(silence));
         }
         let finding = match cure {
             // What the log does after a trial tells more than this receipt.
@@ -53,18 +57,27 @@ impl Submitter {
     pub(super) fn follow_trial(&mut self, now: Duration) -> bool {
         let oldest = self.unsaved.keys().next();
         let Some(trial) = self.trial.take().filter(|trial| Some(&trial.end) == oldest) else { return false };
+        if trial.in_slow_log {
+            self.choice.distrust();
+            return false;
+        }
         self.choice.desert(now, trial.node);
         self.routes = vec![Route::new(trial.node)];
         true
     }
 
-    /// Whether a receipt is overdue only because the log is slow: the current node has served well and has taken
-    /// the entry, and others say that one round takes longer than a whole receipt should.
+    /// Whether a receipt is overdue only because the log is slow, by the word of other nodes.
     pub(super) fn is_current_excused(&self) -> bool {
+        self.may_be_excused() && self.lag().is_some()
+    }
+
+    /// Whether the late node has served well and has taken the entry, and others have not denied that the log's lag
+    /// alone is longer than a whole receipt should take.
+    pub(super) fn may_be_excused(&self) -> bool {
         self.hedged.1 > 0
             && self.choice.is_trusted()
             && self.current_route().is_some_and(Route::is_answering)
-            && self.lag().is_some_and(|lag| lag > self.patience.typical())
+            && self.lag().is_none_or(|lag| lag > self.patience.typical())
     }
 
     /// How slow the log is, by the middle word of the other nodes in use. Of two it takes the slower, since
@@ -105,7 +118,7 @@ impl Submitter {
     /// The likeliest helper, if the current node has taken more than that one was sent.
     fn open_trial(&self, place: Place, cure: Option<NodeId>) -> Option<Trial> {
         let helper = self.helpers(place).find(|route| cure.is_none_or(|cure| route.node == cure))?;
-        let trial = Trial { node: helper.node, end: helper.end() };
+        let trial = Trial { node: helper.node, end: helper.end(), in_slow_log: self.is_current_excused() };
         self.current_route()?.has_taken(trial.end).then_some(trial)
     }
 

@@ -47,6 +47,8 @@ const ROUTES_MAX: usize = 4;
 const EVEN_STEPS: u32 = 2;
 /// Silent nodes in a row before the sensor supposes that its own link is down, and slows down.
 const SILENCES_EAGER: u32 = 5;
+/// A usual round trip above this means that machines or links are full.
+const ROUND_TRIP_SLOW: Duration = Duration::from_millis(300);
 /// The most requests left open. A further one cancels the oldest.
 const OPEN_MAX: usize = 2 * RUN_ENTRIES_MAX;
 /// How long a node is asked to wait for the seal.
@@ -146,9 +148,9 @@ impl Submitter {
     /// Takes one answer to a request.
     pub fn answered(&mut self, now: Duration, id: RequestId, answer: Submitted, verifier: &dyn Verifier) {
         let Some(open) = self.open.get_mut(&id) else { return };
-        // If the first answer was lost, the next comes with a seal, and says nothing of the round trip.
+        // If the first line was lost, the next comes with a seal and no lag, and says nothing of the round trip.
         let saved = answer.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Saved(_)));
-        if open.waiting.replace(answer.is_waiting()).is_none() && !saved {
+        if open.waiting.replace(answer.is_waiting()).is_none() && (answer.lag_ms.is_some() || !saved) {
             self.round_trip.learn(now.saturating_sub(open.sent));
         }
         let (node, sent, entries) = (open.to, open.sent, open.entries.clone());
@@ -158,7 +160,9 @@ impl Submitter {
         self.silences = 0;
         if let Some(route) = self.route(node) {
             route.heard(now);
-            route.lag = answer.lag_ms.map(|ms| Duration::from_millis(ms.into())).or(route.lag);
+            // Where even a first line is slow, so is everything, whatever the log does.
+            let lag = answer.lag_ms.map(|ms| Duration::from_millis(ms.into()).max(now.saturating_sub(sent)));
+            route.lag = lag.or(route.lag);
         }
         for ((place, entry), outcome) in entries.into_iter().zip(answer.outcomes) {
             // A receipt for what is settled is worth checking only if it would bring the sensor home.
@@ -278,16 +282,19 @@ impl Submitter {
     fn send(&mut self, now: Duration) {
         let patience =
             if self.silences > SILENCES_EAGER { route::REPEAT_MAX } else { self.round_trip.limit() };
-        let (has_backlog, is_excused) = (self.has_backlog(), self.is_current_excused());
+        // A receipt is also overdue when all hand in a backlog, or the log is slow. Copies would only make that worse.
+        let trial_entries = if self.may_be_excused() || self.round_trip.typical() > ROUND_TRIP_SLOW {
+            Some(1)
+        } else {
+            self.has_backlog().then_some(TRIAL_ENTRIES_MAX)
+        };
         for route in &mut self.routes {
             // A backlog goes in large runs, not in a trickle as each receipt makes room.
             let room = self.window.room(route.taken_count()).max(route.in_flight());
-            // A receipt is also overdue when all hand in a backlog, and copies of it would only make that worse.
-            let on_trial = route.node != self.choice.current() && (has_backlog || is_excused);
-            let trial_entries = if has_backlog { TRIAL_ENTRIES_MAX } else { 1 };
-            let room = if on_trial { trial_entries.max(route.in_flight()) } else { room };
+            let trial = trial_entries.filter(|_| route.node != self.choice.current());
+            let room = trial.map_or(room, |entries| entries.max(route.in_flight()));
             let is_busy = self.unsaved.len() > room || self.open.len() >= OPEN_MAX / 2;
-            let trickle = !on_trial
+            let trickle = trial.is_none()
                 && is_busy
                 && route.in_flight() + RUN_ENTRIES_MAX / 2 > room.min(self.unsaved.len());
             let window = self.unsaved.keys().take(if trickle { route.in_flight() } else { room });

@@ -52,8 +52,8 @@ impl Route {
         self.probe
     }
 
-    /// The entries of `window` to send now: the new ones, and each run in which any needs repeating, so
-    /// that a run costs one request and not one for each entry.
+    /// The entries of `window` to send now: the new ones, and those that need repeating. These take others of their
+    /// run along, so that it costs one request, but silence is no reason to repeat what was answered.
     pub(super) fn take_due(
         &mut self,
         now: Duration,
@@ -65,8 +65,10 @@ impl Route {
         let patience = (round_trip * (1 << self.misses.saturating_sub(MISSES_SILENT).min(5))).min(REPEAT_MAX);
         let mut places = Vec::new();
         for run in Vec::from_iter(window).chunks(RUN_ENTRIES_MAX) {
-            let repeat = self.sent.range(run[0]..=run[run.len() - 1]).any(|(_, sent)| sent.again <= now);
-            places.extend(run.iter().filter(|place| repeat || !self.sent.contains_key(place)));
+            let due = || self.sent.range(run[0]..=run[run.len() - 1]).filter(|(_, sent)| sent.again <= now);
+            let (is_due, is_poll) = (due().next().is_some(), due().any(|(_, sent)| sent.answered));
+            let goes = |sent: &Sent| is_poll || is_due && !sent.answered;
+            places.extend(run.iter().filter(|place| self.sent.get(place).is_none_or(goes)));
         }
         for place in &places {
             let (first, taken) = self.sent.get(place).map_or((now, false), |sent| (sent.first, sent.taken));
@@ -74,7 +76,7 @@ impl Route {
         }
         // A node that is only slow would answer every copy of a backlog with all its receipts.
         if self.misses > 1 {
-            places.truncate(TRIAL_ENTRIES_MAX);
+            places.truncate(1);
         }
         places
     }
@@ -91,8 +93,7 @@ impl Route {
 
     /// What was held back while the node was in doubt goes now, unless this answer covers it.
     pub(super) fn heard(&mut self, now: Duration) {
-        let held_back =
-            self.sent.values_mut().skip(TRIAL_ENTRIES_MAX).filter(|sent| self.misses > 1 && !sent.answered);
+        let held_back = self.sent.values_mut().filter(|sent| self.misses > 1 && !sent.answered);
         held_back.for_each(|sent| sent.again = now);
         (self.misses, self.silence_told) = (0, false);
     }

@@ -217,6 +217,32 @@ fn stalls_bring_few_copies_and_cost_no_sensor_its_home() {
 }
 
 #[test]
+fn a_stall_does_not_multiply_a_hot_sensors_readings() {
+    for seed in 0..10 {
+        let mut world = settled_in(seed);
+        world.quorum = false;
+        world.report(100, 100);
+        let elsewhere = world.sent.iter().filter(|(_, request)| request.to != HOME);
+        let copies: usize = elsewhere.map(|(_, request)| request.entries.len()).sum();
+        assert!((1..10).contains(&copies), "{seed}: {copies}");
+        world.quorum = true;
+        world.pass(100);
+        assert_eq!(world.submitter.node(), HOME);
+    }
+}
+
+#[test]
+fn a_slow_log_does_not_excuse_a_censor_of_a_backlog_for_ever() {
+    for seed in 0..10 {
+        let mut world = settled_in(seed);
+        (world.seal_ms, world.acts[HOME.index()]) = (3_000..3_100, Act::Censors);
+        world.report(200, 0);
+        world.pass(30_000);
+        assert_eq!(world.submitter.unsaved(), 0, "{seed}");
+    }
+}
+
+#[test]
 fn a_node_that_slows_down_by_degrees_is_left() {
     for seed in 0..20 {
         let mut world = settled_in(seed);

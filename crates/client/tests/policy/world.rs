@@ -257,20 +257,21 @@ impl World {
                     self.after(span, Event::Ripens(entry.clone()));
                 }
                 self.after(request.wait, Event::Expires(request.id));
-                return self.answer(request);
+                return self.answer(request, true);
             }
         };
         self.travel(request.to, Event::Answer(request.id, answer));
     }
 
-    fn answer(&mut self, request: Request) {
+    fn answer(&mut self, request: Request, is_first: bool) {
         let outcome =
             |entry: &Entry| match self.log.iter().position(|logged| logged.number() >= entry.number()) {
                 Some(index) => Outcome::from_log(entry, inclusion(&self.log, index)),
                 None => Outcome::Waiting,
             };
         let outcomes = request.entries.iter().map(outcome).collect();
-        let answer = Submitted::new(outcomes, Some(seal_of(&self.log))).with_lag(Some(self.lag()));
+        let answer = Submitted::new(outcomes, Some(seal_of(&self.log)));
+        let answer = Submitted { lag_ms: is_first.then(|| self.lag().as_millis() as u32), ..answer };
         let waiting = answer.is_waiting();
         self.travel(request.to, Event::Answer(request.id, Some(answer)));
         if waiting {
@@ -292,7 +293,7 @@ impl World {
         }
         for request in std::mem::take(&mut self.held) {
             if request.entries.iter().any(|entry| self.log[size..].contains(entry)) {
-                self.answer(request);
+                self.answer(request, false);
             } else {
                 self.held.push(request);
             }

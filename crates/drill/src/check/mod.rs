@@ -276,12 +276,15 @@ impl Checker {
 
     /// Whether every reading is saved, and every correct node here is back and serves the largest seal seen.
     pub fn is_settled(&self) -> bool {
-        let size = narrow(self.ledger.sealed_size());
-        let is_level = |record: &NodeRecord| {
+        self.unsaved.is_empty() && self.all_serve(self.ledger.sealed_size())
+    }
+
+    /// Whether every correct node here is back, and has since shown a log of `size` entries or more.
+    pub fn all_serve(&self, size: u64) -> bool {
+        self.record.nodes.values().all(|record| {
             let back = record.absences.last().map_or(0, |away| away.until);
-            record.sizes.last().is_some_and(|last| last.size == size && last.at >= back)
-        };
-        self.unsaved.is_empty() && self.record.nodes.values().all(is_level)
+            record.sizes.last().is_some_and(|last| last.size >= narrow(size) && last.at >= back)
+        })
     }
 
     /// How the drill is going.

@@ -12,6 +12,9 @@ use tidewatch_protocol::vote::{Slot, Term};
 
 use super::Kit;
 
+/// One shard would do, but for loss.
+const COMPLETING_SHARDS: usize = 8;
+
 pub(super) struct Draft {
     vertex: Vertex,
     coded: Coded,
@@ -81,6 +84,23 @@ impl Draft {
     /// Sends every shard straight to these nodes, as a repair, which they do not pass on.
     pub(super) fn confide(&self, kit: &mut Kit, audience: &[NodeId]) {
         self.all_shards().for_each(|index| self.post(kit, kit.now, Hop::Repair, index, audience));
+    }
+
+    /// Sends these nodes a few shards beyond one too few, in the same way. Others can have them only by asking.
+    pub(super) fn complete(&self, kit: &mut Kit, at: Time, audience: &[NodeId]) {
+        let shape = self.header().shape;
+        for index in (shape.needed - 1..shape.total).cycle().take(COMPLETING_SHARDS) {
+            self.post(kit, at, Hop::Repair, index, audience);
+        }
+    }
+
+    /// Shows every correct node the header, which makes it wait its longest, and spreads one shard too few.
+    pub(super) fn tease(&self, kit: &mut Kit) {
+        let (band, header) = (kit.band.clone(), Message::Header(self.vertex.signed.clone()));
+        for &to in band.correct().iter().chain(band.correct()) {
+            kit.send(to, &header);
+        }
+        self.spread(kit, kit.now, 0..self.header().shape.needed - 1);
     }
 
     fn post(&self, kit: &mut Kit, at: Time, hop: Hop, index: u16, audience: &[NodeId]) {

@@ -1,16 +1,15 @@
 //! `late`: does everything, at the worst moment.
 //!
-//! As an author it mostly delivers just in time, which slows every round and keeps it in office. Now
-//! and then it aims at the deadline itself, so that some echo its vertex and some nil. Its own echo
-//! goes to its fellows at once and to the rest as the slot lapses, and so do the certificates that it
-//! makes, while it readies nil. That leaves slots both certified and passed, for an anchor to settle.
+//! As an author it keeps to one [`Aim`] for a whole term. Its own echo goes to its fellows at once and
+//! to the rest as the slot lapses, and so do the certificates that it makes, while it readies nil.
+//! That leaves slots both certified and passed, for an anchor to settle.
 //! Its votes for seals come as late, so that nodes fall back on their readies.
 //! It also answers probes late, to stretch the timers that follow the round trip.
 
 use tidewatch_proof::{NodeId, Round};
-use tidewatch_protocol::Time;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement, Topic};
+use tidewatch_protocol::{Patience, Time};
 
 use super::kit::GATHERERS;
 use super::{Draft, Kit, Trick};
@@ -22,8 +21,34 @@ const SPLIT_ODDS: f64 = 0.2;
 const PROBE_HELD: Time = Time::from_secs(3);
 const ENTRY_HELD: Time = Time::from_secs(1);
 
+/// The timers move with every seal, so a kept vertex's moment is worked out afresh this often.
+const WATCH_EVERY: Time = Time::from_millis(10);
+
+/// What an author times its vertices for.
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    /// Mostly just in time for all, which slows every round. Now and then at the deadline itself.
+    Deadline,
+    /// Just within this wait for its favourites, who are enough to keep it in office. The rest must ask them.
+    Office(Time),
+    /// Only once it is dismissed, as nodes abandon the orphan, so that some echo the vertex and some nil.
+    Orphan,
+}
+
+impl Aim {
+    fn of(kit: &Kit, draft: &Draft) -> Self {
+        let header = draft.header();
+        let draw = kit.band.draw("aim", [header.slot.lane.into(), header.term.into()]);
+        let Patience { silent_ms, late_ms, .. } = kit.status.patience;
+        let [silent, late] = [silent_ms, late_ms].map(|ms| Self::Office(Time::from_millis(ms)));
+        [Self::Deadline, silent, late, Self::Orphan][(draw * 4.0) as usize]
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Late {
+    /// The vertices that wait for their moment.
+    kept: Vec<Draft>,
     /// The last round in which it has readied nil.
     passed: Round,
 }
@@ -63,21 +88,19 @@ impl Trick for Late {
     }
 
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
-        let (slot, shape, patience) = (draft.header().slot, draft.header().shape, kit.status.patience);
-        // A node that has seen the header waits longer, so all shards but the last needed one go at once.
-        let deadline =
-            Time::from_millis(if shape.needed > 1 { patience.late_ms } else { patience.silent_ms });
-        let is_split = kit.band.draw("split", [slot.round, slot.lane.into()]) < SPLIT_ODDS;
-        let lead = if is_split { kit.round_trip() * 3 / 4 } else { deadline / 4 + kit.round_trip() };
-        let at = kit.began(slot.round) + deadline.saturating_sub(lead);
-        draft.spread(kit, kit.now, 0..shape.needed - 1);
-        draft.spread(kit, at, shape.needed - 1..shape.total);
+        if Aim::of(kit, &draft) == Aim::Deadline {
+            aim_at_deadline(kit, &draft);
+        } else {
+            draft.tease(kit);
+            self.kept.push(draft);
+        }
         kit.lied();
         true
     }
 
     /// Readies nil in every slot, so that the fewest correct nodes that give up can pass it.
     fn tick(&mut self, kit: &mut Kit) -> Time {
+        self.kept.retain(|draft| !release(kit, draft) && draft.header().slot.round > kit.status.sealed_round);
         let round = kit.status.round;
         if std::mem::replace(&mut self.passed, round) < round {
             let route = kit.schedule.route(Topic::Slots(Stage::Ready, round));
@@ -87,8 +110,42 @@ impl Trick for Late {
                 route.gatherers(route.group_of(kit.me)).take(GATHERERS).for_each(|to| kit.send(to, &nil));
             }
         }
-        Time::MAX
+        if self.kept.is_empty() { Time::MAX } else { kit.now + WATCH_EVERY }
     }
+}
+
+/// Hands a kept vertex to the favourites if its moment has come, and returns whether it has.
+fn release(kit: &mut Kit, draft: &Draft) -> bool {
+    let (slot, patience) = (draft.header().slot, kit.status.patience);
+    let (late, grace) = (Time::from_millis(patience.late_ms), Time::from_millis(patience.grace_ms));
+    let began = kit.began(slot.round);
+    let at = if kit.status.terms[usize::from(slot.lane)] > draft.header().term {
+        (began + late).max(kit.now + grace) - grace / 2
+    } else if matches!(Aim::of(kit, draft), Aim::Office(wait) if kit.now >= began + wait * 3 / 4) {
+        kit.now
+    } else {
+        return false;
+    };
+    draft.complete(kit, at, &favourites(kit));
+    true
+}
+
+fn aim_at_deadline(kit: &mut Kit, draft: &Draft) {
+    let (slot, shape, patience) = (draft.header().slot, draft.header().shape, kit.status.patience);
+    // A node that has seen the header waits longer, so all shards but the last needed one go at once.
+    let deadline = Time::from_millis(if shape.needed > 1 { patience.late_ms } else { patience.silent_ms });
+    let is_split = kit.band.draw("split", [slot.round, slot.lane.into()]) < SPLIT_ODDS;
+    let lead = if is_split { kit.round_trip() * 3 / 4 } else { deadline / 4 + kit.round_trip() };
+    let at = kit.began(slot.round) + deadline.saturating_sub(lead);
+    draft.spread(kit, kit.now, 0..shape.needed - 1);
+    draft.spread(kit, at, shape.needed - 1..shape.total);
+}
+
+/// Twice as many correct nodes as a dismissal can do without, since some will complain all the same.
+fn favourites(kit: &Kit) -> Vec<NodeId> {
+    let needed = Statement::Dismiss { lane: 0, term: 0 }.signers_needed(&kit.charter);
+    let spared = kit.band.correct().len().saturating_sub(needed);
+    kit.band.correct().iter().copied().take(2 * spared + 1).collect()
 }
 
 /// When to send so that it arrives just before a deadline at some peers, and just after it at others.

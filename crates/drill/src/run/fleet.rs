@@ -110,6 +110,11 @@ impl Fleet {
         }
     }
 
+    /// Kills for good all nodes but those that are to `stay`.
+    pub fn retain(&mut self, stay: impl Fn(NodeId) -> bool) {
+        self.members.retain(|&node, _| stay(node));
+    }
+
     /// Kills, freezes, wakes and starts nodes as `faults` demand, and tells the rest what has changed.
     pub fn align(&mut self, faults: &Faults) -> io::Result<()> {
         self.faults = faults.clone();

@@ -124,9 +124,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
 
     let mut conductor = Conductor::new(scenario, plan, stage, witness, readers);
     conductor.inject(&cues)?;
-    conductor.settle(&sensors)?;
-    conductor.read_logs()?;
-    conductor.finish()
+    conductor.conclude(&sensors)
 }
 
 impl Stage {

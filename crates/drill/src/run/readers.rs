@@ -72,9 +72,9 @@ impl Readers {
         }
     }
 
-    /// Reads a node's whole log, up to the seal that it shows.
-    pub(super) async fn read_all(self, node: NodeId) {
-        let (mut next, mut size, mut progressed) = (0, 1, Instant::now());
+    /// Reads a node's log from index `next` up to the seal that it shows, and returns how far it got.
+    pub(super) async fn read_from(self, node: NodeId, mut next: u64) -> u64 {
+        let (mut size, mut progressed) = (u64::MAX, Instant::now());
         while next < size {
             let why = match self.http.page(node, next, PAGE_ENTRIES_MAX).await {
                 Ok(page) if page.entries.is_empty() && page.seal.head.size > next => "an empty page".into(),
@@ -88,10 +88,12 @@ impl Readers {
             };
             if progressed.elapsed() > MEND_PATIENCE {
                 let what = format!("node {node} cannot serve its log from index {next}: {why}");
-                return self.witness.tell(|checker, _| checker.violation(Promise::Durable, what));
+                self.witness.tell(|checker, _| checker.violation(Promise::Durable, what));
+                break;
             }
             sleep(POLL_BEHIND).await;
         }
+        next
     }
 
     pub(super) async fn authors(&self, node: NodeId) -> Option<Authors> {

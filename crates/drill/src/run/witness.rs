@@ -18,6 +18,13 @@ pub(super) struct Witness {
     start: Instant,
 }
 
+/// The checker, away from its thread.
+#[must_use = "give it back, or keep it"]
+pub(super) struct Loan {
+    pub(super) checker: Checker,
+    back: SyncSender<Checker>,
+}
+
 impl Witness {
     /// `start` is that of the load.
     pub(super) fn spawn(checker: Checker, start: Instant) -> Self {
@@ -55,21 +62,57 @@ impl Witness {
     }
 
     /// Asks a question, once all evidence so far is in.
-    pub(super) fn ask<T: Send + 'static>(&self, question: impl FnOnce(&Checker) -> T + Send + 'static) -> T {
-        self.call(|checker| checker.as_ref().map(question))
+    pub(super) fn ask<T>(&self, question: impl FnOnce(&Checker) -> T) -> T {
+        let loan = self.borrow();
+        let answer = question(&loan.checker);
+        loan.give_back();
+        answer
     }
 
-    /// Takes the checker back. Later evidence is ignored.
-    pub(super) fn finish(self) -> Checker {
-        self.call(Option::take)
+    /// Takes the checker, once all evidence so far is in. Later evidence waits until it is given back.
+    pub(super) fn borrow(&self) -> Loan {
+        let ((lend, lent), (back, returned)) = (sync_channel(1), sync_channel(1));
+        let errand = move |checker: &mut Option<Checker>| {
+            lend.send(checker.take()).ok();
+            *checker = returned.recv().ok();
+        };
+        self.errands.send(Box::new(errand)).ok();
+        Loan { checker: lent.recv().ok().flatten().expect("the checker is there until it is kept"), back }
+    }
+}
+
+impl Loan {
+    pub(super) fn give_back(self) {
+        self.back.send(self.checker).ok();
     }
 
-    fn call<T: Send + 'static>(
-        &self,
-        errand: impl FnOnce(&mut Option<Checker>) -> Option<T> + Send + 'static,
-    ) -> T {
-        let (reply, answer) = sync_channel(1);
-        self.errands.send(Box::new(move |checker| drop(reply.send(errand(checker))))).ok();
-        answer.recv().ok().flatten().expect("the checker is there until it is taken")
+    /// Ends the evidence at the moment when the checker was borrowed.
+    pub(super) fn keep(self) -> Checker {
+        self.checker
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewatch_proof::Valley;
+
+    use super::*;
+    use crate::scenario::{Overrides, Scenario};
+
+    #[test]
+    fn evidence_that_comes_during_a_loan_counts_only_if_the_checker_is_given_back() {
+        let text = "name = 't'\nnodes = 4\nseconds = 1\nload.sensors = 1";
+        let scenario = Scenario::parse(text, &Overrides::default()).unwrap();
+        let roster = Arc::new(Valley::new([7; 32], 4, 1).unwrap().roster);
+        let witness = Witness::spawn(Checker::new(&scenario, roster, &[], &[]), Instant::now());
+
+        let loan = witness.borrow();
+        witness.tell(|checker, _| checker.failure("in time"));
+        loan.give_back();
+        let loan = witness.borrow();
+        witness.tell(|checker, _| checker.failure("too late"));
+        assert_eq!(loan.keep().violations(), 1);
     }
 }

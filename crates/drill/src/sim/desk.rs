@@ -101,7 +101,11 @@ impl Waiter {
             outcome
         };
         let outcomes = self.call.request.entries.iter().zip(&mut self.standing).map(outcome).collect();
-        let line = Submitted::new(outcomes, log.seal().filter(|_| self.logged > 0)).with_lag(self.lag.take());
+        let line = Submitted::new(outcomes, log.seal().filter(|_| self.logged > 0));
+        let line = match self.lag.take() {
+            Some(lag) => line.with_lag(lag),
+            None => line,
+        };
         let is_waiting = line.is_waiting();
         self.call.reply(now, Some(line), post);
         is_waiting

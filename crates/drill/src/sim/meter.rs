@@ -25,8 +25,6 @@ const SIGN_HEADER_NS: u64 = 15_000;
 const CHECK_ONE_NS: u64 = 25_000;
 const CHECK_IN_BATCH_NS: u64 = 10_000;
 
-pub(super) static COUNT: [AtomicU64; 6] = [const { AtomicU64::new(0) }; 6];
-
 /// A node's keys, and a count of the work done with them.
 pub(super) struct Meter {
     keys: Arc<dyn Keys>,
@@ -47,7 +45,6 @@ impl Meter {
     pub(super) fn charge_datagram(&self) {
         self.charge(DATAGRAM_NS);
         self.datagrams.fetch_add(1, Relaxed);
-        COUNT[5].fetch_add(1, Relaxed);
     }
 
     /// The time that its datagrams have cost the machine.
@@ -63,19 +60,16 @@ impl Meter {
 
 impl Keys for Meter {
     fn sign_vote(&self, message: &[u8]) -> VoteSignature {
-        COUNT[0].fetch_add(1, Relaxed);
         self.charge(SIGN_VOTE_NS);
         self.keys.sign_vote(message)
     }
 
     fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
-        COUNT[1].fetch_add(parts.len() as u64, Relaxed);
         self.charge(SUM_VOTE_NS * parts.len() as u64);
         self.keys.sum_votes(parts)
     }
 
     fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
-        COUNT[if signers.count() > 70 { 2 } else { 3 }].fetch_add(1, Relaxed);
         self.charge(PAIRING_NS + ADD_KEY_NS * signers.count() as u64);
         self.keys.check_votes(signers, message, signature)
     }
@@ -91,7 +85,6 @@ impl Keys for Meter {
     }
 
     fn check_entries(&self, entries: &[Entry]) -> bool {
-        COUNT[4].fetch_add(entries.len() as u64, Relaxed);
         if !entries.is_empty() {
             self.charge(CHECK_ONE_NS + CHECK_IN_BATCH_NS * (entries.len() as u64 - 1));
         }

@@ -222,7 +222,6 @@ impl World {
     fn end_second(&mut self) -> bool {
         self.next_second += SECOND;
         let at = self.load_time();
-        let mut second = Traffic::default();
         for (site, sent) in self.sites.iter_mut().zip(&mut self.sent_last_second) {
             let (usage, traffic) = site.host.take_usage(self.now).unwrap_or_default();
             *sent = usage.sent_bytes;
@@ -231,14 +230,7 @@ impl World {
                 self.checker.fault(liar.act.name(), site.host.cue.take_lies());
             } else if !at.is_zero() && at <= self.scenario.duration() {
                 self.traffic.add(&traffic, usage.up);
-                second.add(&traffic, usage.up);
             }
-        }
-        if std::env::var("TRACE").is_ok() {
-            let c = super::meter::COUNT.each_ref().map(|c| c.swap(0, std::sync::atomic::Ordering::Relaxed) / self.sites.len() as u64);
-            let text = second.to_string();
-            let kinds: Vec<_> = text.lines().skip(1).map(|l| { let w: Vec<_> = l.split_whitespace().collect(); if w.len() < 3 { String::new() } else { format!("{}={}", w[w.len() - 3], w[w.len() - 2].split('.').next().unwrap()) } }).collect();
-            eprintln!("W {} sign={} add={} pairC={} pairG={} ent={} dgram={} | {}", at.as_secs(), c[0], c[1], c[2], c[3], c[4], c[5], kinds.join(" "));
         }
         if self.scenario.nodes > ALL_READ_NODES_MAX && at.as_secs().is_multiple_of(3) {
             self.share_pages();
@@ -253,7 +245,7 @@ impl World {
         };
         let is_settled =
             self.checker.is_settled() && self.sites.iter().all(|site| site.host.is_read_through());
-        !is_settled && self.now < calm_from + if std::env::var("TRACE").is_ok() { SECOND * 6 } else { SETTLE_MAX }
+        !is_settled && self.now < calm_from + if std::env::var("TRACE").is_ok() { SECOND * 8 } else { SETTLE_MAX }
     }
 
     /// Lets the last faults be undone, unless the valley still has to show progress under them.

@@ -30,7 +30,7 @@ use crate::bridge::Request;
 ///
 /// Handing in the same entries again is harmless, and gives their receipts however old they are. The status
 /// code follows the worst outcome. With `Accept: application/x-ndjson` it is always 200, and the answer comes
-/// as lines: one at once, and one whenever more entries are settled. Each receipt is in one line only.
+/// as lines: one at once, with the node's lag, and one whenever more entries are settled. Each receipt is in one line only.
 #[utoipa::path(post, path = path::SUBMIT, tag = "submit", params(SubmitQuery), request_body = Submission, responses(
     (status = 200, description = "All are saved", content((Submitted = "application/json"), (Submitted = "application/x-ndjson"))),
     (status = 202, description = "Some are still waiting: keep them, and ask again", body = Submitted),
@@ -58,7 +58,7 @@ pub(super) async fn submit(
     let mut run = Run::hand_in(api, entries, wait).await;
 
     if wants_lines {
-        let first = run.answer().await;
+        let first = run.answer().await.with_lag(run.api.bridge.lag());
         let later = stream::unfold(run, async |mut run| {
             if run.more_settled().await { Some((run.answer().await, run)) } else { None }
         });
@@ -102,8 +102,6 @@ struct Run {
     entries: Vec<(Entry, Standing)>,
     arrived: Instant,
     deadline: Instant,
-    /// The engine's when it took the entries, until an answer has told it.
-    lag: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -131,12 +129,10 @@ impl Run {
             entries.into_iter().map(|entry| (entry.clone(), standing(&entry))).collect();
 
         let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
-        let mut lag = None;
         if !new.is_empty() {
             let handed = new.iter().map(|(entry, _)| entry.clone()).collect();
             let answers = api.bridge.ask(|reply| Request::Submit(handed, reply)).await;
-            lag = answers.as_ref().map(|answers| answers.lag);
-            let answers = answers.map_or_else(|| vec![Err(Refusal::Overloaded); new.len()], |all| all.each);
+            let answers = answers.unwrap_or_else(|| vec![Err(Refusal::Overloaded); new.len()]);
             for ((_, standing), answer) in new.into_iter().zip(answers) {
                 *standing = answer.err().and_then(reason).map_or(Standing::Waiting, Standing::Refused);
             }
@@ -148,7 +144,7 @@ impl Run {
                 None
             });
         }
-        Self { api, entries, arrived, deadline: arrived + wait, lag }
+        Self { api, entries, arrived, deadline: arrived + wait }
     }
 
     /// Waits until the log holds the number of one more entry. False if none is left, or time is up.
@@ -190,7 +186,7 @@ impl Run {
                 *standing = Standing::Told;
             }
         }
-        answer.with_lag(self.lag.take())
+        answer
     }
 
     /// `None` if too many wait for the disk already.

@@ -40,12 +40,12 @@ fn without_a_seal_an_entry_is_only_ever_waiting() {
     let rig = Rig::serving();
     rig.script().sealing = false;
     let entry = [rig.reading(0, 1, 5)];
-    let waiting = Submitted { lag_ms: Some(250), ..Submitted::new(vec![Outcome::Waiting], None) };
+    let waiting = Submitted::new(vec![Outcome::Waiting], None);
     assert_eq!(rig.submit(&entry, 0), (202, waiting.clone()));
     assert_eq!(rig.submit(&entry, 100), (202, waiting.clone()));
 
     let mut answers = lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &submission(&entry)));
-    assert_eq!(answers.next(), Some(waiting));
+    assert_eq!(answers.next(), Some(Submitted { lag_ms: Some(250), ..waiting }));
     rig.script().sealing = true;
     assert_eq!(receipts(&rig, &answers.next().unwrap())[0].entry, entry[0]);
     assert_eq!(answers.next(), None);

@@ -85,7 +85,7 @@ impl Machine {
         if cx.me.0 % 32 == 5 {
             match certificate.statement() {
                 Statement::Slots { stage, round, choices } => trace!(cx, "cert {stage:?} {round} {}", choices.iter().map(|(l, c)| format!("{l}{}", if c.is_some() { "+" } else { "-" })).collect::<String>()),
-                Statement::Seal(head) => trace!(cx, "cert Seal {} rtt {:?}", head.round, cx.timers.slot_trip()),
+                Statement::Seal(head) => trace!(cx, "cert Seal {} retry {:?}", head.round, cx.timers.retry().as_millis()),
                 Statement::Dismiss { lane, term } => trace!(cx, "cert Dismiss {lane} {term} author {}", cx.authors.get(*lane as usize).map_or(0, |a| a.0)),
             }
         }
@@ -149,7 +149,7 @@ impl Machine {
 
     /// Whether this node has a lane in a round, as the terms stand, and is free to use it.
     fn is_author_of(&self, round: u64) -> bool {
-        let is_mine = |slot: Slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)) == self.cx.me;
+        let is_mine = |slot: Slot| self.cx.author_in(&self.dag, slot) == self.cx.me;
         self.rejoin.fence().is_some_and(|fence| round > fence) && self.dag.slots(round).any(is_mine)
     }
 

@@ -5,11 +5,12 @@ use std::io;
 use tidewatch_proof::Round;
 
 use super::{CHECKPOINT_EVERY, Machine};
+use crate::ballot::Sight;
+use crate::ledger::Room;
 use crate::order::{OVERLAP, View};
 use crate::outbox::Record;
 use crate::spread::Sighting;
 use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
-use crate::ballot::Sight;
 use crate::{Time, Wire, spread};
 
 /// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
@@ -68,13 +69,18 @@ impl Machine {
                 self.cx.timers.committed(self.cx.now);
             }
             self.pool.sweep(&self.ledger, self.cx.now);
+            if logged.room == Room::Crowded
+                && let Some(since) = self.pool.waiting_since(&self.ledger)
+            {
+                self.lag.waited_since(since, self.cx.now);
+            }
             let is_wronged = self.blame.weigh(&mut self.cx, &self.pool, &self.ledger, entered, logged);
             let scapegoat = self.blame.scapegoat(&self.cx, &self.dag);
             if self.rejoin.fence().is_some() {
                 for slot in self.dag.slots(entered).filter(|slot| is_wronged || scapegoat == Some(slot.lane))
                 {
                     let term = self.dag.term(slot.lane);
-                    self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, (slot, term));
+                    self.blame.complain(&mut self.cx, &self.dag, &mut self.gather, entered, (slot, term));
                 }
             }
         }
@@ -112,11 +118,7 @@ impl Machine {
     fn enter(&mut self) {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.lag.entered(round, self.cx.now);
-            self.cx.authors = self
-                .dag
-                .slots(round)
-                .map(|slot| self.cx.schedule.author(slot, self.dag.term(slot.lane)))
-                .collect();
+            self.cx.authors = self.cx.authors_in(&self.dag, round);
             if self.cx.me.0 % 32 == 5 {
                 trace!(self.cx, "enter {round} {:?}", self.cx.authors.iter().map(|a| a.0).collect::<Vec<_>>());
             }
@@ -144,12 +146,12 @@ impl Machine {
         let entered = self.pace.entered();
         let sight = Sight { dag: &self.dag, spread: &self.spread, foreseen: self.ledger.foreseen() };
         let mut findings = self.voter.step(&mut self.cx, sight, &mut self.gather, &mut self.pace);
-        // An author that blamed itself would hold back its next vertex, and fail in earnest.
+        // An author that complained of itself would hold back its next vertex, and fail in earnest.
         findings.failed.retain(|&(slot, term)| self.cx.schedule.author(slot, term) != self.cx.me);
         for failed in findings.failed {
-            self.blame.author_of(&mut self.cx, &self.dag, &mut self.gather, entered, failed);
+            self.blame.complain(&mut self.cx, &self.dag, &mut self.gather, entered, failed);
         }
-        self.blame.absent_authors(&mut self.cx, sight, &mut self.gather, entered);
+        self.blame.complain_of_absent(&mut self.cx, sight, &mut self.gather, entered);
         self.blame.step(&self.cx, &mut self.gather);
         self.vote_for_seals();
         findings.overdue
@@ -158,13 +160,16 @@ impl Machine {
     /// Writes the slot's vertex if this node is its author. It holds back where a second vertex might
     /// split the vote: when it is being dismissed, or took over a slot that has one.
     fn write(&mut self, slot: Slot) {
-        let (cx, term) = (&mut self.cx, self.dag.term(slot.lane));
+        let (sight, term) = (
+            Sight { dag: &self.dag, spread: &self.spread, foreseen: self.ledger.foreseen() },
+            self.dag.term(slot.lane),
+        );
+        let first = sight.first_term(slot, self.voter.opening_term(slot).unwrap_or(term));
+        let cx = &mut self.cx;
         if cx.schedule.author(slot, term) != cx.me
             || self.voter.vote(Stage::Echo, slot).is_some()
             || self.blame.stands_against(slot.lane, term)
-            || self.voter.opening_term(slot).is_some_and(|earlier| {
-                earlier != term && self.spread.sighting(slot, earlier) != Sighting::Nothing
-            })
+            || first != term && self.spread.sighting(slot, first) != Sighting::Nothing
         {
             return;
         }

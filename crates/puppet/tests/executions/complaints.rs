@@ -122,3 +122,18 @@ fn the_waits_grow_while_seals_are_slow_and_only_then() {
         assert_eq!(node.status().patience.late_ms > before, is_longer, "round {round}");
     }
 }
+
+/// Nodes that began the round a moment sooner have given the slot up, and its new author has written nothing.
+#[test]
+fn a_dismissed_authors_lie_counts_in_a_round_that_began_after_the_dismissal() {
+    let (mut node, round) = (entered(), NEXT + 1);
+    for sensor in [0, 1] {
+        node.propose((slot(round, 0), 0), Puppet::body(round, &[reading(sensor, 1)]));
+    }
+    node.certify(DISMISSAL);
+    assert_eq!(node.status().round, NEXT);
+    node.propose((slot(round, 1), 0), Puppet::body(NEXT, &[]));
+    node.wait_ms(CHARTER.pace_ms.into());
+    assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(None));
+    assert!(!node.has_signed(&Statement::Dismiss { lane: 0, term: 1 }));
+}

@@ -34,7 +34,7 @@ pub(super) struct Process {
     due: Duration,
     rested_at: Duration,
     held_until: Duration,
-    gathering: Duration,
+    wake_gap: Duration,
     scrub_at: Duration,
     /// What it had decided after its last step.
     decided: Vec<Head>,
@@ -55,7 +55,7 @@ impl Process {
             due: now,
             rested_at: now,
             held_until: now,
-            gathering: tidewatch_node::gathering(charter).max(STEP_GAP_MIN),
+            wake_gap: tidewatch_node::wake_gap(charter).max(STEP_GAP_MIN),
             scrub_at: now,
             decided: Vec::new(),
             answered: None,
@@ -108,7 +108,7 @@ impl Process {
         line.flush();
         stepped?;
         (self.free_at, self.rested_at, self.due) =
-            (line.now(), woken + self.gathering, self.engine.deadline());
+            (line.now(), woken + self.wake_gap, self.engine.deadline());
         let decided = self.engine.decided();
         let new = decided.iter().filter(|head| line.sent.conduct.is_some() && !self.decided.contains(head));
         line.post.evidence.extend(new.copied().map(Evidence::Ordered));
@@ -140,7 +140,7 @@ impl Process {
     /// A reader may have seen the seal of a step that the end cuts short, so it is shown, as of that step's start.
     pub(super) fn end(mut self, now: Duration, origin: Duration, is_read: bool, post: &mut Post) {
         if self.has_news() {
-            self.free_at = self.rested_at - self.gathering;
+            self.free_at = self.rested_at - self.wake_gap;
             self.show(origin, is_read, post);
         }
         self.desk.close(now, post);

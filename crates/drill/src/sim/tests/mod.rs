@@ -54,6 +54,21 @@ fn slow_disks_and_far_links_cost_time() {
 }
 
 #[test]
+fn too_few_shared_cores_cost_time_and_the_same_on_any_number_of_threads() {
+    let scenario = scenario(10, 3, "load = { sensors = 400 }");
+    let on = |cores, threads| {
+        let sharing = Some(Sharing { machines: NonZero::new(2).unwrap(), cores });
+        simulate(&scenario, &Options { sharing, threads, ..Options::default() })
+    };
+    let own = simulate(&scenario, &Options::default()).report.saved_ms.p50;
+    let (ample, scarce) = (on(16.0, 1), on(0.2, 1));
+    let (ample_ms, scarce_ms) = (ample.report.saved_ms.p50, scarce.report.saved_ms.p50);
+    assert!(ample.report.passed && scarce.report.passed, "{}{}", ample.report, scarce.report);
+    assert!(ample_ms < own * 5 / 4 && scarce_ms > own * 2, "{ample_ms} and {scarce_ms} ms against {own}");
+    assert_eq!(scarce, on(0.2, 3));
+}
+
+#[test]
 fn a_freeze_fails_one_node_short_of_a_quorum() {
     let options = Options { freeze: Some(Duration::from_secs(5)), ..Options::default() };
     for (dead, passes) in [(2, true), (3, false)] {

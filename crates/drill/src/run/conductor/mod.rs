@@ -1,4 +1,6 @@
-//! The course of a drill on one machine: inject the faults, let the valley settle, read its logs.
+//! The course of a drill on one machine: inject the faults, and then bring it to its [`ending`].
+
+mod ending;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,7 +9,6 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::NodeId;
-use tokio::task::JoinHandle;
 
 use super::Stage;
 use super::host::CoreTime;
@@ -15,15 +16,10 @@ use super::readers::{Authors, Readers};
 use super::sensors::Cues;
 use super::witness::Witness;
 use crate::plan::{self, Fault, Plan, Step};
-use crate::record::Record;
 use crate::scenario::Scenario;
 
 /// How often costs are collected and progress is shown.
 const TICK: Duration = Duration::from_secs(1);
-/// How long the valley has to settle once the load has ended.
-const SETTLE_PATIENCE: Duration = Duration::from_secs(120);
-/// For how many ticks in a row all must be settled at one size. A lying sensor's last entry may still be on its way.
-const QUIET_TICKS: usize = 4;
 /// How many of a machine's nodes are asked who the authors are.
 const NODES_ASKED_MAX: usize = 3;
 
@@ -46,15 +42,6 @@ pub(super) struct Conductor {
 struct KeyNote {
     authors: Authors,
     send_rates: BTreeMap<NodeId, u64>,
-}
-
-/// A machine's note on whether the valley is at rest.
-#[derive(Serialize, Deserialize)]
-struct SettleNote {
-    /// The size of all its correct nodes' logs, if they are level and its sensors have nothing unsaved.
-    settled_at: Option<u64>,
-    has_nodes: bool,
-    out_of_time: bool,
 }
 
 impl Conductor {
@@ -105,49 +92,6 @@ impl Conductor {
         let busy = CoreTime::now().busy_since(cores);
         self.witness.tell(move |checker, _| checker.host_cpu_busy(busy));
         Ok(())
-    }
-
-    /// Waits until every machine's readings are saved and all logs have come to rest at one size, or time is up.
-    pub(super) fn settle(&mut self, sensors: &[JoinHandle<()>]) -> Result<()> {
-        self.stage.progress.say("the load has ended: waiting for the valley to settle");
-        let (mut size, mut quiet_ticks) = (None, 0);
-        while quiet_ticks < QUIET_TICKS {
-            self.wait_until(self.next_tick)?;
-            let all_handed_in = sensors.iter().all(JoinHandle::is_finished);
-            let settled_at =
-                self.witness.ask(|checker| checker.is_settled().then(|| checker.progress().log_size));
-            let notes = self.stage.bulletin.exchange(SettleNote {
-                settled_at: settled_at.filter(|_| all_handed_in),
-                has_nodes: !self.stage.correct.is_empty(),
-                out_of_time: self.witness.now() > self.load_end + SETTLE_PATIENCE,
-            })?;
-            let common = common_size(&notes);
-            quiet_ticks = usize::from(common.is_some()) + if common == size { quiet_ticks } else { 0 };
-            size = common;
-            if notes.iter().any(|note| note.out_of_time) {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Reads the whole log of every correct node here.
-    pub(super) fn read_logs(&mut self) -> Result<()> {
-        self.stage.progress.say("reading every correct node's whole log");
-        let read = |&node| self.stage.runtime.spawn(self.readers.clone().read_all(node));
-        let reads: Vec<_> = self.stage.correct.iter().map(read).collect();
-        while !reads.iter().all(JoinHandle::is_finished) {
-            self.wait_until(self.witness.now() + TICK / 10)?;
-        }
-        Ok(())
-    }
-
-    /// Keeps the nodes up until all machines are done, since a damaged log is mended from peers.
-    pub(super) fn finish(mut self) -> Result<Record> {
-        let checker = self.witness.finish();
-        self.stage.bulletin.exchange("done".to_owned())?;
-        drop(self.stage);
-        Ok(checker.finish())
     }
 
     fn begin(&mut self, fault: Fault) -> Result<()> {
@@ -238,7 +182,7 @@ impl Conductor {
         let notes = self.stage.bulletin.exchange(KeyNote { authors, send_rates: self.send_rates.clone() })?;
         let rate =
             |node| notes.iter().find_map(|note| note.send_rates.get(&node)).copied().unwrap_or_default();
-        let rates: Vec<_> = super::fleet::ids(0..self.nodes).map(rate).collect();
+        let rates: Vec<_> = crate::run::fleet::ids(0..self.nodes).map(rate).collect();
         let newest = notes.iter().map(|note| &note.authors).max();
         Ok(plan::key_nodes(newest.map_or(&[], |newest| &newest.authors), &rates))
     }
@@ -257,11 +201,4 @@ impl Conductor {
         let now = self.witness.now().as_secs_f64();
         self.stage.progress.say(&format!("{now:6.1} s  {}{suffix}: {whom}", fault.effect.name()));
     }
-}
-
-/// The size at which every machine is settled, if there is one.
-fn common_size(notes: &[SettleNote]) -> Option<u64> {
-    let size = notes.iter().map(|note| note.settled_at).max()??;
-    let agrees = |note: &SettleNote| note.settled_at.is_some_and(|theirs| theirs == size || !note.has_nodes);
-    notes.iter().all(agrees).then_some(size)
 }

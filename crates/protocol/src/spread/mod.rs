@@ -1,0 +1,268 @@
+//! How a vertex reaches everyone.
+//!
+//! It is pushed as shards, each by its own way ([`relay`]). A dead or lying relay thus costs each
+//! receiver one shard, which parity covers. The author sets the parity by the share of shards that
+//! reach it, and whoever still falls short asks random peers for the rest ([`repair`]). This file
+//! keeps what arrives, and catches an author that signs two headers.
+
+mod relay;
+mod repair;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use tidewatch_proof::{NodeId, Round};
+
+pub(crate) use self::relay::greet;
+use self::repair::REPAIR_BYTES_PER_S;
+use crate::assembly::Assembly;
+use crate::budget::{Budget, Quota};
+use crate::coding::{Coded, Shard, total_for};
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::message::{Hop, Message};
+use crate::vertex::{SignedHeader, Vertex};
+use crate::vote::{Slot, Stage, Statement, Term};
+use crate::{Rejected, Time};
+
+/// Peers told of an author's two headers. With a third lying and a fifth lost, 98 in 100 nodes hear of it.
+const DENOUNCE_PEERS: usize = 8;
+
+/// The weight that the measured yield keeps at each new round.
+const YIELD_MEMORY: f64 = 0.6;
+const YIELD_MIN: f64 = 0.3;
+
+/// Below this yield the links count as lossy.
+const YIELD_CLEAN: f64 = 0.95;
+
+pub(crate) struct Spread {
+    slots: BTreeMap<Slot, Arrival>,
+    /// Slots that have had a shard since the last step.
+    stirred: Vec<Slot>,
+    repair: Budget,
+    /// The shards that peers have had on request, of any vertex.
+    served: Quota,
+    /// Decaying sums of the shards that arrived and that were pushed, up to round `measured`.
+    arrived: f64,
+    pushed: f64,
+    measured: Round,
+}
+
+/// What has come for one slot: a vertex for each term at most, and the certified one.
+#[derive(Default)]
+struct Arrival {
+    assemblies: Vec<Assembly>,
+    /// The terms whose authors signed two vertices here.
+    equivocated: BTreeSet<Term>,
+    asks: u32,
+    asked_at: Time,
+    /// The shards that peers have had on request.
+    served: Quota,
+}
+
+/// What a node has seen of an author in a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sighting {
+    Nothing,
+    Header,
+    /// Two vertices, or an invalid one.
+    Lie,
+}
+
+impl Spread {
+    pub(crate) fn new(nodes: usize) -> Self {
+        Self {
+            slots: BTreeMap::new(),
+            stirred: Vec::new(),
+            repair: Budget::new(nodes, REPAIR_BYTES_PER_S),
+            served: Quota::default(),
+            arrived: 6.0,
+            pushed: 10.0,
+            measured: 0,
+        }
+    }
+
+    /// The share of pushed shards that lately reached this node.
+    pub(crate) fn shard_yield(&self) -> f64 {
+        (self.arrived / self.pushed).clamp(YIELD_MIN, 1.0)
+    }
+
+    /// Sends this node's own vertex on its way.
+    pub(crate) fn push(&mut self, cx: &mut Context, vertex: &Vertex, coded: Coded) {
+        let mut assembly = Assembly::whole(vertex, Some(coded), cx.now);
+        relay::launch(cx, &mut assembly);
+        self.slots.entry(vertex.header().slot).or_default().assemblies.push(assembly);
+    }
+
+    /// Takes back a vertex from the journal, to serve its shards.
+    pub(crate) fn recall(&mut self, vertex: &Vertex, now: Time) {
+        self.slots
+            .entry(vertex.header().slot)
+            .or_default()
+            .assemblies
+            .push(Assembly::whole(vertex, None, now));
+    }
+
+    pub(crate) fn on_shard(
+        &mut self,
+        cx: &mut Context,
+        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        from: NodeId,
+        (hop, signed, shard): (Hop, SignedHeader, Shard),
+    ) -> Result<(), Rejected> {
+        let (slot, index) = (signed.header.slot, shard.index);
+        if !signed.header.fits(&cx.charter) || index >= signed.header.shape.total {
+            return Err(Rejected::Malformed);
+        }
+        if !rounds.contains(&slot.round) {
+            return Ok(());
+        }
+        let shard_yield = self.shard_yield();
+        let Some(assembly) = self.slots.entry(slot).or_default().admit(cx, dag, signed)? else {
+            return Ok(());
+        };
+        assembly.add(shard, cx.now)?;
+        // Only a vertex that can be echoed is worth everyone's bandwidth, and only with the parity that it needs.
+        if dag.was_in_office(&assembly.signed.header) && index < worth_pushing(assembly, shard_yield) {
+            relay::pass_on(cx, assembly, index, hop, from);
+        }
+        if !self.stirred.contains(&slot) {
+            self.stirred.push(slot);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_header(
+        &mut self,
+        cx: &mut Context,
+        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        signed: SignedHeader,
+    ) -> Result<(), Rejected> {
+        let slot = signed.header.slot;
+        if !signed.header.fits(&cx.charter) {
+            return Err(Rejected::Malformed);
+        }
+        if rounds.contains(&slot.round) {
+            self.slots.entry(slot).or_default().admit(cx, dag, signed)?;
+        }
+        Ok(())
+    }
+
+    /// Shows this node's header to a peer that votes for another vertex. So an author is found out even
+    /// if it told each node only one story.
+    pub(crate) fn contest(&self, cx: &mut Context, voter: NodeId, statement: &Statement) {
+        let Statement::Slots { stage: Stage::Echo, round, ref choices } = *statement else { return };
+        for &(lane, choice) in choices {
+            if let Some(arrival) = self.slots.get(&Slot { round, lane })
+                && let Some(held) = arrival.assemblies.last().filter(|_| arrival.equivocated.is_empty())
+                && choice.is_some_and(|digest| arrival.assemblies.iter().all(|held| held.digest != digest))
+            {
+                _ = cx.reply(voter, &Message::Header(held.signed.clone()));
+            }
+        }
+    }
+
+    /// The vertices that have become whole. Their bodies are still unchecked.
+    pub(crate) fn finish(&mut self) -> Vec<Vertex> {
+        let mut whole = Vec::new();
+        for slot in self.stirred.drain(..) {
+            let assemblies =
+                self.slots.get_mut(&slot).into_iter().flat_map(|arrival| &mut arrival.assemblies);
+            whole.extend(assemblies.filter_map(Assembly::finish));
+        }
+        whole
+    }
+
+    /// Notes that a vertex failed its checks.
+    pub(crate) fn condemn(&mut self, vertex: &Vertex) {
+        let held =
+            self.slots.get_mut(&vertex.header().slot).into_iter().flat_map(|arrival| &mut arrival.assemblies);
+        held.filter(|held| held.signed.header == *vertex.header()).for_each(Assembly::condemn);
+    }
+
+    pub(crate) fn sighting(&self, slot: Slot, term: Term) -> Sighting {
+        let Some(arrival) = self.slots.get(&slot) else { return Sighting::Nothing };
+        match arrival.assemblies.iter().find(|held| held.signed.header.term == term) {
+            Some(held) if held.is_broken() || arrival.equivocated.contains(&term) => Sighting::Lie,
+            Some(_) => Sighting::Header,
+            None => Sighting::Nothing,
+        }
+    }
+
+    /// Measures the yield on the certified vertices of a round whose shards have had time to arrive.
+    pub(crate) fn measure(&mut self, cx: &mut Context, dag: &Dag, round: Round) {
+        if round <= self.measured || !dag.is_closed(round) {
+            return;
+        }
+        self.measured = round;
+        let held = dag.slots(round).filter_map(|slot| {
+            let (certified, arrival) = (dag.certified(slot)?, self.slots.get(&slot)?);
+            let held = arrival.assemblies.iter().find(|held| held.digest == certified)?;
+            (cx.schedule.author(slot, held.signed.header.term) != cx.me).then_some(held)
+        });
+        let counts = held
+            .map(|held| (f64::from(held.pushed.count()), f64::from(worth_pushing(held, self.shard_yield()))));
+        if let Some((arrived, pushed)) = counts.reduce(|a, b| (a.0 + b.0, a.1 + b.1)) {
+            // A few shards say little, so they displace less of what is known.
+            let memory = YIELD_MEMORY.max(1.0 - pushed / 100.0);
+            (self.arrived, self.pushed) = (self.arrived * memory + arrived, self.pushed * memory + pushed);
+            cx.lossy = self.shard_yield() < YIELD_CLEAN;
+        }
+    }
+
+    pub(crate) fn prune(&mut self, floor: Round) {
+        while self.slots.first_key_value().is_some_and(|(slot, _)| slot.round <= floor) {
+            self.slots.pop_first();
+        }
+    }
+}
+
+impl Arrival {
+    /// The assembly for a header, begun if the header is its author's first, or is the certified one.
+    fn admit(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        signed: SignedHeader,
+    ) -> Result<Option<&mut Assembly>, Rejected> {
+        let header = &signed.header;
+        if let Some(at) = self.assemblies.iter().position(|held| held.signed.header == *header) {
+            return Ok(self.assemblies.get_mut(at));
+        }
+        let is_certified = dag.certified(header.slot) == Some(header.digest());
+        // The next author's vertex may overtake the dismissal that entitles it.
+        let is_current =
+            dag.was_in_office(header) || header.term.checked_sub(1) == Some(dag.term(header.slot.lane));
+        if !is_certified && (!is_current || self.equivocated.contains(&header.term)) {
+            return Ok(None);
+        }
+        let author = cx.schedule.author(header.slot, header.term);
+        if !cx.keys.check_header(author, &header.message(&cx.charter), &signed.signature) {
+            return Err(Rejected::Forged);
+        }
+        if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.term == header.term) {
+            if self.equivocated.insert(header.term) {
+                denounce(cx, [&rival.signed, &signed]);
+            }
+            if !is_certified {
+                return Ok(None);
+            }
+        }
+        self.assemblies.push(Assembly::new(signed, cx.now));
+        Ok(self.assemblies.last_mut())
+    }
+}
+
+/// Tells random peers, once, of two headers for one slot. Each does the same.
+fn denounce(cx: &mut Context, headers: [&SignedHeader; 2]) {
+    let peers: Vec<_> = (0..DENOUNCE_PEERS).map(|_| cx.pick_peer()).collect();
+    for signed in headers {
+        cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed.clone()));
+    }
+}
+
+/// The shards of a vertex that would be needed if the yield were a good deal worse than it is here.
+fn worth_pushing(assembly: &Assembly, shard_yield: f64) -> u16 {
+    let shape = assembly.signed.header.shape;
+    shape.total.min(total_for(shape.needed.into(), shard_yield * 0.7) as u16)
+}
