@@ -176,3 +176,39 @@ impl Certificate {
 pub(crate) fn all_lanes(lanes: u8) -> Lanes {
     Lanes::MAX >> (Lanes::BITS - u32::from(lanes))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewatch_proof::{NodeId, Valley};
+
+    use super::*;
+    use crate::RosterKeys;
+
+    /// Thirteen nodes are the fewest at which a dismissal needs less than a quorum.
+    #[test]
+    fn only_a_dismissal_is_certified_by_less_than_a_quorum() {
+        let Valley { roster, nodes, .. } = Valley::new([1; 32], 13, 1).unwrap();
+        let charter = roster.charter();
+        let keys = RosterKeys::new(Arc::new(roster), Valley::node_secret(&[1; 32], NodeId(0)));
+        let slots = |stage| Statement::Slots { stage, round: 1, choices: vec![(0, None)] };
+        let seal = Statement::Seal(Head { round: 1, size: 0, root: [0; 32] });
+        let dismissal = Statement::Dismiss { lane: 0, term: 0 };
+        for (statement, needed) in
+            [(slots(Stage::Echo), 9), (slots(Stage::Ready), 9), (seal, 9), (dismissal, 8)]
+        {
+            let votes = Vec::from_iter(nodes.iter().map(|node| node.sign_vote(&statement.message(&charter))));
+            for count in [needed - 1, needed] {
+                let signers = Signers::of(charter.nodes, (0..count).map(NodeId));
+                let signature = VoteSignature::sum(&votes[..count.into()]).unwrap();
+                let sum = Sum { statement: statement.clone(), signers, signature };
+                assert_eq!(
+                    Certificate::verify(sum, &charter, &keys).is_ok(),
+                    count == needed,
+                    "{statement:?}"
+                );
+            }
+        }
+    }
+}
