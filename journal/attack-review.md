@@ -238,3 +238,66 @@ Readers who had not written them checked these.
 | A peer out of quota may finish a piece | Nothing checks that it had begun one. A liar gains 1,024 entries from each node, and is charged for them. |
 | The test of a deserted censor checks its last state too | Stricter |
 | `597d2df`: the HTTP/2 library is tested without its debug assertions | The test of crowds and the release are unchanged. The assertion that failed is on a counter in state that is being freed. The tests also lose the library's other assertions. |
+
+## The review of complaints, orphans and portions
+
+A reviewer who wrote none of it read every change after `b78c702`, and found no fork, loss, forgery or panic. It found two ways to
+hurt progress where every correct node is needed. Each has a test that was seen to fail without its fix.
+
+| Needs | Attack | Fix | Test |
+|---|---|---|---|
+| one author | Show one node two headers for the furthest round that it accepts. Peers a moment behind drop its warning, and it never warns again. It later echoes nil alone, nobody is dismissed, and the round waits until it lapses. An author not yet in office could also have every node pass on its headers, in every round. | warn only once the round and the term have begun | `complaints.rs` |
+| two authors | Get dismissed at different moments. Nodes then set different lanes apart, and wait ten retries before they sign each alone. | sign each alone once two are in doubt | protocol: `signing.rs` |
+
+The first was shown on one scripted node; the stall follows from reading.
+
+### How slow can liars make it?
+
+The `late` liar still aimed at deadlines that no longer bind, so it got two more aims. The figures are from the simulator: 168 nodes, a pace of
+200 ms, 600 sensors, 20% loss, and 55 `late` liars that begin in all five lanes. Runs last 24 or 30 s, so they show the worst half minute and not
+a whole night.
+
+| The author aims at | p99 in s, by seed |
+|---|---|
+| the deadline, as before | 2.7, 3.4 |
+| the moment when nodes abandon its orphan | 3.3, 2.7 |
+| a quarter of the correct nodes, at 0.55 of *late*; the rest must ask them, and it stays in office | 1.4, 1.5 |
+| the same at 0.7, which sooner or later gets it dismissed | 3.9, 3.2 |
+| any of these, drawn for each term, as it does now | 3.0, 2.7, 2.1, 2.8, 3.2, 2.1, 3.5 |
+| the same, with the second fix | 2.7, 2.7, 2.2, 2.4, 2.8, 2.2, 2.7 |
+
+We expected the author that stays in office to be the worst, and were wrong. The long waits come at dismissals, and most of all at several
+together. With the fix, the longest wait of a reading was 3.7 s, and the longest time without a seal 1.8 s. The single aims were not run again.
+
+- **Complaining sooner did not help.** We tried a timer of twice what the round's quicker vertices took, at least *silent*. With the fix, four seeds gave
+  2.9, 3.0, 2.8 and 2.4 s, and without it one gave 6.1 s. Sooner complaints only bring more dismissals at once.
+- **Waits that grow with slow seals cost about 0.35 s** here: without them the same four seeds gave 2.4, 1.8, 2.3 and 2.1 s. Full machines need them.
+
+### What held, by argument
+
+- **A dismissal is no quorum, and nothing takes it for one.** It moves a term, and marks its signers as live. Heights, fences, forgotten votes and seals
+  read other certificates, and clients count a seal's signers themselves. Nil votes were always safe, whatever prompts them. But the scripted valley is too
+  small for the two sizes to differ, so a test in `vote.rs` now holds each kind of certificate to its own.
+- **Headers.** One is checked before it is kept or passed on, and covers the network and the epoch. So nobody can frame a correct author, or get a
+  node banned for a warning. Answers to rival votes come out of the voter's quota.
+- **Portions.** A quota is spent only by datagrams under its own peer's link key, so liars cannot spend a laggard's, short of replaying its own. More than f
+  correct nodes hold all that was sealed, and with fewer in reach the trickle still ends a fetch.
+- **A false word that the log is slow** cannot raise a sensor's patience over 1.8 s. It does make the sensor try one node at a time, not three.
+
+**Found by reading, and left.** A dismissed author can show its vertex to a few nodes in its successor's first round. That splits the slot, and may cost
+the successor its lane, once for each term of a liar's. And while the log is truly slow, a censor keeps its excuse until 20 readings wait, and other nodes get
+them one at a time. We took that for the cause of the few very late readings on full machines, but ending the excuse at two readings
+left the longest waits of three seeds at 9.4, 5.9 and 7.3 s, against 9.7, 5.9 and 5.2 s.
+
+### The tests that changed meanwhile
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| The new test in `ration.rs` failed at 5.54 copies, and its bound went from 5.5 to 6 | Yes. At 1,000 nodes the rules give 4.5 copies, 0.44 by the trickle, and 0.43 to 0.85 in whole pieces: 5.37 to 5.80. Thirteen pieces from 999 nodes are 5.54. | 6 was a little loose, and is now 5.8. The test leaves out the two pieces on credit, which add 0.85. |
+| `81b12af`: liars time datagrams by the network's own distances | No. The liar was too weak. | Yes. The network's delays, the seeds and the assertion are as they were. |
+| Four planted bugs in `executions.toml` follow their lines | They no longer applied | Yes: the same bugs and the same tests, which still catch them. |
+| `6563965`: a real drill kills its liars before it demands one size of all logs | Yes. Liars could keep the log growing between two machines' last reads. | Yes for every honest reading: with the liars at work, all must be saved, served by every correct node, and read back, in the same 120 s. Only entries sealed after that may reach a node once the liars are gone. |
+
+The reviewer itself changed two liars, and no test of theirs. `late` keeps its old aim for a quarter of its terms. And after the first fix, three
+equivocators of seven failed to fork the log in seed 2. They took a certificate for another lane as the rival that they wait for. Now they compare lanes,
+and seeds 1 to 24 all fork, at 4 nodes and at 7.
