@@ -63,7 +63,7 @@ pub(crate) struct Findings {
     /// Slots whose author, in that term, has failed.
     pub(crate) failed: Vec<(Slot, Term)>,
     /// Slots whose vertex should have begun to arrive.
-    pub(crate) overdue: Vec<Slot>,
+    pub(crate) awaited: Vec<Slot>,
 }
 
 /// One slot, as it stands.
@@ -211,7 +211,7 @@ impl Ballot {
         if is_lost || is_moot || cx.is_due(opened_at + cx.timers.overdue()) {
             self.decide(cx, Stage::Echo, slot, None);
         } else if cx.is_due(opened_at + cx.timers.silent() / 2) {
-            findings.overdue.push(slot);
+            findings.awaited.push(slot);
         }
         (is_lost || is_late) && case.certified.is_none()
     }

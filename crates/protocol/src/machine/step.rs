@@ -25,18 +25,18 @@ impl Machine {
         // Relays and replies leave first: they wait for neither signatures nor the disk.
         self.release(wire)?;
         self.check_vertices();
-        let overdue = loop {
+        let awaited = loop {
             self.order()?;
             self.catch_up(wire)?;
             self.enter();
             // A vertex needs no sync. An author that forgets one and writes another only loses its slot.
             self.release(wire)?;
-            let overdue = self.vote();
+            let awaited = self.vote();
             // This node's own votes count toward a certificate only once they are synced.
             self.release(wire)?;
             let finished = self.gather.step(&mut self.cx, &self.dag);
             if finished.is_empty() {
-                break overdue;
+                break awaited;
             }
             for certificate in finished {
                 if self.dag.is_news(certificate.statement()) {
@@ -45,7 +45,7 @@ impl Machine {
             }
             self.release(wire)?;
         };
-        self.ask_around(&overdue);
+        self.ask_around(&awaited);
         self.release(wire)?;
         self.prune(wire)
     }
@@ -135,7 +135,7 @@ impl Machine {
         }
     }
 
-    /// Casts this node's votes. Returns the slots that are overdue.
+    /// Casts this node's votes. Returns the slots whose vertices are awaited.
     fn vote(&mut self) -> Vec<Slot> {
         if self.rejoin.fence().is_none() {
             return Vec::new();
@@ -151,7 +151,7 @@ impl Machine {
         self.blame.complain_of_absent(&mut self.cx, sight, &mut self.gather, entered);
         self.blame.step(&self.cx, &mut self.gather);
         self.vote_for_seals();
-        findings.overdue
+        findings.awaited
     }
 
     /// Writes the slot's vertex if this node is its author. It holds back where a second vertex might
@@ -208,11 +208,11 @@ impl Machine {
     }
 
     /// Asks peers for what is missing, and offers them the entries that wait here.
-    fn ask_around(&mut self, overdue: &[Slot]) {
+    fn ask_around(&mut self, awaited: &[Slot]) {
         let (window, entered) = (self.window(), self.pace.entered());
         let cx = &mut self.cx;
         let undecided = (self.ledger.decided() + 1).max(*window.start())..=entered;
-        self.spread.repair(cx, (&self.dag, undecided), overdue);
+        self.spread.repair(cx, (&self.dag, undecided), awaited);
         self.spread.denounce(cx, &self.dag, entered);
         let is_stalled = cx.now > self.sealed_at + cx.timers.overdue() * 3;
         self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), (entered, is_stalled));

@@ -40,18 +40,18 @@ const AUTHOR_ASKERS: usize = 10;
 const REPAIR_SLOTS_MAX: usize = 24;
 
 impl Spread {
-    /// Asks for what is missing in these rounds. `overdue` names slots worth asking for unseen.
+    /// Asks for what is missing in these rounds. `awaited` names slots worth asking for unseen.
     pub(crate) fn repair(
         &mut self,
         cx: &mut Context,
         (dag, rounds): (&Dag, RangeInclusive<Round>),
-        overdue: &[Slot],
+        awaited: &[Slot],
     ) {
         let mut repairs = 0;
         for slot in rounds.flat_map(|round| dag.slots(round)) {
             let certified = dag.certified(slot);
             let is_moot = certified.is_none() && dag.is_omittable(slot);
-            let is_expected = certified.is_some() || overdue.contains(&slot);
+            let is_expected = certified.is_some() || awaited.contains(&slot);
             if is_moot || !is_expected && !self.slots.contains_key(&slot) {
                 continue;
             }
