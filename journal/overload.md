@@ -48,7 +48,19 @@ liar can thus bring the pairings back whenever it likes. The gain is for a valle
 
 A warning carries the time that is left, not a fresh ten minutes. Otherwise nodes would pass it around for ever.
 
-## What is left
+## Since then
 
-A valley whose quorum needs machines that are over 100% busy still falls behind: 400 nodes on those four machines did,
-after the kill. [docs/performance.md](../docs/performance.md) has the runs on the final code.
+The collapse ended once [timers only complained](complaints.md). Longer timers then helped after all, as they no longer made splits.
+
+A valley that is short of processors now falls behind evenly, and goes on sealing. On 24 machines of 8 cores, 1,000 nodes saved 6,300 of a surge's 10,000 readings
+a second, with no stall over 0.6 s. The machines were a tenth to a fifth idle and rounds came four times a second, so we guessed that the rule for a
+vertex's size held them back. Commit `0aab16f` has the trial, one run each:
+
+| Variant | Readings a second | Authors dismissed |
+|---|--:|--:|
+| Vertices twice as large, and a round counts as slow at 1 s, not 0.6 | 6,700 | 10 |
+| That, and fewer rounds while they are slow | 6,100 | 12 |
+| Larger and slower still, with half the spare shards | 6,300 | 19 |
+
+**The guess was wrong.** The machines filled up and saved no more, so we kept none of it. A reading costs each node about 12 µs, and its datagrams cost
+the machine about half as much again. For the surge that is about 180 cores before any round is paid for. On 42 machines it passes at 1.0 to 1.3 s.

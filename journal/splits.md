@@ -1,5 +1,7 @@
 # An author who splits a large valley
 
+This is the story of two cures that failed. [The one that worked](complaints.md) came later.
+
 ## The problem
 
 The second run of `bare-quorum.toml` on 1,000 real nodes, at `468adc9`, missed the promise: a p99 of 4.7 s. Between faults each
