@@ -25,7 +25,7 @@ const SAMPLE_LIFE: Time = Time::from_secs(4);
 /// valley is overworked, but seals do, as they need that third.
 const SEAL_ROUND_TRIPS: u32 = 3;
 
-/// The most that slow seals add to the working trip. A stall brings no seal that would take it off again.
+/// The most that slow seals add to the working trip.
 const STRAIN_MAX: Time = Time::from_millis(150);
 
 /// The waits for a slot double when rounds keep closing with no commit for this long.
@@ -160,8 +160,12 @@ impl Timers {
         self.sealings = [took, self.sealings[0]];
     }
 
-    /// Notes how old the newest seal is.
+    /// Notes how old the newest seal is. The time that seals took expires like any sample, or nodes that
+    /// have restarted since would give up on every slot before the rest had repeated their votes.
     pub(crate) fn watch(&mut self, sealed_at: Time, now: Time) {
+        if now > sealed_at + SAMPLE_LIFE {
+            self.sealings = [Time::ZERO; 2];
+        }
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.watched_at, now));
         let is_stalled = now > sealed_at + self.pace + self.round_trip * STALL_ROUND_TRIPS + STALL_AFTER;
         self.haste_left =

@@ -157,3 +157,18 @@ fn two_headers_are_passed_on_only_once_their_round_and_their_term_have_begun() {
         assert_ne!(told_of_headers(&node), [], "round {round}, term {term}");
     }
 }
+
+/// A stall brings no quick seal that would shorten them, and a node that restarts meanwhile has short ones.
+#[test]
+fn the_waits_shrink_again_when_seals_stop() {
+    let mut node = Puppet::serving(JOINED);
+    let before = node.status().patience;
+    for round in [NEXT, NEXT + 1] {
+        node.commit_round(round, &[]);
+        node.wait_ms(600);
+        node.certify(Statement::Seal(head(round, &[])));
+    }
+    assert_ne!(node.status().patience, before);
+    node.wait_ms(5000);
+    assert_eq!(node.status().patience, before);
+}
