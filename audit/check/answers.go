@@ -79,6 +79,10 @@ func (t *trial) readOutcomes(a *answer) {
 		worst = max(worst, slices.Index(bestFirst, t.readOutcome(a, a.Sent[i], outcome)))
 		a.Outcomes[i].Path = nil // It is checked, and would be most of the memory in use.
 	}
+	if a.Kind == record.Streamer {
+		t.expect(SaysLag, (a.LagMs != nil) == (a.Line == 0), a.Event, "the lag belongs in line 0 alone, and line %d differs", a.Line)
+		worst = 0 // Lines always come with a 200.
+	}
 	t.expect(TrueAnswers, a.Status == bestFirst[worst], a.Event, "status %d, but the worst outcome calls for %d", a.Status, bestFirst[worst])
 }
 

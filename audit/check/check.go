@@ -37,6 +37,7 @@ const (
 	FollowsAll  Promise = "follows-all"
 	SaysStale   Promise = "says-stale"
 	SaysUnwell  Promise = "says-unwell"
+	SaysLag     Promise = "says-lag"
 	Timely      Promise = "timely"
 	Resumes     Promise = "resumes"
 )
@@ -45,7 +46,7 @@ const (
 var Promises = []Promise{
 	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, NeedsQuorum, CatchesUp, Fenced,
 	NeverBack, Drains, Idempotent, TrueAnswers, TrueLists, StopsClean, Bounded, GaugeKeeps, FollowsAll, SaysStale,
-	SaysUnwell, Timely, Resumes,
+	SaysUnwell, SaysLag, Timely, Resumes,
 }
 
 // Timed says whether a slow machine alone can break the promise.

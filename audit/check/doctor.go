@@ -106,6 +106,9 @@ var Lies = []Lie{
 	{SaysUnwell, "nodes always say that they are ready", func(d *doctor) {
 		d.every(func(a *answer) bool { return a.Kind == record.Balancer }, func(a *answer) { a.Status = http.StatusOK })
 	}},
+	{SaysLag, "a first line has no lag", func(d *doctor) {
+		d.last(func(a *answer) bool { return a.Kind == record.Streamer && a.LagMs != nil }, func(a *answer) { a.LagMs = nil })
+	}},
 	{Timely, "every receipt comes 3 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += waitMax }) }},
 	{Resumes, "every receipt comes 5 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += returnMax }) }},
 }

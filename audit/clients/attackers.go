@@ -2,6 +2,8 @@ package clients
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -24,6 +26,25 @@ func (c *Clients) rogue(sensor uint32) {
 		rivals.Go(func() { c.submit(record.Rogue, c.anyNode(), c.sign(sensor, payload)) })
 	}
 	rivals.Wait()
+}
+
+// stream hands in one more rival for a rogue's next number, and takes the answer as lines, each an event of its own.
+func (c *Clients) stream() {
+	sensor := rand.Uint32N(record.SpooledSensor)
+	next := c.get(c.anyNode(), fmt.Sprintf("/v1/sensors/%d", sensor)).Last + 1
+	sent := []proof.Entry{c.sign(sensor, proof.Reading(sensor, next, record.Now()/1000, 4))}
+	event := record.Event{Kind: record.Streamer, Node: c.anyNode(), At: record.Now(), Path: submitPath, Sent: sent}
+	c.record.Write(event) // It was sent, even if no line comes.
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	request, _ := json.Marshal(record.Body{Entries: sent})
+	if response, err := c.open(ctx, event, request); err == nil {
+		defer response.Body.Close()
+		eachLine(response.Body, func(line []byte) {
+			c.answered(event, response, line)
+			event.Line++
+		})
+	}
 }
 
 // forge tries to take an honest gauge's next number before the gauge does.

@@ -90,6 +90,7 @@ func (c *Clients) Start(period time.Duration) {
 	for sensor := range record.SpooledSensor {
 		c.writers.repeat(200*time.Millisecond, func() { c.rogue(uint32(sensor)) })
 	}
+	c.writers.repeat(100*time.Millisecond, c.stream)
 	c.writers.repeat(50*time.Millisecond, c.forge)
 	c.writers.repeat(100*time.Millisecond, c.replay)
 	c.writers.repeat(200*time.Millisecond, c.garbage)
@@ -161,6 +162,9 @@ func (c *Clients) open(ctx context.Context, event record.Event, body []byte) (*h
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if event.Kind == record.Streamer {
+		request.Header.Set("Accept", "application/x-ndjson")
+	}
 	return c.http.Do(request)
 }
 

@@ -11,6 +11,7 @@ type Body struct {
 	proof.Inclusion
 	Seal      *proof.Seal    `json:"seal,omitzero"`
 	Outcomes  []Outcome      `json:"outcomes,omitzero"`
+	LagMs     *uint32        `json:"lag_ms,omitzero"`
 	From      uint64         `json:"from,omitzero"`
 	To        uint64         `json:"to,omitzero"`
 	Entries   []proof.Entry  `json:"entries,omitzero"`

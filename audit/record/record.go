@@ -25,6 +25,7 @@ const (
 	Gauge    Kind = "gauge"    // an honest sensor hands in its backlog
 	Replay   Kind = "replay"   // a saved entry is handed in again
 	Rogue    Kind = "rogue"    // a sensor signs rival payloads, gaps, and numbers out of turn
+	Streamer Kind = "streamer" // one line of the answer to a rogue that asked for lines
 	Forger   Kind = "forger"   // an entry that no sensor signed for this valley
 	Garbage  Kind = "garbage"  // a body that is not well formed
 	Reader   Kind = "reader"   // any read
@@ -80,6 +81,7 @@ type Event struct {
 	Status     int             `json:"status,omitzero"` // 0 if no answer came, and then Text says why
 	RetryAfter string          `json:"retry_after,omitzero"`
 	Answer     json.RawMessage `json:"answer,omitzero"`
+	Line       int             `json:"line,omitzero"` // how many lines of a streamer's answer came before
 	Text       string          `json:"text,omitzero"`
 	Kilobytes  int             `json:"kilobytes,omitzero"`
 	Number     uint64          `json:"number,omitzero"`
