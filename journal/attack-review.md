@@ -301,3 +301,15 @@ left the longest waits of three seeds at 9.4, 5.9 and 7.3 s, against 9.7, 5.9 an
 The reviewer itself changed two liars, and no test of theirs. `late` keeps its old aim for a quarter of its terms. And after the first fix, three
 equivocators of seven failed to fork the log in seed 2. They took a certificate for another lane as the rival that they wait for. Now they compare lanes,
 and seeds 1 to 24 all fork, at 4 nodes and at 7.
+
+### Those changes, checked by another reader
+
+This reader wrote none of them, and had not read the node's code. The liars' test file and `scenarios/` are as they were at `b78c702`: no limit,
+timing, workload or seed has changed. Each change was also undone and run against the node of `0ae84cf`.
+
+| Change | Found | Verdict |
+|---|---|---|
+| `1feb9bb`: equivocators wait for a certificate's true rival | The old liar fails as reported: no fork at 7 nodes in seed 2. It failed to attack, so the fault was the test's. The new one holds a certificate as long or longer, and all four seeds fork. With the old liars, the five other tests pass too. | As strict. |
+| `ec3415a`: `late` has more aims | The tests' liar at 4 nodes keeps the old aim for all 28 vertices. At 10 nodes it does for 22, and aims to stay in office for 39. **None of those tests draws the aim at orphans from the start.** At 168 nodes, as above, seeds 1 to 4 give a p99 of 3.2, 2.6, 2.1 and 2.5 s with the old liar, and 2.7, 2.6, 2.3 and 2.6 s with the new. | Broader, and as hard on average, but not in every seed. **The old aim alone still takes more than 3 s in seed 1,** so the seven figures under 3 s above are no bound. |
+| `889d996`: the ration's bound goes from 6 to 5.8 copies | Only that number changed. Its arithmetic was not checked again. | Stricter than 6. Looser than the 5.5 that first failed, which the table above argues was wrong. |
+| `8e66449`: a planted bug's scenario cuts two nodes off, where it paused them | Times, load and the words demanded are the same. Over seeds 1 to 8, the old scenario catches the bug once and the new one eight times. The true node passes both in all eight. | The old one seldom reached the state that it describes. The new one is stricter. |
