@@ -16,8 +16,8 @@ accepted the node's first seal with no change.
 
 ## Every full run
 
-No promise about the log's contents was broken in any. The limits, load and seed were the same in all runs on one machine; the
-project's own gauge and follower joined after the first, and the requests for lists and readiness at `468adc9`.
+No promise about the log's contents was broken in any that ended with a log to read. The limits, load and seed were the same in all runs on one machine; the
+project's own gauge and follower joined after the first, and the requests for lists and readiness at `468adc9`. Answers in lines joined at `0ae84cf`.
 
 | Commit | Where | Missed |
 |---|---|---|
@@ -32,6 +32,10 @@ project's own gauge and follower joined after the first, and the requests for li
 | `468adc9` | Eight machines, second plan | Nothing. It took 4.2 s to resume after a power cut at 20% loss |
 | `abde902` | One machine, load about 6 | Nothing. The worst stage had a p99 of 2.8 s |
 | `a9f3e38` | One machine | Nothing. The worst stage had a p99 of 2.7 s |
+| `0ae84cf` | One machine, load about 5 | Nothing. The worst stage had a p99 of 2.8 s |
+| `0ae84cf` | Eight machines, faults out of step | Eight checks, for want of a final log: [the valley had stopped](#after-complaints-and-portions) |
+| `6584b86` | One machine | Nothing. The worst stage had a p99 of 2.7 s |
+| `6584b86` | Eight machines | Nothing. It took 4.96 s to resume after a power cut at 20% loss |
 
 The first miss did not come back: that stage had a p99 of 81 ms on separate machines. The shared disk was the suspect, so the audit now
 times its own syncs. That is a guess, and was never shown.
@@ -79,3 +83,28 @@ My mistake was not to see that each slow step delays all that follow. The last b
 it could not be left untested. The second plan was written before either record was judged. It has the same two stages of loss, with
 the same limits, and with 30 s of load after the blackout. It adds the project's gauge and follower, pauses, and three blackouts that each
 wake a different quorum.
+
+## After complaints and portions
+
+The documents had one new claim that a client can check: `lag_ms` is in an answer's first line alone. Adding `says-lag` showed a hole: the audit's
+own clients had never asked for lines. One now does, about ten times a second, and its receipts count in every check. The lag's value is not
+checked. Once, 3 s after a start, an idle valley that had just saved a reading in 28 ms gave 842 ms.
+
+One plan now joins the two before. It adds a stage in which all that the nodes send is lost at 20%, their answers to clients too. That had a p99 of 0.98 s.
+
+**Its first run failed, by my mistake.** Freezes and starts followed each machine's clock, and power cuts followed a list whose delays add up. The two drifted 40 s
+apart. Two nodes were emptied while the other five were frozen, and two of those were rolled back before any new seal. With four journals lost, the valley
+stopped, and said so. The stages with loss had no service to test.
+
+| Verdict | Checks |
+|---|---|
+| Failed, since no node served a final log | `durable`, `reaches-all`, `one-order`, `drains`, `idempotent`, `true-lists`, `gauge-keeps`, `follows-all` |
+| Untested | `sensor-order`, `needs-quorum`, `fenced`, `stops-clean` |
+| Held | The other twelve |
+
+The record had grown to 10 GB, so it was judged without the gauges' 503s. Clients had seen a seal of 125,987 entries, and the stopped nodes' logs had
+125,970, one round less. That last round should come back from the journals. I tried the way out of lost journals to see it, and spoiled the evidence: the next
+run's nodes had the same keys and were still up, so the old ones began to fetch their log. **Those 17 entries were never seen to come back.**
+
+The second run has the same timetable, load and limits. Only the waits between the list's steps were shortened, and each power cut then came within 4 s of its time.
+It has four blackouts under load, and lost nothing. It was made at `6584b86`, since one more fix had come meanwhile.
