@@ -1,5 +1,5 @@
 //! How long to wait. Every wait follows the *working trip*: the median round trip to random peers, or more
-//! while seals are slow. A third of the valley can move neither far. No wait follows how a lane behaves,
+//! while seals are slow. Liars can stretch both, but only up to a cap. No wait follows how a lane behaves,
 //! which its author controls.
 //!
 //! Keep the start of a wait, and not its end: one probe across a pause can make a round trip of seconds, and
