@@ -45,8 +45,9 @@ save(
     "waits",
     waits("valley.toml, 1,000 real nodes", seeds("valley-1000") | {"baseline": "baseline-valley-1000"}),
     waits("bare-quorum.toml, 1,000 real nodes", seeds("bare-quorum-1000")),
+    waits("late-authors.toml, 1,000 real nodes", {f"seed {seed}": f"late-authors-1000-{seed}" for seed in (1, 2)}),
     waits("churn.toml, 1,000 real nodes", seeds("churn-1000")),
-    waits("storm.toml", {"1,000 real nodes": "storm-1000-1", "100 real nodes": "storm-100"}),
+    waits("storm.toml, 1,000 real nodes", seeds("storm-1000")),
     waits("thin-links.toml, 100 real nodes", seeds("thin-links")),
 )
 save("memory", ("soak.toml: 2,000 readings a second for half an hour", "rss_mb_max", "MB", {"largest node": "soak-2"}))

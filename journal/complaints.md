@@ -70,4 +70,26 @@ code had 11, so there the new rules cost a little in the far tail, and gain a li
 - **A successor's vertex met the old timer.** It came just as nodes gave up on the predecessor. With a grace for it, the mean of the longest stalls under
   strikes on the authors fell from 900 ms to 580. The old code's was 3.9 s, on the same crowded machines.
 
-The simulator found the first and the last. The other two took a trace of 1,000 real nodes.
+- **Slow seals were remembered for ever,** since a stall brings no quick one to undo them. Most nodes went on repeating their votes nine times too slowly,
+  while some that had restarted gave up on every slot. One large seed of 885 stalled for 29 s. They are now forgotten after 4 s: that seed takes 5.5 s, and the worst of 3,525 new ones 15 s.
+
+The second and third took a trace of 1,000 real nodes. The simulator found the rest.
+
+## What real machines said
+
+On 24 machines, as before, the three seeds of `bare-quorum.toml` went from 2.4, 4.7 and 22 s to 1.3, 1.4 and 1.7 s. Three new seeds gave 1.5 to 1.9 s. Part of that is due to
+[tamer floods](floods.md) and [a shrewder client](slow-log-or-bad-node.md), which came at the same time. Without liars, 100 nodes lost 5% at p99.
+
+## What is left
+
+When all the liars play for time, 1,000 real nodes [miss the promise](../docs/performance.md#1000-real-nodes), at 5.7 and 7.9 s. At 168 simulated nodes the same liars had
+reached only 2.8 s. Their late replies and the slow seals stretch every wait, and their authors then deliver just inside it. Commit `958ff0f` has two trials, one run of 30 s each:
+
+| Variant | Mean retry | p50 | p99 | Authors dismissed |
+|---|--:|--:|--:|--:|
+| As it is | 154 ms | 2.8 s | 5.2 s | 8 |
+| Waits ignore the seals, and the round trip is capped at 1.5 times the quickest | 62 ms | 1.6 s | 3.7 s | 10 |
+| That cap, and a complaint at *silent* whatever has arrived | 125 ms | 12 s | 38 s | 119 |
+
+Neither is enough, and the second brings the cascade back. The first gives up what full machines need. So our belief that liars can hardly move the waits was wrong: a wait should follow the
+quickest correct nodes' view, and an author should answer for being last round after round, not only for missing a deadline. We have built neither.

@@ -106,5 +106,7 @@ The record had grown to 10 GB, so it was judged without the gauges' 503s. Client
 125,970, one round less. That last round should come back from the journals. I tried the way out of lost journals to see it, and spoiled the evidence: the next
 run's nodes had the same keys and were still up, so the old ones began to fetch their log. **Those 17 entries were never seen to come back.**
 
-The second run has the same timetable, load and limits. Only the waits between the list's steps were shortened, and each power cut then came within 4 s of its time.
+The second run has the same timetable, load and limits. Only the waits between the list's steps were shortened, and each power cut then ended within 6.1 s of its time.
+A reader who had no part in it confirmed, from the notes of the faults as they fell, that the first run lost four journals and that all twelve stages of the second ran under load.
+The two lists of steps were no longer there to compare.
 It has four blackouts under load, and lost nothing. It was made at `6584b86`, since one more fix had come meanwhile.

@@ -62,6 +62,10 @@ them. Offers may now run a whole backlog ahead. With only that change on `0ec771
 | `f744100` | 230,815, from ranges below 480,000 | none | 11 s | 0.17 s |
 | `f744100`, `--large` | 1,537 | none | 17 s | 14 s |
 | `468adc9` | **1,043,261**: 870,000 to 999,999, and ranges from 10,000,000 on | **6** | over 30 s | 0.17 s |
+| `0ae84cf` | 307,478, from 20,000,000 on | 1: seed 33310737 took 77 s to drain | 16 s | |
+| `0ae84cf`, `--large` | 885 | none | 29 s, [since mended](complaints.md#our-mistakes) | |
+| `6584b86` | [124,369](../benchmarks/reports/swarm-2.json), from 40,000,000 on | none | 10 s | |
+| `6584b86`, `--large` | [3,525](../benchmarks/reports/swarm-large-2.json) | none | 15 s | |
 
 **Those 19 were not mended then;** [backlogs.md](backlogs.md) has what became of 16. None gave a wrong answer or lost a reading. In 16, a bare
 quorum had not drained its backlog after 60 s: 462218, 512880, 660543, 660877, 700776, 721322, 721586, 763760, 861212, 1011841,
@@ -94,4 +98,4 @@ few seconds what they would in hours. The log goes on, but too slowly for the fr
 | 11029221 | 354,960 | 50 Mbit/s, 15% loss | not when the run ended |
 
 They drain at 400 to 2,600 readings a second. [backlogs.md](backlogs.md) tells how that rate was raised to where it is. We left the draw and the
-limit as they are.
+limit as they are. At `0ae84cf`, 10337718 and 11242232 passed, and the other three still failed.

@@ -12,8 +12,8 @@ right for `valley.toml`. On a 60 s copy of `thin-links.toml`, in the simulator, 
 node. Measured timers, at the same commit, gave 3.5 s and 467 kB/s.
 
 Timers follow the round trip of probes to random peers. They do not follow how long rounds take, since a late author
-could then stretch them a little at a time. They have since come to follow the time that seals take as well, which no author
-controls, and [to complain before they give up](complaints.md).
+could then stretch them a little at a time. They have since come to follow the time that seals take as well, and
+[to complain before they give up](complaints.md). Liars [can stretch them](complaints.md#what-is-left) further than we thought.
 
 ## What went wrong with measuring
 
