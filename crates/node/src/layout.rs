@@ -12,7 +12,8 @@ use tidewatch_proof::{NodeId, NodeSecret, Roster, SensorId, SensorSecret, Valley
 use crate::{Config, Error, HTTP_DEFAULT, Result, install};
 
 /// Below the ports that the kernel hands out, so that no outgoing connection takes one while a node is down.
-const PORTS: Range<u16> = 10_000..32_000;
+/// Browsers refuse port 10080 and many below it, and a node serves a page.
+const PORTS: Range<u16> = 10_081..32_000;
 
 /// Where a valley's files are.
 #[derive(Debug, Clone)]
