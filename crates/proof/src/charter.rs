@@ -15,7 +15,7 @@ pub struct Charter {
     pub sensors: usize,
     /// How many authors write in each round.
     pub lanes: u8,
-    /// The least time between the starts of two rounds.
+    /// About how far apart rounds start. A slow network stretches it.
     pub pace_ms: u32,
 }
 

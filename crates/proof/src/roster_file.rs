@@ -22,7 +22,7 @@ pub struct RosterFile {
     pub epoch: u32,
     /// How many authors write in each round.
     pub lanes: u8,
-    /// The least time between the starts of two rounds.
+    /// About how far apart rounds start. A slow network stretches it.
     pub pace_ms: u32,
     /// The nodes. Each one's id is its place here.
     #[serde(rename = "node")]

@@ -131,7 +131,7 @@ pub struct Overrides {
     /// Give each round this many lanes
     #[arg(long, value_name = "N")]
     pub lanes: Option<u8>,
-    /// Start rounds at least this far apart
+    /// Start rounds about this far apart
     #[arg(long, value_name = "MS")]
     pub pace_ms: Option<u32>,
 }

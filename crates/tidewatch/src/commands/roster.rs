@@ -45,10 +45,10 @@ pub(super) struct Settings {
     /// The valley's name
     #[arg(long, default_value = "valley")]
     name: String,
-    /// How many authors write in each round [default: 3]
+    /// How many authors write in each round [default: 3 to 5, by the valley's size]
     #[arg(long)]
     lanes: Option<u8>,
-    /// The least time between rounds [default: by the valley's size, 250 at most]
+    /// About how far apart rounds start [default: 20 to 200, by the valley's size]
     #[arg(long)]
     pace_ms: Option<u32>,
 }
