@@ -61,9 +61,7 @@ impl Args {
     }
 
     async fn sign(&self, key: &Path) -> anyhow::Result<(Client, Entry, Pending)> {
-        let seed =
-            secret_file::read(key).with_context(|| format!("cannot read the key {}", key.display()))?;
-        let (secret, roster) = (SensorSecret::from_seed(seed), self.connect.roster()?);
+        let (secret, roster) = (SensorSecret::from_seed(secret_file::read(key)?), self.connect.roster()?);
         let id = roster.find_sensor(&secret.public()).context("the roster has no sensor with this key")?;
         let km = roster.sensor(id).map(|sensor| sensor.km);
         let reader = self.connect.reader(roster, km)?;
