@@ -238,7 +238,7 @@ fn look_up(api: &Api, entry: &Entry, seal: &Seal) -> Result<Outcome, ReadError> 
     let index = api.log.find(entry.sensor(), entry.number())?.ok_or(ReadError::NotSealed)?;
     let (logged, path) = api.log.inclusion(index, seal.head.size)?;
     if logged != *entry {
-        // The engine may never have seen this one. Unchecked, anyone could frame a sensor as two-faced.
+        // The engine may never have seen this one. Unchecked, anyone could frame a sensor for equivocating.
         if !api.roster.check_entries(std::slice::from_ref(entry)) {
             return Ok(Outcome::refused(Reason::BadSignature));
         }

@@ -95,7 +95,10 @@ fn in_full(status: &NodeStatus) -> Vec<String> {
         lines.push(format!("banned    nodes {}", list(&protocol.banned)));
     }
     if !protocol.equivocating_sensors.is_empty() {
-        lines.push(format!("two-faced sensors {}", list(&protocol.equivocating_sensors)));
+        lines.push(format!(
+            "sensors   {} signed two payloads for one number",
+            list(&protocol.equivocating_sensors)
+        ));
     }
     lines
 }
