@@ -84,7 +84,7 @@ death. Files need someone alive to remove them: a shell waits on a pipe from the
 ## What went wrong
 
 The drill's sensors first had four threads, to leave cores to the nodes. On a busy machine those got less than a third
-of a core each, and thousands of sensors were late together. See [the backlog](backlog.md), which the drill found.
+of a core each, and thousands of sensors were late together. See [the backlog](receipt-storm.md), which the drill found.
 
 The sensors first took a surge or a hold when the conductor told them of it. On a starved machine that came late, and a
 drill of `storm.toml` signed 2.3 times its load. Making them listen more often only shrank the error. Now they run a copy of

@@ -1,0 +1,66 @@
+# The design journal
+
+Each entry tells of one decision: the problem, the options with their numbers, and what we got wrong. An entry is true of the commits
+that it names. Where it differs from [the specification](../docs/protocol.md), the specification is right.
+[The glossary](../docs/glossary.md) explains the words.
+
+For the main story, read [the choice of design](choice-of-design.md), [the cascade](splits.md) that 1,000 real nodes fell into,
+and [its cure](complaints.md).
+
+## The design
+
+| Entry | Question |
+|---|---|
+| [research](research.md) | Had anyone done this, and where did similar systems break? |
+| [choice-of-design](choice-of-design.md) | Which of three designs, and what was wrong with its first draft? |
+| [baseline](baseline.md) | What did the first whole version measure? |
+| [lanes-and-samples](lanes-and-samples.md) | How many lanes, how many levels of gathering, and how do vertices spread? |
+| [sealing-on-foresight](sealing-on-foresight.md) | Can a round do with two certificates, not three? |
+
+## Waiting, and giving up
+
+In the order of their writing: the later ones revise the earlier.
+
+| Entry | Question |
+|---|---|
+| [timers](timers.md) | How do nodes choose their waits, and keep in step without clocks? |
+| [thin-links](thin-links.md) | Why did a valley on cellular links collapse? |
+| [overload](overload.md) | Why did a valley on full machines never recover? |
+| [stalls](stalls.md) | Why did a bare quorum stand still for 30 s? |
+| [splits](splits.md) | How did one lying author stall 1,000 nodes, and why did two cures fail? |
+| [complaints](complaints.md) | What if a timer only complains, and casts no binding vote? |
+
+## Clients and backlogs
+
+| Entry | Question |
+|---|---|
+| [sending-policy](sending-policy.md) | When does a sensor send again, and to whom? |
+| [slow-log-or-bad-node](slow-log-or-bad-node.md) | How does it tell a slow log from a node that sits on its reading? |
+| [receipt-storm](receipt-storm.md) | Why did a backlog bury the nodes in requests for receipts? |
+| [backlogs](backlogs.md) | Why did some backlogs drain slowly while seals kept coming? |
+| [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
+| [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
+
+## The node and its costs
+
+| Entry | Question |
+|---|---|
+| [node-runtime](node-runtime.md) | Which threads does a node have, and how does it bear slow clients? |
+| [storage](storage.md) | How are votes and entries laid out on disk, and a torn write told from rot? |
+| [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
+| [cpu](cpu.md) | Where does the rest of the processor's time go? |
+| [memory](memory.md) | What keeps a node under 128 MB? |
+| [floods](floods.md) | How much traffic can a liar draw from the whole valley? |
+| [operators-page](operators-page.md) | How does one page show 4,000 gauges, and never look calm when it is out of date? |
+
+## Testing
+
+| Entry | Question |
+|---|---|
+| [real-drills](real-drills.md) | How are real faults put on 1,000 processes across machines? |
+| [simulator](simulator.md) | How does a run on many threads replay exactly? |
+| [liars](liars.md) | How are liars written so that they try to win? |
+| [swarm-bugs](swarm-bugs.md) | What did random simulated runs find? |
+| [attack-review](attack-review.md) | What did reviewers find by reading as attackers? Which tests were changed, and are they as strict? |
+| [independent-check](independent-check.md) | What did the black-box checker find, run by run? |
+| [comparing-with-cometbft](comparing-with-cometbft.md) | How was CometBFT given its best chance? |
