@@ -25,7 +25,7 @@ impl Clock {
     }
 
     /// Milliseconds since 1970. This is only ever shown: no decision rests on it.
-    pub fn wall_ms(&self) -> u64 {
+    pub(crate) fn wall_ms(&self) -> u64 {
         let since = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         (since.as_millis() as u64).saturating_add_signed(self.wall_offset_ms.load(Relaxed))
     }

@@ -6,7 +6,7 @@ use tidewatch_protocol::{Phase, Status};
 use utoipa::ToSchema;
 
 /// With no new seal for this long the log is stale: a reading should be saved within 3 s.
-pub const STALE_MS: u64 = 5_000;
+pub(crate) const STALE_MS: u64 = 5_000;
 
 /// What an operator needs to know first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -8,7 +8,8 @@ use tidewatch_protocol::{Engine, Phase, Time};
 use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
 
-use crate::{Condition, STALE_MS};
+use crate::Condition;
+use crate::condition::STALE_MS;
 
 /// How often an unwell node looks at its condition.
 const LOOK_EVERY: Duration = Duration::from_secs(1);

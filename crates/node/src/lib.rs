@@ -20,7 +20,7 @@ mod transport;
 
 pub use bridge::Stop;
 pub use clock::Clock;
-pub use condition::{Condition, STALE_MS};
+pub use condition::Condition;
 pub use config::{Config, HTTP_DEFAULT, Limits};
 pub use diary::init_logging;
 pub use driver::{Counts, wake_gap};

@@ -162,7 +162,7 @@ impl Rules {
     }
 
     /// A digest of all that decides when alerts are raised. Their wording is left out.
-    pub fn fingerprint(&self) -> Hash {
+    pub(crate) fn fingerprint(&self) -> Hash {
         let conditions = self.rules.iter().map(|rule| {
             let test = (rule.kind, rule.take as u8, rule.window_ms, rule.above, rule.clear);
             (&rule.name, &rule.gauges, rule.agree, test)
