@@ -1,7 +1,7 @@
 # The baseline
 
 Later versions are measured against commit `4c5dd05` (`4c5dd0578e9641d4c048c4ce55a7386cc601e941`), tagged `baseline`.
-It is the first that had the whole main job, the model check and the published vectors.
+It is the first that ran the whole valley, and had the model check and the published vectors.
 
 `valley.toml` on real processes: 4,000 sensors, 15% loss, a quarter of the nodes killed at 20 s. Every reading was saved,
 and all logs were identical.

@@ -12,8 +12,8 @@ No figure here comes from Tidewatch itself. Each is one of these:
 
 ## The problem
 
-We were asked for double-echo broadcast over random samples, with no leader, for 1,000 nodes of which a third may lie.
-We were also asked that correct logs never differ. Those pull against each other: samples make the work small by not
+We set out to build double-echo broadcast over random samples, with no leader, for 1,000 nodes of which a third may lie.
+Correct logs were also never to differ. Those pull against each other: samples make the work small by not
 hearing from everyone, and "never" needs a quorum of everyone.
 
 ## Three options

@@ -41,13 +41,13 @@ catch-up, so the node now reads its own queue from its probes, and halves what i
 | and grow 3% | 3,144 ms |
 | the same two liars silent | 1,300 ms |
 
-My first guess, that flooders starved correct peers of replies, was wrong: the fairer budget changed nothing here. The
+Our first guess, that flooders starved correct peers of replies, was wrong: the fairer budget changed nothing here. The
 step that mended the second seed was the pause, since a stuck node probes in haste and so undid its own caution.
 A flood on thin links still costs more than the 3 s promise allows.
 
 ## Forking with f + 1 was the hard part
 
-I expected two vertices and votes for both to be enough. In ten seconds it never forked, because correct nodes gossip:
+We expected two vertices and votes for both to be enough. In ten seconds it never forked, because correct nodes gossip:
 the side that finishes a certificate first shows it to the other, which then follows. Each of these was needed:
 
 1. Keep the liars' votes from correct gatherers, so that only liars finish certificates.

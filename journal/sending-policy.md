@@ -36,7 +36,7 @@ timing betrays it: the receipt came one usual wait after the second node got the
 | A probe is never taken for the node that cured a delay | 778 ms | 2,256 ms |
 | A run of readings saved late counts as one late reading (found by the simulator) | 778 ms | 2,006 ms |
 
-The third row was a wrong guess corrected. I had put the 1,080 ms down to lost receipts, and was about to send every request twice. A trace of the
+The third row was a wrong guess corrected. We had put the 1,080 ms down to lost receipts, and were about to send every request twice. A trace of the
 slow readings showed repeats 800 ms apart instead of 80. When the first line of an answer is lost, the receipt arrives as the first line,
 and the sensor had learned that a round trip takes as long as a seal.
 

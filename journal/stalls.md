@@ -31,7 +31,7 @@ Far seeds are those of the first 4,000 with up to 13 nodes, delays that reach 50
 mechanisms show little here. We kept them because the traces show their causes, which can repeat without a bound. One more came
 later: a successor that had not written still got the long wait of a live author. With that mended, 17 of 1,001 seeds became 12.
 
-The main job did not suffer. These are single simulated runs of 100 nodes, the first three cut to 45 s:
+The usual scenarios did not suffer. These are single simulated runs of 100 nodes, the first three cut to 45 s:
 
 | Scenario | p99 before, after | Longest stall | kB/s a node |
 |---|---|---|---|
