@@ -61,7 +61,7 @@ impl Context {
             schedule: Schedule::new(charter),
             peers: Peers::new(charter.nodes, me),
             timers: Timers::new(&charter, now),
-            headroom: Headroom::new(charter.nodes),
+            headroom: Headroom::new(&charter),
             wariness: Wariness::default(),
             outbox: Outbox::new(me),
             authors: Vec::new(),

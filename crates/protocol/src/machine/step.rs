@@ -11,7 +11,7 @@ use crate::order::{OVERLAP, View};
 use crate::outbox::Record;
 use crate::spread::Sighting;
 use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
-use crate::{Time, Wire, spread};
+use crate::{Phase, Time, Wire, spread};
 
 /// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
 const KEEP_MS: u32 = 1500;
@@ -218,7 +218,8 @@ impl Machine {
         self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), (entered, is_stalled));
         let is_behind = self.ledger.behind_since().is_some() && !self.ledger.is_adrift();
         let is_stuck = is_behind || cx.is_due(self.sealed_at + cx.timers.pace() + cx.timers.silent());
-        cx.headroom.is_awaited = cx.now > self.sealed_at + cx.timers.late();
+        cx.headroom.is_awaited =
+            cx.now > self.sealed_at + cx.timers.late() || self.rejoin.phase() == Phase::Rejoining;
         self.prober.step(cx, &self.dag, window, is_stuck);
     }
 

@@ -93,3 +93,14 @@ fn large_vertices_in_a_small_valley_do_not_overflow_their_authors_link() {
     let report = simulate(&scenario(8, 10, rest), &Options::default()).report;
     assert!(report.passed && report.saved_ms.max < 10_000, "{report}");
 }
+
+/// Two nodes come back seconds behind, just as two others are cut off.
+#[test]
+fn laggards_that_the_quorum_waits_for_get_history_at_full_speed() {
+    let rest = "
+        load = { sensors = 2000, period_ms = 1000 }
+        network = { delay_ms = [1, 1], jitter_ms = 0 }
+        event = [{ at = 1, do = 'pause', nodes = 'key:2', for = 7 }, { at = 8.05, do = 'cut', nodes = 'key:2' }]";
+    let report = simulate(&scenario(7, 12, rest), &Options::default()).report;
+    assert!(report.passed && report.longest_stall_ms < 1500, "{report}");
+}
