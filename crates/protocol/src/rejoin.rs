@@ -135,7 +135,7 @@ impl Rejoin {
         let State::Asking(asking) = &self.state else { return (0, 0, 0) };
         let answers = asking.answers.values();
         let lost = answers.clone().filter(|answer| !answer.sound).count();
-        (answers.filter(|answer| counts(answer, self.memory, dag)).count(), self.answers_needed(cx), lost)
+        (answers.filter(|answer| counts(answer, dag)).count(), self.answers_needed(cx), lost)
     }
 
     pub(crate) fn on_hello(
@@ -173,15 +173,15 @@ impl Rejoin {
         applied: Round,
         sealed_at: Time,
     ) {
-        let (memory, needed) = (self.memory, self.answers_needed(cx));
+        let needed = self.answers_needed(cx);
         if let State::Asking(asking) = &mut self.state {
-            let counted = asking.answers.values().filter(|answer| counts(answer, memory, dag));
+            let counted = asking.answers.values().filter(|answer| counts(answer, dag));
             if counted.clone().count() < needed {
-                return asking.ask(cx, dag, memory, voted.max(self.vouched));
+                return asking.ask(cx, dag, voted.max(self.vouched));
             }
             let height = counted.map(|answer| answer.height).fold(dag.top().max(voted), Round::max);
             self.fence = height + OVERLAP;
-            if memory == Memory::Lost {
+            if self.memory == Memory::Lost {
                 (self.memory, self.vouched) = (Memory::Above(self.fence), self.fence);
                 self.record(cx, dag.sealed());
             }
@@ -220,14 +220,13 @@ impl Asking {
     }
 
     /// Greets the next few peers whose answer is missing or does not count.
-    fn ask(&mut self, cx: &mut Context, dag: &Dag, memory: Memory, voted: Round) {
+    fn ask(&mut self, cx: &mut Context, dag: &Dag, voted: Round) {
         if !cx.is_due(self.ask_at) {
             return;
         }
         let nodes = cx.charter.nodes;
         let peers = (self.cursor..self.cursor + nodes).map(|at| NodeId((at % nodes) as u16));
-        let open =
-            peers.filter(|peer| !self.answers.get(peer).is_some_and(|answer| counts(answer, memory, dag)));
+        let open = peers.filter(|peer| !self.answers.get(peer).is_some_and(|answer| counts(answer, dag)));
         let open: Vec<_> = open.take(HELLOS_MAX).collect();
         self.cursor = open.last().map_or(0, |peer| peer.index() + 1);
         let hello = Hello { nonce: self.nonce, sealed: dag.sealed(), top: dag.top(), voted };
@@ -239,9 +238,8 @@ impl Asking {
 }
 
 /// An answer counts once certificates bear it out, so a liar can raise the fence by three rounds at
-/// most. A lost node counts only peers that remember their own votes.
-fn counts(answer: &Answer, memory: Memory, dag: &Dag) -> bool {
-    answer.sealed <= dag.sealed()
-        && answer.height <= dag.top() + OVERLAP
-        && (answer.sound || memory != Memory::Lost)
+/// most. Only peers that remember their own votes count: where more than f have forgotten, those could make up
+/// a quorum that knows nothing of the newest receipts.
+fn counts(answer: &Answer, dag: &Dag) -> bool {
+    answer.sound && answer.sealed <= dag.sealed() && answer.height <= dag.top() + OVERLAP
 }

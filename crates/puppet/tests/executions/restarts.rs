@@ -132,6 +132,19 @@ fn a_wiped_node_needs_a_quorum_of_other_nodes_that_remember() {
     assert_ne!(node.status().phase, Phase::Asking);
 }
 
+/// With too many journals lost, it would serve a log that lacks the newest receipts.
+#[test]
+fn a_sound_node_does_not_take_the_word_of_peers_that_have_forgotten() {
+    let mut node = Puppet::start(Disk::default());
+    let peers = node.peers();
+    let (few, rest) = peers.split_at(CHARTER.quorum() - 2);
+    node.answer(few, 0, true);
+    node.answer(rest, 0, false);
+    assert_eq!(node.status().phase, Phase::Asking);
+    node.answer(&rest[..1], 0, true);
+    assert_ne!(node.status().phase, Phase::Asking);
+}
+
 /// A node back with an old disk would vote again in a slot where its first vote is already counted.
 #[test]
 fn a_node_that_is_shown_a_forgotten_vote_gives_up_its_journal() {

@@ -17,7 +17,7 @@ use tidewatch_proof::{NodeId, Receipt, Roster, Valley};
 /// Long enough for any machine: it only keeps a failing test from hanging.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
 
-/// Four nodes and eight sensors, in a folder of their own.
+/// Nodes, four unless a test says otherwise, and eight sensors, in a folder of their own.
 pub(crate) struct Site {
     pub(crate) valley: Valley,
     pub(crate) nodes: Vec<Option<Program>>,
@@ -54,21 +54,26 @@ impl Site {
 
     /// With no node running.
     pub(crate) fn laid_out() -> Self {
-        let addresses = free_addresses(4).expect("free ports");
-        let valley = Valley::with(rand::random(), 4, 8, |file| {
+        Self::of_size(4)
+    }
+
+    /// With so many nodes, and none running.
+    pub(crate) fn of_size(nodes: usize) -> Self {
+        let addresses = free_addresses(nodes).expect("free ports");
+        let valley = Valley::with(rand::random(), nodes, 8, |file| {
             for (node, address) in file.nodes.iter_mut().zip(addresses) {
                 (node.udp, node.http) = (address, format!("http://{address}"));
             }
         });
         let (valley, folder) = (valley.expect("a sound valley"), TempDir::new().expect("a folder"));
         Layout::new(folder.path()).write_valley(&valley).expect("room on the disk");
-        let site = Self { valley, nodes: (0..4).map(|_| None).collect(), folder };
+        let site = Self { valley, nodes: (0..nodes).map(|_| None).collect(), folder };
         site.write("rules.toml", include_str!("../../../../examples/rules.toml"));
         site
     }
 
     pub(crate) fn start_all(&mut self) {
-        (0..4).for_each(|node| self.start_node(node));
+        (0..self.nodes.len() as u16).for_each(|node| self.start_node(node));
         self.wait_until_serving();
     }
 
@@ -96,7 +101,7 @@ impl Site {
     /// Every node must come to serve these receipts' entries, in this order, and no others.
     pub(crate) fn wait_for_logs(&self, receipts: &[Value]) {
         let entries: Value = receipts.iter().map(|receipt| receipt["entry"].clone()).collect();
-        for node in 0..4 {
+        for node in 0..self.nodes.len() {
             self.wait_for_status(node, |node| {
                 node.status.serving && node.status.log_size >= receipts.len() as u64
             });
@@ -111,7 +116,8 @@ impl Site {
     pub(crate) fn wait_until_serving(&self) {
         let runtime = tokio::runtime::Runtime::new().expect("a runtime");
         let http = tidewatch_client::Http::new(Arc::new(self.valley.roster.clone()));
-        for node in (0..4).map(NodeId).filter(|node| self.nodes[node.index()].is_some()) {
+        for node in (0..self.nodes.len() as u16).map(NodeId).filter(|node| self.nodes[node.index()].is_some())
+        {
             let serving = || runtime.block_on(http.status(node)).ok().filter(|status| status.serving);
             let lines = || self.nodes[node.index()].as_ref().map(Program::lines);
             eventually(|| format!("node {node} to serve: {:#?}", lines()), serving);

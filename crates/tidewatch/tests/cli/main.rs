@@ -7,6 +7,7 @@ mod gauges;
 mod harness;
 mod liar;
 mod lies;
+mod lost_journals;
 mod mosquitto;
 mod receipts;
 mod setting_up;
