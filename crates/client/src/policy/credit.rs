@@ -32,6 +32,9 @@ impl Submitter {
             return;
         }
         let is_excused = self.is_current_excused();
+        if self.hedged.1 > 0 && self.lag().is_some_and(|lag| lag > self.patience.typical()) {
+            self.window.excuse();
+        }
         let cure = self.cure(now, place).filter(|_| !is_excused && !self.is_explained(now, place));
         self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
@@ -63,6 +66,19 @@ impl Submitter {
         }
         self.choice.desert(now, trial.node);
         self.routes = vec![Route::new(trial.node)];
+        true
+    }
+
+    /// Takes a long backlog to another node, if receipts keep coming too late for its window to open. A node that
+    /// passes everything on slowly shows neither a cure nor a trial, and could hold the backlog to a trickle.
+    pub(super) fn leave_if_starved(&mut self, now: Duration) -> bool {
+        if self.hedged.1 > 0 || !self.window.is_starved(self.unsaved.len()) {
+            return false;
+        }
+        let current = self.choice.current();
+        let next = self.choice.pick(|node| node == current);
+        self.choice.desert(now, next);
+        self.routes = vec![Route::new(next)];
         true
     }
 

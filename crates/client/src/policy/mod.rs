@@ -236,7 +236,7 @@ impl Submitter {
             self.add_node();
         }
         let is_overdue = self.overdue_at().is_some_and(|overdue| overdue <= now);
-        if is_overdue && !self.follow_trial(now) {
+        if is_overdue && !self.follow_trial(now) && !self.leave_if_starved(now) {
             self.window.shrink();
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
             self.hedged = (now + self.choice.jitter(self.patience.limit()) / 8, self.hedged.1 + 1);

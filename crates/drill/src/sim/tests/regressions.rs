@@ -104,3 +104,17 @@ fn laggards_that_the_quorum_waits_for_get_history_at_full_speed() {
     let report = simulate(&scenario(7, 12, rest), &Options::default()).report;
     assert!(report.passed && report.longest_stall_ms < 1500, "{report}");
 }
+
+/// The sensor's own node passes everything on, but late, so no other node ever seems to cure it.
+#[test]
+fn a_long_backlog_leaves_a_node_that_holds_it_to_a_trickle() {
+    let rest = "
+        lanes = 1
+        pace_ms = 250
+        load = { sensors = 1, hot = { sensors = 1, period_ms = 1 } }
+        network = { delay_ms = [30, 30], jitter_ms = 40, loss = 0.1 }
+        liars = [{ nodes = 'reach:0.5-0.6', act = ['late'] }]
+        event = [{ at = 0, do = 'hold', nodes = 'all', for = 9.9 }]";
+    let report = simulate(&scenario(8, 10, rest), &Options::default()).report;
+    assert!(report.passed && report.saved_ms.max < 25_000, "{report}");
+}
