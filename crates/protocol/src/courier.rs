@@ -39,10 +39,12 @@ const CROWDED_ROUNDS: Round = 4;
 const PASS_ENTRIES_MAX: usize = 512;
 
 /// A sensor's offers that may be unanswered at once. The replies clock a long run out at the link's own speed.
-const UNANSWERED_MAX: usize = 256;
+/// On lossy links a third of them wait for a repeat, and must leave room for the next vertex.
+const UNANSWERED_MAX: usize = SENSOR_ENTRIES_MAX;
 
-/// How far a sensor's offers run ahead of the vertices: enough to fill the next two.
-const AHEAD_MAX: usize = 2 * SENSOR_ENTRIES_MAX;
+/// How far a sensor's offers run ahead of the vertices: enough to fill the next four, since a lost offer
+/// may take three rounds to get through.
+const AHEAD_MAX: usize = 4 * SENSOR_ENTRIES_MAX;
 
 /// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next.
 const SERVED_ENTRIES: usize = 16;
