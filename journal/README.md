@@ -27,6 +27,7 @@ In the order of their writing: the later ones revise the earlier.
 | [thin-links](thin-links.md) | Why did a valley on cellular links collapse? |
 | [overload](overload.md) | Why did a valley on full machines never recover? |
 | [stalls](stalls.md) | Why did a bare quorum stand still for 30 s? |
+| [resuming](resuming.md) | Where did the seconds go after a blackout, and does the way out of lost journals work? |
 | [splits](splits.md) | How did one lying author stall 1,000 nodes, and why did two cures fail? |
 | [complaints](complaints.md) | What if a timer only complains, and casts no binding vote? |
 

@@ -98,3 +98,39 @@ among the first million, all pass at `c6b22f5`, but 20 take over 20 s, and the w
 
 Over seeds 0 to 5,999, the drain that 99.9% keep to fell from 19 to 10 s, and the worst from 31 to 13 s. Changes to the timers in the
 same commits have a share in that.
+
+## A second look
+
+Four seeds of [the swarm](swarm-bugs.md#the-million) still failed. Of a fresh million we ran the 120 with the largest surges, and two of those failed too.
+The trials are at `5627b51`.
+
+| Seed | Cause | Drain before | After |
+|---|---|--:|--:|
+| 33310737 | A liar held the backlog to a trickle | 77 s | 27 s |
+| 52655455, 52660953 | The same, to judge by the cure | 62 s, over 180 | 13 s, 40 s |
+| 11053509 | Offers that waited for a repeat filled the window | 63 s | 42 s |
+| 11029221, 10723311 | More than the design can carry | failed | **still fail** |
+
+**A trickle.** The sensor's own node passed everything on, but late. Helpers never seemed to cure it, and the log never stopped where a trial had. Each overdue receipt halved the
+window, so 200 readings a second went where the valley took 1,200. No single receipt convicts such a node, so the sensor no longer tries to: with a long backlog, three overdue
+receipts at a narrow window make it move. Each further move takes twice as many, as the cause may be its own link.
+In `a_long_backlog_leaves_a_node_that_holds_it_to_a_trickle`, 48 s became 12.
+
+At first it also moved when the whole valley was full, and 30 such backlogs drained in 36 s, not 34. A receipt that other nodes put down to a slow log no longer counts, which leaves 35 s.
+That took back a pass of 11053509, and so showed that it had passed by luck: it had another cause.
+
+**Offers.** At 20% loss each way, a third of a run's offers wait for a repeat, and those used up the 256 that may be unanswered. The mean drain of 16,000 readings on such links, over 16 seeds:
+
+| Change | Drain |
+|---|--:|
+| None | 21.7 s |
+| 512 unanswered | 20.2 s |
+| Offers run 2,048 ahead of the vertices, not 1,024 | 20.9 s |
+| **Both** | 17.7 s |
+| Each reply prompts more offers at once | 20.1 s |
+| Repeats go twice | 20.7 s |
+| All four, with 1,024 unanswered | 17.9 s |
+
+**The two that still fail** need another design, and we left them and the swarm's limit as they are. In 11029221 one sensor signs 355,000 readings, eight days' worth, and 60 s would take
+5,900 a second. A sensor keeps to one lane, and a full vertex in every round is 3,300 a second there. In 10723311, 38 MB must cross links of 10 Mbit/s at 20% loss. Four nodes use no relays, so that
+is 143 MB from two lanes' authors, whose links carry 150 MB in that time. It drained at about a sixth of the rate needed, with its links full.

@@ -99,3 +99,4 @@ few seconds what they would in hours. The log goes on, but too slowly for the fr
 
 They drain at 400 to 2,600 readings a second. [backlogs.md](backlogs.md) tells how that rate was raised to where it is. We left the draw and the
 limit as they are. At `0ae84cf`, 10337718 and 11242232 passed, and the other three still failed.
+[A second look](backlogs.md#a-second-look) mended 11053509 and 33310737. **10723311 and 11029221 still fail.**
