@@ -80,6 +80,7 @@ impl Blame {
     ) {
         let in_office = cx.author_in(dag, Slot { round: entered, ..slot });
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
+            if !self.stands_against(slot.lane, term) { trace!(cx, "complain {} {} term {term} author {in_office}", slot.round, slot.lane); } //T
             self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
             gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
         }
@@ -99,7 +100,8 @@ impl Blame {
         }
         for slot in sight.dag.slots(entered) {
             let term = sight.dag.term(slot.lane);
-            if !cx.is_in_play(cx.schedule.author(slot, term))
+            let author = cx.schedule.author(slot, term);
+ if (!cx.is_in_play(author) || knob!("UNHEARD", 1) == 1 && author != cx.me && !cx.peers.is_heard_since(author, Time::ZERO))
                 && sight.spread.sighting(slot, term) == Sighting::Nothing
             {
                 self.complain(cx, sight.dag, gather, entered, (slot, term));

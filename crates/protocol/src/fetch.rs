@@ -52,6 +52,8 @@ pub(crate) struct Fetch {
     proven: VecDeque<NodeId>,
     dropped: BTreeMap<NodeId, Time>,
     serving: Budget,
+    prepaid: BTreeMap<NodeId, usize>,
+    served_at: BTreeMap<NodeId, Time>,
     /// What peers have had of this node, and what it has asked of them.
     served: Ration,
     asked: Ration,
@@ -89,6 +91,8 @@ impl Fetch {
             proven: VecDeque::new(),
             dropped: BTreeMap::new(),
             serving: Budget::new(charter.nodes, SERVE_BYTES_PER_S),
+            prepaid: BTreeMap::new(),
+            served_at: BTreeMap::new(),
             served: Ration::new(charter),
             asked: Ration::new(charter),
         }
@@ -161,7 +165,10 @@ impl Fetch {
         if self.served.left(from, log.frontier().size(), cx.now) + credit <= 0.0 {
             return Err(Rejected::OverBudget);
         }
-        self.serving.spend(from, REQUEST_BYTES_MIN, cx.now)?;
+        let prepaid = self.prepaid.entry(from).or_default();
+        let is_prepaid = knob!("PURSE", 0) == 1 && wanted != u128::MAX && *prepaid > 0;
+        if is_prepaid { *prepaid = prepaid.saturating_sub(REQUEST_BYTES_MIN); } else {
+        self.serving.spend(from, REQUEST_BYTES_MIN, cx.now)?; }
         let Some(piece) = log.piece(span.start..span.end, span.size) else { return Ok(()) };
         let bytes = encode(&piece);
         let count = bytes.len().div_ceil(FRAGMENT_BYTES) as u8;
@@ -174,7 +181,15 @@ impl Fetch {
         }
         let entries = (span.end - span.start) as f64 * sent as f64 / bytes.len() as f64;
         self.served.charge(from, entries.max(REQUEST_ENTRIES_MIN));
-        self.serving.charge(from, cx.headroom.price(sent).saturating_sub(REQUEST_BYTES_MIN));
+        if is_prepaid {
+            let rest = sent.saturating_sub(REQUEST_BYTES_MIN);
+            self.serving.charge(from, cx.headroom.price(rest.saturating_sub(*prepaid)));
+            *prepaid = prepaid.saturating_sub(rest);
+            return Ok(());
+        }
+        let deposit = if knob!("PURSE", 0) == 1 { (sent / 2).min(100_000 - *prepaid) } else { 0 };
+        *prepaid += deposit;
+        self.serving.charge(from, cx.headroom.price(sent + deposit).saturating_sub(REQUEST_BYTES_MIN));
         Ok(())
     }
 
@@ -194,6 +209,8 @@ impl Fetch {
             self.entry_bytes =
                 entries.iter().map(|entry| entry.bytes().len() as f64).sum::<f64>() / entries.len() as f64;
             self.proven.retain(|&peer| peer != from);
+            self.served_at.insert(from, cx.now);
+            if knob!("UNDROP", 1) == 1 { self.dropped.remove(&from); }
             self.proven.push_back(from);
             if self.proven.len() > PIECES_IN_FLIGHT_MAX {
                 self.proven.pop_front();
@@ -242,7 +259,9 @@ impl Fetch {
         self.dropped.retain(|_, until| cx.now < *until);
         let mut busy: Vec<_> = self.pieces.iter().filter_map(Piece::peer).collect();
         for piece in self.pieces.iter_mut().chain(&mut self.mending) {
-            if let Some(failed) = piece.expire(cx) {
+            let since = if let State::Asked(t) = &piece.state { t.since } else { cx.now };
+            if let Some(failed) = piece.expire(cx) && !(knob!("BUSY", 1) == 1 && !cx.peers.is_banned(failed, cx.now) && self.served_at.get(&failed) > Some(&since)) {
+                trace!(cx, "expire {} peer {failed}", piece.span.start); //T
                 self.proven.retain(|&peer| peer != failed);
                 self.dropped.insert(failed, cx.now + DROPPED_FOR);
             }
@@ -319,6 +338,7 @@ impl Piece {
         let State::Asked(transfer) = &mut self.state else { return Ok(()) };
         if transfer.fragments.is_empty() && u32::from(fragment.count) <= u128::BITS {
             transfer.fragments.resize(fragment.count.into(), None);
+            if knob!("SINCE", 1) == 1 { transfer.since = cx.now; }
         }
         *transfer.fragments.get_mut(usize::from(fragment.index)).ok_or(Rejected::Forged)? =
             Some(fragment.bytes);

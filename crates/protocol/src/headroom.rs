@@ -32,6 +32,7 @@ pub(crate) struct Headroom {
     usual: Time,
     share: f64,
     share_min: f64,
+    leap_max: f64,
     /// Whether anything has been served since the last change.
     is_used: bool,
     /// Whether seals have stopped, perhaps until those who ask have caught up.
@@ -47,6 +48,7 @@ impl Headroom {
             latest: [Time::MAX; SAMPLES],
             usual: Time::MAX,
             share: SHARE_FIRST,
+            leap_max: 1.0,
             is_used: false,
             is_awaited: false,
             change_at: Time::ZERO,
@@ -64,8 +66,8 @@ impl Headroom {
         self.usual = quickest.min(self.usual + quickest.saturating_sub(self.usual) / RISE_DIVISOR);
         let is_used = std::mem::take(&mut self.is_used);
         let change = match quickest > (self.usual * 5 / 4 + QUEUE_MAX).min(ROUND_TRIP_MAX) {
-            true => 0.5,
-            false if is_used && self.is_awaited && self.share < 2.0 * SHARE_FIRST => 2.0,
+            true => { if is_used { self.leap_max = self.leap_max.min(self.share / 2.0).max(0.25); } 0.5 }
+            false if is_used && self.is_awaited && self.share < self.leap_max => (self.leap_max / self.share).min(knob!("LEAP", 4) as f64),
             false if is_used || self.share < SHARE_FIRST => SHARE_GROWTH,
             false => SHARE_DECAY,
         };
