@@ -100,6 +100,7 @@ impl Ballot {
     pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
         let earlier = self.votes(stage).choices.insert(slot.lane, choice);
         assert!(earlier.is_none(), "a node votes once in each stage of a slot");
+        trace!(cx, "vote {stage:?} {} {}{}", slot.round, slot.lane, if choice.is_some() { "+" } else { "-" }); //T
         cx.outbox.record(slot.round, &Record::Vote(stage, slot, choice));
     }
 

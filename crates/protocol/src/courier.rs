@@ -126,7 +126,7 @@ impl Courier {
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
-                let chain = run.chain_mut(outlook.last(sensor)).take(AHEAD_MAX);
+                let chain = run.chain_mut(outlook.last(sensor)).take(knob!("AHEAD", 1024) as usize);
                 self.offer(cx, &mut pass, ledger.last(sensor), chain);
             }
         }
@@ -161,7 +161,7 @@ impl Courier {
             unanswered += usize::from(held.offer.is_some_and(|offer| offer.taken_for.is_none()));
             let is_placed =
                 held.offer.is_some_and(|offer| pass.authors[usize::from(offer.lane)] == offer.author);
-            if pass.room == 0 || unanswered == UNANSWERED_MAX || !is_placed {
+            if pass.room == 0 || unanswered == knob!("UNANS", 256) as usize || !is_placed {
                 return;
             }
             before = held.offer;

@@ -66,6 +66,20 @@ impl Submitter {
         true
     }
 
+    /// Takes a long backlog to another node, if receipts keep coming too late for its window to open. A node that
+    /// passes everything on slowly shows neither a cure nor a trial, and could hold the backlog to a trickle.
+    pub(super) fn leave_if_starved(&mut self, now: Duration) -> bool {
+        if self.hedged.1 > 0 || !self.window.is_starved(self.unsaved.len()) {
+            return false;
+        }
+        if std::env::var("NOLEAVE").is_ok() { return false; } //T
+        let current = self.choice.current();
+        let next = self.choice.pick(|node| node == current);
+        self.choice.desert(now, next);
+        self.routes = vec![Route::new(next)];
+        true
+    }
+
     /// Whether a receipt is overdue only because the log is slow, by the word of other nodes.
     pub(super) fn is_current_excused(&self) -> bool {
         self.may_be_excused() && self.lag().is_some()

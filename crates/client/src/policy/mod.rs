@@ -236,7 +236,7 @@ impl Submitter {
             self.add_node();
         }
         let is_overdue = self.overdue_at().is_some_and(|overdue| overdue <= now);
-        if is_overdue && !self.follow_trial(now) {
+        if is_overdue && !self.follow_trial(now) && !self.leave_if_starved(now) {
             self.window.shrink();
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
             self.hedged = (now + self.choice.jitter(self.patience.limit()) / 8, self.hedged.1 + 1);
@@ -311,6 +311,7 @@ impl Submitter {
                 let entries: Vec<_> =
                     places.iter().map(|place| (*place, self.unsaved[place].clone())).collect();
                 self.requests += 1;
+                { static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("CTRACE").is_ok()); if *ON && self.unsaved.len() > 200 { eprint!("{}", format!("{} k send home {} to {} cur {} n {} from {} inflight {} taken {} win {} hedged {} limit {}\n", now.as_millis(), self.choice.home(), route.node, self.choice.current(), entries.len(), entries[0].0, route.in_flight(), route.taken_count(), self.window.room(99999), self.hedged.1, self.patience.limit().as_millis())); } } //T
                 let id = RequestId(self.requests);
                 let run = entries.iter().map(|(_, entry)| entry.clone()).collect();
                 self.actions.push_back(Action::Send(Request {

@@ -103,6 +103,7 @@ impl Sensors {
                 }
                 Action::Cancel(_) => {}
                 Action::Settled { result: Ok(receipt), .. } => {
+                    { static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRACE").is_ok()); if *ON && let tidewatch_proof::Payload::Reading(r) = receipt.entry.payload() { eprint!("{}", format!("{} c saved {} {}\n", now.as_millis(), r.time_ms - 1_893_456_000_000 + self.origin.as_millis() as u64, id.0)); } } //T
                     post.evidence.push(Evidence::Saved(now - self.origin, receipt));
                 }
                 Action::Settled { entry, result: Err(why) } => {

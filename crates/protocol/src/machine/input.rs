@@ -83,6 +83,11 @@ impl Machine {
             cx.peers.signed(&certificate.sum().signers, cx.now);
         }
         self.gather.announce(cx, &certificate);
+        match certificate.statement() { //T
+            Statement::Slots { stage, round, choices } => trace!(cx, "cert {stage:?} {round} {}", choices.iter().map(|(l, c)| format!("{l}{}", if c.is_some() { "+" } else { "-" })).collect::<String>()), //T
+            Statement::Seal(head) => trace!(cx, "cert Seal {} size {} retry {:?} pool {}", head.round, head.size, cx.timers.retry().as_millis(), self.pool.len()), //T
+            Statement::Dismiss { lane, term } => trace!(cx, "cert Dismiss {lane} {term} author {}", cx.authors.get(*lane as usize).map_or(0, |a| a.0)), //T
+        } //T
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
         let keep_until = match certificate.statement().topic() {
             Topic::Slots(_, round) => round,

@@ -105,6 +105,7 @@ impl Machine {
                 Record::Vertex(_) | Record::Certificate(_) => {}
             }
         }
+        trace!(cx, "start applied {} sealed {} voted {}", ledger.applied(), dag.sealed(), voter.voted()); //T
         Ok(Self {
             rejoin: Rejoin::new(&mut cx, memory, setup.trust_lost_journal, dag.sealed()),
             pace: Pace::new(voter.voted().max(dag.sealed()), now),

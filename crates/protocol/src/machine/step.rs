@@ -96,6 +96,7 @@ impl Machine {
             && (self.ledger.foreseen() < self.dag.floor() || self.cx.is_due(since + self.cx.timers.late()))
             && let Some(seal) = newest.clone().filter(|seal| seal.head.size >= self.storage.frontier().size())
         {
+            trace!(self.cx, "aim {} {} from {}", seal.head.round, seal.head.size, self.storage.frontier().size()); //T
             self.fetch.aim(seal, self.cx.now);
         }
         let size = self.storage.frontier().size();
@@ -110,7 +111,10 @@ impl Machine {
             self.order()?;
             self.cx.after(Time::ZERO);
         }
+        let was = (self.rejoin.phase(), self.rejoin.fence()); //T
+        if self.storage.frontier().size() != size { trace!(self.cx, "fetched {}", self.storage.frontier().size()); } //T
         self.rejoin.step(&mut self.cx, &self.dag, self.voter.voted(), self.ledger.applied(), self.sealed_at);
+        if was != (self.rejoin.phase(), self.rejoin.fence()) { trace!(self.cx, "phase {:?} fence {:?} applied {} sealed {} size {}", self.rejoin.phase(), self.rejoin.fence(), self.ledger.applied(), self.dag.sealed(), self.storage.frontier().size()); } //T
         Ok(())
     }
 
@@ -119,6 +123,7 @@ impl Machine {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.lag.entered(round, self.cx.now);
             self.cx.authors = self.cx.authors_in(&self.dag, round);
+            trace!(self.cx, "enter {round} {:?}", self.cx.authors.iter().map(|a| a.0).collect::<Vec<_>>()); //T
             if let Some(known) = self.dag.known(round.saturating_sub(OVERLAP)) {
                 self.author.note_closed(known);
             }
@@ -175,6 +180,7 @@ impl Machine {
             self.author.write(cx, (&self.dag, &mut self.pool, &self.ledger), slot, conditions)
         {
             let digest = vertex.header().digest();
+            trace!(cx, "write {} {} entries {} pool {} yield {:.2}", slot.round, slot.lane, vertex.body.entries.len(), self.pool.len(), conditions.0); //T
             self.spread.push(cx, &vertex, coded);
             self.keep(vertex);
             self.voter.echo_own(&mut self.cx, slot, Some(digest));

@@ -81,6 +81,7 @@ pub fn hunt(
             }
             RUNNING.set(Some(seed));
             let trial = Trial::draw(seed, sizes);
+            if std::env::var("HEAVY").is_ok() { let sc = &trial.scenario; let rate = sc.load.hot.as_ref().map_or(0.0, |h| h.sensors as f64 * 1000.0 / h.period_ms as f64); let sum: f64 = (0..(sc.seconds * 20.0) as u32).map(|i| { let t = f64::from(i) / 20.0; sc.events.iter().map(|e| match e.effect { crate::scenario::Effect::Surge { factor } if (0..e.times.unwrap_or(1)).any(|k| { let a = e.at + f64::from(k) * e.every.unwrap_or(0.0); a <= t && t < a + e.lasts.unwrap_or(99.0) }) => factor, _ => 1.0 }).product::<f64>() * rate / 20.0 }).sum(); if sum > 40000.0 { println!("HEAVY {seed} {sum:.0}"); } continue; } //T
             let report = super::run(&trial.scenario, &trial.options, &mut |_| {})?.report;
             let mut tally = tally.lock();
             tally.count(&trial, &report);
