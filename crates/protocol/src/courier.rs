@@ -74,6 +74,7 @@ struct Pass<'a> {
     authors: Vec<NodeId>,
     parcels: BTreeMap<NodeId, Vec<Entry>>,
     room: usize,
+    copies: BTreeMap<NodeId, Vec<Entry>>,
 }
 
 impl Courier {
@@ -122,7 +123,7 @@ impl Courier {
             return;
         }
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
-        let mut pass = Pass { dag, entered, authors, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
+        let mut pass = Pass { dag, entered, authors, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX, copies: BTreeMap::new() };
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
@@ -131,6 +132,7 @@ impl Courier {
             }
         }
         pass.parcels.into_iter().for_each(|(author, entries)| send(cx, author, &entries));
+        pass.copies.into_iter().for_each(|(author, entries)| send(cx, author, &entries));
     }
 
     /// Offers those of a sensor's entries that are due. The log has those up to `logged`.
@@ -157,6 +159,7 @@ impl Courier {
                     Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None, spent: logged });
                 pass.parcels.entry(author).or_default().push(held.entry.clone());
                 pass.room -= 1;
+ if unanswered > knob!("COPY", 99) && cx.lossy && before.is_some() { pass.copies.entry(author).or_default().push(held.entry.clone()); }
             }
             unanswered += usize::from(held.offer.is_some_and(|offer| offer.taken_for.is_none()));
             let is_placed =

@@ -38,7 +38,7 @@ impl Machine {
                 )?;
             }
             Message::Offer(_) | Message::Here => {}
-            Message::Taken(round, taken) => Courier::on_taken(&mut self.pool, entered, from, round, &taken),
+            Message::Taken(round, taken) => { if knob!("HURRY", 0) == 1 && let [(a, _), .., (b, _)] = taken[..] && a == b { self.courier.hurry(a); } Courier::on_taken(&mut self.pool, entered, from, round, &taken) }
             Message::Plea(entry) => self.on_plea(entry)?,
             Message::Probe(asked) => probe::answer(&mut self.cx, &self.dag, from, &asked)?,
             Message::Probed(nonce) => self.prober.on_probed(&mut self.cx, from, nonce),
