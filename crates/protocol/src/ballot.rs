@@ -83,15 +83,6 @@ struct Case {
     is_forsaken: bool,
 }
 
-impl Sight<'_> {
-    /// The term under which the node opened a slot, or the one before if that has written there. Nodes that
-    /// opened it a moment earlier go by that author's vertex, so this one must too.
-    pub(crate) fn first_term(&self, slot: Slot, opening: Term) -> Term {
-        let earlier = opening.checked_sub(1).filter(|_| self.dag.is_orphan(slot));
-        earlier.filter(|&term| self.spread.sighting(slot, term) != Sighting::Nothing).unwrap_or(opening)
-    }
-}
-
 impl Ballot {
     pub(crate) fn votes(&mut self, stage: Stage) -> &mut Votes {
         if stage == Stage::Echo { &mut self.echo } else { &mut self.ready }
@@ -117,7 +108,7 @@ impl Ballot {
             let bit = 1 << slot.lane;
             self.doubtful |= if case.is_orphan || case.is_lie { bit } else { 0 };
             self.is_split |= case.is_lie || case.is_abandoned && case.sightings[0] == Sighting::Header;
-            let mut failed = case.sightings[0] == Sighting::Lie || known.omittable() & bit != 0;
+            let mut failed = case.sightings[0] == Sighting::Lie || sight.dag.is_omittable(slot);
             if !self.echo.choices.contains_key(&slot.lane) {
                 failed |= self.consider_echo(cx, (sight, gather), case, findings);
             }
@@ -157,7 +148,10 @@ impl Ballot {
 
     fn case(&mut self, cx: &mut Context, (sight, gather): (Sight, &Gather), slot: Slot) -> Option<Case> {
         let Opening { at, terms } = self.opening.as_ref()?;
-        let terms = [sight.first_term(slot, terms[usize::from(slot.lane)]), sight.dag.term(slot.lane)];
+        let terms = [
+            sight.spread.first_term(sight.dag, slot, terms[usize::from(slot.lane)]),
+            sight.dag.term(slot.lane),
+        ];
         let sightings = terms.map(|term| sight.spread.sighting(slot, term));
         let mut case = Case {
             slot,

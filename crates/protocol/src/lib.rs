@@ -57,7 +57,6 @@ mod voter;
 mod wariness;
 
 pub use engine::*;
-pub use fetch::FRAGMENT_BYTES;
 pub use keys::*;
 pub use machine::Machine;
 pub use storage::*;

@@ -157,11 +157,8 @@ impl Machine {
     /// Writes the slot's vertex if this node is its author. It holds back where a second vertex might
     /// split the vote: when it is being dismissed, or took over a slot that has one.
     fn write(&mut self, slot: Slot) {
-        let (sight, term) = (
-            Sight { dag: &self.dag, spread: &self.spread, foreseen: self.ledger.foreseen() },
-            self.dag.term(slot.lane),
-        );
-        let first = sight.first_term(slot, self.voter.opening_term(slot).unwrap_or(term));
+        let term = self.dag.term(slot.lane);
+        let first = self.spread.first_term(&self.dag, slot, self.voter.opening_term(slot).unwrap_or(term));
         let cx = &mut self.cx;
         if cx.schedule.author(slot, term) != cx.me
             || self.voter.vote(Stage::Echo, slot).is_some()

@@ -204,6 +204,13 @@ impl Spread {
         }
     }
 
+    /// The term under which the node opened a slot, or the one before if that has written there. Nodes that
+    /// opened it a moment earlier go by that author's vertex, so this one must too.
+    pub(crate) fn first_term(&self, dag: &Dag, slot: Slot, opening: Term) -> Term {
+        let earlier = opening.checked_sub(1).filter(|_| dag.is_orphan(slot));
+        earlier.filter(|&term| self.sighting(slot, term) != Sighting::Nothing).unwrap_or(opening)
+    }
+
     /// Measures the yield on the certified vertices of a round whose shards have had time to arrive.
     pub(crate) fn measure(&mut self, cx: &mut Context, dag: &Dag, round: Round) {
         if round <= self.measured || !dag.is_closed(round) {
