@@ -156,10 +156,10 @@ impl Gather {
     /// Hands a new certificate down to this node's group, if it is one of those that the group counts on.
     pub(crate) fn announce(&self, cx: &mut Context, certificate: &Certificate) {
         let Some(Desk { route, .. }) = self.desks.get(&certificate.statement().topic()) else { return };
-        let group: Vec<_> =
-            route.gatherers(route.group_of(cx.me)).filter(|&peer| cx.is_in_play(peer)).collect();
-        if group.iter().take(SAMPLE).any(|&gatherer| gatherer == cx.me) {
-            cx.outbox.send_all(group, &Message::Certificate(certificate.sum().clone()));
+        let group = route.gatherers(route.group_of(cx.me));
+        if sample(cx, group.clone()).any(|gatherer| gatherer == cx.me) {
+            let members: Vec<_> = group.filter(|&member| cx.is_in_play(member)).collect();
+            cx.outbox.send_all(members, &Message::Certificate(certificate.sum().clone()));
         }
     }
 
@@ -238,7 +238,7 @@ impl Desk {
             return;
         }
         let group = self.route.gatherers(self.route.group_of(cx.me));
-        let members = (group.len(), group.filter(|&member| cx.is_in_play(member)).count());
+        let members = (group.len(), group.filter(|&member| cx.is_voting(member)).count());
         let mut kept = Vec::new();
         for (statement, tally) in &mut self.gathering {
             let agrees = self.cast.iter().any(|(cast, _)| cast == statement);
@@ -268,9 +268,8 @@ impl Desk {
         }
         for (statement, tally) in &mut self.collecting {
             if let Some(certificate) = tally.certify(cx, statement) {
-                let sample =
-                    |group| self.route.gatherers(group).filter(|&peer| cx.is_in_play(peer)).take(SAMPLE);
-                let gatherers: Vec<_> = (0..self.route.groups()).flat_map(sample).collect();
+                let groups = (0..self.route.groups()).map(|group| self.route.gatherers(group));
+                let gatherers: Vec<_> = groups.flat_map(|group| sample(cx, group)).collect();
                 cx.outbox.send_all(gatherers, &Message::Certificate(certificate.sum().clone()));
                 finished.push(certificate);
             }
@@ -281,14 +280,14 @@ impl Desk {
 impl Gathering {
     /// Whether to send the sum now. Each new sum costs the collectors work, so the first waits for most of
     /// the group, and none is made of a minority's statement unless this node `agrees` with it.
-    fn is_ripe(&self, cx: &mut Context, (members, live): (usize, usize), agrees: bool) -> bool {
+    fn is_ripe(&self, cx: &mut Context, (members, voting): (usize, usize), agrees: bool) -> bool {
         let count = self.votes.count();
         if !agrees && 2 * count <= members {
             return false;
         }
-        // If every group brought this share of its live members, that would make a quorum with a little to spare.
-        let share = cx.charter.quorum() as f64 / cx.peers.in_play().max(1) as f64;
-        let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
+        // If every group brought this share of its voting members, that would make a quorum with a little to spare.
+        let share = cx.charter.quorum() as f64 / cx.peers.voting().max(1) as f64;
+        let enough = ((voting as f64 * share).ceil() as usize + 1).min(voting);
         match self.sends.count {
             0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
             1..SENDS_NARROW if self.votes.has_grown(cx) => {
@@ -306,7 +305,7 @@ impl Sends {
     }
 
     /// Counts a send, and chooses its receivers from a ranking that all senders share. The first
-    /// live nodes in it always get it, since only a node that hears from nearly everyone is of use.
+    /// voting nodes in it always get it, since only a node that hears from nearly everyone is of use.
     fn take(
         &mut self,
         cx: &mut Context,
@@ -315,7 +314,7 @@ impl Sends {
         let width = if self.count < SENDS_NARROW { SAMPLE } else { 2 * SAMPLE };
         let is_rotating = self.count >= SENDS_STEADY;
         let mut chosen: Vec<_> =
-            ranking.clone().filter(|&peer| is_rotating || cx.is_in_play(peer)).take(width).collect();
+            ranking.clone().filter(|&peer| is_rotating || cx.is_voting(peer)).take(width).collect();
         if is_rotating {
             let turn = ranking.clone().cycle().skip(self.count * SAMPLE % ranking.len()).take(SAMPLE);
             let further: Vec<_> = turn.filter(|peer| !chosen.contains(peer)).collect();
@@ -340,4 +339,9 @@ impl Sends {
             _ => cx.timers.retry() * retries.clamp(1, BACKOFF_MAX),
         }
     }
+}
+
+/// The nodes of a ranking that are tried first.
+fn sample(cx: &Context, ranking: impl Iterator<Item = NodeId>) -> impl Iterator<Item = NodeId> {
+    ranking.filter(|&node| cx.is_voting(node)).take(SAMPLE)
 }

@@ -1,4 +1,8 @@
 //! What a node has seen of its peers. It steers whom to send to, and never what to believe.
+//!
+//! Any sign of life puts a peer *in play*, and it is then sent what everyone gets. Others depend on a relay, a
+//! gatherer or a collector, so those must be *voting*: a recent certificate bears their vote. Liars who leave
+//! the correct nodes to make the quorum alone thus lose their place on every route.
 
 use std::collections::VecDeque;
 
@@ -17,22 +21,32 @@ const SILENT_FOR: Time = Time::from_millis(600);
 /// Links are authenticated and correct nodes check before they send, so only a liar sends a forgery.
 const BANNED_FOR: Time = Time::from_secs(600);
 
-/// Draws in search of a live peer. The last one is taken anyway, so that no peer is shut out.
+/// Draws in search of a voting peer. The last one is taken anyway, so that no peer is shut out.
 const DRAWS_MAX: usize = 4;
 
 pub(crate) struct Peers {
     me: NodeId,
     heard_at: Vec<Option<Time>>,
+    voted_at: Vec<Option<Time>>,
     banned_until: Vec<Time>,
     /// When the latest certificates came, newest first.
     certified_at: VecDeque<Time>,
-    in_play: usize,
+    /// What a peer did before this no longer counts.
+    stale_before: Option<Time>,
+    voting: usize,
 }
 
 impl Peers {
     pub(crate) fn new(nodes: usize, me: NodeId) -> Self {
-        let (heard_at, banned_until) = (vec![None; nodes], vec![Time::ZERO; nodes]);
-        Self { me, heard_at, banned_until, certified_at: VecDeque::new(), in_play: nodes }
+        Self {
+            me,
+            heard_at: vec![None; nodes],
+            voted_at: vec![None; nodes],
+            banned_until: vec![Time::ZERO; nodes],
+            certified_at: VecDeque::new(),
+            stale_before: None,
+            voting: nodes,
+        }
     }
 
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
@@ -40,18 +54,22 @@ impl Peers {
     }
 
     pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
-        signers.iter().for_each(|peer| self.heard(peer, now));
+        for peer in signers.iter() {
+            self.heard(peer, now);
+            self.voted_at[peer.index()] = Some(now);
+        }
         self.certified_at.truncate(SILENT_CERTIFICATES - 1);
         self.certified_at.push_front(now);
-        self.in_play = self.all().filter(|&peer| self.is_in_play(peer, now)).count();
+        self.stale_before = self.cutoff(SILENT_CERTIFICATES, SILENT_FOR);
+        self.voting = self.all().filter(|&peer| self.is_voting(peer, now)).count();
     }
 
-    /// How many nodes were in play at the last certificate.
-    pub(crate) fn in_play(&self) -> usize {
-        self.in_play
+    /// How many nodes were voting at the last certificate.
+    pub(crate) fn voting(&self) -> usize {
+        self.voting
     }
 
-    /// Whether peers may soon route around this node, as no recent certificate bears its vote.
+    /// Whether peers may soon leave this node out, as no recent certificate bears its vote.
     pub(crate) fn is_fading(&self) -> bool {
         self.heard_at[self.me.index()] < self.cutoff(SILENT_CERTIFICATES / 2, SILENT_FOR / 2)
     }
@@ -64,12 +82,15 @@ impl Peers {
         now < self.banned_until[peer.index()]
     }
 
-    /// Whether to route through a peer. Silence counts only while certificates come, since without
+    /// Whether to send a peer what everyone gets. Silence counts only while certificates come, since without
     /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
     pub(crate) fn is_in_play(&self, peer: NodeId, now: Time) -> bool {
-        peer == self.me
-            || self.heard_at[peer.index()] >= self.cutoff(SILENT_CERTIFICATES, SILENT_FOR)
-                && !self.is_banned(peer, now)
+        peer == self.me || self.heard_at[peer.index()] >= self.stale_before && !self.is_banned(peer, now)
+    }
+
+    /// Whether to route through a node. This one is no exception, as it must know its part as others see it.
+    pub(crate) fn is_voting(&self, node: NodeId, now: Time) -> bool {
+        self.voted_at[node.index()] >= self.stale_before && !self.is_banned(node, now)
     }
 
     pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {
@@ -91,16 +112,38 @@ impl Peers {
         (0..self.heard_at.len() as u16).map(NodeId)
     }
 
-    /// A random peer, most likely a live one.
+    /// A random peer, most likely a voting one.
     pub(crate) fn pick(&self, now: Time, rng: &mut impl Rng) -> NodeId {
         let nodes = self.heard_at.len() as u16;
         let mut draw = || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes);
-        let live = (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_in_play(peer, now));
-        live.unwrap_or_else(draw)
+        let voting = (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_voting(peer, now));
+        voting.unwrap_or_else(draw)
     }
 
     /// The moment that is both this many certificates back and this long before the newest, if there is one.
     fn cutoff(&self, certificates: usize, before: Time) -> Option<Time> {
         Some(self.certified_at.front()?.saturating_sub(before).min(*self.certified_at.get(certificates - 1)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_talks_but_does_not_vote_is_sent_to_and_not_routed_through() {
+        let (mut peers, idler) = (Peers::new(4, NodeId(0)), NodeId(3));
+        let (mut signers, mut now) = (Signers::new(4), Time::ZERO);
+        (0..3).for_each(|node| signers.insert(NodeId(node)));
+        assert!(peers.is_voting(idler, now), "nothing is known against it yet");
+        for _ in 0..SILENT_CERTIFICATES {
+            now += SILENT_FOR / 4;
+            peers.heard(idler, now);
+            peers.signed(&signers, now);
+        }
+        assert!(peers.is_in_play(idler, now) && !peers.is_voting(idler, now));
+        signers.insert(idler);
+        peers.signed(&signers, now);
+        assert!(peers.is_voting(idler, now));
     }
 }

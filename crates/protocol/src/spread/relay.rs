@@ -1,7 +1,7 @@
 //! A shard's way: from the author to two feeders, from them to one porter in every group, and from each
 //! porter to its group. Relays pass a shard on as it comes, without waiting for the vertex.
 //!
-//! Nodes that have not been heard of lately are neither used as relays nor sent to.
+//! Only voting nodes are used as relays, and only those in play are sent to: see [`crate::peers`].
 
 use tidewatch_proof::{NodeId, Round};
 
