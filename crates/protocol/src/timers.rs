@@ -22,8 +22,9 @@ const SAMPLES_MAX: usize = 15;
 const SAMPLE_LIFE: Time = Time::from_secs(4);
 
 /// A seal takes about this many round trips from a node's vote. A median does not show that a third of the
-/// valley is overworked, but seals do, as they need that third.
-const SEAL_ROUND_TRIPS: u32 = 3;
+/// valley is overworked, but seals do, as they need that third. Past lying gatherers a seal takes three retries,
+/// so with any fewer here, slow seals would lengthen the retries and those the seals.
+const SEAL_ROUND_TRIPS: u32 = 4;
 
 /// The most that slow seals add to the working trip.
 const STRAIN_MAX: Time = Time::from_millis(150);
