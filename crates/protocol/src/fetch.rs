@@ -14,7 +14,7 @@ use crate::ration::Ration;
 use crate::{Log, PIECE_ENTRIES, Rejected, Time};
 
 /// The bytes of a piece in one datagram.
-pub const FRAGMENT_BYTES: usize = 1144;
+const FRAGMENT_BYTES: usize = 1144;
 
 /// Pieces asked for and not yet appended, which bounds memory, and those among them that are on the wire.
 const PIECES_MAX: usize = 128;
