@@ -106,7 +106,7 @@ impl Timers {
 
     /// Until it complains of a vertex that has begun to arrive.
     pub(crate) fn late(&self) -> Time {
-        self.silent() * 2
+        self.silent() * 5 / 3
     }
 
     /// Until it gives up on a slot whose echoes are known to be split.
@@ -137,7 +137,7 @@ impl Timers {
 
     /// How long an orphan's vertex gets to arrive. Its certificate gets half as long.
     pub(crate) fn grace(&self) -> Time {
-        self.retry() * 4
+        self.retry() * 3
     }
 
     /// Whether the seals have lately stalled, so that time is worth more than votes are.
