@@ -115,7 +115,11 @@ impl Peers {
     /// A random peer, most likely a voting one.
     pub(crate) fn pick(&self, now: Time, rng: &mut impl Rng) -> NodeId {
         let nodes = self.heard_at.len() as u16;
-        let mut draw = || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes);
+        self.choose(now, || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes))
+    }
+
+    /// The first of a few draws that is voting.
+    pub(crate) fn choose(&self, now: Time, mut draw: impl FnMut() -> NodeId) -> NodeId {
         let voting = (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_voting(peer, now));
         voting.unwrap_or_else(draw)
     }

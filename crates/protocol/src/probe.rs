@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::context::Context;
@@ -36,6 +37,8 @@ pub(crate) struct Prober {
     /// The start of a step that waited for the disk, until the node is next heard from.
     synced_at: Option<Time>,
     awaited: VecDeque<(NodeId, u64, Time)>,
+    /// The peers whose turn is still to come.
+    turns: Vec<NodeId>,
 }
 
 impl Prober {
@@ -59,11 +62,24 @@ impl Prober {
         let newest = last.saturating_sub(ROUNDS_MAX - 1).max(first);
         let from = [first, newest, cx.rng.random_range(first..=newest)][cx.rng.random_range(0..3)];
         let known = (from..=last).take(ROUNDS_MAX as usize).map(|round| dag.known_in(round)).collect();
-        let (peer, nonce) = (cx.pick_peer(), cx.rng.random());
+        let (peer, nonce) = (self.next_peer(cx), cx.rng.random());
         let probe = Probe { nonce, sealed: dag.sealed(), terms: dag.terms().to_vec(), from, known };
         cx.outbox.send(peer, &Message::Probe(probe));
         self.awaited.truncate(AWAITED_MAX - 1);
         self.awaited.push_front((peer, nonce, cx.now));
+    }
+
+    /// Peers take turns, in a random order. Drawn freely, the prompt ones of a small valley would now and
+    /// then go untimed for so long that only late replies were left to judge the round trip by.
+    fn next_peer(&mut self, cx: &mut Context) -> NodeId {
+        let draw = || {
+            if self.turns.is_empty() {
+                self.turns.extend(cx.peers.all().filter(|&peer| peer != cx.me));
+                self.turns.shuffle(&mut cx.rng);
+            }
+            self.turns.pop().unwrap_or(cx.me)
+        };
+        cx.peers.choose(cx.now, draw)
     }
 
     pub(crate) fn synced(&mut self, now: Time) {
