@@ -98,6 +98,9 @@ impl Ballot {
     }
 
     pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
+        if choice.is_none() {
+            trace!(cx, "nil {stage:?} {} {}", slot.round, slot.lane);
+        }
         let earlier = self.votes(stage).choices.insert(slot.lane, choice);
         assert!(earlier.is_none(), "a node votes once in each stage of a slot");
         cx.outbox.record(slot.round, &Record::Vote(stage, slot, choice));
@@ -146,11 +149,22 @@ impl Ballot {
             hold: Time::ZERO,
             doubtful: self.doubtful,
             is_split: self.is_split,
+            anchor: {
+                let earlier = sight.dag.known_in(round.saturating_sub(3));
+                let needed = knob!("ANCH", 0) == 1 && round > sight.dag.sealed() + 3 && earlier.committed | earlier.passed != 0 && earlier.committed | earlier.empty != all_lanes(cx.charter.lanes);
+                let empty = sight.dag.known_in(round).empty;
+                crate::order::lane_order(round, cx.charter.lanes).map(|lane| 1 << lane).find(|bit| needed && empty & bit == 0).unwrap_or(0)
+            },
         };
         let hold = self.ready_hold(cx, sight, round);
         let mut sets = Vec::new();
-        for cues in [cues, Cues { stage: Stage::Ready, hold, is_split: false, ..cues }] {
+        for cues in [cues, Cues { stage: Stage::Ready, hold, is_split: (knob!("RNIL", 0) >= 1 || knob!("RSPLIT", 0) == 1) && self.is_split, ..cues }] {
             sets.extend(self.votes(cues.stage).sign(cx, cues).into_iter().map(|set| (cues.stage, set)));
+        }
+        for (stage, set) in &sets {
+            if set.len() < 5 || *stage == Stage::Echo {
+                trace!(cx, "sign {stage:?} {round} {}", set.iter().map(|(l, _)| l.to_string()).collect::<String>());
+            }
         }
         sets
     }
@@ -213,6 +227,7 @@ impl Ballot {
         } else if cx.is_due(opened_at + cx.timers.silent() / 2) {
             findings.awaited.push(slot);
         }
+        let is_late = is_late || cx.is_due(opened_at + cx.timers.silent() * knob!("CP", 20) / 10);
         (is_lost || is_late) && case.certified.is_none()
     }
 
@@ -222,7 +237,7 @@ impl Ballot {
         let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
         let is_given_up = case.is_forsaken || cx.is_due(case.opened_at + patience);
         let is_hopeless = case.is_orphan
-            && (case.is_lie || self.echo.outrun_at().is_some_and(|at| cx.is_due(at + cx.timers.grace() / 2)));
+            && (case.is_lie || knob!("RNIL", 0) >= 1 && case.is_abandoned && case.sightings[0] == Sighting::Header && (knob!("RNIL", 0) == 2 || self.blamed >> case.slot.lane & 1 == 1 || self.echo.choices.get(&case.slot.lane) == Some(&None)) || self.echo.outrun_at().is_some_and(|at| cx.is_due(at + cx.timers.grace() / 2)));
         if case.certified.is_some() || is_given_up || is_hopeless {
             self.decide(cx, Stage::Ready, case.slot, case.certified);
         }

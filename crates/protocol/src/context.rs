@@ -100,9 +100,13 @@ impl Context {
         self.peers.is_in_play(peer, self.now)
     }
 
+    pub(crate) fn is_proven(&self, peer: NodeId) -> bool {
+        self.peers.is_proven(peer, self.now)
+    }
+
     /// Whether a peer should relay shards. Authors are spared where there are others, as their links are the fullest.
     pub(crate) fn is_relay(&self, peer: NodeId) -> bool {
-        self.is_in_play(peer)
+        self.is_proven(peer)
             && !(self.authors.len() * 4 <= self.charter.nodes && self.authors.contains(&peer))
     }
 

@@ -104,7 +104,7 @@ impl Gather {
         // A correct node signs all lanes together, the undoubted ones, and each alone, and no more.
         let others =
             desk.gathering.iter().filter(|(held, tally)| **held != statement && tally.votes.has(from));
-        if others.count() <= usize::from(cx.charter.lanes) + 1 {
+        if others.count() <= 2 * usize::from(cx.charter.lanes) {
             desk.gather(cx, from, statement, signature);
         }
         Ok(())
@@ -158,7 +158,7 @@ impl Gather {
         let Some(Desk { route, .. }) = self.desks.get(&certificate.statement().topic()) else { return };
         let group: Vec<_> =
             route.gatherers(route.group_of(cx.me)).filter(|&peer| cx.is_in_play(peer)).collect();
-        if group.iter().take(SAMPLE).any(|&gatherer| gatherer == cx.me) {
+        if group.iter().filter(|&&peer| cx.is_proven(peer)).take(SAMPLE).any(|&gatherer| gatherer == cx.me) {
             cx.outbox.send_all(group, &Message::Certificate(certificate.sum().clone()));
         }
     }
@@ -238,7 +238,7 @@ impl Desk {
             return;
         }
         let group = self.route.gatherers(self.route.group_of(cx.me));
-        let members = (group.len(), group.filter(|&member| cx.is_in_play(member)).count());
+        let members = (group.len(), group.filter(|&member| cx.is_proven(member)).count());
         let mut kept = Vec::new();
         for (statement, tally) in &mut self.gathering {
             let agrees = self.cast.iter().any(|(cast, _)| cast == statement);
@@ -269,7 +269,7 @@ impl Desk {
         for (statement, tally) in &mut self.collecting {
             if let Some(certificate) = tally.certify(cx, statement) {
                 let sample =
-                    |group| self.route.gatherers(group).filter(|&peer| cx.is_in_play(peer)).take(SAMPLE);
+                    |group| self.route.gatherers(group).filter(|&peer| cx.is_proven(peer)).take(SAMPLE);
                 let gatherers: Vec<_> = (0..self.route.groups()).flat_map(sample).collect();
                 cx.outbox.send_all(gatherers, &Message::Certificate(certificate.sum().clone()));
                 finished.push(certificate);
@@ -289,12 +289,13 @@ impl Gathering {
         // If every group brought this share of its live members, that would make a quorum with a little to spare.
         let share = cx.charter.quorum() as f64 / cx.peers.in_play().max(1) as f64;
         let enough = ((live as f64 * share).ceil() as usize + 1).min(live);
+        let retry = cx.timers.nth(self.sends.count < knob!("GEAGER", 0) as usize);
         match self.sends.count {
-            0 => count >= enough || cx.is_due(self.opened_at + cx.timers.retry() * 3 / 4),
+            0 => count >= enough || cx.is_due(self.opened_at + retry * 3 / 4),
             1..SENDS_NARROW if self.votes.has_grown(cx) => {
-                cx.is_due(self.sends.last_at + cx.timers.retry() / 4)
+                cx.is_due(self.sends.last_at + retry / 4)
             }
-            _ if self.votes.has_grown(cx) => cx.is_due(self.sends.last_at + cx.timers.retry()),
+            _ if self.votes.has_grown(cx) => cx.is_due(self.sends.last_at + retry),
             _ => self.sends.is_due(cx),
         }
     }
@@ -315,7 +316,7 @@ impl Sends {
         let width = if self.count < SENDS_NARROW { SAMPLE } else { 2 * SAMPLE };
         let is_rotating = self.count >= SENDS_STEADY;
         let mut chosen: Vec<_> =
-            ranking.clone().filter(|&peer| is_rotating || cx.is_in_play(peer)).take(width).collect();
+            ranking.clone().filter(|&peer| is_rotating || cx.is_proven(peer)).take(width).collect();
         if is_rotating {
             let turn = ranking.clone().cycle().skip(self.count * SAMPLE % ranking.len()).take(SAMPLE);
             let further: Vec<_> = turn.filter(|peer| !chosen.contains(peer)).collect();
@@ -335,9 +336,10 @@ impl Sends {
         } else {
             2_u32.saturating_pow(rotations)
         };
+        let retry = cx.timers.nth(self.count < knob!("EAGER", 0) as usize);
         match self.count {
-            1 if cx.lossy => cx.timers.retry() / 8,
-            _ => cx.timers.retry() * retries.clamp(1, BACKOFF_MAX),
+            n if cx.lossy && knob!("QUICKS", 2) >> n.min(31) & 1 == 1 => retry / 8,
+            _ => retry * retries.clamp(1, BACKOFF_MAX),
         }
     }
 }

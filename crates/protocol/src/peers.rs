@@ -23,6 +23,7 @@ const DRAWS_MAX: usize = 4;
 pub(crate) struct Peers {
     me: NodeId,
     heard_at: Vec<Option<Time>>,
+    signed_at: Vec<Option<Time>>,
     banned_until: Vec<Time>,
     /// When the latest certificates came, newest first.
     certified_at: VecDeque<Time>,
@@ -32,7 +33,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) fn new(nodes: usize, me: NodeId) -> Self {
         let (heard_at, banned_until) = (vec![None; nodes], vec![Time::ZERO; nodes]);
-        Self { me, heard_at, banned_until, certified_at: VecDeque::new(), in_play: nodes }
+        Self { me, signed_at: vec![None; nodes], heard_at, banned_until, certified_at: VecDeque::new(), in_play: nodes }
     }
 
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
@@ -41,9 +42,10 @@ impl Peers {
 
     pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
         signers.iter().for_each(|peer| self.heard(peer, now));
+        signers.iter().for_each(|peer| self.signed_at[peer.index()] = Some(now));
         self.certified_at.truncate(SILENT_CERTIFICATES - 1);
         self.certified_at.push_front(now);
-        self.in_play = self.all().filter(|&peer| self.is_in_play(peer, now)).count();
+        self.in_play = self.all().filter(|&peer| self.is_proven(peer, now)).count();
     }
 
     /// How many nodes were in play at the last certificate.
@@ -72,6 +74,11 @@ impl Peers {
                 && !self.is_banned(peer, now)
     }
 
+    pub(crate) fn is_proven(&self, peer: NodeId, now: Time) -> bool {
+        if knob!("PROVEN", 0) == 0 { return self.is_in_play(peer, now); }
+        self.signed_at[peer.index()] >= self.cutoff(SILENT_CERTIFICATES, SILENT_FOR) && !self.is_banned(peer, now)
+    }
+
     pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {
         self.heard_at[peer.index()] >= Some(since)
     }
@@ -95,7 +102,7 @@ impl Peers {
     pub(crate) fn pick(&self, now: Time, rng: &mut impl Rng) -> NodeId {
         let nodes = self.heard_at.len() as u16;
         let mut draw = || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes);
-        let live = (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_in_play(peer, now));
+        let live = (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_proven(peer, now));
         live.unwrap_or_else(draw)
     }
 

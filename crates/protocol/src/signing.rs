@@ -22,6 +22,7 @@ pub(crate) struct Votes {
     apart_at: Option<Time>,
     outrun_at: Option<Time>,
     alone: Lanes,
+    rest: Lanes,
 }
 
 /// What the signing of one stage depends on.
@@ -35,6 +36,7 @@ pub(crate) struct Cues {
     /// The lanes in which correct nodes may differ, and whether they probably do.
     pub(crate) doubtful: Lanes,
     pub(crate) is_split: bool,
+    pub(crate) anchor: Lanes,
 }
 
 impl Votes {
@@ -67,12 +69,22 @@ impl Votes {
             self.outrun_at = Some(cx.after(Time::ZERO));
         }
         // Doubts come one by one, so with two of them nodes may have set different lanes apart.
-        let is_tangled = self.apart_at.is_some() && (cues.doubtful & counted).count_ones() > 1;
+        if knob!("COMP", 0) == 1 && open != 0 && self.apart_at.is_some() {
+            let rest = counted & !cues.doubtful;
+            if self.rest != rest && rest & open != 0 {
+                if self.rest != 0 { sets.push(rest); }
+                self.rest = rest;
+            }
+        }
+        let is_tangled = knob!("COMP", 0) == 0 && self.apart_at.is_some() && (cues.doubtful & counted).count_ones() > 1;
         let singled = match open != 0 && (is_tangled || self.is_due_alone(cx, cues)) {
             true => open,
             false if self.apart_at.is_some() => open & cues.doubtful,
+            false if cues.is_split && cues.stage == Stage::Ready => open & cues.doubtful,
             false => 0,
         };
+        let is_pressed = cues.anchor & open != 0 && self.together_at.is_none() && cx.is_due(cues.opened_at + cx.timers.silent() / 2);
+        let singled = singled | if is_pressed { cues.anchor & open } else { 0 };
         for bit in lanes(singled & !self.alone).map(|lane| 1 << lane) {
             if self.has_decided(bit) {
                 self.alone |= bit;

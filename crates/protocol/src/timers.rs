@@ -98,6 +98,10 @@ impl Timers {
         Time::from_millis(8) + self.working_trip() * 5 / 4
     }
 
+    pub(crate) fn nth(&self, is_early: bool) -> Time {
+        if is_early { Time::from_millis(8) + self.round_trip * 5 / 4 } else { self.retry() }
+    }
+
     /// From a round's start until a node complains of an author that it has not heard from.
     pub(crate) fn silent(&self) -> Time {
         (Time::from_millis(80) + self.pace / 4 + self.working_trip() * 9 / 2) * (1 << self.doublings)
@@ -105,7 +109,7 @@ impl Timers {
 
     /// Until it complains of a vertex that has begun to arrive.
     pub(crate) fn late(&self) -> Time {
-        self.silent() * 2
+        self.silent() * knob!("LATE", 20) / 10
     }
 
     /// Until it gives up on a slot whose echoes are known to be split.
@@ -136,7 +140,7 @@ impl Timers {
 
     /// How long an orphan's vertex gets to arrive. Its certificate gets half as long.
     pub(crate) fn grace(&self) -> Time {
-        self.retry() * 4
+        self.retry() * knob!("GRACE", 4)
     }
 
     /// Whether the seals have lately stalled, so that time is worth more than votes are.
@@ -152,7 +156,7 @@ impl Timers {
         sorted.sort_unstable();
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
-        self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
+        self.round_trip = sorted[sorted.len() / 2].min(*quick * knob!("QUICK", 6) / 2 + Time::from_millis(10));
     }
 
     /// Notes how long after this node's vote a seal came.
@@ -191,6 +195,6 @@ impl Timers {
 
     fn working_trip(&self) -> Time {
         let sealing = self.sealings[0].min(self.sealings[1]);
-        (sealing / SEAL_ROUND_TRIPS).clamp(self.round_trip, self.round_trip + STRAIN_MAX)
+        (sealing / knob!("SRT", 3)).clamp(self.round_trip, self.round_trip + STRAIN_MAX * knob!("STRAIN", 1))
     }
 }

@@ -156,6 +156,9 @@ impl Plan {
             order.sort_by_cached_key(|node| {
                 key_nodes.iter().position(|key| key == node).unwrap_or(usize::MAX)
             });
+            if std::env::var("KEYINV").is_ok() {
+                order.reverse();
+            }
         }
         order.retain(|&node| self.liars[node.index()].is_none() && !self.faults.is_absent(node));
         let spare = self.scenario.faults().saturating_sub(nodes - order.len());

@@ -74,6 +74,10 @@ impl Waits {
     pub(super) fn percentiles(&self) -> Percentiles {
         let waits = &mut self.promised_by_second.concat();
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| percentile(waits, share));
+        if std::env::var("TRACE").is_ok() {
+            let mut over = |ms| (0..1000).filter(|&i| percentile(waits, f64::from(i) / 1000.0 + 0.0005) > ms).count();
+            eprintln!("OVER {} {}", over(2000), over(3000));
+        }
         Percentiles { p50, p99, p999, max }
     }
 

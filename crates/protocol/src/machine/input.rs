@@ -82,6 +82,13 @@ impl Machine {
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.sum().signers, cx.now);
         }
+        if cx.me.0 % 32 == 5 {
+            match certificate.statement() {
+                Statement::Slots { stage, round, choices } => trace!(cx, "cert {stage:?} {round} {}", choices.iter().map(|(l, c)| format!("{l}{}", if c.is_some() { "+" } else { "-" })).collect::<String>()),
+                Statement::Seal(head) => trace!(cx, "cert Seal {} retry {:?}", head.round, cx.timers.retry().as_millis()),
+                Statement::Dismiss { lane, term } => trace!(cx, "cert Dismiss {lane} {term} author {}", cx.authors.get(*lane as usize).map_or(0, |a| a.0)),
+            }
+        }
         self.gather.announce(cx, &certificate);
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
         let keep_until = match certificate.statement().topic() {

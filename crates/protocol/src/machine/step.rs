@@ -119,6 +119,9 @@ impl Machine {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.lag.entered(round, self.cx.now);
             self.cx.authors = self.cx.authors_in(&self.dag, round);
+            if self.cx.me.0 % 32 == 5 {
+                trace!(self.cx, "enter {round} {:?}", self.cx.authors.iter().map(|a| a.0).collect::<Vec<_>>());
+            }
             if let Some(known) = self.dag.known(round.saturating_sub(OVERLAP)) {
                 self.author.note_closed(known);
             }

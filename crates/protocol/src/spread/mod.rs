@@ -57,6 +57,7 @@ struct Arrival {
     /// The pairs of headers that show it, until peers have been told.
     untold: Vec<[SignedHeader; 2]>,
     asks: u32,
+    is_certified: bool,
     asked_at: Time,
     /// The shards that peers have had on request.
     served: Quota,

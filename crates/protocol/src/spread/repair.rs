@@ -113,7 +113,8 @@ impl Arrival {
 
     /// Asks peers for shards once they have stopped coming. Returns whether any are missing.
     fn ask(&mut self, cx: &mut Context, dag: &Dag, slot: Slot, is_expected: bool) -> bool {
-        let (retry, certified) = (cx.timers.retry(), dag.certified(slot));
+        let (retry, certified) = (cx.timers.nth(self.asks < knob!("REAGER", 0)), dag.certified(slot));
+        self.is_certified = certified.is_some();
         let assembly = self.position(dag, certified).map(|at| &self.assemblies[at]);
         let (quiet_at, missing) = match assembly {
             Some(held) => {
@@ -127,8 +128,9 @@ impl Arrival {
             let held: Bits =
                 assembly.and_then(Assembly::shortfall).into_iter().flat_map(|(_, held)| held).collect();
             let digest = assembly.map(|held| held.digest).or(certified);
-            let want = Want { slot, digest, count: (missing * 2).div_ceil(3) as u16, held: held.0 };
-            let mut peers: Vec<_> = (0..REPAIR_PEERS).map(|_| cx.pick_peer()).collect();
+            let width = if assembly.is_some() && (knob!("RFROM", 1)..4).contains(&self.asks) { knob!("RW", 3) as usize } else { 3 };
+            let want = Want { slot, digest, count: (missing * if width > 3 { 3 } else { 2 }).div_ceil(width) as u16, held: held.0 };
+            let mut peers: Vec<_> = (0..width).map(|_| cx.pick_peer()).collect();
             // At worst only the author has the shards.
             if cx.rng.random_range(0..cx.charter.nodes) < AUTHOR_ASKERS {
                 peers.push(cx.author_in(dag, slot));
@@ -144,6 +146,9 @@ impl Arrival {
 
     /// From one request to the next.
     fn pause(&self, cx: &Context) -> Time {
-        if self.asks == 0 { Time::ZERO } else { cx.timers.retry() * (self.asks / 6).clamp(1, 8) }
+        if knob!("RBACK", 0) > 0 && self.asks > 0 && !self.is_certified {
+            return cx.timers.nth(self.asks < knob!("REAGER", 0)) * (1 << self.asks.saturating_sub(knob!("RBACK", 0)).min(knob!("RMAX", 2)));
+        }
+        if self.asks == 0 { Time::ZERO } else { cx.timers.nth(self.asks < knob!("REAGER", 0)) * (self.asks / 6).clamp(1, 8) }
     }
 }
