@@ -30,6 +30,7 @@ In the order of their writing: the later ones revise the earlier.
 | [resuming](resuming.md) | Where did the seconds go after a blackout, and does the way out of lost journals work? |
 | [splits](splits.md) | How did one lying author stall 1,000 nodes, and why did two cures fail? |
 | [complaints](complaints.md) | What if a timer only complains, and casts no binding vote? |
+| [playing-for-time](playing-for-time.md) | Why was a valley slow with correct authors, when its liars only dawdled? |
 
 ## Clients and backlogs
 

@@ -93,3 +93,5 @@ reached only 2.8 s. Their late replies and the slow seals stretch every wait, an
 
 Neither is enough, and the second brings the cascade back. The first gives up what full machines need. So our belief that liars can hardly move the waits was wrong: a wait should follow the
 quickest correct nodes' view, and an author should answer for being last round after round, not only for missing a deadline. We have built neither.
+
+This diagnosis was itself [mostly wrong](playing-for-time.md).

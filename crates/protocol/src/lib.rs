@@ -5,7 +5,7 @@
 //!
 //! 1. `pool`, `courier`: it waits at the node that took it, and is offered to a lane's author.
 //! 2. `author`, [`vertex`]: it is batched into a vertex.
-//! 3. [`coding`], `spread`: the vertex reaches everyone as coded shards.
+//! 3. [`coding`], `spread`, `batch`: the vertex reaches everyone as coded shards, and is checked.
 //! 4. `voter`, `ballot`, `signing`: everyone echoes and readies it, or gives it up.
 //! 5. `gather`, `tally`: the votes become certificates.
 //! 6. `dag`, [`order`]: each node decides alone which vertices are kept.
