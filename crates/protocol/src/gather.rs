@@ -59,6 +59,7 @@ struct Gathering {
 struct Sends {
     count: usize,
     last_at: Time,
+    is_vote: bool,
 }
 
 impl Gather {
@@ -188,7 +189,7 @@ impl Gather {
         self.desks.entry(topic).or_insert_with(|| Desk {
             route: cx.schedule.route(topic),
             cast: Vec::new(),
-            sends: Sends::default(),
+            sends: Sends { is_vote: true, ..Sends::default() },
             gathering: BTreeMap::new(),
             collecting: BTreeMap::new(),
             polls: BTreeMap::new(),
@@ -337,7 +338,10 @@ impl Sends {
             2_u32.saturating_pow(rotations)
         };
         let retry = cx.timers.nth(self.count < knob!("EAGER", 0) as usize);
+        let tight = self.is_vote && cx.lossy && knob!("TIGHT", 0) > 0 && cx.peers.in_play() <= cx.charter.quorum() + cx.charter.nodes / 64;
         match self.count {
+            2 if tight => retry / 8,
+            3 if tight => retry * knob!("TIGHT", 0) / 8,
             n if cx.lossy && knob!("QUICKS", 2) >> n.min(31) & 1 == 1 => retry / 8,
             _ => retry * retries.clamp(1, BACKOFF_MAX),
         }

@@ -75,8 +75,8 @@ impl Peers {
     }
 
     pub(crate) fn is_proven(&self, peer: NodeId, now: Time) -> bool {
-        if knob!("PROVEN", 0) == 0 { return self.is_in_play(peer, now); }
-        self.signed_at[peer.index()] >= self.cutoff(SILENT_CERTIFICATES, SILENT_FOR) && !self.is_banned(peer, now)
+        if knob!("PROVEN", 1) == 0 { return self.is_in_play(peer, now); }
+        self.signed_at[peer.index()] >= self.cutoff(knob!("VC", 8) as usize, Time::from_millis(knob!("VT", 600).into())) && !self.is_banned(peer, now)
     }
 
     pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {

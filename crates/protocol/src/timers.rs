@@ -109,7 +109,7 @@ impl Timers {
 
     /// Until it complains of a vertex that has begun to arrive.
     pub(crate) fn late(&self) -> Time {
-        self.silent() * knob!("LATE", 20) / 10
+        self.silent() * knob!("LATE", 50) / 30
     }
 
     /// Until it gives up on a slot whose echoes are known to be split.
@@ -140,7 +140,7 @@ impl Timers {
 
     /// How long an orphan's vertex gets to arrive. Its certificate gets half as long.
     pub(crate) fn grace(&self) -> Time {
-        self.retry() * knob!("GRACE", 4)
+        self.retry() * knob!("GRACE", 3)
     }
 
     /// Whether the seals have lately stalled, so that time is worth more than votes are.
@@ -195,6 +195,6 @@ impl Timers {
 
     fn working_trip(&self) -> Time {
         let sealing = self.sealings[0].min(self.sealings[1]);
-        (sealing / knob!("SRT", 3)).clamp(self.round_trip, self.round_trip + STRAIN_MAX * knob!("STRAIN", 1))
+        (sealing / knob!("SRT", 4)).clamp(self.round_trip, self.round_trip + STRAIN_MAX * knob!("STRAIN", 1))
     }
 }
