@@ -21,10 +21,14 @@ const DOUBT_CURED: u32 = 32;
 pub(super) enum Finding {
     /// It got the entry saved in time.
     Timely,
-    /// Nothing, as the log was slow or a trial is open.
-    Nothing,
+    /// It was late, but needed no help, or no more time than the log explains.
+    Blameless,
+    /// Another node may have done its work. It keeps the sensor, but not its trust.
+    Unclear,
     /// It was late or beaten, for no known reason.
     Late,
+    /// It has failed, so that even a home under suspicion is better.
+    Gone,
     /// It sat on the entry until this node got it saved.
     CuredBy(NodeId),
 }
@@ -42,10 +46,10 @@ pub(super) struct Choice {
     home_doubt: u32,
     /// The same for the current node, if that is another.
     away_doubt: u32,
-    /// The node that was relied on and gave the last receipt, unless another had to cure a delay.
+    /// The node that was relied on, if the last receipt held nothing against it.
+    cleared: Option<NodeId>,
+    /// That node, once it has given the receipt itself.
     proven: Option<NodeId>,
-    /// The node that was relied on, if the last receipt said nothing of it.
-    excused: Option<NodeId>,
     probe_at: Duration,
     probes: u32,
     /// The home node seemed to censor, so its receipts do not win the sensor back before this.
@@ -65,8 +69,8 @@ impl Choice {
             vacant_until: None,
             home_doubt: DOUBT_NEW,
             away_doubt: DOUBT_NEW,
+            cleared: None,
             proven: None,
-            excused: None,
             probe_at: Duration::ZERO,
             probes: 0,
             barred_until: Duration::ZERO,
@@ -83,7 +87,7 @@ impl Choice {
         self.current
     }
 
-    /// Whether the current node got the last entry saved by itself.
+    /// Whether the current node got the last entry saved by itself, as far as the sensor can tell.
     pub(super) fn is_trusted(&self) -> bool {
         self.proven == Some(self.current)
     }
@@ -131,12 +135,13 @@ impl Choice {
     pub(super) fn served(&mut self, now: Duration, first: NodeId, finding: Finding) {
         (self.failures, self.vacant_until) = (0, None);
         self.tried.clear();
-        self.proven = (first == self.current && !matches!(finding, Finding::CuredBy(_))).then_some(first);
-        self.excused = matches!(finding, Finding::Nothing).then_some(self.current);
+        self.cleared = matches!(finding, Finding::Timely | Finding::Blameless).then_some(self.current);
+        self.proven = self.cleared.filter(|&cleared| cleared == first);
         match finding {
             Finding::Timely => *self.doubt() = self.doubt().saturating_sub(1),
-            Finding::Nothing => {}
+            Finding::Blameless | Finding::Unclear => {}
             Finding::Late => self.follow(now, first),
+            Finding::Gone => self.move_to(now, first),
             Finding::CuredBy(cure) if *self.doubt() > 0 => self.desert(now, cure),
             Finding::CuredBy(_) => {
                 *self.doubt() = DOUBT_CURED;
@@ -147,13 +152,13 @@ impl Choice {
 
     /// Notes that a node had a receipt too. When the log is slow, who comes first is chance.
     pub(super) fn came_second(&mut self, node: NodeId) {
-        if self.excused == Some(node) {
+        if self.cleared == Some(node) {
             self.proven = Some(node);
         }
     }
 
     pub(super) fn distrust(&mut self) {
-        (self.proven, self.excused) = (None, None);
+        (self.proven, self.cleared) = (None, None);
     }
 
     /// Leaves the current node, which has been found to drop entries.

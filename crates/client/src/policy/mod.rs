@@ -72,6 +72,8 @@ pub struct Submitter {
     round_trip: Estimate,
     patience: Patience,
     search: Search,
+    /// The entries before this place went to other nodes in an earlier search.
+    shared_until: Place,
     /// The trial that the last overdue receipt left undecided.
     trial: Option<Trial>,
     /// Nodes that have gone silent since any node last gave a sign of life, even a refused connection.
@@ -122,6 +124,7 @@ impl Submitter {
             round_trip: Estimate::round_trip(),
             patience: Patience::new(Duration::from_millis(charter.pace_ms.into())),
             search: Search::default(),
+            shared_until: 0,
             trial: None,
             silences: 0,
             trouble: None,
@@ -244,10 +247,10 @@ impl Submitter {
     /// Opens the routes that the situation calls for.
     fn choose_nodes(&mut self, now: Duration) {
         if self.routes.is_empty() && self.choice.vacant_until().is_none() {
-            self.routes.push(Route::new(self.choice.current()));
+            self.routes.push(Route::new(self.choice.current(), now));
         }
         if self.choice.vacant_until().is_some_and(|until| until <= now) {
-            self.add_node();
+            self.add_node(now);
         }
         let is_overdue = self.overdue_at().is_some_and(|overdue| overdue <= now);
         if is_overdue && !self.follow_trial(now) && !self.leave_if_starved(now) {
@@ -255,11 +258,11 @@ impl Submitter {
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
             self.search.since = now + self.choice.jitter(self.patience.limit()) / 8;
             self.search.steps += 1;
-            (0..self.step_width()).for_each(|_| self.add_node());
+            (0..self.step_width()).for_each(|_| self.add_node(now));
         }
         let calm = self.trouble.is_none() && self.routes.len() == 1;
         if calm && self.route(self.choice.home()).is_none() && self.choice.take_probe(now) {
-            self.routes.push(Route::probe(self.choice.home()));
+            self.routes.push(Route::probe(self.choice.home(), now));
         }
     }
 
@@ -275,13 +278,13 @@ impl Submitter {
         if slow_valley { 1 } else { ROUTES_MAX - 1 }
     }
 
-    fn add_node(&mut self) {
+    fn add_node(&mut self, now: Duration) {
         if self.routes.len() >= ROUTES_MAX {
             let oldest = usize::from(self.routes[0].node == self.choice.current());
             self.routes.remove(oldest);
         }
         let node = self.choice.pick(|node| self.routes.iter().any(|route| route.node == node));
-        self.routes.push(Route::new(node));
+        self.routes.push(Route::new(node, now));
     }
 
     /// When the oldest entry's receipt is overdue. The first steps come at an even beat, since a third of
@@ -291,6 +294,10 @@ impl Submitter {
         let relied_on = self.routes.iter().filter(|route| !route.is_probe());
         let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
         let Search { since, steps } = self.search;
+        if steps == 0 && !self.choice.is_trusted() {
+            // What a doubtful node sat on during the last search gets no whole new wait.
+            return Some((sent + self.patience.limit()).max(since + self.patience.strict_limit()));
+        }
         Some(sent.max(since) + self.patience.limit() * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
     }
 

@@ -33,6 +33,11 @@ impl Patience {
         self.latency.limit().min(self.vouched.map_or(self.unvouched, |(wait, _)| wait))
     }
 
+    /// The limit for a node that has forfeited the benefit of a slow log.
+    pub(super) fn strict_limit(&self) -> Duration {
+        self.limit().min(self.unvouched)
+    }
+
     pub(super) fn typical(&self) -> Duration {
         self.latency.typical().min(self.limit())
     }

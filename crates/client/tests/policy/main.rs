@@ -242,6 +242,43 @@ fn a_slow_log_does_not_excuse_a_censor_of_a_backlog_for_ever() {
     }
 }
 
+/// A clean record is forgiven once. After that the censor stays only while two of three witnesses lie: 7% for two readings.
+#[test]
+fn a_censor_is_soon_left_though_its_fellows_call_the_log_stalled() {
+    let mut kept = 0;
+    for seed in 0..100 {
+        let mut world = settled_in(seed);
+        world.acts = (0..1000).map(|node| if node % 3 == 0 { Act::Covers } else { Act::Well }).collect();
+        world.acts[HOME.index()] = Act::Covers;
+        world.report(3, 30_000);
+        kept += usize::from(world.submitter.node() == HOME);
+    }
+    assert!(kept <= 10, "{kept} of 100");
+}
+
+/// A node that has fallen behind gets entries saved, and never learns of it.
+#[test]
+fn a_node_that_gives_no_receipts_is_left_though_the_entries_are_in_the_log() {
+    let mut world = settled_in(1);
+    world.acts[HOME.index()] = Act::Swallows;
+    world.log.extend((11..=110).map(|number| reading(number, 7, [0; 64])));
+    world.report(100, 0);
+    world.pass(4_000);
+    assert_eq!(world.submitter.unsaved(), 0);
+}
+
+#[test]
+fn a_sensor_goes_back_to_a_home_that_it_suspected_if_no_other_node_is_up() {
+    let mut world = World::new(1);
+    world.acts[HOME.index()] = Act::Censors;
+    world.report(3, 2_000);
+    assert_ne!(world.submitter.node(), HOME);
+    world.acts.fill(Act::Dead);
+    world.acts[HOME.index()] = Act::Well;
+    world.report(1, 600_000);
+    assert_eq!((world.waits().len(), world.submitter.node()), (4, HOME));
+}
+
 #[test]
 fn a_node_that_slows_down_by_degrees_is_left() {
     for seed in 0..20 {

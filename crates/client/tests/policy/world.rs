@@ -34,6 +34,8 @@ pub(crate) enum Act {
     Swallows,
     /// Drops entries, but hands over true receipts of those that others get saved.
     Censors,
+    /// Censors, and calls the log stalled, to excuse its fellows.
+    Covers,
     /// Passes entries on after so many milliseconds.
     Holds(u64),
     /// Shows the entry under a seal of its own making.
@@ -250,10 +252,10 @@ impl World {
             Act::SwapsReceipts => {
                 Some(all(Outcome::Saved(inclusion(&self.log, 0)), Some(seal_of(&self.log))))
             }
-            act @ (Act::Well | Act::Censors | Act::Holds(_)) => {
+            act @ (Act::Well | Act::Censors | Act::Covers | Act::Holds(_)) => {
                 let held = if let Act::Holds(held) = act { held } else { 0 };
                 let span = ms(held + self.random.random_range(self.seal_ms.clone()));
-                for entry in request.entries.iter().filter(|_| act != Act::Censors) {
+                for entry in request.entries.iter().filter(|_| !matches!(act, Act::Censors | Act::Covers)) {
                     self.after(span, Event::Ripens(entry.clone()));
                 }
                 self.after(request.wait, Event::Expires(request.id));
@@ -271,7 +273,8 @@ impl World {
             };
         let outcomes = request.entries.iter().map(outcome).collect();
         let answer = Submitted::new(outcomes, Some(seal_of(&self.log)));
-        let answer = Submitted { lag_ms: is_first.then(|| self.lag().as_millis() as u32), ..answer };
+        let lag = if self.acts[request.to.index()] == Act::Covers { ms(60_000) } else { self.lag() };
+        let answer = Submitted { lag_ms: is_first.then_some(lag.as_millis() as u32), ..answer };
         let waiting = answer.is_waiting();
         self.travel(request.to, Event::Answer(request.id, Some(answer)));
         if waiting {
