@@ -2,7 +2,8 @@
 //!
 //! A sensor keeps to one lane, so that its entries travel in order. If that lane's author does not
 //! reply, or leaves an entry out of the vertex that it promised, the node shuns it for a while and
-//! uses the next lane. Only the log tells it that it is done.
+//! uses the next lane. It also leaves a lane that lags behind the others, before the slot is given up, so that the
+//! entry is saved when that stall ends and not a few rounds after. Only the log tells it that it is done.
 //!
 //! An author can carry no entry before its predecessor. So only a run's first entry chooses an author
 //! and judges it. The rest follow, and one lost datagram costs one repeat, not a change of lane.
@@ -74,6 +75,8 @@ struct Pass<'a> {
     entered: Round,
     /// The next round's, by lane.
     authors: Vec<NodeId>,
+    /// By lane too.
+    is_lagging: Vec<bool>,
     parcels: BTreeMap<NodeId, Vec<Entry>>,
     room: usize,
 }
@@ -124,7 +127,9 @@ impl Courier {
             return;
         }
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
-        let mut pass = Pass { dag, entered, authors, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
+        let is_lagging = lagging(cx, dag, entered);
+        let mut pass =
+            Pass { dag, entered, authors, is_lagging, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
@@ -153,7 +158,7 @@ impl Courier {
             if is_due {
                 self.repeats += if held.offer.is_none() { REPEATS_PER_ENTRY } else { -1.0 };
                 let (lane, author) =
-                    before.map_or_else(|| self.lane_for(cx, &pass.authors, held), |to| (to.lane, to.author));
+                    before.map_or_else(|| self.lane_for(cx, pass, held), |to| (to.lane, to.author));
                 let unanswered = held.offer.map_or(0, |offer| offer.unanswered) + 1;
                 held.offer =
                     Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None, spent: logged });
@@ -201,7 +206,7 @@ impl Courier {
         let has_failed = match vertex {
             Some(vertex) if vertex.is_crowded(&cx.charter) => entered > round + CROWDED_ROUNDS,
             Some(_) => true,
-            None => entered > round + 1 || dag.is_omittable(slot),
+            None => entered > round + 1 || pass.is_lagging[usize::from(offer.lane)] || dag.is_omittable(slot),
         };
         if has_failed {
             // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.
@@ -218,16 +223,28 @@ impl Courier {
         *shunned = until.max(*shunned);
     }
 
-    /// The sensor's own lane, or the next whose author is neither gone nor shunned, or the one shunned longest ago.
-    fn lane_for(&self, cx: &Context, authors: &[NodeId], held: &Waiting) -> (Lane, NodeId) {
+    /// The sensor's own lane, or the next whose author is not shunned, gone or lagging, or the one shunned longest ago.
+    fn lane_for(&self, cx: &Context, pass: &Pass, held: &Waiting) -> (Lane, NodeId) {
+        let Pass { authors, is_lagging, .. } = pass;
         let home = held.entry.sensor().index();
         let lanes = (home..home + authors.len()).map(|lane| lane % authors.len());
         let shunned_until =
             |lane: &usize| self.shunned.get(&authors[*lane]).map_or(cx.now, |&until| until.max(cx.now));
         let is_gone = |lane: &usize| cx.peers.is_gone(authors[*lane], cx.now);
-        let lane = lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane))).unwrap_or(0);
+        let lane =
+            lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane), is_lagging[*lane])).unwrap_or(0);
         (lane as Lane, authors[lane])
     }
+}
+
+/// Which lanes have shown no vertex in this round or the last, though most others showed one with room in the last.
+/// Crowded vertices do not count, so that a full valley's readings are not carried twice.
+fn lagging(cx: &Context, dag: &Dag, entered: Round) -> Vec<bool> {
+    let vertices = |round| dag.slots(round).map(|slot| dag.likely_vertex(slot));
+    let last = || vertices(entered.saturating_sub(1));
+    let roomy = last().flatten().filter(|vertex| !vertex.is_crowded(&cx.charter)).count();
+    let is_most = 2 * roomy >= usize::from(cx.charter.lanes);
+    last().zip(vertices(entered)).map(|(last, this)| is_most && last.or(this).is_none()).collect()
 }
 
 /// Whether an entry should be sent after its predecessor. Its author's word does not fall due before that one's.

@@ -97,6 +97,26 @@ fn an_author_that_carries_only_a_sensors_old_readings_is_passed_over() {
     assert!(node.said.contains(&(author(slot(NEXT + 1, 1), 0), Message::Offer(vec![next]))));
 }
 
+/// Once the slot is given up, three more rounds have begun, and the reading would wait for a fourth.
+#[test]
+fn a_reading_leaves_a_lane_that_lags_behind_the_other() {
+    for other_has_shown in [false, true] {
+        let (mut node, entry) = (crate::entered(), reading(0, 1));
+        node.submit(entry.clone()).unwrap();
+        node.hear(author(slot(NEXT, 0), 0), &Message::Taken(NEXT, vec![(SensorId(0), 1)])).unwrap();
+        if other_has_shown {
+            node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+        }
+        while node.status().round <= NEXT + 1 {
+            node.wait_ms(1);
+            if node.said.contains(&(author(slot(NEXT, 1), 0), Message::Offer(vec![entry.clone()]))) {
+                break;
+            }
+        }
+        assert_eq!(node.status().round == NEXT + 1, other_has_shown);
+    }
+}
+
 /// A node with no room refuses an entry before it checks it. Its peers do check, and would ban it.
 #[test]
 fn a_forged_plea_is_not_passed_on_by_a_node_that_has_no_room_for_it() {
