@@ -78,7 +78,7 @@ figures above stayed within 3%.
 ## What is left
 
 A sensor at a liar still pays one timer to find out, and again for each liar that it moves to. A liar can hold readings for as long as
-the first guess allows, 825 ms at 1,000 nodes, or up to 1.8 s while the log is slow.
+the first guess allows, 825 ms at 1,000 nodes, or up to 1.8 s while the log is slow. [It could do worse](slowest-readings.md), as we found later.
 
 Where receipts usually take longer than three quarters of that guess, sensors ask for a witness more often. With links of 30 to 110 ms and a
 median of 640 ms, `valley` takes 1.45 requests a reading where it took 1.33, at a p99 of 1,292 ms against 1,271.
