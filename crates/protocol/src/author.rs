@@ -79,6 +79,7 @@ impl Author {
         let taken = entries.iter().map(|entry| (entry.sensor(), entry.number())).collect();
         for entry in entries {
             let last = ledger.last(entry.sensor());
+            trace!(cx, "S {} {} offered by {from} for {next}", entry.sensor(), entry.number());
             let is_new = entry.number() > last
                 && !pool.holds(&entry)
                 && self.offered.iter().all(|(_, held)| *held != entry);
@@ -120,6 +121,7 @@ impl Author {
                 |sensor: SensorId| (u64::from(sensor.0) + slot.round) % lanes == u64::from(slot.lane);
             let room = bytes_max.saturating_sub(encode(&body).len());
             body.entries = pool.pick(&Outlook::new(dag, ledger), (first, is_own), room);
+            body.entries.iter().for_each(|e| trace!(cx, "S {} {} carry {} {}", e.sensor(), e.number(), slot.round, slot.lane));
             self.was_full =
                 body.entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() + Entry::BYTES_MAX > room;
         }

@@ -98,6 +98,9 @@ impl Ballot {
     }
 
     pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
+        if choice.is_none() {
+            trace!(cx, "nil {stage:?} {} {}", slot.round, slot.lane);
+        }
         let earlier = self.votes(stage).choices.insert(slot.lane, choice);
         assert!(earlier.is_none(), "a node votes once in each stage of a slot");
         cx.outbox.record(slot.round, &Record::Vote(stage, slot, choice));
@@ -151,6 +154,11 @@ impl Ballot {
         let mut sets = Vec::new();
         for cues in [cues, Cues { stage: Stage::Ready, hold, is_split: false, ..cues }] {
             sets.extend(self.votes(cues.stage).sign(cx, cues).into_iter().map(|set| (cues.stage, set)));
+        }
+        for (stage, set) in &sets {
+            if set.len() < 5 {
+                trace!(cx, "sign {stage:?} {round} {}", set.iter().map(|(l, _)| l.to_string()).collect::<String>());
+            }
         }
         sets
     }
@@ -213,6 +221,7 @@ impl Ballot {
         } else if cx.is_due(opened_at + cx.timers.silent() / 2) {
             findings.awaited.push(slot);
         }
+        let is_late = is_late || cx.is_due(opened_at + cx.timers.silent() * knob!("CP", 20) / 10);
         (is_lost || is_late) && case.certified.is_none()
     }
 

@@ -80,6 +80,7 @@ impl Blame {
     ) {
         let in_office = cx.author_in(dag, Slot { round: entered, ..slot });
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
+            trace!(cx, "blame {} {} {term}", slot.round, slot.lane);
             self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
             gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
         }

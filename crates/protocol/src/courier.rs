@@ -157,6 +157,7 @@ impl Courier {
                     Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None, spent: logged });
                 pass.parcels.entry(author).or_default().push(held.entry.clone());
                 pass.room -= 1;
+ trace!(cx, "S {} {} offer {author} lane {lane} at {}", held.entry.sensor(), held.entry.number(), pass.entered);
             }
             unanswered += usize::from(held.offer.is_some_and(|offer| offer.taken_for.is_none()));
             let is_placed =

@@ -14,6 +14,8 @@
 //! `pace`, `timers`, `poll` and `blame` keep that moving; `probe`, `fetch` and `rejoin` bring a node back to it.
 //! The public modules are the wire format, for tools that speak it.
 
+#[macro_use]
+mod knob;
 mod assembly;
 mod author;
 mod ballot;

@@ -53,7 +53,7 @@ impl Schedule {
     /// dismissal, so f + 1 of those must reach a correct node, and at the end of every shift.
     pub fn author(&self, slot: Slot, term: Term) -> NodeId {
         let (nodes, lanes) = (self.rota.len() as u64, u64::from(self.charter.lanes));
-        let shift_rounds = (SHIFT_MS / u64::from(self.charter.pace_ms)).max(lanes);
+        let shift_rounds = (u64::from(knob!("SHIFT", SHIFT_MS as u32)) / u64::from(self.charter.pace_ms)).max(lanes);
         let lane = u64::from(slot.lane);
         let shift = (slot.round + lane * shift_rounds / lanes) / shift_rounds;
         self.rota[((lane * nodes / lanes + shift + u64::from(term)) % nodes) as usize]

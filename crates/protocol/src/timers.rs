@@ -152,7 +152,7 @@ impl Timers {
         sorted.sort_unstable();
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
-        self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
+        self.round_trip = sorted[sorted.len() / 2].min(*quick * knob!("QUICK", 6) / 2 + Time::from_millis(10));
     }
 
     /// Notes how long after this node's vote a seal came.
@@ -191,6 +191,6 @@ impl Timers {
 
     fn working_trip(&self) -> Time {
         let sealing = self.sealings[0].min(self.sealings[1]);
-        (sealing / SEAL_ROUND_TRIPS).clamp(self.round_trip, self.round_trip + STRAIN_MAX)
+        (sealing / SEAL_ROUND_TRIPS).clamp(self.round_trip, self.round_trip + STRAIN_MAX * knob!("STRAIN", 1))
     }
 }

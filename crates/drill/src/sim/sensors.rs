@@ -12,6 +12,8 @@ use super::post::{Content, Evidence, Post, Reply};
 use crate::load::{Load, Submission};
 use crate::plan::Faults;
 
+static T: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRACE").is_ok());
+macro_rules! tr { ($now:expr, $post:expr, $($a:tt)*) => { if *T { eprint!("{}", format!("{} {} {}\n", $now.as_millis(), $post.me, format!($($a)*))) } } }
 /// How long a lying sensor listens for receipts.
 const LIE_WAIT: Duration = Duration::from_secs(5);
 
@@ -63,6 +65,7 @@ impl Sensors {
             match submission {
                 Submission::Honest { due, entry } => {
                     loaded.push(entry.sensor());
+ tr!(now, post, "S {} {} sign", entry.sensor(), entry.number());
                     post.evidence.push(Evidence::Signed(due, entry.clone()));
                     self.push(entry, post);
                 }
@@ -82,6 +85,7 @@ impl Sensors {
             return self.keep_receipts(now, reply, post);
         };
         if let Some(line) = reply.line {
+ tr!(now, post, "S {} 0 line id {} lag {:?} {}", id, reply.id.0, line.lag_ms, line.outcomes.iter().map(|o| match o { Outcome::Waiting => 'w', Outcome::Told => 't', Outcome::Saved(_) => 'S', _ => 'r' }).collect::<String>());
             sensor.submitter.answered(now, reply.id, line, &*self.verifier);
         }
         if reply.is_last {
@@ -99,10 +103,12 @@ impl Sensors {
         while let Some(action) = submitter.poll(now) {
             match action {
                 Action::Send(request) => {
+ tr!(now, post, "S {} {} send {} upto {} id {} cur {} {:?}", id, request.entries[0].number(), request.to, request.entries.last().unwrap().number(), request.id.0, submitter.node(), submitter.trouble());
                     post.send_for_client(now, request.to, Content::Request(id, request.into()))
                 }
                 Action::Cancel(_) => {}
                 Action::Settled { result: Ok(receipt), .. } => {
+ tr!(now, post, "S {} {} saved {} cur {}", id, receipt.entry.number(), receipt.seal.head.round, submitter.node());
                     post.evidence.push(Evidence::Saved(now - self.origin, receipt));
                 }
                 Action::Settled { entry, result: Err(why) } => {

@@ -84,6 +84,9 @@ impl World {
         plan: Plan,
         signatures: Signatures,
     ) -> Result<Self, SetupError> {
+        for (node, liar) in plan.liars().iter().enumerate().filter(|_| std::env::var("TRACE").is_ok()) {
+            liar.iter().for_each(|liar| eprintln!("0 {node} liar {}", liar.act.name()));
+        }
         let is_liar = |node: NodeId| plan.liars()[node.index()].is_some();
         let everyone = || (0..scenario.nodes as u16).map(NodeId);
         let correct: Vec<_> = everyone().filter(|&node| !is_liar(node)).collect();
@@ -242,7 +245,7 @@ impl World {
         };
         let is_settled =
             self.checker.is_settled() && self.sites.iter().all(|site| site.host.is_read_through());
-        !is_settled && self.now < calm_from + SETTLE_MAX
+        !is_settled && self.now < calm_from + if std::env::var("TRACE").is_ok() { SECOND * 8 } else { SETTLE_MAX }
     }
 
     /// Lets the last faults be undone, unless the valley still has to show progress under them.

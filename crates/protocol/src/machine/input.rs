@@ -71,6 +71,7 @@ impl Machine {
             return Err(Refusal::AlreadyLogged);
         }
         admitted?;
+        if !self.pool.holds(&entry) { trace!(self.cx, "S {} {} take", sensor, entry.number()); }
         self.courier.hurry(sensor);
         self.pool.insert(entry, last, true, self.cx.now);
         Ok(())
@@ -81,6 +82,13 @@ impl Machine {
         let cx = &mut self.cx;
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.sum().signers, cx.now);
+        }
+        if cx.me.0 % 32 == 5 {
+            match certificate.statement() {
+                Statement::Slots { stage, round, choices } => trace!(cx, "cert {stage:?} {round} {}", choices.iter().map(|(l, c)| format!("{l}{}", if c.is_some() { "+" } else { "-" })).collect::<String>()),
+                Statement::Seal(head) => trace!(cx, "cert Seal {} retry {:?}", head.round, cx.timers.retry().as_millis()),
+                Statement::Dismiss { lane, term } => trace!(cx, "cert Dismiss {lane} {term} author {}", cx.authors.get(*lane as usize).map_or(0, |a| a.0)),
+            }
         }
         self.gather.announce(cx, &certificate);
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.

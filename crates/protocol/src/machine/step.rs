@@ -65,6 +65,7 @@ impl Machine {
             // The DAG got there first. Ordering never waits for a fetch, as the next seal may need this node.
             self.fetch.cancel();
             self.cx.outbox.record(logged.round, &Record::Kept(logged.round, logged.kept));
+            if self.cx.me.0 % 8 == 5 { trace!(self.cx, "kept {} {}", logged.round, logged.kept); }
             if logged.kept != 0 {
                 self.cx.timers.committed(self.cx.now);
             }
@@ -119,6 +120,9 @@ impl Machine {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.lag.entered(round, self.cx.now);
             self.cx.authors = self.cx.authors_in(&self.dag, round);
+            if self.cx.me.0 % 32 == 5 {
+                trace!(self.cx, "enter {round} {:?}", self.cx.authors.iter().map(|a| a.0).collect::<Vec<_>>());
+            }
             if let Some(known) = self.dag.known(round.saturating_sub(OVERLAP)) {
                 self.author.note_closed(known);
             }
