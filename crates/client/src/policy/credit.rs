@@ -14,7 +14,7 @@ use tidewatch_proof::NodeId;
 
 use super::choice::Finding;
 use super::route::Route;
-use super::{Place, Submitter};
+use super::{Place, Search, Submitter};
 
 /// A node that got only part of what the current one has taken.
 pub(super) struct Trial {
@@ -36,20 +36,22 @@ impl Submitter {
         self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
             // If others were asked and had not even answered long after, they are slow too.
-            let silence = (self.hedged.1 > 0 && age > self.patience.limit() * 3 / 2).then_some(age);
+            let silence = (self.search.is_on() && age > self.patience.limit() * 3 / 2).then_some(age);
             self.patience.learn(now, age, self.lag().or(silence));
         }
         let finding = match cure {
             // What the log does after a trial tells more than this receipt.
             _ if is_excused || self.trial.is_some() => Finding::Nothing,
             Some(cure) => Finding::CuredBy(cure),
-            None if self.hedged.1 == 0 && first == self.choice.current() => Finding::Timely,
+            None if !self.search.is_on() && first == self.choice.current() => Finding::Timely,
             None => Finding::Late,
         };
         self.choice.served(now, self.winner(first), finding);
         self.keep_only_current();
         // What was sent during the trouble is old through no fault of the node that now has it.
-        self.hedged = (if self.hedged.1 > 0 { now } else { self.hedged.0 }, 0);
+        if self.search.is_on() {
+            self.search = Search { since: now, steps: 0 };
+        }
         self.trouble = None;
     }
 
@@ -74,7 +76,7 @@ impl Submitter {
     /// Whether the late node has served well and has taken the entry, and others have not denied that the log's lag
     /// alone is longer than a whole receipt should take.
     pub(super) fn may_be_excused(&self) -> bool {
-        self.hedged.1 > 0
+        self.search.is_on()
             && self.choice.is_trusted()
             && self.current_route().is_some_and(Route::is_answering)
             && self.lag().is_none_or(|lag| lag > self.patience.typical())
@@ -98,12 +100,13 @@ impl Submitter {
     /// What was in flight when a late entry was saved came with that one, and says nothing more.
     fn came_with_a_late_entry(&self, place: Place) -> bool {
         let sent = self.current_route().and_then(|route| route.first_sent(place));
-        self.hedged.1 == 0 && sent.is_some_and(|sent| sent < self.hedged.0)
+        !self.search.is_on() && sent.is_some_and(|sent| sent < self.search.since)
     }
 
     /// The nodes that took an entry after the current one had sat on it, the newest first.
     fn helpers(&self, place: Place) -> impl Iterator<Item = &Route> {
-        let sat_on_it = self.hedged.1 > 0 && self.current_route().is_some_and(|route| route.has_taken(place));
+        let sat_on_it =
+            self.search.is_on() && self.current_route().is_some_and(|route| route.has_taken(place));
         let is_added = |route: &Route| route.node != self.choice.current() && !route.is_probe();
         self.routes.iter().rev().filter(move |route| sat_on_it && is_added(route) && route.has_taken(place))
     }

@@ -71,8 +71,7 @@ pub struct Submitter {
     window: Window,
     round_trip: Estimate,
     patience: Patience,
-    /// When nodes were last added for an overdue receipt, and how many such steps were taken in a row.
-    hedged: (Duration, u32),
+    search: Search,
     /// The trial that the last overdue receipt left undecided.
     trial: Option<Trial>,
     /// Nodes that have gone silent since any node last gave a sign of life, even a refused connection.
@@ -83,6 +82,21 @@ pub struct Submitter {
 
 /// An entry's place in the order of arrival.
 type Place = u64;
+
+/// The adding of nodes for an overdue receipt.
+#[derive(Default, Clone, Copy)]
+struct Search {
+    /// When it took its last step, or ended. No wait is counted from before that.
+    since: Duration,
+    /// The steps that it has taken, or 0 if no receipt is overdue.
+    steps: u32,
+}
+
+impl Search {
+    fn is_on(self) -> bool {
+        self.steps > 0
+    }
+}
 
 /// A request that may still be answered.
 struct Open {
@@ -107,7 +121,7 @@ impl Submitter {
             window: Window::new(),
             round_trip: Estimate::round_trip(),
             patience: Patience::new(Duration::from_millis(charter.pace_ms.into())),
-            hedged: (Duration::ZERO, 0),
+            search: Search::default(),
             trial: None,
             silences: 0,
             trouble: None,
@@ -239,7 +253,8 @@ impl Submitter {
         if is_overdue && !self.follow_trial(now) {
             self.window.shrink();
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
-            self.hedged = (now + self.choice.jitter(self.patience.limit()) / 8, self.hedged.1 + 1);
+            self.search.since = now + self.choice.jitter(self.patience.limit()) / 8;
+            self.search.steps += 1;
             (0..self.step_width()).for_each(|_| self.add_node());
         }
         let calm = self.trouble.is_none() && self.routes.len() == 1;
@@ -252,7 +267,7 @@ impl Submitter {
     /// once in 27. But a slow valley needs no more copies, and that is the likelier cause when a node that
     /// has served well is late for the first time, when entries pile up, and when the even steps are over.
     fn step_width(&self) -> usize {
-        let steps = self.hedged.1;
+        let steps = self.search.steps;
         let slow_valley = (steps == 1 && self.choice.is_trusted())
             || self.unsaved.len() > TRIAL_ENTRIES_MAX
             || self.is_current_excused()
@@ -275,7 +290,7 @@ impl Submitter {
         let oldest = *self.unsaved.keys().next()?;
         let relied_on = self.routes.iter().filter(|route| !route.is_probe());
         let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
-        let (since, steps) = self.hedged;
+        let Search { since, steps } = self.search;
         Some(sent.max(since) + self.patience.limit() * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
     }
 
@@ -332,7 +347,7 @@ impl Submitter {
     /// sign, so the sensor asks again about when it expects one.
     fn await_receipt(&mut self, now: Duration, node: NodeId, sent: Duration, place: Place) {
         let is_spare = node != self.choice.current() && self.is_current_excused();
-        let eager = node != self.choice.home() && self.hedged.1 <= EVEN_STEPS && !is_spare;
+        let eager = node != self.choice.home() && self.search.steps <= EVEN_STEPS && !is_spare;
         let (typical, round_trip) = (self.patience.typical(), self.round_trip.limit());
         let Some(route) = self.route(node) else { return };
         let Some(first_sent) = route.first_sent(place) else { return };
@@ -351,7 +366,7 @@ impl Submitter {
         let proven = result != Err(Refused::Invalid);
         if let Some(entry) = self.unsaved.remove(&place) {
             self.actions.push_back(Action::Settled { entry, result });
-            if self.hedged.1 == 0 {
+            if !self.search.is_on() {
                 self.window.grow(self.unsaved.len());
             }
             // Only the oldest entry counts as progress, or a liar could hold a sensor with the others.
@@ -389,7 +404,7 @@ impl Submitter {
         self.silences = 0;
         if self.routes.is_empty() {
             // No node holds the entries now, so the next to take them deserves a fresh start.
-            self.hedged.1 = 0;
+            self.search.steps = 0;
         }
         if !route.is_probe() || self.routes.is_empty() {
             self.trouble = Some(trouble);
