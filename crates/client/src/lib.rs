@@ -6,6 +6,8 @@
 //! - To hold the log, use a [`Follower`]; for single questions, a [`Reader`].
 //! - [`Http`] talks to one node at a time, and checks nothing.
 
+#[macro_use]
+mod knob;
 pub mod api;
 pub mod audit;
 mod client;
