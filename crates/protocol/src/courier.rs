@@ -72,6 +72,7 @@ struct Pass<'a> {
     entered: Round,
     /// The next round's, by lane.
     authors: Vec<NodeId>,
+    lagging: Vec<bool>,
     parcels: BTreeMap<NodeId, Vec<Entry>>,
     room: usize,
 }
@@ -122,7 +123,10 @@ impl Courier {
             return;
         }
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
-        let mut pass = Pass { dag, entered, authors, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
+        let last = Vec::from_iter(dag.slots(entered.saturating_sub(1)).map(|slot| dag.likely_vertex(slot)));
+        let roomy = last.iter().flatten().filter(|vertex| !vertex.is_crowded(&cx.charter)).count();
+        let lagging = last.iter().zip(dag.slots(entered)).map(|(vertex, slot)| knob!("LAG", 0) > 0 && vertex.is_none() && dag.likely_vertex(slot).is_none() && roomy >= if knob!("ANY", 0) == 1 { 1 } else { last.len() / 2 + 1 }).collect();
+        let mut pass = Pass { dag, entered, authors, lagging, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
@@ -151,7 +155,7 @@ impl Courier {
             if is_due {
                 self.repeats += if held.offer.is_none() { REPEATS_PER_ENTRY } else { -1.0 };
                 let (lane, author) =
-                    before.map_or_else(|| self.lane_for(cx, &pass.authors, held), |to| (to.lane, to.author));
+                    before.map_or_else(|| self.lane_for(cx, pass, held), |to| (to.lane, to.author));
                 let unanswered = held.offer.map_or(0, |offer| offer.unanswered) + 1;
                 held.offer =
                     Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None, spent: logged });
@@ -200,7 +204,7 @@ impl Courier {
         let has_failed = match vertex {
             Some(vertex) if vertex.is_crowded(&cx.charter) => entered > round + CROWDED_ROUNDS,
             Some(_) => true,
-            None => entered > round + 1 || dag.is_omittable(slot),
+            None => entered > round + 1 || knob!("LAG", 0) == 2 && pass.lagging[usize::from(offer.lane)] || dag.is_omittable(slot),
         };
         if has_failed {
             // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.
@@ -218,13 +222,14 @@ impl Courier {
     }
 
     /// The sensor's own lane, or the next whose author is neither gone nor shunned, or the one shunned longest ago.
-    fn lane_for(&self, cx: &Context, authors: &[NodeId], held: &Waiting) -> (Lane, NodeId) {
+    fn lane_for(&self, cx: &Context, pass: &Pass, held: &Waiting) -> (Lane, NodeId) {
+        let authors = &pass.authors;
         let home = held.entry.sensor().index();
         let lanes = (home..home + authors.len()).map(|lane| lane % authors.len());
         let shunned_until =
             |lane: &usize| self.shunned.get(&authors[*lane]).map_or(cx.now, |&until| until.max(cx.now));
         let is_gone = |lane: &usize| cx.peers.is_gone(authors[*lane], cx.now);
-        let lane = lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane))).unwrap_or(0);
+        let lane = lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane), pass.lagging[*lane])).unwrap_or(0);
         (lane as Lane, authors[lane])
     }
 }

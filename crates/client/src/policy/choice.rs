@@ -21,8 +21,10 @@ const DOUBT_CURED: u32 = 32;
 pub(super) enum Finding {
     /// It got the entry saved in time.
     Timely,
-    /// Nothing, as the log was slow or a trial is open.
-    Nothing,
+    /// It got the entry saved alone, or the log was slow enough to explain the wait.
+    Blameless,
+    /// Another node may have done its work, but a trial is open or the witnesses differ.
+    Unclear,
     /// It was late or beaten, for no known reason.
     Late,
     /// It sat on the entry until this node got it saved.
@@ -44,8 +46,6 @@ pub(super) struct Choice {
     away_doubt: u32,
     /// The node that was relied on and gave the last receipt, unless another had to cure a delay.
     proven: Option<NodeId>,
-    /// The node that was relied on, if the last receipt said nothing of it.
-    excused: Option<NodeId>,
     probe_at: Duration,
     probes: u32,
     /// The home node seemed to censor, so its receipts do not win the sensor back before this.
@@ -66,7 +66,6 @@ impl Choice {
             home_doubt: DOUBT_NEW,
             away_doubt: DOUBT_NEW,
             proven: None,
-            excused: None,
             probe_at: Duration::ZERO,
             probes: 0,
             barred_until: Duration::ZERO,
@@ -131,11 +130,10 @@ impl Choice {
     pub(super) fn served(&mut self, now: Duration, first: NodeId, finding: Finding) {
         (self.failures, self.vacant_until) = (0, None);
         self.tried.clear();
-        self.proven = (first == self.current && !matches!(finding, Finding::CuredBy(_))).then_some(first);
-        self.excused = matches!(finding, Finding::Nothing).then_some(self.current);
+        self.proven = matches!(finding, Finding::Timely | Finding::Blameless).then_some(self.current);
         match finding {
             Finding::Timely => *self.doubt() = self.doubt().saturating_sub(1),
-            Finding::Nothing => {}
+            Finding::Blameless | Finding::Unclear => {}
             Finding::Late => self.follow(now, first),
             Finding::CuredBy(cure) if *self.doubt() > 0 => self.desert(now, cure),
             Finding::CuredBy(_) => {
@@ -145,15 +143,8 @@ impl Choice {
         }
     }
 
-    /// Notes that a node had a receipt too. When the log is slow, who comes first is chance.
-    pub(super) fn came_second(&mut self, node: NodeId) {
-        if self.excused == Some(node) {
-            self.proven = Some(node);
-        }
-    }
-
     pub(super) fn distrust(&mut self) {
-        (self.proven, self.excused) = (None, None);
+        self.proven = None;
     }
 
     /// Leaves the current node, which has been found to drop entries.

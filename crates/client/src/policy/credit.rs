@@ -32,7 +32,9 @@ impl Submitter {
             return;
         }
         let is_excused = self.is_current_excused();
-        let cure = self.cure(now, place).filter(|_| !is_excused && !self.is_explained(now, place));
+        let is_explained = self.is_explained(now, place);
+        let cure = self.cure(now, place).filter(|_| (!is_excused || knob!("MOVE", 0) == 1) && !is_explained);
+        let is_alone = self.served_alone(now, first, place);
         self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
             // If others were asked and had not even answered long after, they are slow too.
@@ -41,9 +43,10 @@ impl Submitter {
         }
         let finding = match cure {
             // What the log does after a trial tells more than this receipt.
-            _ if is_excused || self.trial.is_some() => Finding::Nothing,
+            _ if is_alone && !self.search.is_on() => Finding::Timely,
+            _ if is_alone || is_explained && (knob!("GAIN", 1) == 1 || self.choice.is_trusted()) && self.current_route().is_some_and(Route::is_answering) => Finding::Blameless,
+            _ if is_excused && cure.is_none() || self.trial.is_some() => Finding::Unclear,
             Some(cure) => Finding::CuredBy(cure),
-            None if !self.search.is_on() && first == self.choice.current() => Finding::Timely,
             None => Finding::Late,
         };
         self.choice.served(now, self.winner(first), finding);
@@ -94,7 +97,18 @@ impl Submitter {
     /// Whether a correct node might have taken as long as the current one has, by the others' word.
     fn is_explained(&self, now: Duration, place: Place) -> bool {
         let waited = self.current_route().and_then(|route| route.age(now, place));
-        waited.zip(self.lag()).is_some_and(|(waited, lag)| waited <= self.patience.explained_by(lag))
+        let others = || self.routes.iter().filter(|route| route.node != self.choice.current() && route.lag.is_some());
+        let newest = others().filter_map(|route| route.first_sent(place)).max();
+        let mut words = Vec::from_iter(others().filter(|route| route.first_sent(place) == newest).filter_map(|route| route.lag));
+        words.sort_unstable();
+        let lag = match knob!("WORD", 1) { 0 => self.lag(), 1 => words.get(words.len() / 2).copied(), _ => words.first().copied() };
+        waited.zip(lag).is_some_and(|(waited, lag)| waited <= self.patience.explained_by(lag))
+    }
+
+    fn served_alone(&self, now: Duration, first: NodeId, place: Place) -> bool {
+        let current = self.choice.current();
+        let could_help = |route: &Route| route.node != current && !route.is_probe() && route.age(now, place).is_some_and(|age| age >= self.patience.soonest());
+        (first == current || self.current_route().is_some_and(|route| route.has_taken(place))) && !self.routes.iter().any(could_help)
     }
 
     /// What was in flight when a late entry was saved came with that one, and says nothing more.

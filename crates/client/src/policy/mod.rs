@@ -181,9 +181,6 @@ impl Submitter {
         for ((place, entry), outcome) in entries.into_iter().zip(answer.outcomes) {
             // A receipt for what is settled is worth checking only if it would bring the sensor home.
             if !self.unsaved.contains_key(&place) && !self.choice.would_return_to(now, node) {
-                if matches!(outcome, Outcome::Saved(_)) {
-                    self.choice.came_second(node);
-                }
                 continue;
             }
             match judge::outcome(&entry, outcome, answer.seal.as_ref(), verifier) {
@@ -291,7 +288,11 @@ impl Submitter {
         let relied_on = self.routes.iter().filter(|route| !route.is_probe());
         let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
         let Search { since, steps } = self.search;
-        Some(sent.max(since) + self.patience.limit() * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
+        let limit = if knob!("SHORT", 0) == 1 && !self.choice.is_trusted() || knob!("NEXT", 0) == 1 && steps > 0 && !self.is_current_excused() || knob!("NEXT", 0) == 2 && steps == 1 { self.patience.short() } else { self.patience.limit() };
+        if knob!("REST", 0) == 1 && steps == 0 {
+            return Some((sent + limit).max(since + self.patience.short()));
+        }
+        Some(sent.max(since) + limit * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
     }
 
     fn send(&mut self, now: Duration) {
