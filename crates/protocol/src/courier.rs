@@ -125,7 +125,7 @@ impl Courier {
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
         let last = Vec::from_iter(dag.slots(entered.saturating_sub(1)).map(|slot| dag.likely_vertex(slot)));
         let roomy = last.iter().flatten().filter(|vertex| !vertex.is_crowded(&cx.charter)).count();
-        let lagging = last.iter().zip(dag.slots(entered)).map(|(vertex, slot)| knob!("LAG", 0) > 0 && vertex.is_none() && dag.likely_vertex(slot).is_none() && roomy >= if knob!("ANY", 0) == 1 { 1 } else { last.len() / 2 + 1 }).collect();
+        let lagging = last.iter().zip(dag.slots(entered)).map(|(vertex, slot)| knob!("LAG", 2) > 0 && vertex.is_none() && dag.likely_vertex(slot).is_none() && roomy >= if knob!("ANY", 0) == 1 { 1 } else { last.len() / 2 + 1 }).collect();
         let mut pass = Pass { dag, entered, authors, lagging, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
         self.earn(cx, pool.len());
         for sensor in sensors {
@@ -204,7 +204,7 @@ impl Courier {
         let has_failed = match vertex {
             Some(vertex) if vertex.is_crowded(&cx.charter) => entered > round + CROWDED_ROUNDS,
             Some(_) => true,
-            None => entered > round + 1 || knob!("LAG", 0) == 2 && pass.lagging[usize::from(offer.lane)] || dag.is_omittable(slot),
+            None => entered > round + 1 || knob!("LAG", 2) == 2 && pass.lagging[usize::from(offer.lane)] || dag.is_omittable(slot),
         };
         if has_failed {
             // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.

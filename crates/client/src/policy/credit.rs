@@ -31,10 +31,9 @@ impl Submitter {
         if self.came_with_a_late_entry(place) {
             return;
         }
+        let is_blameless = self.served_alone(now, first, place) || self.is_explained(now, place);
+        let cure = self.cure(now, place).filter(|_| !is_blameless);
         let is_excused = self.is_current_excused();
-        let is_explained = self.is_explained(now, place);
-        let cure = self.cure(now, place).filter(|_| (!is_excused || knob!("MOVE", 0) == 1) && !is_explained);
-        let is_alone = self.served_alone(now, first, place);
         self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
             // If others were asked and had not even answered long after, they are slow too.
@@ -42,14 +41,17 @@ impl Submitter {
             self.patience.learn(now, age, self.lag().or(silence));
         }
         let finding = match cure {
+            _ if is_blameless && !self.search.is_on() => Finding::Timely,
+            _ if is_blameless => Finding::Blameless,
             // What the log does after a trial tells more than this receipt.
-            _ if is_alone && !self.search.is_on() => Finding::Timely,
-            _ if is_alone || is_explained && (knob!("GAIN", 1) == 1 || self.choice.is_trusted()) && self.current_route().is_some_and(Route::is_answering) => Finding::Blameless,
-            _ if is_excused && cure.is_none() || self.trial.is_some() => Finding::Unclear,
+            _ if self.trial.is_some() => Finding::Unclear,
             Some(cure) => Finding::CuredBy(cure),
+            None if self.has_served_and_answers() => Finding::Unclear,
             None => Finding::Late,
         };
         self.choice.served(now, self.winner(first), finding);
+        let helpers = self.others().filter(|route| !route.is_probe());
+        self.shared_until = helpers.map(Route::end).fold(self.shared_until, Place::max);
         self.keep_only_current();
         // What was sent during the trouble is old through no fault of the node that now has it.
         if self.search.is_on() {
@@ -67,7 +69,7 @@ impl Submitter {
             return false;
         }
         self.choice.desert(now, trial.node);
-        self.routes = vec![Route::new(trial.node)];
+        self.routes = vec![Route::new(trial.node, now)];
         true
     }
 
@@ -80,41 +82,46 @@ impl Submitter {
     /// alone is longer than a whole receipt should take.
     pub(super) fn may_be_excused(&self) -> bool {
         self.search.is_on()
-            && self.choice.is_trusted()
-            && self.current_route().is_some_and(Route::is_answering)
+            && self.has_served_and_answers()
             && self.lag().is_none_or(|lag| lag > self.patience.typical())
     }
 
-    /// How slow the log is, by the middle word of the other nodes in use. Of two it takes the slower, since
-    /// excusing a liar costs one late reading, and blaming a correct node may cost the way home.
+    fn has_served_and_answers(&self) -> bool {
+        self.choice.is_trusted() && self.current_route().is_some_and(Route::is_answering)
+    }
+
+    /// How slow the log is, by the middle word of the newest nodes that gave one: a stall outgrows an older word,
+    /// and it is a correct node that ends a search. Of two it takes the slower, since excusing a liar costs one
+    /// late reading, and blaming a correct node may cost the way home.
     fn lag(&self) -> Option<Duration> {
-        let others = self.routes.iter().filter(|route| route.node != self.choice.current());
-        let mut words = Vec::from_iter(others.filter_map(|route| route.lag));
+        let witnesses = || self.others().filter(|route| route.lag.is_some());
+        let newest = witnesses().map(|route| route.added).max()?;
+        let mut words = Vec::from_iter(witnesses().filter(|route| route.added == newest).flat_map(|route| route.lag));
         words.sort_unstable();
         words.get(words.len() / 2).copied()
     }
 
-    /// Whether a correct node might have taken as long as the current one has, by the others' word.
-    fn is_explained(&self, now: Duration, place: Place) -> bool {
-        let waited = self.current_route().and_then(|route| route.age(now, place));
-        let others = || self.routes.iter().filter(|route| route.node != self.choice.current() && route.lag.is_some());
-        let newest = others().filter_map(|route| route.first_sent(place)).max();
-        let mut words = Vec::from_iter(others().filter(|route| route.first_sent(place) == newest).filter_map(|route| route.lag));
-        words.sort_unstable();
-        let lag = match knob!("WORD", 1) { 0 => self.lag(), 1 => words.get(words.len() / 2).copied(), _ => words.first().copied() };
-        waited.zip(lag).is_some_and(|(waited, lag)| waited <= self.patience.explained_by(lag))
+    /// Whether the current node got the entry saved, as no other has had it for as long as a round takes.
+    fn served_alone(&self, now: Duration, first: NodeId, place: Place) -> bool {
+        let has_taken = first == self.choice.current() || self.current_route().is_some_and(|route| route.has_taken(place));
+        let ages = self.others().filter(|route| !route.is_probe()).filter_map(|route| route.age(now, place));
+        let age = if knob!("OLD", 0) == 1 { ages.max() } else { ages.min() };
+        let word = if knob!("LOW", 0) == 1 { self.others().filter_map(|route| route.lag).min() } else { self.lag() };
+        let round = word.map_or(self.patience.soonest(), |lag| (lag * knob!("F", 3) / 4).min(Duration::from_millis(knob!("CAP", 99000).into())));
+        has_taken && place >= self.shared_until && age.is_none_or(|age| age < round)
     }
 
-    fn served_alone(&self, now: Duration, first: NodeId, place: Place) -> bool {
-        let current = self.choice.current();
-        let could_help = |route: &Route| route.node != current && !route.is_probe() && route.age(now, place).is_some_and(|age| age >= self.patience.soonest());
-        (first == current || self.current_route().is_some_and(|route| route.has_taken(place))) && !self.routes.iter().any(could_help)
+    /// Whether a node that has served well has taken no longer than the log explains, by the others' word.
+    fn is_explained(&self, now: Duration, place: Place) -> bool {
+        let waited = self.current_route().and_then(|route| route.age(now, place));
+        self.has_served_and_answers()
+            && waited.zip(self.lag()).is_some_and(|(waited, lag)| waited <= self.patience.explained_by(lag))
     }
 
     /// What was in flight when a late entry was saved came with that one, and says nothing more.
     fn came_with_a_late_entry(&self, place: Place) -> bool {
         let sent = self.current_route().and_then(|route| route.first_sent(place));
-        !self.search.is_on() && sent.is_some_and(|sent| sent < self.search.since)
+        !self.search.is_on() && (place < self.shared_until || sent.is_some_and(|sent| sent < self.search.since))
     }
 
     /// The nodes that took an entry after the current one had sat on it, the newest first.
@@ -128,7 +135,12 @@ impl Submitter {
     /// The helper that got the entry about one usual wait ago.
     fn cure(&self, now: Duration, place: Place) -> Option<NodeId> {
         let usual = self.patience.soonest()..=self.patience.typical() * 3;
-        let fits = |route: &&Route| route.age(now, place).is_some_and(|age| usual.contains(&age));
+        let fits = |route: &&Route| {
+            route.age(now, place).is_some_and(|age| match route.lag.filter(|_| knob!("OWN", 1) == 1) {
+                Some(lag) => (lag / 2..=self.patience.explained_by(lag)).contains(&age),
+                None => usual.contains(&age),
+            })
+        };
         self.helpers(place).find(fits).map(|route| route.node)
     }
 
@@ -144,6 +156,10 @@ impl Submitter {
     fn winner(&self, first: NodeId) -> NodeId {
         let was_left = self.current_route().is_some() && self.routes.iter().all(|route| route.node != first);
         if was_left && self.has_backlog() { self.choice.current() } else { first }
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Route> {
+        self.routes.iter().filter(|route| route.node != self.choice.current())
     }
 
     fn current_route(&self) -> Option<&Route> {

@@ -72,6 +72,8 @@ pub struct Submitter {
     round_trip: Estimate,
     patience: Patience,
     search: Search,
+    /// The entries before this place have been with other nodes too, so their receipts prove nothing of the current one.
+    shared_until: Place,
     /// The trial that the last overdue receipt left undecided.
     trial: Option<Trial>,
     /// Nodes that have gone silent since any node last gave a sign of life, even a refused connection.
@@ -122,6 +124,7 @@ impl Submitter {
             round_trip: Estimate::round_trip(),
             patience: Patience::new(Duration::from_millis(charter.pace_ms.into())),
             search: Search::default(),
+            shared_until: 0,
             trial: None,
             silences: 0,
             trouble: None,
@@ -241,10 +244,10 @@ impl Submitter {
     /// Opens the routes that the situation calls for.
     fn choose_nodes(&mut self, now: Duration) {
         if self.routes.is_empty() && self.choice.vacant_until().is_none() {
-            self.routes.push(Route::new(self.choice.current()));
+            self.routes.push(Route::new(self.choice.current(), now));
         }
         if self.choice.vacant_until().is_some_and(|until| until <= now) {
-            self.add_node();
+            self.add_node(now);
         }
         let is_overdue = self.overdue_at().is_some_and(|overdue| overdue <= now);
         if is_overdue && !self.follow_trial(now) {
@@ -252,11 +255,11 @@ impl Submitter {
             self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
             self.search.since = now + self.choice.jitter(self.patience.limit()) / 8;
             self.search.steps += 1;
-            (0..self.step_width()).for_each(|_| self.add_node());
+            (0..self.step_width()).for_each(|_| self.add_node(now));
         }
         let calm = self.trouble.is_none() && self.routes.len() == 1;
         if calm && self.route(self.choice.home()).is_none() && self.choice.take_probe(now) {
-            self.routes.push(Route::probe(self.choice.home()));
+            self.routes.push(Route::probe(self.choice.home(), now));
         }
     }
 
@@ -269,16 +272,17 @@ impl Submitter {
             || self.unsaved.len() > TRIAL_ENTRIES_MAX
             || self.is_current_excused()
             || steps > EVEN_STEPS;
+        if knob!("W2", 0) == 1 && steps == 2 && slow_valley && self.unsaved.len() <= TRIAL_ENTRIES_MAX { return 2; }
         if slow_valley { 1 } else { ROUTES_MAX - 1 }
     }
 
-    fn add_node(&mut self) {
+    fn add_node(&mut self, now: Duration) {
         if self.routes.len() >= ROUTES_MAX {
             let oldest = usize::from(self.routes[0].node == self.choice.current());
             self.routes.remove(oldest);
         }
         let node = self.choice.pick(|node| self.routes.iter().any(|route| route.node == node));
-        self.routes.push(Route::new(node));
+        self.routes.push(Route::new(node, now));
     }
 
     /// When the oldest entry's receipt is overdue. The first steps come at an even beat, since a third of
@@ -288,8 +292,8 @@ impl Submitter {
         let relied_on = self.routes.iter().filter(|route| !route.is_probe());
         let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
         let Search { since, steps } = self.search;
-        let limit = if knob!("SHORT", 0) == 1 && !self.choice.is_trusted() || knob!("NEXT", 0) == 1 && steps > 0 && !self.is_current_excused() || knob!("NEXT", 0) == 2 && steps == 1 { self.patience.short() } else { self.patience.limit() };
-        if knob!("REST", 0) == 1 && steps == 0 {
+        let limit = if knob!("SHORT", 1) == 1 && !self.choice.is_trusted() || knob!("NEXT", 0) == 1 && steps > 0 && !self.is_current_excused() || knob!("NEXT", 0) == 2 && steps == 1 { self.patience.short() } else { self.patience.limit() };
+        if knob!("REST", 1) == 1 && steps == 0 {
             return Some((sent + limit).max(since + self.patience.short()));
         }
         Some(sent.max(since) + limit * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))

@@ -19,6 +19,7 @@ pub(super) const TRIAL_ENTRIES_MAX: usize = 10;
 
 pub(super) struct Route {
     pub(super) node: NodeId,
+    pub(super) added: Duration,
     /// A try of the home node while another node serves. Its failure needs no remedy.
     probe: bool,
     sent: BTreeMap<Place, Sent>,
@@ -36,12 +37,12 @@ struct Sent {
 }
 
 impl Route {
-    pub(super) fn new(node: NodeId) -> Self {
-        Self { node, probe: false, sent: BTreeMap::new(), misses: 0, silence_told: false, lag: None }
+    pub(super) fn new(node: NodeId, now: Duration) -> Self {
+        Self { node, added: now, probe: false, sent: BTreeMap::new(), misses: 0, silence_told: false, lag: None }
     }
 
-    pub(super) fn probe(node: NodeId) -> Self {
-        Self { probe: true, ..Self::new(node) }
+    pub(super) fn probe(node: NodeId, now: Duration) -> Self {
+        Self { probe: true, ..Self::new(node, now) }
     }
 
     pub(super) fn rely_on(&mut self) {
