@@ -27,6 +27,8 @@ pub(super) enum Finding {
     Unclear,
     /// It was late or beaten, for no known reason.
     Late,
+    /// It has failed, so that any node is better.
+    Gone,
     /// It sat on the entry until this node got it saved.
     CuredBy(NodeId),
 }
@@ -134,6 +136,7 @@ impl Choice {
         match finding {
             Finding::Timely => *self.doubt() = self.doubt().saturating_sub(1),
             Finding::Blameless | Finding::Unclear => {}
+            Finding::Gone => self.move_to(now, first),
             Finding::Late => self.follow(now, first),
             Finding::CuredBy(cure) if *self.doubt() > 0 => self.desert(now, cure),
             Finding::CuredBy(_) => {

@@ -32,7 +32,7 @@ impl Submitter {
             return;
         }
         let is_blameless = self.served_alone(now, first, place) || self.is_explained(now, place);
-        let cure = self.cure(now, place).filter(|_| !is_blameless);
+        let cure = self.cure(now, place).filter(|_| !is_blameless && !(knob!("EXC", 0) == 1 && self.is_current_excused()));
         let is_excused = self.is_current_excused();
         self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
@@ -43,12 +43,15 @@ impl Submitter {
         let finding = match cure {
             _ if is_blameless && !self.search.is_on() => Finding::Timely,
             _ if is_blameless => Finding::Blameless,
+            _ if knob!("KEEP", 0) == 1 && self.is_current_excused() && self.round_trip.typical() > super::ROUND_TRIP_SLOW => Finding::Blameless,
             // What the log does after a trial tells more than this receipt.
             _ if self.trial.is_some() => Finding::Unclear,
             Some(cure) => Finding::CuredBy(cure),
             None if self.has_served_and_answers() => Finding::Unclear,
+            None if self.current_route().is_none() => Finding::Gone,
             None => Finding::Late,
         };
+        if knob!("DBG", 0) == 1 { eprintln!("F {} trusted={} search={} answering={} words={} home={} | {:?} {:?} {:?}", match finding { Finding::Timely => "timely", Finding::Blameless => "blameless", Finding::Unclear => "unclear", Finding::Late => "late", _ => "cure" }, self.choice.is_trusted(), self.search.is_on(), self.current_route().is_some_and(Route::is_answering), self.words().len().min(1), self.choice.current() == self.choice.home(), self.current_route().and_then(|r| r.age(now, place)), self.words(), self.patience.limit()); }
         self.choice.served(now, self.winner(first), finding);
         let helpers = self.others().filter(|route| !route.is_probe());
         self.shared_until = helpers.map(Route::end).fold(self.shared_until, Place::max);
@@ -94,28 +97,30 @@ impl Submitter {
     /// and it is a correct node that ends a search. Of two it takes the slower, since excusing a liar costs one
     /// late reading, and blaming a correct node may cost the way home.
     fn lag(&self) -> Option<Duration> {
-        let witnesses = || self.others().filter(|route| route.lag.is_some());
-        let newest = witnesses().map(|route| route.added).max()?;
-        let mut words = Vec::from_iter(witnesses().filter(|route| route.added == newest).flat_map(|route| route.lag));
-        words.sort_unstable();
+        let words = self.words();
         words.get(words.len() / 2).copied()
+    }
+
+    fn words(&self) -> Vec<Duration> {
+        let witnesses = || self.others().filter(|route| route.lag.is_some());
+        let newest = witnesses().map(|route| route.added).max();
+        let mut words = Vec::from_iter(witnesses().filter(|route| Some(route.added) == newest).flat_map(|route| route.lag));
+        words.sort_unstable();
+        words
     }
 
     /// Whether the current node got the entry saved, as no other has had it for as long as a round takes.
     fn served_alone(&self, now: Duration, first: NodeId, place: Place) -> bool {
         let has_taken = first == self.choice.current() || self.current_route().is_some_and(|route| route.has_taken(place));
-        let ages = self.others().filter(|route| !route.is_probe()).filter_map(|route| route.age(now, place));
-        let age = if knob!("OLD", 0) == 1 { ages.max() } else { ages.min() };
-        let word = if knob!("LOW", 0) == 1 { self.others().filter_map(|route| route.lag).min() } else { self.lag() };
-        let round = word.map_or(self.patience.soonest(), |lag| (lag * knob!("F", 3) / 4).min(Duration::from_millis(knob!("CAP", 99000).into())));
-        has_taken && place >= self.shared_until && age.is_none_or(|age| age < round)
+        let mut ages = self.others().filter(|route| !route.is_probe() && route.has_taken(place)).filter_map(|route| route.age(now, place));
+        has_taken && place >= self.shared_until && ages.all(|age| age < self.patience.soonest() * knob!("SOON", 1))
     }
 
-    /// Whether a node that has served well has taken no longer than the log explains, by the others' word.
+    /// Whether a correct node might have taken as long as the current one has. One that has not served needs every word.
     fn is_explained(&self, now: Duration, place: Place) -> bool {
-        let waited = self.current_route().and_then(|route| route.age(now, place));
-        self.has_served_and_answers()
-            && waited.zip(self.lag()).is_some_and(|(waited, lag)| waited <= self.patience.explained_by(lag))
+        let waited = self.current_route().filter(|route| route.is_answering()).and_then(|route| route.age(now, place));
+        let lag = if self.choice.is_trusted() || knob!("LOW", 1) == 0 { self.lag() } else { self.words().first().copied() };
+        waited.zip(lag).is_some_and(|(waited, lag)| waited <= self.patience.explained_by(lag))
     }
 
     /// What was in flight when a late entry was saved came with that one, and says nothing more.

@@ -292,8 +292,8 @@ impl Submitter {
         let relied_on = self.routes.iter().filter(|route| !route.is_probe());
         let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
         let Search { since, steps } = self.search;
-        let limit = if knob!("SHORT", 1) == 1 && !self.choice.is_trusted() || knob!("NEXT", 0) == 1 && steps > 0 && !self.is_current_excused() || knob!("NEXT", 0) == 2 && steps == 1 { self.patience.short() } else { self.patience.limit() };
-        if knob!("REST", 1) == 1 && steps == 0 {
+        let limit = if knob!("SHORT", 0) == 1 && !self.choice.is_trusted() || knob!("NEXT", 0) == 1 && steps > 0 && !self.is_current_excused() || knob!("NEXT", 0) == 2 && steps == 1 { self.patience.short() } else { self.patience.limit() };
+        if knob!("REST", 1) == 1 && steps == 0 && !self.choice.is_trusted() {
             return Some((sent + limit).max(since + self.patience.short()));
         }
         Some(sent.max(since) + limit * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
