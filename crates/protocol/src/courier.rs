@@ -2,7 +2,8 @@
 //!
 //! A sensor keeps to one lane, so that its entries travel in order. If that lane's author does not
 //! reply, or leaves an entry out of the vertex that it promised, the node shuns it for a while and
-//! uses the next lane. Only the log tells it that it is done.
+//! uses the next lane. It also leaves a lane that lags behind the others, before the slot is given up, so that the
+//! entry is saved when that stall ends and not a few rounds after. Only the log tells it that it is done.
 //!
 //! An author can carry no entry before its predecessor. So only a run's first entry chooses an author
 //! and judges it. The rest follow, and one lost datagram costs one repeat, not a change of lane.
@@ -72,7 +73,8 @@ struct Pass<'a> {
     entered: Round,
     /// The next round's, by lane.
     authors: Vec<NodeId>,
-    lagging: Vec<bool>,
+    /// By lane too.
+    is_lagging: Vec<bool>,
     parcels: BTreeMap<NodeId, Vec<Entry>>,
     room: usize,
 }
@@ -123,10 +125,8 @@ impl Courier {
             return;
         }
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
-        let last = Vec::from_iter(dag.slots(entered.saturating_sub(1)).map(|slot| dag.likely_vertex(slot)));
-        let roomy = last.iter().flatten().filter(|vertex| !vertex.is_crowded(&cx.charter)).count();
-        let lagging = last.iter().zip(dag.slots(entered)).map(|(vertex, slot)| knob!("LAG", 2) > 0 && vertex.is_none() && dag.likely_vertex(slot).is_none() && roomy >= if knob!("ANY", 0) == 1 { 1 } else { last.len() / 2 + 1 }).collect();
-        let mut pass = Pass { dag, entered, authors, lagging, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
+        let is_lagging = lagging(cx, dag, entered);
+        let mut pass = Pass { dag, entered, authors, is_lagging, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
@@ -204,7 +204,7 @@ impl Courier {
         let has_failed = match vertex {
             Some(vertex) if vertex.is_crowded(&cx.charter) => entered > round + CROWDED_ROUNDS,
             Some(_) => true,
-            None => entered > round + 1 || knob!("LAG", 2) == 2 && pass.lagging[usize::from(offer.lane)] || dag.is_omittable(slot),
+            None => entered > round + 1 || pass.is_lagging[usize::from(offer.lane)] || dag.is_omittable(slot),
         };
         if has_failed {
             // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.
@@ -221,17 +221,27 @@ impl Courier {
         *shunned = until.max(*shunned);
     }
 
-    /// The sensor's own lane, or the next whose author is neither gone nor shunned, or the one shunned longest ago.
+    /// The sensor's own lane, or the next whose author is not shunned, gone or lagging, or the one shunned longest ago.
     fn lane_for(&self, cx: &Context, pass: &Pass, held: &Waiting) -> (Lane, NodeId) {
-        let authors = &pass.authors;
+        let Pass { authors, is_lagging, .. } = pass;
         let home = held.entry.sensor().index();
         let lanes = (home..home + authors.len()).map(|lane| lane % authors.len());
         let shunned_until =
             |lane: &usize| self.shunned.get(&authors[*lane]).map_or(cx.now, |&until| until.max(cx.now));
         let is_gone = |lane: &usize| cx.peers.is_gone(authors[*lane], cx.now);
-        let lane = lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane), pass.lagging[*lane])).unwrap_or(0);
+        let lane = lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane), is_lagging[*lane])).unwrap_or(0);
         (lane as Lane, authors[lane])
     }
+}
+
+/// Which lanes have shown no vertex in this round or the last, though most others showed one with room in the last.
+/// Crowded vertices do not count, so that a full valley's readings are not carried twice.
+fn lagging(cx: &Context, dag: &Dag, entered: Round) -> Vec<bool> {
+    let vertices = |round| dag.slots(round).map(|slot| dag.likely_vertex(slot));
+    let last = || vertices(entered.saturating_sub(1));
+    let roomy = last().flatten().filter(|vertex| !vertex.is_crowded(&cx.charter)).count();
+    let is_most = 2 * roomy >= usize::from(cx.charter.lanes);
+    last().zip(vertices(entered)).map(|(last, this)| is_most && last.or(this).is_none()).collect()
 }
 
 /// Whether an entry should be sent after its predecessor. Its author's word does not fall due before that one's.

@@ -21,13 +21,13 @@ const DOUBT_CURED: u32 = 32;
 pub(super) enum Finding {
     /// It got the entry saved in time.
     Timely,
-    /// It got the entry saved alone, or the log was slow enough to explain the wait.
+    /// It was late, but needed no help, or no more time than the log explains.
     Blameless,
-    /// Another node may have done its work, but a trial is open or the witnesses differ.
+    /// Another node may have done its work. It keeps the sensor, but not its trust.
     Unclear,
     /// It was late or beaten, for no known reason.
     Late,
-    /// It has failed, so that any node is better.
+    /// It has failed, so that even a home under suspicion is better.
     Gone,
     /// It sat on the entry until this node got it saved.
     CuredBy(NodeId),
@@ -46,7 +46,7 @@ pub(super) struct Choice {
     home_doubt: u32,
     /// The same for the current node, if that is another.
     away_doubt: u32,
-    /// The node that was relied on and gave the last receipt, unless another had to cure a delay.
+    /// The node that was relied on, if the last receipt left no doubt of it.
     proven: Option<NodeId>,
     probe_at: Duration,
     probes: u32,
@@ -84,7 +84,7 @@ impl Choice {
         self.current
     }
 
-    /// Whether the current node got the last entry saved by itself.
+    /// Whether the current node got the last entry saved by itself, as far as the sensor can tell.
     pub(super) fn is_trusted(&self) -> bool {
         self.proven == Some(self.current)
     }
@@ -136,8 +136,8 @@ impl Choice {
         match finding {
             Finding::Timely => *self.doubt() = self.doubt().saturating_sub(1),
             Finding::Blameless | Finding::Unclear => {}
-            Finding::Gone => self.move_to(now, first),
             Finding::Late => self.follow(now, first),
+            Finding::Gone => self.move_to(now, first),
             Finding::CuredBy(cure) if *self.doubt() > 0 => self.desert(now, cure),
             Finding::CuredBy(_) => {
                 *self.doubt() = DOUBT_CURED;

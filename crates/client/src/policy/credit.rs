@@ -3,10 +3,14 @@
 //! Being first with a receipt does not show who got the entry saved: a censor drops it, sees it come into the
 //! log by way of another node, and hands over a true receipt. Two things give it away:
 //!
-//! - a **cure**: the receipt came one usual wait after another node got the entry;
+//! - a **cure**: the receipt came about a round after another node got the entry;
 //! - a **trial**: another node got the first few entries of a backlog, and the log stops just where they did.
 //!
-//! A stall that ends looks like a cure too. So nothing is held against a node if the others say that the log was slow.
+//! A stall that ends looks like a cure too. So nothing is held against a node if the others say that the log was slow
+//! enough to explain its whole wait.
+//!
+//! A **trusted** node is spared copies when it is next late. A receipt alone does not earn that: the node must get an entry
+//! saved with no help, or have every witness explain its wait.
 
 use std::time::Duration;
 
@@ -31,10 +35,11 @@ impl Submitter {
         if self.came_with_a_late_entry(place) {
             return;
         }
-        let is_blameless = self.served_alone(now, first, place) || self.is_explained(now, place);
-        let cure = self.cure(now, place).filter(|_| !is_blameless && !(knob!("EXC", 0) == 1 && self.is_current_excused()));
-        let is_excused = self.is_current_excused();
-        self.trial = self.open_trial(place, cure).filter(|_| !is_excused || self.has_backlog());
+        let is_blameless = self.is_blameless(now, first, place);
+        let is_explained = self.is_explained(now, place, self.lag());
+        let cure = self.cure(now, place).filter(|_| !is_blameless && !is_explained);
+        self.trial =
+            self.open_trial(place, cure).filter(|_| !self.is_current_excused() || self.has_backlog());
         if let Some(age) = self.route(cure.unwrap_or(first)).and_then(|route| route.age(now, place)) {
             // If others were asked and had not even answered long after, they are slow too.
             let silence = (self.search.is_on() && age > self.patience.limit() * 3 / 2).then_some(age);
@@ -43,18 +48,15 @@ impl Submitter {
         let finding = match cure {
             _ if is_blameless && !self.search.is_on() => Finding::Timely,
             _ if is_blameless => Finding::Blameless,
-            _ if knob!("KEEP", 0) == 1 && self.is_current_excused() && self.round_trip.typical() > super::ROUND_TRIP_SLOW => Finding::Blameless,
             // What the log does after a trial tells more than this receipt.
             _ if self.trial.is_some() => Finding::Unclear,
             Some(cure) => Finding::CuredBy(cure),
-            None if self.has_served_and_answers() => Finding::Unclear,
+            None if self.is_trusted_and_answering() => Finding::Unclear,
             None if self.current_route().is_none() => Finding::Gone,
             None => Finding::Late,
         };
-        if knob!("DBG", 0) == 1 { eprintln!("F {} trusted={} search={} answering={} words={} home={} | {:?} {:?} {:?}", match finding { Finding::Timely => "timely", Finding::Blameless => "blameless", Finding::Unclear => "unclear", Finding::Late => "late", _ => "cure" }, self.choice.is_trusted(), self.search.is_on(), self.current_route().is_some_and(Route::is_answering), self.words().len().min(1), self.choice.current() == self.choice.home(), self.current_route().and_then(|r| r.age(now, place)), self.words(), self.patience.limit()); }
+        self.shared_until = self.added().map(Route::end).fold(self.shared_until, Place::max);
         self.choice.served(now, self.winner(first), finding);
-        let helpers = self.others().filter(|route| !route.is_probe());
-        self.shared_until = helpers.map(Route::end).fold(self.shared_until, Place::max);
         self.keep_only_current();
         // What was sent during the trouble is old through no fault of the node that now has it.
         if self.search.is_on() {
@@ -85,63 +87,71 @@ impl Submitter {
     /// alone is longer than a whole receipt should take.
     pub(super) fn may_be_excused(&self) -> bool {
         self.search.is_on()
-            && self.has_served_and_answers()
+            && self.is_trusted_and_answering()
             && self.lag().is_none_or(|lag| lag > self.patience.typical())
     }
 
-    fn has_served_and_answers(&self) -> bool {
+    fn is_trusted_and_answering(&self) -> bool {
         self.choice.is_trusted() && self.current_route().is_some_and(Route::is_answering)
     }
 
-    /// How slow the log is, by the middle word of the newest nodes that gave one: a stall outgrows an older word,
-    /// and it is a correct node that ends a search. Of two it takes the slower, since excusing a liar costs one
-    /// late reading, and blaming a correct node may cost the way home.
+    /// How slow the log is, by the middle word of the witnesses that were added last. A stall outgrows an older word,
+    /// and if the search has ended a censor's delay, it is the liars that came before. Of two it takes the slower, since
+    /// excusing a liar costs one late reading, and blaming a correct node may cost the way home.
     fn lag(&self) -> Option<Duration> {
-        let words = self.words();
+        let witnesses = || self.others().filter_map(|route| Some((route.added, route.lag?)));
+        let (newest, _) = witnesses().max()?;
+        let mut words =
+            Vec::from_iter(witnesses().filter_map(|(added, lag)| (added == newest).then_some(lag)));
+        words.sort_unstable();
         words.get(words.len() / 2).copied()
     }
 
-    fn words(&self) -> Vec<Duration> {
-        let witnesses = || self.others().filter(|route| route.lag.is_some());
-        let newest = witnesses().map(|route| route.added).max();
-        let mut words = Vec::from_iter(witnesses().filter(|route| Some(route.added) == newest).flat_map(|route| route.lag));
-        words.sort_unstable();
-        words
+    /// Whether the current node keeps the sensor's trust, or earns it. Under a backlog only a trial can take it away.
+    fn is_blameless(&self, now: Duration, first: NodeId, place: Place) -> bool {
+        let lag = match self.choice.is_trusted() {
+            true => self.lag(),
+            false => self.others().filter_map(|route| route.lag).min(),
+        };
+        self.served_alone(now, first, place)
+            || self.is_explained(now, place, lag)
+            || self.has_backlog() && self.is_current_excused()
     }
 
-    /// Whether the current node got the entry saved, as no other has had it for as long as a round takes.
+    /// Whether the current node took the entry, and no other took it in time to get it saved.
     fn served_alone(&self, now: Duration, first: NodeId, place: Place) -> bool {
-        let has_taken = first == self.choice.current() || self.current_route().is_some_and(|route| route.has_taken(place));
-        let mut ages = self.others().filter(|route| !route.is_probe() && route.has_taken(place)).filter_map(|route| route.age(now, place));
-        has_taken && place >= self.shared_until && ages.all(|age| age < self.patience.soonest() * knob!("SOON", 1))
+        let could_help =
+            |route: &Route| route.has_taken(place) && route.age(now, place) >= Some(self.patience.soonest());
+        (first == self.choice.current() || self.current_route().is_some_and(|route| route.has_taken(place)))
+            && place >= self.shared_until
+            && !self.added().any(could_help)
     }
 
-    /// Whether a correct node might have taken as long as the current one has. One that has not served needs every word.
-    fn is_explained(&self, now: Duration, place: Place) -> bool {
-        let waited = self.current_route().filter(|route| route.is_answering()).and_then(|route| route.age(now, place));
-        let lag = if self.choice.is_trusted() || knob!("LOW", 1) == 0 { self.lag() } else { self.words().first().copied() };
+    /// Whether a correct node might have taken as long as the current one has, with rounds that take `lag`.
+    fn is_explained(&self, now: Duration, place: Place, lag: Option<Duration>) -> bool {
+        let answering = self.current_route().filter(|route| route.is_answering());
+        let waited = answering.and_then(|route| route.age(now, place));
         waited.zip(lag).is_some_and(|(waited, lag)| waited <= self.patience.explained_by(lag))
     }
 
     /// What was in flight when a late entry was saved came with that one, and says nothing more.
     fn came_with_a_late_entry(&self, place: Place) -> bool {
         let sent = self.current_route().and_then(|route| route.first_sent(place));
-        !self.search.is_on() && (place < self.shared_until || sent.is_some_and(|sent| sent < self.search.since))
+        !self.search.is_on() && sent.is_some_and(|sent| sent < self.search.since || place < self.shared_until)
     }
 
     /// The nodes that took an entry after the current one had sat on it, the newest first.
     fn helpers(&self, place: Place) -> impl Iterator<Item = &Route> {
         let sat_on_it =
             self.search.is_on() && self.current_route().is_some_and(|route| route.has_taken(place));
-        let is_added = |route: &Route| route.node != self.choice.current() && !route.is_probe();
-        self.routes.iter().rev().filter(move |route| sat_on_it && is_added(route) && route.has_taken(place))
+        self.added().rev().filter(move |route| sat_on_it && route.has_taken(place))
     }
 
-    /// The helper that got the entry about one usual wait ago.
+    /// The helper that got the entry about one round ago by its own word, or one usual wait ago if it gave none.
     fn cure(&self, now: Duration, place: Place) -> Option<NodeId> {
         let usual = self.patience.soonest()..=self.patience.typical() * 3;
         let fits = |route: &&Route| {
-            route.age(now, place).is_some_and(|age| match route.lag.filter(|_| knob!("OWN", 1) == 1) {
+            route.age(now, place).is_some_and(|age| match route.lag {
                 Some(lag) => (lag / 2..=self.patience.explained_by(lag)).contains(&age),
                 None => usual.contains(&age),
             })
@@ -163,7 +173,12 @@ impl Submitter {
         if was_left && self.has_backlog() { self.choice.current() } else { first }
     }
 
-    fn others(&self) -> impl Iterator<Item = &Route> {
+    /// The nodes that were brought in because of trouble, the oldest first.
+    fn added(&self) -> impl DoubleEndedIterator<Item = &Route> {
+        self.others().filter(|route| !route.is_probe())
+    }
+
+    fn others(&self) -> impl DoubleEndedIterator<Item = &Route> {
         self.routes.iter().filter(|route| route.node != self.choice.current())
     }
 

@@ -72,7 +72,7 @@ pub struct Submitter {
     round_trip: Estimate,
     patience: Patience,
     search: Search,
-    /// The entries before this place have been with other nodes too, so their receipts prove nothing of the current one.
+    /// The entries before this place went to other nodes in an earlier search.
     shared_until: Place,
     /// The trial that the last overdue receipt left undecided.
     trial: Option<Trial>,
@@ -272,7 +272,6 @@ impl Submitter {
             || self.unsaved.len() > TRIAL_ENTRIES_MAX
             || self.is_current_excused()
             || steps > EVEN_STEPS;
-        if knob!("W2", 0) == 1 && steps == 2 && slow_valley && self.unsaved.len() <= TRIAL_ENTRIES_MAX { return 2; }
         if slow_valley { 1 } else { ROUTES_MAX - 1 }
     }
 
@@ -292,11 +291,11 @@ impl Submitter {
         let relied_on = self.routes.iter().filter(|route| !route.is_probe());
         let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
         let Search { since, steps } = self.search;
-        let limit = if knob!("SHORT", 0) == 1 && !self.choice.is_trusted() || knob!("NEXT", 0) == 1 && steps > 0 && !self.is_current_excused() || knob!("NEXT", 0) == 2 && steps == 1 { self.patience.short() } else { self.patience.limit() };
-        if knob!("REST", 1) == 1 && steps == 0 && !self.choice.is_trusted() {
-            return Some((sent + limit).max(since + self.patience.short()));
+        if steps == 0 && !self.choice.is_trusted() {
+            // What a doubtful node sat on during the last search gets no whole new wait.
+            return Some((sent + self.patience.limit()).max(since + self.patience.strict_limit()));
         }
-        Some(sent.max(since) + limit * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
+        Some(sent.max(since) + self.patience.limit() * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
     }
 
     fn send(&mut self, now: Duration) {

@@ -33,8 +33,9 @@ impl Patience {
         self.latency.limit().min(self.vouched.map_or(self.unvouched, |(wait, _)| wait))
     }
 
-    pub(super) fn short(&self) -> Duration {
-        self.latency.limit().min(self.unvouched)
+    /// The limit for a node that has forfeited the benefit of a slow log.
+    pub(super) fn strict_limit(&self) -> Duration {
+        self.limit().min(self.unvouched)
     }
 
     pub(super) fn typical(&self) -> Duration {
@@ -56,7 +57,7 @@ impl Patience {
     pub(super) fn learn(&mut self, now: Duration, wait: Duration, lag: Option<Duration>) {
         match lag.map(|lag| self.explained_by(lag)) {
             Some(explained) if explained > self.unvouched => {
-                let life = Duration::from_secs(WORD_LIVES_S[self.slow_words].min(knob!("LIFE", 120).into()));
+                let life = Duration::from_secs(WORD_LIVES_S[self.slow_words]);
                 self.slow_words = (self.slow_words + 1).min(WORD_LIVES_S.len() - 1);
                 if life.is_zero() {
                     return;

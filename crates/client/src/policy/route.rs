@@ -38,7 +38,15 @@ struct Sent {
 
 impl Route {
     pub(super) fn new(node: NodeId, now: Duration) -> Self {
-        Self { node, added: now, probe: false, sent: BTreeMap::new(), misses: 0, silence_told: false, lag: None }
+        Self {
+            node,
+            added: now,
+            probe: false,
+            sent: BTreeMap::new(),
+            misses: 0,
+            silence_told: false,
+            lag: None,
+        }
     }
 
     pub(super) fn probe(node: NodeId, now: Duration) -> Self {
