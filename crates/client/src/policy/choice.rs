@@ -46,7 +46,9 @@ pub(super) struct Choice {
     home_doubt: u32,
     /// The same for the current node, if that is another.
     away_doubt: u32,
-    /// The node that was relied on, if the last receipt left no doubt of it.
+    /// The node that was relied on, if the last receipt held nothing against it.
+    cleared: Option<NodeId>,
+    /// That node, once it has given the receipt itself.
     proven: Option<NodeId>,
     probe_at: Duration,
     probes: u32,
@@ -67,6 +69,7 @@ impl Choice {
             vacant_until: None,
             home_doubt: DOUBT_NEW,
             away_doubt: DOUBT_NEW,
+            cleared: None,
             proven: None,
             probe_at: Duration::ZERO,
             probes: 0,
@@ -132,7 +135,8 @@ impl Choice {
     pub(super) fn served(&mut self, now: Duration, first: NodeId, finding: Finding) {
         (self.failures, self.vacant_until) = (0, None);
         self.tried.clear();
-        self.proven = matches!(finding, Finding::Timely | Finding::Blameless).then_some(self.current);
+        self.cleared = matches!(finding, Finding::Timely | Finding::Blameless).then_some(self.current);
+        self.proven = self.cleared.filter(|&cleared| cleared == first);
         match finding {
             Finding::Timely => *self.doubt() = self.doubt().saturating_sub(1),
             Finding::Blameless | Finding::Unclear => {}
@@ -146,8 +150,15 @@ impl Choice {
         }
     }
 
+    /// Notes that a node had a receipt too. When the log is slow, who comes first is chance.
+    pub(super) fn came_second(&mut self, node: NodeId) {
+        if self.cleared == Some(node) {
+            self.proven = Some(node);
+        }
+    }
+
     pub(super) fn distrust(&mut self) {
-        self.proven = None;
+        (self.proven, self.cleared) = (None, None);
     }
 
     /// Leaves the current node, which has been found to drop entries.

@@ -9,8 +9,8 @@
 //! A stall that ends looks like a cure too. So nothing is held against a node if the others say that the log was slow
 //! enough to explain its whole wait.
 //!
-//! A **trusted** node is spared copies when it is next late. A receipt alone does not earn that: the node must get an entry
-//! saved with no help, or have every witness explain its wait.
+//! A **trusted** node is spared copies when it is next late. A receipt alone does not earn that: the node must also have got
+//! the entry saved with no help, or have every witness explain its wait.
 
 use std::time::Duration;
 
@@ -46,7 +46,7 @@ impl Submitter {
             self.patience.learn(now, age, self.lag().or(silence));
         }
         let finding = match cure {
-            _ if is_blameless && !self.search.is_on() => Finding::Timely,
+            _ if is_blameless && !self.search.is_on() && first == self.choice.current() => Finding::Timely,
             _ if is_blameless => Finding::Blameless,
             // What the log does after a trial tells more than this receipt.
             _ if self.trial.is_some() => Finding::Unclear,
@@ -111,7 +111,8 @@ impl Submitter {
     fn is_blameless(&self, now: Duration, first: NodeId, place: Place) -> bool {
         let lag = match self.choice.is_trusted() {
             true => self.lag(),
-            false => self.others().filter_map(|route| route.lag).min(),
+            false if first == self.choice.current() => self.others().filter_map(|route| route.lag).min(),
+            false => return false,
         };
         self.served_alone(now, first, place)
             || self.is_explained(now, place, lag)

@@ -184,6 +184,9 @@ impl Submitter {
         for ((place, entry), outcome) in entries.into_iter().zip(answer.outcomes) {
             // A receipt for what is settled is worth checking only if it would bring the sensor home.
             if !self.unsaved.contains_key(&place) && !self.choice.would_return_to(now, node) {
+                if matches!(outcome, Outcome::Saved(_)) {
+                    self.choice.came_second(node);
+                }
                 continue;
             }
             match judge::outcome(&entry, outcome, answer.seal.as_ref(), verifier) {
