@@ -96,7 +96,10 @@ impl Trick for Equivocate {
         let statements = Vec::from_iter(self.finished.iter().map(|(_, sum)| sum.statement.clone()));
         let has_rival = |sum: &Sum| statements.iter().any(|other| are_rivals(&sum.statement, other));
         let now = kit.now;
-        for (_, sum) in self.finished.extract_if(.., |(until, sum)| now >= *until || has_rival(sum)) {
+        let is_due = |(until, sum): &mut (Time, Sum)| {
+            now >= *until || has_rival(sum) || is_unrivalled(kit, &self.tallies, &sum.statement)
+        };
+        for (_, sum) in Vec::from_iter(self.finished.extract_if(.., is_due)) {
             for signer in sum.signers.iter() {
                 kit.send_at(
                     now + kit.band.head_start(kit.me, signer),
@@ -163,8 +166,23 @@ impl Tally {
 /// How long a vote or a certificate is kept from correct nodes. If they can seal nothing alone, a seal
 /// can wait for as long as its rival takes.
 fn hold(kit: &Kit, statement: &Statement) -> Time {
-    let is_decisive = matches!(statement, Statement::Seal(_)) && kit.band.has_sway(&kit.charter);
-    if is_decisive { SEAL_HELD } else { kit.round_trip() * 2 }
+    if is_decisive(kit, statement) { SEAL_HELD } else { kit.round_trip() * 2 }
+}
+
+fn is_decisive(kit: &Kit, statement: &Statement) -> bool {
+    matches!(statement, Statement::Seal(_)) && kit.band.has_sway(&kit.charter)
+}
+
+/// Whether too many correct nodes have voted otherwise for any rival of a seal to come. Only the seal then brings
+/// strays back to one log, from which the liars can try again.
+fn is_unrivalled(kit: &Kit, tallies: &VecDeque<Tally>, statement: &Statement) -> bool {
+    if !is_decisive(kit, statement) {
+        return false;
+    }
+    let correct = |tally: &Tally| tally.votes.keys().filter(|&&voter| !kit.band.is_liar(voter)).count();
+    let round = tallies.iter().filter(|tally| tally.statement.topic() == statement.topic());
+    let best_rival = round.clone().filter(|tally| tally.statement != *statement).map(correct).max();
+    round.map(correct).sum::<usize>() - best_rival.unwrap_or(0) > kit.charter.nodes - kit.charter.quorum()
 }
 
 /// Whether two statements answer the very same question differently. Those for other lanes of a round do not.
