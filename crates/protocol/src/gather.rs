@@ -154,10 +154,12 @@ impl Gather {
     }
 
     /// Hands a new certificate down to this node's group, if it is one of those that the group counts on.
+    /// The group may take it for voting though its own certificates say otherwise.
     pub(crate) fn announce(&self, cx: &mut Context, certificate: &Certificate) {
         let Some(Desk { route, .. }) = self.desks.get(&certificate.statement().topic()) else { return };
         let group = route.gatherers(route.group_of(cx.me));
-        if sample(cx, group.clone()).any(|gatherer| gatherer == cx.me) {
+        let ahead = group.clone().take_while(|&member| member != cx.me);
+        if sample(cx, ahead).count() < SAMPLE {
             let members: Vec<_> = group.filter(|&member| cx.is_in_play(member)).collect();
             cx.outbox.send_all(members, &Message::Certificate(certificate.sum().clone()));
         }

@@ -39,19 +39,22 @@ pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly) {
 }
 
 /// Plays this node's part on a shard's route. It judges for itself what that part is, and plays it
-/// once, so nobody can use it to multiply traffic.
+/// once, so nobody can use it to multiply traffic. But it takes a sender's word that it is voting, since
+/// liars can show each node certificates that lack that node's vote alone.
 pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
     let (slot, term) = (assembly.signed.header.slot, assembly.signed.header.term);
     let layout = cx.schedule.layout(slot.round);
     let group = layout.group_of(cx.me);
     let is_direct = layout.is_direct(assembly.signed.header.shape.needed);
+    let is_called = hop != Hop::Push && from != cx.me;
+    let is_relay = |member| cx.is_relay(member) || is_called && member == cx.me;
     let porter = match is_direct {
         true => cx.schedule.author(slot, term),
-        false => group.porter(slot, index, |member| cx.is_relay(member)),
+        false => group.porter(slot, index, is_relay),
     };
     match hop {
         Hop::Feed | Hop::Port if porter == cx.me && !is_direct && assembly.ported.insert(index) => {
-            if porters(cx, layout.feeding(slot, index), slot, index).contains(&cx.me) {
+            if layout.feeding(slot, index).any(|feeding| feeding.members().any(|member| member == cx.me)) {
                 send(cx, assembly, index, Hop::Port, porters(cx, layout.fed(slot, index), slot, index));
             }
             assembly.pushed.insert(index);

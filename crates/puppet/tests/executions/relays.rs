@@ -1,48 +1,114 @@
-//! Making correct nodes multiply a liar's bytes. The puppet's valley is too small to have relays.
+//! Making correct nodes multiply a liar's bytes, or drop a correct author's. The puppet's valley is too small to have relays.
 
 use std::sync::Arc;
 
-use tidewatch_proof::{Entry, NodeId, Valley};
-use tidewatch_protocol::message::{Hop, Message};
+use tidewatch_proof::{Charter, Entry, NodeId, Signers, Valley};
+use tidewatch_protocol::message::{Answer, Hop, Message};
 use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vertex::Vertex;
-use tidewatch_protocol::vote::Term;
-use tidewatch_protocol::{Engine, Machine, Recovered, RosterKeys, Setup, Time};
+use tidewatch_protocol::vote::{Stage, Statement, Sum, Term};
+use tidewatch_protocol::{Engine, Keys, Machine, Recovered, RosterKeys, Setup, Time};
 use tidewatch_puppet::{Puppet, reading, slot};
 use tidewatch_store::{MemoryDisk, Store};
 
+type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
+
 /// The author of the next term holds no slot, so no dismissal could stop it.
 #[test]
-fn a_vertex_from_out_of_office_is_not_relayed() -> Result<(), Box<dyn std::error::Error>> {
-    assert_ne!(relayed(0, 0.6)?, 0);
-    assert_eq!(relayed(1, 0.6)?, 0);
+fn a_vertex_from_out_of_office_is_not_relayed() -> Outcome<()> {
+    assert_ne!(Relay::new()?.relayed(0, 0.6)?, 0);
+    assert_eq!(Relay::new()?.relayed(1, 0.6)?, 0);
     Ok(())
 }
 
 #[test]
-fn needless_parity_is_not_relayed() -> Result<(), Box<dyn std::error::Error>> {
-    assert_eq!(relayed(0, 0.01)?, relayed(0, 0.35)?);
+fn needless_parity_is_not_relayed() -> Outcome<()> {
+    assert_eq!(Relay::new()?.relayed(0, 0.01)?, Relay::new()?.relayed(0, 0.35)?);
     Ok(())
 }
 
-/// The shards that one node passes on, when a term's author hands it all of a vertex coded for this yield.
-fn relayed(term: Term, shard_yield: f64) -> Result<usize, Box<dyn std::error::Error>> {
-    let valley = Valley::new([1; 32], 12, 1)?;
-    let (roster, charter) = (Arc::new(valley.roster.clone()), valley.roster.charter());
-    let keys = |node: NodeId| RosterKeys::new(roster.clone(), valley.nodes[node.index()].clone());
-    let [author, me] = [term, 2].map(|term| Schedule::new(charter).author(slot(1, 0), term));
-    let setup = Setup { charter, me, keys: Arc::new(keys(me)), entropy: [0; 32], trust_lost_journal: false };
-    let store = Box::new(Store::create(MemoryDisk::new(), &charter, me)?);
-    let mut node = Machine::start(setup, store, Recovered::Sound(Vec::new()), Time::ZERO)?;
+/// Liars can show each node certificates that lack its vote alone. All its peers then still count on it.
+#[test]
+fn a_node_that_sees_no_vote_of_its_own_certified_still_relays() -> Outcome<()> {
+    let mut relay = Relay::new()?;
+    relay.leave_out()?;
+    assert_eq!(relay.relayed(0, 0.6)?, Relay::new()?.relayed(0, 0.6)?);
+    Ok(())
+}
 
-    let entries: Vec<Entry> = (1..400).map(|number| reading(0, number)).collect();
-    let (vertex, coded) =
-        Vertex::build((slot(1, 0), term), Puppet::body(1, &entries), shard_yield, &charter, &keys(author));
-    for shard in (0..).map_while(|index| coded.shard(index)) {
-        node.receive(Time::ZERO, author, &Message::Shard(Hop::Feed, vertex.signed.clone(), shard).encode())?;
+/// One node of twelve.
+struct Relay {
+    charter: Charter,
+    keys: Vec<Arc<RosterKeys>>,
+    me: NodeId,
+    node: Machine,
+    now: Time,
+}
+
+impl Relay {
+    fn new() -> Outcome<Self> {
+        let valley = Valley::new([1; 32], 12, 1)?;
+        let (roster, charter) = (Arc::new(valley.roster.clone()), valley.roster.charter());
+        let keys = Vec::from_iter(
+            valley.nodes.iter().map(|key| Arc::new(RosterKeys::new(roster.clone(), key.clone()))),
+        );
+        let me = Schedule::new(charter).author(slot(1, 0), 2);
+        let setup = Setup {
+            charter,
+            me,
+            keys: keys[me.index()].clone(),
+            entropy: [0; 32],
+            trust_lost_journal: false,
+        };
+        let store = Box::new(Store::create(MemoryDisk::new(), &charter, me)?);
+        let node = Machine::start(setup, store, Recovered::Sound(Vec::new()), Time::ZERO)?;
+        Ok(Self { charter, keys, me, node, now: Time::ZERO })
     }
-    let mut wire = Vec::new();
-    node.step(Time::ZERO, &mut wire)?;
-    let sent = wire.iter().flat_map(|(_, payload)| Message::decode_all(payload)).flatten();
-    Ok(sent.filter(|message| matches!(message, Message::Shard(..))).count())
+
+    /// Lets it join, and shows it eight certificates that every other node has signed.
+    fn leave_out(&mut self) -> Outcome<()> {
+        let peers = Vec::from_iter((0..12).map(NodeId).filter(|&node| node != self.me));
+        let nonce = self.step()?.into_iter().find_map(|message| match message {
+            Message::Hello(hello) => Some(hello.nonce),
+            _ => None,
+        });
+        let answer = Answer { nonce: nonce.ok_or("no hello")?, sound: true, sealed: 0, height: 0 };
+        for &peer in &peers {
+            self.node.receive(self.now, peer, &Message::Answer(answer).encode())?;
+        }
+        for round in 1..=8 {
+            self.step()?;
+            let statement = Statement::Slots { stage: Stage::Echo, round, choices: vec![(1, None)] };
+            let message = statement.message(&self.charter);
+            let votes = Vec::from_iter(peers.iter().map(|peer| self.keys[peer.index()].sign_vote(&message)));
+            let signature = self.keys[0].sum_votes(&votes).ok_or("no sum")?;
+            let sum = Sum { statement, signers: Signers::of(12, peers.iter().copied()), signature };
+            self.node.receive(self.now, peers[0], &Message::Certificate(sum).encode())?;
+        }
+        Ok(())
+    }
+
+    /// The shards that it passes on, when a term's author hands it all of a vertex coded for this yield.
+    fn relayed(&mut self, term: Term, shard_yield: f64) -> Outcome<usize> {
+        let author = Schedule::new(self.charter).author(slot(1, 0), term);
+        let entries: Vec<Entry> = (1..400).map(|number| reading(0, number)).collect();
+        let (body, keys) = (Puppet::body(1, &entries), &*self.keys[author.index()]);
+        let (vertex, coded) = Vertex::build((slot(1, 0), term), body, shard_yield, &self.charter, keys);
+        for shard in (0..).map_while(|index| coded.shard(index)) {
+            self.node.receive(
+                self.now,
+                author,
+                &Message::Shard(Hop::Feed, vertex.signed.clone(), shard).encode(),
+            )?;
+        }
+        Ok(self.step()?.iter().filter(|message| matches!(message, Message::Shard(..))).count())
+    }
+
+    /// What it says in one step.
+    fn step(&mut self) -> Outcome<Vec<Message>> {
+        let mut wire = Vec::new();
+        self.node.step(self.now, &mut wire)?;
+        self.now += Time::from_millis(1);
+        Ok(wire.iter().flat_map(|(_, payload)| Message::decode_all(payload)).flatten().collect())
+    }
 }
