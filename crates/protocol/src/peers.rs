@@ -21,7 +21,7 @@ const SILENT_FOR: Time = Time::from_millis(600);
 /// Links are authenticated and correct nodes check before they send, so only a liar sends a forgery.
 const BANNED_FOR: Time = Time::from_secs(600);
 
-/// Draws in search of a voting peer. The last one is taken anyway, so that no peer is shut out.
+/// Draws in search of a fit peer. The last one is taken anyway, so that no peer is shut out.
 const DRAWS_MAX: usize = 4;
 
 pub(crate) struct Peers {
@@ -88,7 +88,7 @@ impl Peers {
         peer == self.me || self.heard_at[peer.index()] >= self.stale_before && !self.is_banned(peer, now)
     }
 
-    /// Whether to route through a node. This one is no exception, as it must know its part as others see it.
+    /// Whether to route through a node. This one is no exception, as it must send where the others do.
     pub(crate) fn is_voting(&self, node: NodeId, now: Time) -> bool {
         self.voted_at[node.index()] >= self.stale_before && !self.is_banned(node, now)
     }
@@ -115,19 +115,19 @@ impl Peers {
     /// A random peer, most likely a voting one.
     pub(crate) fn pick(&self, now: Time, rng: &mut impl Rng) -> NodeId {
         let nodes = self.heard_at.len() as u16;
-        self.choose(now, || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes))
-    }
-
-    /// The first of a few draws that is voting.
-    pub(crate) fn choose(&self, now: Time, mut draw: impl FnMut() -> NodeId) -> NodeId {
-        let voting = (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_voting(peer, now));
-        voting.unwrap_or_else(draw)
+        let draw = || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes);
+        choose(draw, |peer| self.is_voting(peer, now))
     }
 
     /// The moment that is both this many certificates back and this long before the newest, if there is one.
     fn cutoff(&self, certificates: usize, before: Time) -> Option<Time> {
         Some(self.certified_at.front()?.saturating_sub(before).min(*self.certified_at.get(certificates - 1)?))
     }
+}
+
+/// The first of a few draws that is fit.
+pub(crate) fn choose(mut draw: impl FnMut() -> NodeId, is_fit: impl Fn(NodeId) -> bool) -> NodeId {
+    (1..DRAWS_MAX).map(|_| draw()).find(|&peer| is_fit(peer)).unwrap_or_else(draw)
 }
 
 #[cfg(test)]

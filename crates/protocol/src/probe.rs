@@ -11,6 +11,7 @@ use tidewatch_proof::{NodeId, Round};
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::{Message, Probe};
+use crate::peers::choose;
 use crate::vote::{ROUND_MAX, Statement};
 use crate::{Rejected, Time};
 
@@ -26,6 +27,10 @@ const CERTIFICATES_MAX: usize = 12;
 
 /// Probes whose replies are still timed.
 const AWAITED_MAX: usize = 32;
+
+/// Up to this size peers are probed even if they are not voting. Otherwise liars could narrow the choice to
+/// themselves and one correct node, and so set the round trip.
+const TIMED_ALL_NODES_MAX: usize = 9;
 
 /// A pause after a sync that is longer than this was spent on the disk.
 const SYNC_SLOW: Time = Time::from_millis(50);
@@ -79,7 +84,8 @@ impl Prober {
             }
             self.turns.pop().unwrap_or(cx.me)
         };
-        cx.peers.choose(cx.now, draw)
+        let is_small = cx.charter.nodes <= TIMED_ALL_NODES_MAX;
+        choose(draw, |peer| cx.peers.is_voting(peer, cx.now) || is_small && cx.peers.is_in_play(peer, cx.now))
     }
 
     pub(crate) fn synced(&mut self, now: Time) {

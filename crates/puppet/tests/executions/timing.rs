@@ -2,7 +2,8 @@
 
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
-use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_protocol::schedule::Schedule;
+use tidewatch_protocol::vote::{Stage, Statement, Topic};
 use tidewatch_puppet::{CHARTER, Puppet, head, slot};
 
 use crate::{JOINED, NEXT};
@@ -48,4 +49,33 @@ fn late_replies_to_probes_do_not_lengthen_the_waits() {
         }
     }
     assert!(node.status().round_trip_ms < 200.0, "{} ms", node.status().round_trip_ms);
+}
+
+/// Of four nodes, a liar can keep one out of the certificates. It would then be half of those that are timed.
+#[test]
+fn a_small_valley_also_times_a_peer_whose_votes_are_left_out() {
+    let mut node = Puppet::serving(JOINED);
+    let left_out = node.peers()[CHARTER.quorum()];
+    for round in NEXT..NEXT + 40 {
+        if round == NEXT + 10 {
+            node.said.clear();
+        }
+        node.hear(left_out, &Message::Here).unwrap();
+        node.seal_round(round, &[], &[]);
+    }
+    assert!(node.said.iter().any(|(to, message)| *to == left_out && matches!(message, Message::Probe(_))));
+}
+
+/// Its peers may have been shown certificates with its vote, and so count on it as one of their first gatherers.
+#[test]
+fn a_gatherer_that_sees_no_vote_of_its_own_certified_still_hands_certificates_down() {
+    let mut node = Puppet::serving(JOINED);
+    for round in NEXT..NEXT + 20 {
+        node.commit_round(round, &[]);
+        node.said.clear();
+        node.certify(Statement::Seal(head(round, &[])));
+        let first = Schedule::new(CHARTER).route(Topic::Seal(round)).gatherers(0).next();
+        let has_told = node.said.iter().any(|(_, message)| matches!(message, Message::Certificate(_)));
+        assert!(has_told || first != Some(node.me), "round {round}");
+    }
 }
