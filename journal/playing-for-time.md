@@ -70,6 +70,21 @@ Two designs would remove the wait for an anchor, and we built neither:
   to the next authors at the right moment would then sink a whole round of correct vertices.
 - **Skip a slot as soon as any kept vertex omits it.** Skipping gets quicker, but keeping must wait for a whole round, and a liar chooses which it will be.
 
+## A liar that keeps its place
+
+The review then wrote `lurk`, which is `late` but for a prompt vote on every third seal. It stays on the routes, and takes back much of the gain: the steady p50 at 400 nodes is 941 ms. Commit
+`538174b` demands more of the last eight certificates:
+
+| Signed, of eight | p50 under `lurk` | kB/s in a valley with no liars |
+|---|--:|--:|
+| **1** | 941 ms | 476 |
+| 3 | 546 | 494 |
+| 4 | 544 | 523 |
+| 5 | 544 | 574 |
+
+**We kept 1.** A higher bar would make the scenario pass, but only until the liar voted a little more often. And every valley would pay for it, since nodes near the bar are
+judged differently by their peers, and shards sent through them are lost.
+
 ## A flaw found on the way
 
 The new timers shifted one test's random draws, and it failed: a node of seven took the round trip for 3 s. Peers were probed at random, so a prompt one could go untimed until its
