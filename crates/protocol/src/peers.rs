@@ -23,6 +23,7 @@ const DRAWS_MAX: usize = 4;
 pub(crate) struct Peers {
     me: NodeId,
     heard_at: Vec<Option<Time>>,
+    record: Vec<u16>,
     signed_at: Vec<Option<Time>>,
     banned_until: Vec<Time>,
     /// When the latest certificates came, newest first.
@@ -33,7 +34,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub(crate) fn new(nodes: usize, me: NodeId) -> Self {
         let (heard_at, banned_until) = (vec![None; nodes], vec![Time::ZERO; nodes]);
-        Self { me, signed_at: vec![None; nodes], heard_at, banned_until, certified_at: VecDeque::new(), in_play: nodes }
+        Self { me, record: vec![u16::MAX; nodes], signed_at: vec![None; nodes], heard_at, banned_until, certified_at: VecDeque::new(), in_play: nodes }
     }
 
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
@@ -43,6 +44,7 @@ impl Peers {
     pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
         signers.iter().for_each(|peer| self.heard(peer, now));
         signers.iter().for_each(|peer| self.signed_at[peer.index()] = Some(now));
+        for (node, record) in (0..).zip(&mut self.record) { *record = *record << 1 | u16::from(signers.contains(NodeId(node))); }
         self.certified_at.truncate(SILENT_CERTIFICATES - 1);
         self.certified_at.push_front(now);
         self.in_play = self.all().filter(|&peer| self.is_proven(peer, now)).count();
@@ -75,6 +77,7 @@ impl Peers {
     }
 
     pub(crate) fn is_proven(&self, peer: NodeId, now: Time) -> bool {
+        if knob!("OF8", 0) > 0 { return (self.record[peer.index()] as u8).count_ones() >= knob!("OF8", 0) && !self.is_banned(peer, now); }
         if knob!("PROVEN", 1) == 0 { return self.is_in_play(peer, now); }
         self.signed_at[peer.index()] >= self.cutoff(knob!("VC", 8) as usize, Time::from_millis(knob!("VT", 600).into())) && !self.is_banned(peer, now)
     }

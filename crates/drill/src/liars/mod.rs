@@ -17,6 +17,7 @@ mod forge;
 mod kit;
 mod late;
 mod lockstep;
+mod lurk;
 mod mask;
 mod silent;
 mod spoof;
@@ -50,6 +51,7 @@ pub fn wrap(engine: Box<dyn Engine>, setup: &Setup, band: &Arc<Band>, cue: &Cue)
         Some(Act::Censor) => Box::<censor::Censor>::default(),
         Some(Act::Withhold) => Box::new(withhold::Withhold),
         Some(Act::Late) => Box::<late::Late>::default(),
+        Some(Act::Lurk) => Box::<lurk::Lurk>::default(),
         Some(Act::BadVotes) => Box::<bad_votes::BadVotes>::default(),
         Some(Act::Flood) => Box::<flood::Flood>::default(),
         Some(Act::Spoof) => Box::<spoof::Spoof>::default(),

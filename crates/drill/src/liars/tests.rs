@@ -16,6 +16,10 @@ fn simulate(scenario: &Scenario, real_signatures: bool) -> Report {
     sim::run(scenario, &Options { real_signatures, ..Options::default() }, &mut |_| {}).unwrap().report
 }
 
+fn every_act() -> impl Iterator<Item = Act> {
+    Act::KINDS.into_iter().chain([Act::Lurk])
+}
+
 /// A node returns late enough to fetch history, which gives `spoof` its occasion.
 const NIGHT: &str = "
     seconds = 6
@@ -26,7 +30,7 @@ const NIGHT: &str = "
 
 #[test]
 fn f_liars_of_any_kind_find_occasions_and_break_no_promise() {
-    for act in Act::ALL {
+    for act in every_act() {
         for nodes in [4, 10] {
             let report = simulate(&scenario(nodes, ((nodes - 1) / 3, act), NIGHT), false);
             assert!(report.passed && report.faults[act.name()] > 0, "{report}");
@@ -47,14 +51,14 @@ fn all_kinds_at_once_break_no_promise_in_a_valley_with_collectors() {
     let rest =
         "seconds = 3\npace_ms = 250\nload = { sensors = 130 }\nnetwork = { loss = 0.1, uplink_mbit = 20 }";
     let mut scenario = scenario(130, (43, Act::Silent), rest);
-    scenario.liars[0].act = Act::ALL.to_vec();
+    scenario.liars[0].act = Act::KINDS.to_vec();
     let report = simulate(&scenario, false);
     assert!(report.passed, "{report}");
 }
 
 #[test]
 fn a_liar_behaves_until_its_time() {
-    for act in Act::ALL {
+    for act in every_act() {
         let mut scenario = scenario(4, (1, act), NIGHT);
         scenario.liars[0].from = 1000.0;
         assert_eq!(simulate(&scenario, false).faults[act.name()], 0, "{act:?}");

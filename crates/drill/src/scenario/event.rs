@@ -150,11 +150,13 @@ pub enum Act {
     Flood,
     /// Feeds false, stale or dripping history to nodes that catch up.
     Spoof,
+    /// Is late, but votes in time just often enough to stay on the routes.
+    Lurk,
 }
 
 impl Act {
-    /// Every act.
-    pub const ALL: [Self; 10] = [
+    /// The acts that are dealt out in a mix. [`Self::Lurk`] is only a variety of one of them.
+    pub const KINDS: [Self; 10] = [
         Self::Silent,
         Self::Equivocate,
         Self::Twin,
@@ -180,6 +182,7 @@ impl Act {
             Self::BadVotes => "bad-votes",
             Self::Flood => "flood",
             Self::Spoof => "spoof",
+            Self::Lurk => "lurk",
         }
     }
 }

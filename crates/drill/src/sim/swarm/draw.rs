@@ -136,7 +136,7 @@ impl Dice {
         order.shuffle(&mut self.rng);
         let some = self.rng.random_range(0..=f);
         let liars = self.pick([0, some, f]);
-        let acts = [(); 3].map(|()| self.pick(Act::ALL));
+        let acts = [(); 3].map(|()| self.pick(Act::KINDS));
         for &node in &order[..liars] {
             let from = if self.rng.random() { 0.0 } else { self.time(self.storm_s) };
             scenario.liars.push(LiarGroup { nodes: self.only(node), act: vec![self.pick(acts)], from });
