@@ -99,6 +99,9 @@ func (t *trial) readOutcome(a *answer, sent proof.Entry, outcome record.Outcome)
 		return http.StatusOK
 	case "waiting":
 		return http.StatusAccepted
+	case "told":
+		t.expect(TrueAnswers, a.Kind == record.Streamer, a.Event, "an entry is told, in an answer that has no lines")
+		return http.StatusOK
 	}
 	var truthful bool
 	switch outcome.Reason {
@@ -158,6 +161,29 @@ func (t *trial) include(a *answer, start uint64, path []proof.Bytes, entries ...
 		a.placed = append(a.placed, placed{start + uint64(i), entry})
 	}
 	return true
+}
+
+// checkLines wants an entry "told" in every line after its receipt, and in none before some line has settled it.
+func (t *trial) checkLines() {
+	type handed struct {
+		node  int
+		at    int64
+		entry proof.Entry
+	}
+	settled, proved := map[handed]bool{}, map[handed]bool{}
+	for _, a := range t.answers {
+		if a.Kind != record.Streamer {
+			continue
+		}
+		for i, outcome := range a.Outcomes {
+			key, told := handed{a.Node, a.At, a.Sent[i]}, outcome.State == "told"
+			if told || proved[key] {
+				t.expect(TellsOnce, told && settled[key], a.Event, "entry %d is %s in line %d", i, outcome.State, a.Line)
+			}
+			settled[key] = settled[key] || outcome.State == "saved" || outcome.State == "refused"
+			proved[key] = proved[key] || outcome.State == "saved" || outcome.Logged != nil
+		}
+	}
 }
 
 // checkConsistency works out each consistency proof from the final log.

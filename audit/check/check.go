@@ -38,6 +38,7 @@ const (
 	SaysStale   Promise = "says-stale"
 	SaysUnwell  Promise = "says-unwell"
 	SaysLag     Promise = "says-lag"
+	TellsOnce   Promise = "tells-once"
 	Timely      Promise = "timely"
 	Resumes     Promise = "resumes"
 )
@@ -46,7 +47,7 @@ const (
 var Promises = []Promise{
 	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, NeedsQuorum, CatchesUp, Fenced,
 	NeverBack, Drains, Idempotent, TrueAnswers, TrueLists, StopsClean, Bounded, GaugeKeeps, FollowsAll, SaysStale,
-	SaysUnwell, SaysLag, Timely, Resumes,
+	SaysUnwell, SaysLag, TellsOnce, Timely, Resumes,
 }
 
 // Timed says whether a slow machine alone can break the promise.
@@ -95,7 +96,7 @@ func (c *Checker) Check(events []record.Event) Report {
 	for _, check := range []func(){
 		t.checkDurable, t.checkOneOrder, t.checkOnePayload, t.checkSensorOrder, t.checkNoForgery, t.checkConsistency,
 		t.checkFreshness, t.checkGauges, t.checkOutages, t.checkTimes, t.checkProcesses, t.checkSpool, t.checkExports,
-		t.checkStaleness, t.checkLists, t.checkAsking, t.checkFences, t.checkReadiness,
+		t.checkStaleness, t.checkLists, t.checkAsking, t.checkFences, t.checkReadiness, t.checkLines,
 	} {
 		check()
 	}

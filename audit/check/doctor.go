@@ -109,6 +109,12 @@ var Lies = []Lie{
 	{SaysLag, "a first line has no lag", func(d *doctor) {
 		d.last(func(a *answer) bool { return a.Kind == record.Streamer && a.LagMs != nil }, func(a *answer) { a.LagMs = nil })
 	}},
+	{TellsOnce, "an entry is told, though no line had its receipt", func(d *doctor) {
+		d.last(opensSaved, func(a *answer) { a.Outcomes[0] = record.Outcome{State: "told"} })
+	}},
+	{TellsOnce, "an entry waits again after its receipt", func(d *doctor) {
+		d.every(told, func(a *answer) { a.Outcomes[0] = record.Outcome{State: "waiting"} })
+	}},
 	{Timely, "every receipt comes 3 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += waitMax }) }},
 	{Resumes, "every receipt comes 5 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += returnMax }) }},
 }
@@ -172,6 +178,12 @@ func (d *doctor) allBut(spared int) (nodes []int) {
 }
 
 func saved(a *answer) bool { return a.Kind == record.Gauge && a.Status == http.StatusOK }
+
+func opensSaved(a *answer) bool {
+	return a.Kind == record.Streamer && a.Line == 0 && len(a.Outcomes) > 0 && a.Outcomes[0].State == "saved"
+}
+
+func told(a *answer) bool { return len(a.Outcomes) > 0 && a.Outcomes[0].State == "told" }
 
 func listing(a *answer) bool { return a.lists() && len(a.Readings) > 1 }
 

@@ -29,10 +29,11 @@ func (c *Clients) rogue(sensor uint32) {
 }
 
 // stream hands in one more rival for a rogue's next number, and takes the answer as lines, each an event of its own.
-func (c *Clients) stream() {
+// Any entries that are given go first in the same request.
+func (c *Clients) stream(sent ...proof.Entry) {
 	sensor := rand.Uint32N(record.SpooledSensor)
 	next := c.get(c.anyNode(), fmt.Sprintf("/v1/sensors/%d", sensor)).Last + 1
-	sent := []proof.Entry{c.sign(sensor, proof.Reading(sensor, next, record.Now()/1000, 4))}
+	sent = append(sent, c.sign(sensor, proof.Reading(sensor, next, record.Now()/1000, 4)))
 	event := record.Event{Kind: record.Streamer, Node: c.anyNode(), At: record.Now(), Path: submitPath, Sent: sent}
 	c.record.Write(event) // It was sent, even if no line comes.
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
@@ -44,6 +45,13 @@ func (c *Clients) stream() {
 			c.answered(event, response, line)
 			event.Line++
 		})
+	}
+}
+
+// streamPair puts a saved entry before the new one, so that the two are settled in different lines.
+func (c *Clients) streamPair() {
+	if entry := c.toReplay.Load(); entry != nil {
+		c.stream(*entry)
 	}
 }
 

@@ -90,7 +90,8 @@ func (c *Clients) Start(period time.Duration) {
 	for sensor := range record.SpooledSensor {
 		c.writers.repeat(200*time.Millisecond, func() { c.rogue(uint32(sensor)) })
 	}
-	c.writers.repeat(100*time.Millisecond, c.stream)
+	c.writers.repeat(100*time.Millisecond, func() { c.stream() })
+	c.writers.repeat(200*time.Millisecond, c.streamPair)
 	c.writers.repeat(50*time.Millisecond, c.forge)
 	c.writers.repeat(100*time.Millisecond, c.replay)
 	c.writers.repeat(200*time.Millisecond, c.garbage)
