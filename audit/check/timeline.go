@@ -16,7 +16,7 @@ type span struct{ from, to int64 }
 func (s span) holds(at int64) bool { return s.from <= at && at < s.to }
 
 // condition is what the notes say of one node.
-type condition struct{ up, paused, cutOff, emptied, spoiled bool }
+type condition struct{ up, paused, cutOff, emptied, spoiled, trusted bool }
 
 // mayAnswer is the most generous: where too few may, a node that starts cannot learn how far the log has come.
 func (c condition) mayAnswer() bool { return c.up && !c.paused }
@@ -25,7 +25,7 @@ func (c condition) mayAnswer() bool { return c.up && !c.paused }
 func (c condition) mayVote() bool { return c.mayAnswer() && !c.emptied }
 
 // correct is strict: where enough are, progress is promised.
-func (c condition) correct() bool { return c.mayVote() && !c.spoiled }
+func (c condition) correct() bool { return c.mayVote() && !c.spoiled && !c.trusted }
 
 // spans replays the notes, and gives the times at which a connected quorum of nodes that count is there, or is not.
 func (t *trial) spans(counts func(condition) bool, there bool) (spans []span) {
@@ -97,7 +97,7 @@ func (c *condition) follow(note record.Kind, named bool) {
 		c.up, c.paused = note == record.Start, false
 	case record.Pause, record.Resume:
 		c.paused = note == record.Pause
-	case record.Empty, record.Spoil, record.Sound:
-		c.emptied, c.spoiled = note == record.Empty, note == record.Spoil
+	case record.Empty, record.Spoil, record.Trust, record.Sound:
+		c.emptied, c.spoiled, c.trusted = note == record.Empty, note == record.Spoil, note == record.Trust
 	}
 }

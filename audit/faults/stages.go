@@ -26,6 +26,8 @@ func (v *Valley) Run(load *clients.Clients, period, hold time.Duration) error {
 		act  func()
 	}{
 		{"calm", r.serve},
+		// This empties most disks, so it comes before the stages whose marks the final logs must show.
+		{"the way out of lost journals", r.wayOut},
 		{"authors killed", r.authorsKilled},
 		{"authors paused", r.authorsPaused},
 		{"authors cut off", func() { r.authorsCut(v.cut) }},
@@ -191,6 +193,38 @@ func (r run) tooManyLost() {
 	r.kill(victims...)
 	r.putBack(record.Sound, victims...)
 	r.start(victims...)
+	r.serveAfterOutage()
+}
+
+// wayOut leaves the newest readings on one disk alone, which may lack their seal. Those with old or empty disks wake
+// first, and must not take each other's word. Then it follows "Lost journals" in docs/operating.md.
+func (r run) wayOut() {
+	all := r.all()
+	absent, keeper, lost := all[:r.spare], all[r.spare], all[r.spare+1:]
+	trusted := lost[:len(lost)-r.spare]
+	r.kill(absent...)
+	r.serve()
+	r.deafen(keeper)
+	r.kill(all...)
+	r.heal()
+	r.empty(lost...)
+	for _, nodes := range [][]int{r.others([]int{keeper}), {keeper}} {
+		r.start(nodes...)
+		time.Sleep(r.hold / 2)
+	}
+	r.kill(trusted...)
+	r.configure("1i trust_lost_journal = true", trusted...)
+	r.record.Note(record.Trust, "", trusted...)
+	r.start(trusted...)
+	r.awaitHealth()
+	r.serve()
+	r.record.Note(record.Sound, "", lost...)
+	r.configure("/^trust_lost_journal/d", trusted...)
+	for _, node := range trusted {
+		r.kill(node)
+		r.start(node)
+		r.awaitHealth()
+	}
 	r.serveAfterOutage()
 }
 

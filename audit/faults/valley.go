@@ -44,10 +44,8 @@ func NewValley(program, folder string, nodes, sensors int, seed uint64, out *rec
 	v := &Valley{program: program, folder: folder, record: out, random: rand.New(rand.NewPCG(seed, 0)), nodes: make([]*process, nodes)}
 	v.command("ip", "link", "set", "lo", "up")
 	v.command(program, "init", folder, fmt.Sprint("--nodes=", nodes), fmt.Sprint("--sensors=", sensors), fmt.Sprint("--port=", firstPort))
-	for node := range nodes {
-		// All gauges come from one address here, which the default limits would take for an attack.
-		v.command("sed", "-i", "-E", `s/^(connections|connections_per_address) = .*/\1 = 8192/`, v.path(node, "node.toml"))
-	}
+	// All gauges come from one address here, which the default limits would take for an attack.
+	v.configure(`s/^(connections|connections_per_address) = .*/\1 = 8192/`, v.all()...)
 	small := nodes - 1
 	v.command("mv", v.path(small, ""), v.path(small, "")+".first")
 	v.command("mount", "--mkdir", "-t", "tmpfs", "-o", "size=512m", "small", v.path(small, ""))
@@ -62,6 +60,13 @@ func (v *Valley) Close() error {
 		return err
 	}
 	return v.err
+}
+
+// configure runs a script of sed's on the nodes' configs.
+func (v *Valley) configure(script string, nodes ...int) {
+	for _, node := range nodes {
+		v.command("sed", "-i", "-E", script, v.path(node, "node.toml"))
+	}
 }
 
 func (v *Valley) start(nodes ...int) {

@@ -48,6 +48,7 @@ const (
 	Heal   Kind = "heal"   // cuts and loss end
 	Empty  Kind = "empty"  // Nodes' folders were emptied
 	Spoil  Kind = "spoil"  // Nodes' folders were damaged, or swapped for old copies
+	Trust  Kind = "trust"  // Nodes were told to act as if they had never voted
 	Sound  Kind = "sound"  // Nodes have rejoined, or have their true folders back
 	Fill   Kind = "fill"   // the disk of Nodes was filled
 	Exit   Kind = "exit"   // Node stopped by itself with Status, and Text is the last that it said
