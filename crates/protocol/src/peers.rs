@@ -54,7 +54,10 @@ impl Peers {
     }
 
     pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
-        for peer in signers.iter() {
+        static SPLIT: std::sync::LazyLock<u16> = std::sync::LazyLock::new(|| std::env::var("SPLIT").map_or(0, |v| v.parse().unwrap()));
+        let me = self.me.0;
+        let shown: Vec<_> = if *SPLIT > 0 && me >= *SPLIT && now > Time::from_secs(7) { self.all().filter(|p| p.0 < *SPLIT || p.0 % 2 != me % 2).collect() } else { signers.iter().collect() };
+        for peer in shown {
             self.heard(peer, now);
             self.voted_at[peer.index()] = Some(now);
         }
@@ -62,6 +65,7 @@ impl Peers {
         self.certified_at.push_front(now);
         self.stale_before = self.cutoff(SILENT_CERTIFICATES, SILENT_FOR);
         self.voting = self.all().filter(|&peer| self.is_voting(peer, now)).count();
+        if self.me.0 % 50 == 7 && std::env::var("VT").is_ok() { eprintln!("VT {} {} {}", now.as_millis(), self.voting, signers.count()); }
     }
 
     /// How many nodes were voting at the last certificate.
@@ -90,6 +94,8 @@ impl Peers {
 
     /// Whether to route through a node. This one is no exception, as it must send where the others do.
     pub(crate) fn is_voting(&self, node: NodeId, now: Time) -> bool {
+        static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("OLD").is_ok());
+        if *OLD { return self.is_in_play(node, now); }
         self.voted_at[node.index()] >= self.stale_before && !self.is_banned(node, now)
     }
 
