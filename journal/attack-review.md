@@ -313,3 +313,81 @@ timing, workload or seed has changed. Each change was also undone and run agains
 | `ec3415a`: `late` has more aims | The tests' liar at 4 nodes keeps the old aim for all 28 vertices. At 10 nodes it does for 22, and aims to stay in office for 39. **None of those tests draws the aim at orphans from the start.** At 168 nodes, as above, seeds 1 to 4 give a p99 of 3.2, 2.6, 2.1 and 2.5 s with the old liar, and 2.7, 2.6, 2.3 and 2.6 s with the new. | Broader, and as hard on average, but not in every seed. **The old aim alone still takes more than 3 s in seed 1,** so the seven figures under 3 s above are no bound. |
 | `889d996`: the ration's bound goes from 6 to 5.8 copies | Only that number changed. Its arithmetic was not checked again. | Stricter than 6. Looser than the 5.5 that first failed, which the table above argues was wrong. |
 | `8e66449`: a planted bug's scenario cuts two nodes off, where it paused them | Times, load and the words demanded are the same. Over seeds 1 to 8, the old scenario catches the bug once and the new one eight times. The true node passes both in all eight. | The old one seldom reached the state that it describes. The new one is stricter. |
+
+## The review of the routes
+
+A reviewer who wrote none of it read every change from `6584b86` to `b0fa72f`, and found no fork, loss, forgery or panic. The main change was that
+only voting nodes relay and gather. It rests on the signers of certificates, and **whoever finishes a certificate first chooses its signers**. Liars can be first,
+as they need only half the correct votes, and they can give each node a different one. That opened three attacks on progress. Two are closed, with scripts that failed without the fix.
+
+| Needs | Attack | Fix | Test |
+|---|---|---|---|
+| f nodes | Show each node eight certificates that lack its vote alone. Its peers count on it, but it takes itself for not voting. It passed on no shard, where it should have sent 77, and handed down no certificate. | a node that is called on plays its part | `relays.rs`, `timing.rs` |
+| one node of four | Keep a correct node out of the certificates. As peers take turns, a lone one that is not voting was never probed. That leaves one correct peer and the liar to be timed, and the liar sets every wait. | a small valley probes all peers in play | `timing.rs` |
+
+Both were shown on one scripted node, and the stalls follow from reading. The reviewer wrote these fixes, `4f867a3` and `35aec67`.
+
+### Found and left: two halves that see only each other
+
+Liars can show each half of the correct nodes certificates from the other half and themselves. The halves then route differently, most shards are
+dropped, and no gatherer hears a whole group. No liar of ours does this. So commit `4b8557c` forces those views on the nodes, as if the liars won every race:
+168 simulated nodes, 55 of them `lurk`, 600 sensors, 20% loss and 10 s.
+
+| p50 and p99, in s | Seed 1 | Seed 2 |
+|---|--:|--:|
+| One view | 0.8, 1.9 | 0.9, 1.9 |
+| Two views | **2.3, 4.1** | **1.9, 4.7** |
+| Two views, routed as before through all nodes in play | 1.0, 3.1 | 1.0, 2.0 |
+
+Every reading was saved. But **the new rule made this attack worse**, since greetings no longer mend a group's view. We expected a stall, and were wrong.
+A cure might count the signers of a second certificate for the same votes, at the price of checking it.
+
+Liars can also leave out one and the same half for everyone. A certificate has q signers, so they then hold at most half the places on the routes, not a third, and
+one full certificate undoes it. Nothing is gained against safety: a seal counts the whole roster, and a vote's later repeats go to all in turn.
+
+### How much of the gain beats only one liar?
+
+The part that comes from the routes, nearly all. `lurk` is `late` with a prompt vote for every third seal, which keeps 388 to 395 nodes of 400 voting. We also tried every
+second seal, every second or third echo, and voting only when about to drop out. Each kept over 380 voting, and we took the one that did most harm in one seed.
+[Once correct authors hold the lanes](playing-for-time.md#a-liar-that-keeps-its-place), it takes the median back to about where it was.
+
+The table is for the first 12 s of `late-authors.toml`, with 400 simulated nodes on 24 machines of 4.5 cores, at a CPU factor of 1.4. All rows have the new timers.
+
+| Liar | Mean p50 | p99 in s, by seed | Mean voting |
+|---|--:|---|--:|
+| `late` | 1.36 s | 3.1, 3.2, 4.2, 4.6 | 357 |
+| `late`, routed as before | 1.46 | 5.1, 2.6, 3.4, 3.6 | 388 in play |
+| `lurk` | 1.32 | 2.6, 2.5, 4.4, 4.6 | 392 |
+| `late`, feeding its shards to the true relays | 1.44 | 2.3, 2.9, 5.1, 3.2 | 351 |
+
+These seconds go to dismissals, and the seeds differ by far more than the rows do. The last row asks whether `late` had got weaker by accident: it picks its feeders among live nodes, and
+those that are not voting may now drop its shards. Four seeds show no such effect. The swarm does not draw `lurk`, so its seeds mean what they did.
+
+### What held
+
+- **Half the voting nodes die as the others return.** Repeats of a vote reach every gatherer in turn, voting or not. With 32% of 168 nodes paused, and another 32% killed as those woke, the longest stalls of four seeds
+  were 2.6, 0.6, 1.6 and 0.7 s. Routed as before, they were 4.6, 0.7, 1.2 and 1.3 s.
+- **Counting only sound answers at a start** asks for as many answers as before, of a stricter kind. A liar that calls itself lost does no more than a silent one.
+- **History that leaps in a stall** stays within the old budget, and each peer within its portion.
+- **A lane that lags** costs its author 0.6 s of shunning and no complaint. Liars who slow its shards can draw readings to their own lanes, and are shunned for a minute if they leave one out.
+- **The sensor's new trust** only chooses whom to ask. Receipts are checked as before.
+
+Only the first was measured. The swarm passed 2,380 seeds. `cargo audit` 0.23.0 again found nothing in 270 crates, and complained of an old `h2`; no database newer than that of 21 August 2026 was to be had.
+
+### The tests that changed since `0f0f0b0`
+
+No limit, timing, workload or seed of an existing scenario or simulated test changed, nor did the drill's checker.
+
+| Change | Verdict |
+|---|---|
+| The test of the price of history uses a shared helper | As strict: the same round trips, and the same four prices. |
+| The program's test harness takes a number of nodes | As strict. Old tests still get four, and every wait covers them all. |
+| Three planted bugs follow their lines | The same bugs, and the same tests catch them. |
+| The client's scripted world has a censor that lies about the lag | An addition. The other acts answer as before. |
+| The audit accepts `told`, and has a stage with trusted journals | Stricter. Only an answer in lines may say `told`, and a new check says when. A trusted node counts as not correct, as the emptied one did. |
+| `late_replies_to_probes_do_not_lengthen_the_waits` failed under the new timers | The node was mended, and the test is untouched. |
+
+The reviewer itself changed two. The scripts in `relays.rs` share a helper with the new one, and keep their assertions. And with the two fixes,
+`one_liar_too_many_forks_the_log_and_the_checker_sees_it` failed at 7 nodes in seed 2. The equivocators had parted four correct nodes three ways, so no second seal could form, and
+they sat on the first until the load had ended. Since `51ae5dd` they give up a seal that can have no rival, and try again. That code runs only with more than f liars.
+The test's seeds and assertion are as they were, and seeds 1 to 24 all fork at 7 nodes.
