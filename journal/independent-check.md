@@ -17,7 +17,8 @@ accepted the node's first seal with no change.
 ## Every full run
 
 No promise about the log's contents was broken in any that ended with a log to read. The limits, load and seed were the same in all runs on one machine; the
-project's own gauge and follower joined after the first, and the requests for lists and readiness at `468adc9`. Answers in lines joined at `0ae84cf`.
+project's own gauge and follower joined after the first, and the requests for lists and readiness at `468adc9`. Answers in lines joined at `0ae84cf`,
+and one more client and one more stage at `b0fa72f`.
 
 | Commit | Where | Missed |
 |---|---|---|
@@ -36,6 +37,8 @@ project's own gauge and follower joined after the first, and the requests for li
 | `0ae84cf` | Eight machines, faults out of step | Eight checks, for want of a final log: [the valley had stopped](#after-complaints-and-portions) |
 | `6584b86` | One machine | Nothing. The worst stage had a p99 of 2.7 s |
 | `6584b86` | Eight machines | Nothing. It took 4.96 s to resume after a power cut at 20% loss |
+| `b0fa72f` | One machine, load 16 falling to 7 | Nothing. The worst stage had a p99 of 1.3 s |
+| `b0fa72f` | Eight machines | Nothing. It took 3.5 s to resume after a power cut at 20% loss |
 
 The first miss did not come back: that stage had a p99 of 81 ms on separate machines. The shared disk was the suspect, so the audit now
 times its own syncs. That is a guess, and was never shown.
@@ -46,7 +49,7 @@ this by accident: a stage starts as soon as every node calls itself healthy, whi
 A node that was one seal behind stopped voting on seals until its fetch had ended. Since `2ffc8dc` it goes on ordering.
 One miss at `4cd0138` was of another kind: the backlog of a 15 s outage drained at about 8,000 readings a second, ahead of new ones.
 
-The last two runs on one machine were slower than `21ff08e` where authors are cut off or deaf, on a quieter machine. The audit's gauges give a
+The runs at `468adc9` and `abde902` on one machine were slower than `21ff08e` where authors are cut off or deaf, on a quieter machine. The audit's gauges give a
 silent node 1.25 s before they try another, so a few such tries may be most of that wait. The new requests add load too. Neither was shown to be the cause.
 
 At `b4b970d` the stage with loss was named a second after its faults began, so its worst wait is reported under the stage before.
@@ -110,3 +113,26 @@ The second run has the same timetable, load and limits. Only the waits between t
 A reader who had no part in it confirmed, from the notes of the faults as they fell, that the first run lost four journals and that all twelve stages of the second ran under load.
 The two lists of steps were no longer there to compare.
 It has four blackouts under load, and lost nothing. It was made at `6584b86`, since one more fix had come meanwhile.
+
+## The way out, and the state `told`
+
+The audit had two holes. Neither was found by the audit.
+
+**It had never met `told`.** Its one request for lines held a single entry, so no line could follow a receipt. A second client now sends a saved entry and a new
+one together, up to five times a second. The check is `tells-once`: 497 cases on one machine and 650 on eight, with none broken.
+
+**It could not have seen [the node that answered from an old log](resuming.md#too-many-lost-journals).** The check was right, but no stage led there. With too many journals
+lost, the sound nodes stayed up, and the true folders were then put back. The new stage leaves the newest readings on one disk, starts all the others
+first, and then takes the documented way out.
+
+| Seven nodes, 400 sensors, one run each | `catches-up` |
+|---|---|
+| `c1818ca`, just before the fix | **Broken** by 448 answers. The first was from 997 entries, where 999 had been saved |
+| After the fix | Held |
+
+I first put the stage near the end, which would have weakened the audit. It empties four disks of seven, so their final logs would no longer have shown that
+damage was mended. It now follows the calm. It draws no random number, and the other stages are unchanged, but for a longer log.
+
+**On eight machines,** the timetable, load and limits are those of `6584b86`, with the new client. The list of power cuts and partitions had not been kept, so it was
+written again from the timetable. Each step now waits for the clock, and no delay adds up: every power cut ended within 2 s of its time. The nodes'
+machines had 3 cores and the clients' 4, where all had 8, and the programs were held to 2 as before. The loss ends as the last stage begins; the timetable does not say whether it did before.

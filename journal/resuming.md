@@ -27,7 +27,7 @@ leaps no further than before, since [their stalls may come from too much work](o
 | `stale-quorum.toml` on real processes, one run | 8 to 9 s | 2 to 3 s |
 | The audit on one machine, one run: the worst stage's p99 | 2.7 s | 1.3 s |
 
-The two real runs after the change also had [the later changes for long backlogs](backlogs.md#a-second-look). We have not repeated the run on eight machines.
+The two real runs after the change also had [the later changes for long backlogs](backlogs.md#a-second-look). On eight machines, the audit's stale quorum then [took 3.5 s](independent-check.md#the-way-out-and-the-state-told).
 
 ## What lost
 
