@@ -85,6 +85,23 @@ The review then wrote `lurk`, which is `late` but for a prompt vote on every thi
 **We kept 1.** A higher bar would make the scenario pass, but only until the liar voted a little more often. And every valley would pay for it, since nodes near the bar are
 judged differently by their peers, and shards sent through them are lost.
 
+**The routing is a trade, and we knew only half of it when we chose.** The review [found three attacks](attack-review.md#the-review-of-the-routes) on it. Two are closed. In the third, liars show two halves
+of the valley different signers, and the old routing bore that better. We kept the new one, because a liar that is merely late or silent needs no skill, nor does a node that is simply
+slow, while that attack must win nearly every race for a certificate.
+
+## What real machines said
+
+1,000 nodes on 24 machines of 8 cores, as before:
+
+| Scenario | p50 before | p50 now | p99 before | p99 now |
+|---|--:|--:|--:|--:|
+| `late-authors`, seed 1 | 2.0 s | 0.8 s | 5.7 s | **3.8 s**, and 3.3 s a few commits earlier |
+| `late-authors`, seed 2 | 2.2 | 1.5 | 7.9 | **3.2** |
+| `lurking-authors`, seed 1 | | 1.6 | | **6.2** |
+
+**The promise is still missed.** The steady state is within it under either liar, at a p99 of 1.9 to 2.7 s in the median second. Runs of dismissals are not. What would change that is
+to order a round without waiting for every lane, or to skip a slot without an anchor. Both change the ordering rule and its proof.
+
 ## A flaw found on the way
 
 The new timers shifted one test's random draws, and it failed: a node of seven took the round trip for 3 s. Peers were probed at random, so a prompt one could go untimed until its
