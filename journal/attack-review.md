@@ -391,3 +391,6 @@ The reviewer itself changed two. The scripts in `relays.rs` share a helper with 
 `one_liar_too_many_forks_the_log_and_the_checker_sees_it` failed at 7 nodes in seed 2. The equivocators had parted four correct nodes three ways, so no second seal could form, and
 they sat on the first until the load had ended. Since `51ae5dd` they give up a seal that can have no rival, and try again. That code runs only with more than f liars.
 The test's seeds and assertion are as they were, and seeds 1 to 24 all fork at 7 nodes.
+
+A second reader checked that change, by reading alone, and found it as strict: a stall still fails the test, and no run with f liars or fewer can reach the new code. It did not reproduce the three-way
+split. The same case had already failed at `dd9f21b`, before the two fixes, and nobody has found which commit first moved it.

@@ -66,6 +66,8 @@ them. Offers may now run a whole backlog ahead. With only that change on `0ec771
 | `0ae84cf`, `--large` | 885 | none | 29 s, [since mended](complaints.md#our-mistakes) | |
 | `6584b86` | [124,369](../benchmarks/reports/swarm-2.json), from 40,000,000 on | none | 10 s | |
 | `6584b86`, `--large` | [3,525](../benchmarks/reports/swarm-large-2.json) | none | 15 s | |
+| `b0fa72f` | 18,280, from 44,000,000 on | none | 15 s | |
+| `b0fa72f`, `--large` | 361, from 45,000,000 on | none | 13 s | |
 
 **Those 19 were not mended then;** [backlogs.md](backlogs.md) has what became of 16. None gave a wrong answer or lost a reading. In 16, a bare
 quorum had not drained its backlog after 60 s: 462218, 512880, 660543, 660877, 700776, 721322, 721586, 763760, 861212, 1011841,
