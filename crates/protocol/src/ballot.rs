@@ -15,10 +15,10 @@ use crate::context::Context;
 use crate::dag::Dag;
 use crate::gather::Gather;
 use crate::order::Known;
-use crate::outbox::Record;
 use crate::signing::{Cues, Votes};
 use crate::spread::{Sighting, Spread};
 use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Term, all_lanes};
+use crate::wal::Record;
 
 /// Retries that a seal gets, before the readies behind it are signed.
 const SEAL_RETRIES: u32 = 8;
@@ -91,7 +91,7 @@ impl Ballot {
     pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
         let earlier = self.votes(stage).choices.insert(slot.lane, choice);
         assert!(earlier.is_none(), "a node votes once in each stage of a slot");
-        cx.outbox.record(slot.round, &Record::Vote(stage, slot, choice));
+        cx.wal.record(slot.round, &Record::Vote(stage, slot, choice));
     }
 
     /// Casts whichever votes can be decided now, and finds the authors that have failed.

@@ -15,6 +15,7 @@ use crate::peers::Peers;
 use crate::schedule::Schedule;
 use crate::timers::Timers;
 use crate::vote::{Certificate, Slot};
+use crate::wal::Wal;
 use crate::wariness::Wariness;
 use crate::{Keys, Rejected, Setup, Time};
 
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub(crate) headroom: Headroom,
     pub(crate) wariness: Wariness,
     pub(crate) outbox: Outbox,
+    pub(crate) wal: Wal,
     /// Each lane's author in the round last entered.
     pub(crate) authors: Vec<NodeId>,
     /// Whether enough packets go missing that small, urgent ones are worth sending twice.
@@ -64,6 +66,7 @@ impl Context {
             headroom: Headroom::new(&charter),
             wariness: Wariness::default(),
             outbox: Outbox::new(me),
+            wal: Wal::default(),
             authors: Vec::new(),
             lossy: true,
             wake: now,

@@ -54,6 +54,7 @@ mod timers;
 pub mod vertex;
 pub mod vote;
 mod voter;
+mod wal;
 mod wariness;
 
 pub use engine::*;

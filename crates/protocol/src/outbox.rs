@@ -1,42 +1,16 @@
-//! The only way out of a node. Messages wait here behind the records that they depend on, so a vote
-//! cannot leave before it would survive a power cut.
+//! The only way out of a node: messages wait here, and leave packed into datagrams.
 
-use std::io;
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Head, NodeId, Round};
+use borsh::BorshSerialize;
+use tidewatch_proof::NodeId;
 
-use crate::message::{Message, encode};
-use crate::rejoin::Memory;
-use crate::vertex::Vertex;
-use crate::vote::{Choice, Lanes, Slot, Stage, Sum};
-use crate::{Journal, PAYLOAD_BYTES_MAX, Wire};
+use crate::message::Message;
+use crate::{PAYLOAD_BYTES_MAX, Wire};
 
-/// What the journal holds.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Record {
-    /// A vote of this node's, which it must never contradict.
-    Vote(Stage, Slot, Choice),
-    /// A vertex that it has checked.
-    Vertex(Vertex),
-    /// A certificate that it has checked.
-    Certificate(Sum),
-    /// How much of its past this journal can speak for.
-    Memory(Memory),
-    /// The lanes that a sealed round kept. They may only have been foreseen, so the rule alone would not tell.
-    Kept(Round, Lanes),
-    /// The head that this node has voted to seal for a round.
-    Head(Head),
-}
-
-/// Records and messages that have not left yet.
+/// Messages that have not left yet.
 pub(crate) struct Outbox {
     me: NodeId,
-    records: Vec<(Round, Vec<u8>)>,
-    /// Whether the journal holds a vote, or a claim about its own past, that has not been synced.
-    unsynced: bool,
-    promised: bool,
     bytes: Vec<u8>,
     letters: Vec<Letter>,
 }
@@ -59,25 +33,7 @@ enum Class {
 
 impl Outbox {
     pub(crate) fn new(me: NodeId) -> Self {
-        Self {
-            me,
-            records: Vec::new(),
-            unsynced: false,
-            promised: false,
-            bytes: Vec::new(),
-            letters: Vec::new(),
-        }
-    }
-
-    /// Journals a record until `round` is pruned.
-    pub(crate) fn record(&mut self, round: Round, record: &Record) {
-        self.unsynced |= matches!(record, Record::Vote(..) | Record::Head(_) | Record::Memory(_));
-        self.records.push((round, encode(record)));
-    }
-
-    /// Holds back every message until every vote so far is synced, with all that was recorded before it.
-    pub(crate) fn promise(&mut self) {
-        self.promised = true;
+        Self { me, bytes: Vec::new(), letters: Vec::new() }
     }
 
     pub(crate) fn send(&mut self, to: NodeId, message: &Message) {
@@ -95,24 +51,13 @@ impl Outbox {
         self.post(to, message, Class::Copy);
     }
 
-    /// Writes the records, syncs them if a promise rests on them, and only then sends the messages.
-    /// Returns whether it synced.
-    pub(crate) fn release(&mut self, journal: &mut dyn Journal, wire: &mut dyn Wire) -> io::Result<bool> {
-        for (round, record) in self.records.drain(..) {
-            journal.record(round, &record)?;
-        }
-        let must_sync = self.promised && self.unsynced;
-        if must_sync {
-            journal.sync()?;
-            self.unsynced = false;
-        }
-        self.promised = false;
+    /// Sends the messages.
+    pub(crate) fn release(&mut self, wire: &mut dyn Wire) {
         if !self.letters.is_empty() {
             self.pack(wire);
             wire.flush();
         }
         self.bytes.clear();
-        Ok(must_sync)
     }
 
     fn post(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message, class: Class) {

@@ -19,8 +19,8 @@ use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::{Answer, Hello, Message};
 use crate::order::OVERLAP;
-use crate::outbox::Record;
 use crate::vote::Topic;
+use crate::wal::Record;
 use crate::{Phase, Rejected, Time};
 
 /// A sound node lifts its fence after this long without a new seal.
@@ -126,8 +126,8 @@ impl Rejoin {
 
     /// Journals what the journal can speak for. Nothing leaves until that is synced.
     pub(crate) fn record(&self, cx: &mut Context, sealed: Round) {
-        cx.outbox.record(sealed + 1, &Record::Memory(self.memory));
-        cx.outbox.promise();
+        cx.wal.record(sealed + 1, &Record::Memory(self.memory));
+        cx.wal.promise();
     }
 
     /// While asking: the answers that count, those needed, and the peers that have lost their journals.

@@ -10,9 +10,9 @@ use crate::ballot::{Ballot, Findings, Opening, Sight};
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::gather::Gather;
-use crate::outbox::Record;
 use crate::pace::Pace;
 use crate::vote::{Choice, Lanes, Slot, Stage, Statement, Term};
+use crate::wal::Record;
 
 #[derive(Default)]
 pub(crate) struct Voter {
@@ -36,7 +36,7 @@ impl Voter {
         let Some(ballot) = self.ballots.get_mut(&head.round) else { return false };
         if ballot.head.is_none() && ballot.opening.is_some() {
             (ballot.head, ballot.head_at) = (Some(head), Some(cx.now));
-            cx.outbox.record(head.round, &Record::Head(head));
+            cx.wal.record(head.round, &Record::Head(head));
         }
         ballot.head == Some(head)
     }

@@ -5,10 +5,10 @@ use tidewatch_proof::{Entry, NodeId};
 use super::Machine;
 use crate::courier::Courier;
 use crate::message::Message;
-use crate::outbox::Record;
 use crate::tally::Proof;
 use crate::vertex::Vertex;
 use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
+use crate::wal::Record;
 use crate::{Refusal, Rejected, probe};
 
 impl Machine {
@@ -89,7 +89,7 @@ impl Machine {
             Topic::Seal(round) => round + 1,
             Topic::Dismiss(..) => self.dag.sealed() + 1,
         };
-        cx.outbox.record(keep_until, &Record::Certificate(certificate.sum().clone()));
+        cx.wal.record(keep_until, &Record::Certificate(certificate.sum().clone()));
         match certificate.statement() {
             Statement::Slots { stage: Stage::Ready, choices, .. }
                 if choices.iter().any(|(_, choice)| choice.is_some()) =>
@@ -136,7 +136,7 @@ impl Machine {
     }
 
     pub(super) fn keep(&mut self, vertex: Vertex) {
-        self.cx.outbox.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
+        self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
         self.dag.add_vertex(vertex);
     }
 

@@ -22,7 +22,6 @@ use crate::lag::Lag;
 use crate::ledger::Ledger;
 use crate::message::Message;
 use crate::order::OVERLAP;
-use crate::outbox::Record;
 use crate::pace::Pace;
 use crate::pool::Pool;
 use crate::probe::Prober;
@@ -30,6 +29,7 @@ use crate::rejoin::{Memory, Rejoin};
 use crate::spread::Spread;
 use crate::vote::Certificate;
 use crate::voter::Voter;
+use crate::wal::Record;
 use crate::{Engine, Phase, Recovered, Refusal, Rejected, Setup, Status, Storage, Time, Wire};
 
 /// How often the log is synced and the journal pruned.

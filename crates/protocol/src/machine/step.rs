@@ -8,9 +8,9 @@ use super::{CHECKPOINT_EVERY, Machine};
 use crate::ballot::Sight;
 use crate::ledger::Room;
 use crate::order::{OVERLAP, View};
-use crate::outbox::Record;
 use crate::spread::Sighting;
 use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
+use crate::wal::Record;
 use crate::{Phase, Time, Wire, spread};
 
 /// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
@@ -51,9 +51,10 @@ impl Machine {
     }
 
     fn release(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
-        if self.cx.outbox.release(&mut *self.storage, wire)? {
+        if self.cx.wal.write(&mut *self.storage)? {
             self.prober.synced(self.cx.now);
         }
+        self.cx.outbox.release(wire);
         Ok(())
     }
 
@@ -64,7 +65,7 @@ impl Machine {
         for logged in self.ledger.apply(&mut *self.storage)? {
             // The DAG got there first. Ordering never waits for a fetch, as the next seal may need this node.
             self.fetch.cancel();
-            self.cx.outbox.record(logged.round, &Record::Kept(logged.round, logged.kept));
+            self.cx.wal.record(logged.round, &Record::Kept(logged.round, logged.kept));
             if logged.kept != 0 {
                 self.cx.timers.committed(self.cx.now);
             }
@@ -239,7 +240,7 @@ impl Machine {
         let sealed = self.dag.sealed();
         let dismissals = (0..self.cx.charter.lanes).filter_map(|lane| self.dag.dismissal(lane));
         for certificate in dismissals.chain(self.dag.seal()) {
-            self.cx.outbox.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
+            self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
         }
         self.rejoin.record(&mut self.cx, sealed);
         self.release(wire)?;
