@@ -136,9 +136,13 @@ impl Http {
 
     /// The JSON at any path of a node.
     pub async fn get<T: DeserializeOwned>(&self, node: NodeId, path: &str) -> Result<T, HttpError> {
+        decode(&self.get_bytes(node, path).await?)
+    }
+
+    /// Whatever is at any path of a node.
+    pub async fn get_bytes(&self, node: NodeId, path: &str) -> Result<Bytes, HttpError> {
         let read = async {
-            let body = self.call(Method::GET, node, path, "application/json", Bytes::new()).await?;
-            decode(&collect(body).await?)
+            collect(self.call(Method::GET, node, path, "application/json", Bytes::new()).await?).await
         };
         timeout(READ_TIME_MAX, read).await.map_err(|_| HttpError::TimedOut)?
     }

@@ -33,6 +33,10 @@ impl Gauges {
         Self { scenario: scenario.clone(), valley, http, seals, network }
     }
 
+    pub(super) fn quorum(&self) -> usize {
+        self.valley.roster.charter().quorum()
+    }
+
     /// Waits for the valley to serve, then sets every gauge but the spare ones reporting.
     pub(super) async fn run(self: Arc<Self>) {
         while self.http.page(NodeId(0), 0, 0).await.is_err() {

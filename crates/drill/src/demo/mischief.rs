@@ -46,6 +46,8 @@ pub(super) struct Mischief {
     gauges: Arc<Gauges>,
     faults: Faults,
     nodes: usize,
+    /// The nodes beyond a quorum.
+    spare: usize,
     /// The nodes that can lie, in the order in which they begin, and how many have.
     liars: Vec<NodeId>,
     lying: usize,
@@ -65,7 +67,8 @@ impl Mischief {
     pub(super) fn start(scenario: &Scenario, mut fleet: Fleet, gauges: Arc<Gauges>) -> Result<Self> {
         let faults = Faults::default();
         fleet.align(&faults)?;
-        Ok(Self { fleet, gauges, faults, nodes: scenario.nodes, liars: liars(scenario).collect(), lying: 0 })
+        let (nodes, spare) = (scenario.nodes, scenario.nodes - gauges.quorum());
+        Ok(Self { fleet, gauges, faults, nodes, spare, liars: liars(scenario).collect(), lying: 0 })
     }
 
     pub(super) fn obey(&mut self, order: Order) -> Result<Outcome> {
@@ -103,7 +106,9 @@ impl Mischief {
         };
         self.begin(Effect::Kill, vec![node]);
         let down = self.ids().filter(|&node| self.faults.is_down(node)).count();
-        format!("Killed node {node}. That makes {down} down, and the valley can spare {}.", self.liars.len())
+        let lying = self.liars[..self.lying].iter().filter(|&&liar| !self.faults.is_down(liar)).count();
+        let is_cut = self.faults.iter().any(|fault| matches!(fault.effect, Effect::Cut { .. }));
+        format!("Killed node {node}. {}", toll(down, lying, is_cut, self.spare))
     }
 
     fn cut(&mut self) -> String {
@@ -142,7 +147,33 @@ impl Mischief {
     }
 }
 
+/// What the faults add up to. A liar may withhold its votes, so it cannot be counted on.
+fn toll(down: usize, lying: usize, is_cut: bool, spare: usize) -> String {
+    let liars = if lying == 0 { String::new() } else { format!(" and {lying} lying") };
+    let outlook = match spare.checked_sub(down + lying) {
+        _ if is_cut => "The valley is still cut, so readings wait".into(),
+        Some(0) => "The valley can spare no more".into(),
+        Some(more) => format!("The valley can spare {more} more"),
+        None if down > spare => format!("The valley can spare only {spare}, so readings wait"),
+        None => format!("The valley can spare only {spare}, so readings wait unless the liars vote"),
+    };
+    format!("That makes {down} down{liars}. {outlook}.")
+}
+
 /// Every third node, so that they are spread along the river.
 fn liars(scenario: &Scenario) -> impl Iterator<Item = NodeId> {
     (2..).step_by(3).map(NodeId).take(scenario.faults())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::toll;
+
+    #[test]
+    fn liars_and_cuts_count_against_what_can_be_spared() {
+        assert_eq!(toll(1, 0, false, 3), "That makes 1 down. The valley can spare 2 more.");
+        assert!(toll(2, 1, false, 3).ends_with("2 down and 1 lying. The valley can spare no more."));
+        assert!(toll(3, 1, false, 3).contains("readings wait"));
+        assert!(toll(1, 0, true, 3).contains("readings wait"));
+    }
 }

@@ -5,13 +5,12 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use axum::extract::{Path, RawQuery, State};
-use axum::http::header::HOST;
+use axum::http::header::{CONTENT_TYPE, HOST};
 use axum::http::{HeaderMap, StatusCode};
-use axum::response::{Redirect, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use serde_json::Value;
-use tidewatch_client::Http;
+use tidewatch_client::{Http, HttpError};
 use tidewatch_node::page;
 use tidewatch_proof::NodeId;
 use tokio::net::TcpListener;
@@ -50,9 +49,18 @@ async fn ask_node(
     State(http): State<Http>,
     Path((node, path)): Path<(NodeId, String)>,
     RawQuery(query): RawQuery,
-) -> Result<Json<Value>, (StatusCode, String)> {
-    let answer = http.get(node, &format!("/{path}?{}", query.unwrap_or_default())).await;
-    answer.map(Json).map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))
+) -> Response {
+    match http.get_bytes(node, &format!("/{path}?{}", query.unwrap_or_default())).await {
+        Ok(body) => {
+            let is_json = path.starts_with("v1/") || path.ends_with(".json");
+            let media_type = if is_json { "application/json" } else { "text/plain; charset=utf-8" };
+            ([(CONTENT_TYPE, media_type)], body).into_response()
+        }
+        Err(HttpError::Status { status, message }) => {
+            (StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_GATEWAY), message).into_response()
+        }
+        Err(error) => (StatusCode::BAD_GATEWAY, error.to_string()).into_response(),
+    }
 }
 
 /// Another site open in the same browser cannot give orders: it may not send JSON here, and if it has

@@ -27,6 +27,7 @@ def test_the_controls_harm_the_valley_and_the_page_shows_it(demo, page):
     expect(page.locator("#gauges b")).to_have_text("20")
     expect(margin).to_have_text("2")
     expect(banner).to_be_hidden()
+    assert "tidewatch_margin_nodes" in page.request.get(page.url + "metrics").text()
     page.fill("#find", "gauge-17")
     expect(page.locator("#gauge-name")).to_contain_text("gauge-17")
     expect(page.locator("#gauge-now")).to_contain_text(re.compile(r"level \d\.\d+ m · battery"))
