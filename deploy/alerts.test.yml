@@ -36,7 +36,7 @@ tests:
             exp_annotations: { summary: "Too many journals are lost for the valley to go on by itself." }
   - interval: 1m
     input_series:
-      - { series: 'tidewatch_live_nodes{job="tidewatch", instance="a"}', values: "751x10 750x20" }
+      - { series: 'tidewatch_margin_nodes{job="tidewatch", instance="a"}', values: "84x10 83x20" }
       - { series: 'tidewatch_quorum_nodes{job="tidewatch", instance="a"}', values: "667x30" }
       - { series: 'tidewatch_nodes{job="tidewatch", instance="a"}', values: "1000x30" }
     alert_rule_test:
@@ -45,7 +45,7 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: { severity: page, job: tidewatch }
-            exp_annotations: { summary: "Over three quarters of the nodes that the valley can spare are silent." }
+            exp_annotations: { summary: "Over three quarters of the nodes that the valley can spare are not voting." }
   - interval: 1m
     input_series:
       - { series: 'tidewatch_wait_seconds_count{job="tidewatch", instance="a"}', values: "0+1000x30" }

@@ -20,11 +20,10 @@ groups:
         annotations: { summary: "Too many journals are lost for the valley to go on by itself." }
       - alert: MarginThin
         expr: >
-          quantile by (job) (0.5, (tidewatch_live_nodes - tidewatch_quorum_nodes)
-            / (tidewatch_nodes - tidewatch_quorum_nodes)) < 0.25
+          quantile by (job) (0.5, tidewatch_margin_nodes / (tidewatch_nodes - tidewatch_quorum_nodes)) < 0.25
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "Over three quarters of the nodes that the valley can spare are silent." }
+        annotations: { summary: "Over three quarters of the nodes that the valley can spare are not voting." }
       - alert: ReadingsLate
         expr: >
           sum by (job) (rate(tidewatch_wait_seconds_bucket{le="3.0"}[5m]))

@@ -61,11 +61,12 @@ function showLog({ status, history, unheardMs, isStale }) {
 }
 
 function showMargin({ status: { margin, nodes, quorum }, condition }) {
-  const live = quorum + margin;
+  const voting = quorum + margin;
+  const atMost = margin < 0 ? "at most " : "";
   const tone = margin < 0 ? "bad" : margin <= (nodes - quorum) / 3 ? "warn" : "good";
   if (condition === "unreachable") tile("margin", "?", "The node does not say");
-  else tile("margin", count(margin).replace("-", "−"), `${count(live)} of ${count(nodes)} are live · the quorum is ${count(quorum)}`, tone);
-  $("#quorum-live").style.width = `${(100 * live) / nodes}%`;
+  else tile("margin", count(margin).replace("-", "−"), `${atMost}${count(voting)} of ${count(nodes)} vote · the quorum is ${count(quorum)}`, tone);
+  $("#quorum-live").style.width = `${(100 * voting) / nodes}%`;
   $("#quorum-mark").style.left = `${(100 * quorum) / nodes}%`;
 }
 

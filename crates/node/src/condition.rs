@@ -58,18 +58,17 @@ impl Condition {
     /// The condition in plain words, with the figures behind it.
     pub fn explain(self, status: &Status, charter: &Charter) -> String {
         let Status { log_size, sealed_size, answers, answers_needed, .. } = *status;
-        let heard = format!(
-            "{} of {} nodes are live, and {} are needed",
-            status.live.len(),
-            charter.nodes,
-            charter.quorum()
-        );
+        let (nodes, quorum) = (charter.nodes, charter.quorum());
+        let heard = format!("{} of {nodes} nodes are heard from, and {quorum} are needed", status.live.len());
         let sentence = match self {
-            Self::Healthy => format!("Serving. {heard}."),
+            Self::Healthy => format!(
+                "Serving. {} of {nodes} nodes are voting, and {quorum} are needed.",
+                status.voters.len()
+            ),
             Self::Stale => format!(
                 "The log is stale: no seal for {} s, so no new reading is being saved here. {heard}.{}",
                 status.seal_age_ms / 1000,
-                if status.live.len() < charter.quorum() {
+                if status.live.len() < quorum {
                     ""
                 } else {
                     " Some may be unable to vote: see their status."
@@ -98,6 +97,18 @@ impl Condition {
             return format!("{sentence} Its journal was lost, so for now it counts as a faulty node.");
         }
         sentence
+    }
+}
+
+/// How many more nodes could stop before the log does.
+///
+/// While no quorum votes there are no certificates to count voters by. At least one is missing then, and at least
+/// as many as it takes to make a quorum of the nodes that are heard from.
+pub(crate) fn margin(status: &Status, charter: &Charter) -> i64 {
+    let over_quorum = |nodes: usize| nodes as i64 - charter.quorum() as i64;
+    match over_quorum(status.voters.len()) {
+        margin @ 0.. => margin,
+        _ => over_quorum(status.live.len()).min(-1),
     }
 }
 

@@ -170,6 +170,8 @@ pub struct Status {
     pub terms: Vec<u32>,
     /// Nodes that lately signed a certificate or sent this node a datagram, itself included.
     pub live: Vec<NodeId>,
+    /// Nodes whose votes count now: recent certificates bear both their echoes and their votes for seals.
+    pub voters: Vec<NodeId>,
     /// Peers caught forging.
     pub banned: Vec<NodeId>,
     /// Sensors seen signing two payloads for one number.

@@ -51,6 +51,7 @@ mod spread;
 mod storage;
 mod tally;
 mod timers;
+mod turnout;
 pub mod vertex;
 pub mod vote;
 mod voter;

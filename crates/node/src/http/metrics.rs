@@ -75,6 +75,7 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     gauge("nodes", "Nodes in the roster", status.nodes as f64);
     gauge("quorum_nodes", "Nodes that make a quorum", status.quorum as f64);
     gauge("live_nodes", "Nodes that lately signed or were heard from", protocol.live.len() as f64);
+    gauge("margin_nodes", "Voting nodes that could be lost: below 0 without a quorum", status.margin as f64);
     gauge("banned_nodes", "Peers caught forging", protocol.banned.len() as f64);
     gauge(
         "equivocating_sensors",

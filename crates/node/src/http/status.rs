@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 use super::failure::{Answer, Failure};
 use super::{Api, Waits};
 use crate::bridge::Request;
+use crate::condition::margin;
 use crate::{Condition, Counts};
 
 /// A protocol thread that takes longer than this to answer is taken to be stuck.
@@ -37,7 +38,7 @@ pub struct NodeStatus {
     pub nodes: usize,
     /// How many of them make a quorum.
     pub quorum: usize,
-    /// How many more live nodes could be lost: below 0, there is no quorum.
+    /// How many of the nodes whose votes count now could be lost: below 0, there is no quorum.
     pub margin: i64,
     /// Its wall clock, in milliseconds since 1970.
     pub time_ms: u64,
@@ -131,7 +132,7 @@ impl Api {
             version: env!("CARGO_PKG_VERSION").into(),
             nodes: charter.nodes,
             quorum: charter.quorum(),
-            margin: protocol.live.len() as i64 - charter.quorum() as i64,
+            margin: margin(&protocol, &charter),
             time_ms: self.clock.wall_ms(),
             uptime_ms: self.clock.now().as_millis() as u64,
             waits: self.intake.waits(),

@@ -16,6 +16,9 @@ fn status_and_readiness_say_plainly_what_is_wrong() {
     assert_eq!((rig.status().condition, rig.status().margin), (Condition::Healthy, 1));
     assert_eq!(rig.get("/readyz").status(), 200);
 
+    rig.script().status = Status { voters: Vec::new(), ..well() };
+    assert_eq!(rig.status().margin, -1, "all are heard from, and no quorum votes");
+
     let asking = |peers_lost| Status { phase: Phase::Asking, journal_lost: true, peers_lost, ..well() };
     for (status, condition, words) in [
         (Status { seal_age_ms: 12_400, ..well() }, Condition::Stale, "stale: no seal for 12 s"),

@@ -182,6 +182,7 @@ pub(crate) fn well() -> Status {
         authors: vec![],
         terms: vec![],
         live: (0..4).map(NodeId).collect(),
+        voters: (0..4).map(NodeId).collect(),
         banned: vec![],
         equivocating_sensors: vec![],
         round_trip_ms: 0.0,

@@ -17,6 +17,7 @@ impl Machine {
         let (cx, dag) = (&mut self.cx, &self.dag);
         match message {
             Message::Vote(statement, signature) => {
+                self.turnout.on_vote(cx, dag, from, &statement, &signature);
                 self.spread.contest(cx, from, &statement);
                 self.gather.on_vote(cx, (dag, horizon), from, (statement, signature))?
             }
@@ -81,6 +82,7 @@ impl Machine {
         let cx = &mut self.cx;
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.sum().signers, cx.now);
+            self.turnout.record(certificate.statement(), &certificate.sum().signers, cx.now);
         }
         self.gather.announce(cx, &certificate);
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.

@@ -27,6 +27,7 @@ use crate::pool::Pool;
 use crate::probe::Prober;
 use crate::rejoin::{Memory, Rejoin};
 use crate::spread::Spread;
+use crate::turnout::Turnout;
 use crate::vote::Certificate;
 use crate::voter::Voter;
 use crate::wal::Record;
@@ -57,6 +58,7 @@ pub struct Machine {
     rejoin: Rejoin,
     prober: Prober,
     fetch: Fetch,
+    turnout: Turnout,
 
     /// When the newest seal became known.
     sealed_at: Time,
@@ -110,6 +112,7 @@ impl Machine {
             pace: Pace::new(voter.voted().max(dag.sealed()), now),
             author: Author::new(setup.charter.nodes),
             fetch: Fetch::new(&setup.charter),
+            turnout: Turnout::new(&setup.charter),
             checkpoint_at: now + CHECKPOINT_EVERY.mul_f64(cx.rng.random()),
             checkpointed: (storage.frontier().size(), ledger.applied()),
             pool: Pool::default(),

@@ -31,6 +31,7 @@ impl Machine {
             authors: cx.authors_in(dag, round),
             terms: dag.terms().to_vec(),
             live: cx.peers.all().filter(|&peer| cx.peers.is_live(peer, now)).collect(),
+            voters: self.turnout.voters(now).filter(|&node| !cx.peers.is_banned(node, now)).collect(),
             banned: cx.peers.all().filter(|&peer| cx.peers.is_banned(peer, now)).collect(),
             equivocating_sensors: self.pool.equivocators.iter().copied().collect(),
             round_trip_ms: cx.timers.round_trip().as_secs_f64() * 1e3,

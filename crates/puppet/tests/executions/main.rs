@@ -8,6 +8,7 @@ mod censors;
 mod complaints;
 mod fetches;
 mod forgeries;
+mod margin;
 mod relays;
 mod restarts;
 mod seals;

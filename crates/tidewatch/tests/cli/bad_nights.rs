@@ -2,7 +2,7 @@ use std::fs;
 use std::net::UdpSocket;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidewatch_node::Condition;
+use tidewatch_node::{Condition, NodeStatus};
 use tidewatch_proof::{Entry, Payload};
 
 use crate::harness::{Program, Site};
@@ -100,4 +100,24 @@ fn too_many_lost_journals_stop_the_valley_until_an_operator_trusts_one() {
     saved.push(site.submit(0, "level=2"));
     site.wait_for_logs(&saved);
     site.node(2).wait_for("risks a fork");
+}
+
+/// It listens where nobody sends, so its peers hear it ask, and it never hears them answer.
+#[test]
+fn a_node_that_is_heard_and_cannot_vote_is_not_in_the_margin() {
+    let mut site = Site::laid_out();
+    let elsewhere = tidewatch_node::free_addresses(1).unwrap()[0];
+    let (right, wrong) = (format!("udp = \"{}\"", site.address(3)), format!("udp = \"{elsewhere}\""));
+    site.write("mistaken.toml", &site.read("roster.toml").replace(&right, &wrong));
+    site.write("node-3/node.toml", &site.read("node-3/node.toml").replace("roster.toml", "mistaken.toml"));
+    (0..4).for_each(|node| site.start_node(node));
+
+    let hears_all = |status: &NodeStatus| status.protocol.live.len() == 4;
+    let status =
+        site.wait_for_status(0, |status| hears_all(status) && status.status.serving && status.margin >= 0);
+    assert_eq!(status.margin, 0, "{}", status.summary);
+
+    site.nodes[2] = None;
+    let status = site.wait_for_status(0, |status| status.condition == Condition::Stale);
+    assert!(status.margin < 0, "{}", status.summary);
 }
