@@ -2,24 +2,27 @@
 //!
 //! Proofs show that entries are right, but not that they are all there is: a liar can feed true seals
 //! of an hour ago at the usual pace. So the follower also challenges witnesses for their newest seal.
-//! Once it has all that they showed, its view is complete **as of the moment that it asked**. Only its
-//! own monotonic clock is involved.
+//! Once it has all that they showed, its view is complete **as of the moment that they vouch for**. Only
+//! its own monotonic clock is involved.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryFutureExt};
-use rand::seq::SliceRandom;
 use tidewatch_proof::{Entry, Head, NodeId, Round, Seal};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
 use crate::api::{PAGE_ENTRIES_MAX, Page};
+use crate::witnesses::{self, Report};
 use crate::{HttpError, Reader};
 
 /// Witnesses are challenged this many times in the span after which a view is stale.
 const CHALLENGES: u32 = 5;
+
+/// A node's time to deliver doubles when this many in a row have lagged, in case our own link is slow.
+const LAGS_PER_DOUBLING: u32 = 8;
 
 /// Where to start, and how much doubt to bear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,8 +64,11 @@ pub enum Stale {
     /// Nobody can vouch for it.
     #[error("too few nodes answer to tell how far the log has come")]
     Unwitnessed,
+    /// It waits for an index that the log has not reached, and passes on nothing until then.
+    #[error("the start, index {0}, is past the log's end")]
+    PastEnd(u64),
     /// The valley has no quorum, or not one that this follower can see.
-    #[error("no new seal has appeared, so the valley may have lost its quorum")]
+    #[error("no new seal has reached enough nodes, so the valley may have lost its quorum")]
     Halted,
     /// It is catching up, or its node is holding entries back.
     #[error("witnesses hold entries that have not arrived here")]
@@ -75,17 +81,18 @@ pub struct Follower {
     stale_after: Duration,
     next: Option<u64>,
     source: Source,
-    /// Nodes given up on since entries last came.
+    /// Nodes in a row that failed, and that lagged.
     failures: u32,
-    reports: watch::Receiver<Option<Report>>,
-    /// Sizes that witnesses showed and that are not reached yet, with when they were asked.
+    lags: u32,
+    reports: watch::Receiver<Report>,
+    report: Report,
+    /// The largest size under any seal seen.
+    sealed_size: u64,
+    /// Sizes that witnesses showed and that are not reached yet, with the moments that they vouch for.
     targets: VecDeque<(u64, Instant)>,
-    /// When witnesses last answered in full; when they were asked for the last size that was reached;
-    /// and when a newer round was last seen.
-    witnessed: Option<Instant>,
+    /// The moment of the last one that was reached.
     complete: Option<Instant>,
-    moved: Option<Instant>,
-    round: Option<Round>,
+    ticks: Interval,
     started: Instant,
     told: Option<Result<(), Stale>>,
 }
@@ -93,20 +100,13 @@ pub struct Follower {
 /// The node being read.
 struct Source {
     turn: usize,
+    opens_at: Instant,
     pages: BoxStream<'static, Result<Page, HttpError>>,
     /// The newest round that it has shown, and the entries that it has sent since it was last judged.
     round: Round,
     entries: usize,
     /// What it must have shown by when.
     owes: Option<(Head, Instant)>,
-}
-
-/// What one challenge brought.
-#[derive(Clone, Copy)]
-struct Report {
-    asked: Instant,
-    newest: Head,
-    enough: bool,
 }
 
 impl Default for FollowOptions {
@@ -118,23 +118,26 @@ impl Default for FollowOptions {
 impl Follower {
     /// Starts at the reader's home node. It must be called on a Tokio runtime.
     pub fn new(reader: Reader, options: FollowOptions) -> Self {
-        let (report, reports) = watch::channel(None);
-        let challenges = challenge(reader.clone(), options.stale_after, report.clone());
+        let (sender, reports) = watch::channel(Report::default());
+        let (challenger, period) = (reader.clone(), options.stale_after / CHALLENGES);
         tokio::spawn(async move {
-            tokio::select! { () = challenges => {}, () = report.closed() => {} }
+            tokio::select! { () = witnesses::challenge(challenger, period, &sender) => {}, () = sender.closed() => {} }
         });
+        let mut ticks = interval(period / 10);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             source: Source::open(&reader, 0, options.from, Duration::ZERO),
             reader,
             stale_after: options.stale_after,
             next: options.from,
             failures: 0,
+            lags: 0,
             reports,
+            report: Report::default(),
+            sealed_size: 0,
             targets: VecDeque::new(),
-            witnessed: None,
             complete: None,
-            moved: None,
-            round: None,
+            ticks,
             started: Instant::now(),
             told: None,
         }
@@ -162,8 +165,11 @@ impl Follower {
                     Some(Err(error)) => Some(self.leave(error.to_string())),
                     None => Some(self.leave("it ended the stream".into())),
                 },
-                Ok(()) = self.reports.changed() => self.take_report(),
-                () = sleep(self.stale_after / (4 * CHALLENGES)) => None,
+                Ok(()) = self.reports.changed() => {
+                    self.take_report();
+                    None
+                }
+                _ = self.ticks.tick() => self.judge_source(),
             };
             if let Some(event) = event {
                 return event;
@@ -178,6 +184,7 @@ impl Follower {
         };
         self.next = Some(page.from + page.entries.len() as u64);
         self.source.round = self.source.round.max(seal.head.round);
+        self.sealed_size = self.sealed_size.max(seal.head.size);
         self.source.entries += page.entries.len();
         if page.entries.is_empty() {
             return None;
@@ -186,67 +193,80 @@ impl Follower {
         Some(Event::Entries { from: page.from, entries: page.entries, seal })
     }
 
-    fn take_report(&mut self) -> Option<Event> {
-        let Report { asked, newest, enough } = (*self.reports.borrow_and_update())?;
-        // The first seal seen may be of any age: only a second one shows that the log is moving.
-        if self.round.is_some_and(|round| round < newest.round) {
-            self.moved = Some(asked);
+    fn take_report(&mut self) {
+        let earlier = std::mem::replace(&mut self.report, *self.reports.borrow_and_update());
+        let Report { newest: Some(newest), answered, moved } = self.report else { return };
+        self.sealed_size = self.sealed_size.max(newest.size);
+        if let Some(moved) = moved.filter(|_| moved > earlier.moved) {
+            // What nodes did while nobody could vouch for the log says nothing of our own link.
+            if !self.is_recent(earlier.moved) {
+                (self.failures, self.lags) = (0, 0);
+                self.source.owes =
+                    self.source.owes.map(|(owed, by)| (owed, by.min(Instant::now() + self.grace())));
+            }
+            self.targets.retain(|(_, at)| at.elapsed() < self.stale_after);
+            self.targets.push_back((newest.size, moved));
         }
-        self.round = self.round.max(Some(newest.round));
-        if enough {
-            self.witnessed = Some(asked);
-            self.targets.retain(|(_, asked)| asked.elapsed() < self.stale_after);
-            self.targets.push_back((newest.size, asked));
+        if self.next.is_none() && answered.is_some() {
+            self.next = Some(newest.size);
+            self.source = Source::open(&self.reader, self.source.turn, self.next, Duration::ZERO);
         }
-        if self.next.is_some() {
-            return self.judge_source(newest);
+    }
+
+    /// A node owes what witnesses showed a while ago. One that is sending whole pages to get there is not at
+    /// fault, but the next node takes over all the same: a liar could send them just too slowly to ever arrive.
+    fn judge_source(&mut self) -> Option<Event> {
+        let (now, next, newest) = (Instant::now(), self.next?, self.report.newest?);
+        match self.source.owes {
+            Some((_, by)) if now < by => return None,
+            Some((owed, _)) if self.source.round < owed.round || next < owed.size => {
+                let (node, is_at_fault) = (self.node(), self.source.entries < PAGE_ENTRIES_MAX as usize);
+                self.lags = self.lags.saturating_add(is_at_fault.into());
+                self.read_next_node(Duration::ZERO);
+                let why = "it lags behind what other nodes have sealed".into();
+                return is_at_fault.then_some(Event::Left { node, why });
+            }
+            Some(_) => (self.failures, self.lags) = (0, 0),
+            None => {}
         }
-        self.next = enough.then_some(newest.size);
-        self.source = Source::open(&self.reader, self.source.turn, self.next, Duration::ZERO);
+        self.source.owes = Some((newest, now.max(self.source.opens_at) + self.grace()));
+        self.source.entries = 0;
         None
     }
 
-    /// A node owes what witnesses showed a while ago, unless it is sending whole pages to get there.
-    /// The while grows as nodes fail in a row, in case it is our own link that is slow.
-    fn judge_source(&mut self, newest: Head) -> Option<Event> {
-        let now = Instant::now();
-        if let Some((owed, by)) = self.source.owes {
-            if now < by {
-                return None;
-            }
-            let level = self.source.round >= owed.round && self.next >= Some(owed.size);
-            if level {
-                self.failures = 0;
-            } else if self.source.entries < PAGE_ENTRIES_MAX as usize {
-                return Some(self.leave("it lags behind what other nodes have sealed".into()));
-            }
-        }
-        let grace = self.stale_after / (2 * CHALLENGES) * (1 << (self.failures / 2).min(5));
-        (self.source.owes, self.source.entries) = (Some((newest, now + grace)), 0);
-        None
+    fn grace(&self) -> Duration {
+        self.stale_after / CHALLENGES * (1 << (self.lags / LAGS_PER_DOUBLING).min(4))
     }
 
     fn leave(&mut self, why: String) -> Event {
         let node = self.node();
         self.failures = self.failures.saturating_add(1);
-        let pause = Duration::from_millis(100) * self.failures.saturating_sub(3).min(10);
-        let turn = (self.source.turn + 1) % self.reader.order.len();
-        self.source = Source::open(&self.reader, turn, self.next, pause);
+        self.read_next_node(Duration::from_millis(100) * self.failures.saturating_sub(3).min(10));
         Event::Left { node, why }
     }
 
+    fn read_next_node(&mut self, pause: Duration) {
+        let turn = (self.source.turn + 1) % self.reader.order.len();
+        self.source = Source::open(&self.reader, turn, self.next, pause);
+    }
+
+    fn is_recent(&self, at: Option<Instant>) -> bool {
+        at.is_some_and(|at| at.elapsed() < self.stale_after)
+    }
+
     fn news_of_freshness(&mut self) -> Option<Event> {
-        while let Some((_, asked)) = self.targets.pop_front_if(|(size, _)| self.next >= Some(*size)) {
-            self.complete = Some(asked);
+        while let Some((_, at)) = self.targets.pop_front_if(|(size, _)| self.next >= Some(*size)) {
+            self.complete = Some(at);
         }
-        let recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < self.stale_after);
+        let next = self.next.unwrap_or(0);
         let needs = [
-            (self.witnessed, Stale::Unwitnessed),
-            (self.moved, Stale::Halted),
-            (self.complete, Stale::Behind),
+            (self.is_recent(self.report.answered), Stale::Unwitnessed),
+            (next <= self.sealed_size, Stale::PastEnd(next)),
+            (self.is_recent(self.report.moved), Stale::Halted),
+            (self.is_recent(self.complete), Stale::Behind),
         ];
-        let view = needs.into_iter().try_for_each(|(at, why)| recent(at).then_some(()).ok_or(why));
-        let starting = self.told.is_none() && view.is_err() && recent(Some(self.started));
+        let view = needs.into_iter().try_for_each(|(is_met, why)| is_met.then_some(()).ok_or(why));
+        let starting = self.told.is_none() && view.is_err() && self.is_recent(Some(self.started));
         if starting || self.told.replace(view) == Some(view) {
             return None;
         }
@@ -261,26 +281,11 @@ impl Source {
             Some(_) => reader.http.follow(reader.order[turn], from),
             None => stream::pending().boxed(),
         };
+        let opens_at = Instant::now() + pause;
         let pages = async move {
-            sleep(pause).await;
+            sleep_until(opens_at).await;
             Ok(pages)
         };
-        Self { turn, pages: pages.try_flatten_stream().boxed(), round: 0, entries: 0, owes: None }
-    }
-}
-
-/// Challenges the witnesses again and again. Those that answer are kept, so that their connections are too.
-async fn challenge(mut reader: Reader, stale_after: Duration, report: watch::Sender<Option<Report>>) {
-    loop {
-        let asked = Instant::now();
-        let survey = reader.challenge().await;
-        if let Some(newest) = survey.answers.iter().map(|(_, head)| *head).max() {
-            report.send_replace(Some(Report { asked, newest, enough: survey.shortfall.is_none() }));
-        }
-        if survey.shortfall.is_some() {
-            reader.order.shuffle(&mut rand::rng());
-        }
-        reader.order.sort_by_key(|node| !survey.answers.iter().any(|(witness, _)| witness == node));
-        sleep_until(asked + stale_after / CHALLENGES).await;
+        Self { turn, opens_at, pages: pages.try_flatten_stream().boxed(), round: 0, entries: 0, owes: None }
     }
 }

@@ -11,10 +11,12 @@ pub mod audit;
 mod client;
 mod follower;
 mod http;
+mod panel;
 mod policy;
 mod reader;
 mod sensor;
 mod verify;
+mod witnesses;
 
 pub use client::{Answers, Client, Pending, State, Transport};
 pub use follower::{Event, FollowOptions, Follower, Stale};

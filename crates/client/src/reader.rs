@@ -1,50 +1,44 @@
 //! Questions about the log, put to as many nodes as it takes to get an answer that can be believed.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use rand::seq::SliceRandom;
 use tidewatch_proof::{Entry, Head, NodeId, Receipt, Roster, SensorId};
-use tokio::time::timeout;
+use tokio::time::{Instant, interval_at};
 
+use crate::panel::Panel;
 use crate::{Http, HttpError, SealCache, Verifier};
 
-/// The witnesses asked in a valley whose quorum is larger. With a third of the nodes lying, 16 drawn at
-/// random are all liars once in 43 million.
+/// The fewest witnesses that must answer, in a valley whose quorum is larger.
 const WITNESSES_DEFAULT: usize = 16;
-/// After this long with no answer at all, one more node is asked for each answer that is missing.
+/// Each time that this goes by with too few answers, as many more nodes are asked as have been so far.
 const PATIENCE: Duration = Duration::from_millis(500);
-/// A question is given up when this many nodes for each answer needed have been asked in vain.
-const TRIES_MAX: usize = 16;
 
 /// Reads the log, and trusts no node. Clones share their connections and verified seals.
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) http: Http,
     pub(crate) seals: Arc<SealCache>,
-    /// The order in which nodes are asked: home, then the rest at random.
+    /// The order in which nodes are asked for what proves itself: home, then the rest at random.
     pub(crate) order: Vec<NodeId>,
-    witnesses: usize,
+    /// Whom to ask for what may be true and old. Clones share it, since each draw is a chance for the liars.
+    pub(crate) witnesses: Arc<Panel>,
 }
 
 /// Too few nodes gave an answer that verifies.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{answers} of the {needed} answers needed came and verified; {last}")]
+#[error("too few nodes give an answer that verifies: {failed} of the {asked} asked have failed; {last}")]
 pub struct ReadError {
-    /// The good answers.
-    pub answers: usize,
-    /// How many were needed.
-    pub needed: usize,
+    /// How many were asked.
+    pub asked: usize,
+    /// How many had failed when the rest could no longer be enough.
+    pub failed: usize,
     /// What went wrong with the last node that failed.
     pub last: String,
-}
-
-/// Good answers, and why there are too few of them if there are.
-pub(crate) struct Survey<T> {
-    pub(crate) answers: Vec<(NodeId, T)>,
-    pub(crate) shortfall: Option<ReadError>,
 }
 
 impl Reader {
@@ -54,13 +48,15 @@ impl Reader {
         let mut order: Vec<_> = (0..).map(NodeId).take(charter.nodes).collect();
         order.shuffle(&mut rand::rng());
         order.sort_by_key(|node| *node != home);
-        Self { http, seals, order, witnesses: charter.quorum().min(WITNESSES_DEFAULT) }
+        let witnesses = Arc::new(Panel::draw(&charter, charter.quorum().min(WITNESSES_DEFAULT)));
+        Self { http, seals, order, witnesses }
     }
 
-    /// Sets how many nodes must answer a question that a liar could answer with old news. The default
-    /// is a quorum, or 16 if that is fewer. More than a quorum are never asked for.
-    pub fn with_witnesses(self, witnesses: usize) -> Self {
-        Self { witnesses: witnesses.clamp(1, self.roster().charter().quorum()), ..self }
+    /// Sets the fewest nodes that must answer a question that a liar could answer with old news. The default
+    /// is a quorum, or 16 if that is fewer. It takes more where so few might all be liars, but never over a quorum.
+    pub fn with_witnesses(self, fewest: usize) -> Self {
+        let charter = self.roster().charter();
+        Self { witnesses: Arc::new(Panel::draw(&charter, fewest.min(charter.quorum()))), ..self }
     }
 
     /// The roster that answers are checked against.
@@ -74,7 +70,7 @@ impl Reader {
             let receipt = self.http.receipt(node, index).await?;
             self.seals.receipt(receipt).filter(|receipt| receipt.index == index).ok_or_else(unproven)
         };
-        Ok(self.survey(1, ask).await.complete()?.swap_remove(0))
+        Ok(survey(&Panel::any_of(&self.order), ask).await?.swap_remove(0))
     }
 
     /// The receipt of a sensor's last entry, as far as any of the witnesses knows.
@@ -84,67 +80,53 @@ impl Reader {
             let receipt = self.seals.receipt(receipt).filter(|receipt| receipt.entry.sensor() == sensor);
             receipt.map(Some).ok_or_else(unproven)
         };
-        let receipts = self.survey(self.witnesses, ask).await.complete()?;
+        let receipts = survey(&self.witnesses, ask).await?;
         Ok(receipts.into_iter().flatten().max_by_key(|receipt| Entry::number(&receipt.entry)))
     }
 
     /// The newest sealed head that any of the witnesses holds now.
     pub async fn newest(&self) -> Result<Head, ReadError> {
-        let heads = self.challenge().await.complete()?;
+        let nonce = rand::random();
+        let heads = survey(&self.witnesses, |node| self.challenge(node, nonce)).await?;
         Ok(heads.into_iter().max().expect("there is at least one witness"))
     }
 
-    /// Has each witness sign its newest seal together with a new nonce, so that no answer is a replay.
-    pub(crate) async fn challenge(&self) -> Survey<Head> {
-        let nonce: [u8; 32] = rand::random();
-        let ask = |node| async move {
-            let fresh = self.http.fresh(node, &nonce).await?;
-            let signed = fresh.node == node && fresh.answers(self.roster(), &nonce);
-            signed.then(|| self.seals.seal(&fresh.seal)).flatten().map(|seal| seal.head).ok_or_else(unproven)
-        };
-        self.survey(self.witnesses, ask).await
-    }
-
-    /// Asks no more nodes than are needed, and others only in place of those that fail or dawdle. Asking
-    /// many and taking the first answers would let liars fill the sample by being quick.
-    async fn survey<T, F>(&self, needed: usize, ask: impl Fn(NodeId) -> F) -> Survey<T>
-    where
-        F: Future<Output = Result<T, HttpError>>,
-    {
-        let start = |node: &NodeId| {
-            let (node, answer) = (*node, ask(*node));
-            async move { (node, answer.await) }
-        };
-        let mut unasked = self.order.iter().take(needed * TRIES_MAX);
-        let mut asked = FuturesUnordered::new();
-        let (mut answers, mut last, mut more) = (Vec::new(), String::new(), needed);
-        while answers.len() < needed {
-            for node in unasked.by_ref().take(more) {
-                asked.push(start(node));
-            }
-            more = match timeout(PATIENCE, asked.next()).await {
-                Ok(Some((node, Ok(answer)))) => {
-                    answers.push((node, answer));
-                    0
-                }
-                Ok(Some((node, Err(error)))) => {
-                    last = format!("node {node}: {error}");
-                    1
-                }
-                Ok(None) => break,
-                Err(_) => needed - answers.len(),
-            };
-        }
-        let shortfall =
-            (answers.len() < needed).then_some(ReadError { answers: answers.len(), needed, last });
-        Survey { answers, shortfall }
+    /// Has a node sign its newest seal together with a new nonce, so that the answer is no replay.
+    pub(crate) async fn challenge(&self, node: NodeId, nonce: [u8; 32]) -> Result<Head, HttpError> {
+        let fresh = self.http.fresh(node, &nonce).await?;
+        let signed = fresh.node == node && fresh.answers(self.roster(), &nonce);
+        signed.then(|| self.seals.seal(&fresh.seal)).flatten().map(|seal| seal.head).ok_or_else(unproven)
     }
 }
 
-impl<T> Survey<T> {
-    fn complete(self) -> Result<Vec<T>, ReadError> {
-        self.shortfall.map_or_else(|| Ok(self.answers.into_iter().map(|(_, answer)| answer).collect()), Err)
+/// Asks as few of a panel as could be enough, and goes further down it when some fail or dawdle.
+async fn survey<T, F>(panel: &Panel, ask: impl Fn(NodeId) -> F) -> Result<Vec<T>, ReadError>
+where
+    F: Future<Output = Result<T, HttpError>>,
+{
+    let nodes = panel.nodes();
+    let (mut answers, mut failures) = (BTreeMap::new(), BTreeSet::new());
+    let (mut pending, mut asked, mut wanted, mut last) = (FuturesUnordered::new(), 0, 0, String::new());
+    let mut patience = interval_at(Instant::now() + PATIENCE, PATIENCE);
+    while panel.enough_within(|place| answers.contains_key(&place)).is_none() {
+        let Some(hoped) = panel.enough_within(|place| !failures.contains(&place)) else {
+            return Err(ReadError { asked, failed: failures.len(), last });
+        };
+        wanted = hoped.max(wanted);
+        pending.extend((asked..wanted).map(|place| ask(nodes[place]).map(move |answer| (place, answer))));
+        asked = wanted;
+        tokio::select! {
+            Some((place, answer)) = pending.next() => match answer {
+                Ok(answer) => _ = answers.insert(place, answer),
+                Err(error) => {
+                    failures.insert(place);
+                    last = format!("node {}: {error}", nodes[place]);
+                }
+            },
+            _ = patience.tick() => wanted = nodes.len().min(2 * asked),
+        }
     }
+    Ok(answers.into_values().collect())
 }
 
 fn unproven() -> HttpError {

@@ -17,7 +17,7 @@ pub(crate) struct Connect {
     /// The node to try first [default: a sensor's nearest, or else any]
     #[arg(long, value_name = "ID")]
     node: Option<u16>,
-    /// How many nodes must say how far the log has come [default: a quorum, or 16 if that is fewer]
+    /// The fewest nodes that must say how far the log has come [default: a quorum, or 16 if that is fewer]
     #[arg(long, value_name = "COUNT")]
     witnesses: Option<usize>,
 }
