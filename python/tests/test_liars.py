@@ -1,13 +1,15 @@
 """The client against nodes that say what they like."""
 
 import json
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from itertools import islice
+from itertools import count, islice
 from threading import Thread
 
 import pytest
 
 from tidewatch import Client, Entry
+from tidewatch.proofs import Seal
 
 
 @pytest.fixture
@@ -20,11 +22,15 @@ def answers(roster):
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
             self.send_response(200)
             self.end_headers()
-            self.wfile.write(json.dumps(answers.get(int(self.path.split("/")[1]))).encode())
+            answer = answers.get(int(self.path.split("/")[1]))
+            self.wfile.write(json.dumps(answer() if callable(answer) else answer).encode())
 
         do_POST = do_GET
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 256
+
+    with Server(("127.0.0.1", 0), Handler) as server:
         roster.urls = [f"http://127.0.0.1:{server.server_port}/{node}" for node in range(len(roster.urls))]
         Thread(target=server.serve_forever, args=[0.01]).start()
         yield answers
@@ -70,3 +76,34 @@ def test_the_last_number_is_the_highest_that_is_proven(roster, vectors, answers)
     answers.update({node: {"last": 0, "receipt": None} for node in range(6)})
     answers.update({6: {"receipt": receipts[1]}, 7: {"receipt": receipts[4]}, 8: {"receipt": receipts[3]}})
     assert Client(roster, node=0).last_number(0) == 2
+
+
+def test_liars_cannot_give_the_last_number_by_being_the_only_ones_to_answer(roster, answers):
+    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(100)]
+    roster.quorum = 67
+    answers.update({node: {"last": 0, "receipt": None} for node in range(1, 100, 3)})
+    with pytest.raises(TimeoutError):
+        Client(roster, timeout=2).last_number(0)
+    answers.update({node: {"last": 0, "receipt": None} for node in range(0, 100, 3)})
+    assert Client(roster).last_number(0) == 0
+
+
+def test_following_from_past_the_end_is_an_error(roster, vectors, answers):
+    answers.update({node: {**vectors["pages"][0], "from": 99, "entries": []} for node in range(10)})
+    with pytest.raises(IndexError, match="past the log's end"):
+        next(Client(roster, patience=1).follow(99))
+
+
+def test_following_leaves_a_node_that_replays_old_seals(roster, vectors, answers, monkeypatch):
+    monkeypatch.setattr(Seal, "verify", lambda *_: None)  # The vectors have too few seals to replay.
+    true, rounds = vectors["pages"][0], count(1)
+
+    def replay():
+        head = {**true["seal"]["head"], "round": next(rounds), "size": 0}
+        assert head["round"] < 200, "it is still being read"
+        time.sleep(0.1)
+        return {**true, "entries": [], "seal": {**true["seal"], "head": head}}
+
+    answers.update({node: true for node in range(10)} | {0: replay})
+    assert next(Client(roster, node=0, patience=1).follow())[0] == 0
+    assert next(rounds) < 200

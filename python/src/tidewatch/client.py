@@ -14,13 +14,12 @@ from .entry import Entry
 from .errors import Invalid, decoding, require
 from .proofs import Page, Receipt
 from .roster import Roster
+from .witnesses import Witnesses
 
 T = TypeVar("T")
 
 # A full page is under half of this.
 _ANSWER_BYTES_MAX = 2**21
-# With a third of the nodes lying, 16 drawn at random are all liars once in 43 million.
-_WITNESSES_MAX = 16
 _RETRY_PAUSE_S = 0.1
 _POLL_PAUSE_S = 0.1
 
@@ -46,6 +45,7 @@ class Client:
         self._roster, self._patience, self._timeout = roster, patience, timeout
         order = random.sample(range(len(roster.urls)), len(roster.urls))
         self._order = deque(sorted(order, key=lambda other: other != node))
+        self._witnesses = Witnesses(len(roster.urls), roster.quorum)
 
     @property
     def node(self) -> int:
@@ -59,7 +59,9 @@ class Client:
 
         def ask() -> Receipt:
             wait_ms = int(self._patience * 800)
-            answer = self._request(f"/v1/entries?wait_ms={wait_ms}", {"entries": [bytes(entry).hex()]})
+            answer = self._request(
+                self.node, f"/v1/entries?wait_ms={wait_ms}", {"entries": [bytes(entry).hex()]}
+            )
             with decoding("answer"):
                 [outcome] = answer["outcomes"]
                 proof = dict(outcome).get("logged", outcome)
@@ -78,12 +80,10 @@ class Client:
 
     def last_number(self, sensor: int) -> int:
         """The sensor's last number in the log, or 0. A liar may give an old one, so several are asked."""
-        numbers: dict[int, int] = {}
 
-        def ask() -> int:
-            require(self.node not in numbers, "too few other nodes answer")
+        def ask(node: int) -> int:
             with decoding("answer"):
-                proof = self._request(f"/v1/sensors/{sensor}")["receipt"]
+                proof = self._request(node, f"/v1/sensors/{sensor}")["receipt"]
             if proof is None:
                 return 0
             receipt = Receipt.from_json(proof)
@@ -91,20 +91,28 @@ class Client:
             require(receipt.entry.payload.sensor == sensor, "the receipt is another sensor's")
             return receipt.entry.payload.last
 
-        while len(numbers) < min(self._roster.quorum, _WITNESSES_MAX):
-            number = self._retry(ask)
-            numbers[self.node] = number
-        self._order.rotate(-self._order.index(next(iter(numbers))))  # Back to the first that answered.
-        return max(numbers.values())
+        return self._retry(lambda: self._witnesses.highest(ask), move_on=False)
 
     def follow(self, start: int = 0) -> Iterator[tuple[int, Entry]]:
-        """Yields each verified entry with its index, without end. It times out if seals stop coming."""
+        """Yields each verified entry with its index, without end. It times out if seals stop coming.
+
+        Every `patience` seconds it asks several nodes for the log's size, and leaves a node that lacks
+        what they showed the time before. If they show that `start` is past the end, it raises `IndexError`.
+        """
         index, round_seen = start, 0
+        owed, owed_at = 0, time.monotonic() + self._patience
 
         def ask() -> Page:
+            nonlocal owed, owed_at
+            if time.monotonic() >= owed_at:
+                lags, owed = index < owed, self._witnesses.highest(self._sealed_size)
+                owed_at = time.monotonic() + self._patience
+                if owed < start == index:
+                    raise IndexError(f"index {start} is past the log's end: it has {owed} entries")
+                require(not lags, "it lags behind what other nodes have sealed")
             deadline = time.monotonic() + self._patience
             while time.monotonic() < deadline:
-                page = Page.from_json(self._request(f"/v1/log?from={index}"))
+                page = Page.from_json(self._request(self.node, f"/v1/log?from={index}"))
                 require(page.start == index, "the page starts elsewhere")
                 require(page.entries or page.seal.size <= index, "sealed entries are held back")
                 if page.entries or page.seal.round > round_seen:
@@ -118,22 +126,26 @@ class Client:
             yield from enumerate(page.entries, index)
             index, round_seen = index + len(page.entries), max(round_seen, page.seal.round)
 
-    def _retry(self, ask: Callable[[], T]) -> T:
+    def _sealed_size(self, node: int) -> int:
+        seal = Page.from_json(self._request(node, "/v1/log?limit=1")).seal
+        seal.verify(self._roster)
+        return seal.size
+
+    def _retry(self, ask: Callable[[], T], move_on: bool = True) -> T:
         deadline = time.monotonic() + self._timeout
         while True:
             try:
                 return ask()
             except (HTTPException, Invalid, OSError) as error:
                 if time.monotonic() > deadline:
-                    raise TimeoutError(
-                        f"no node gave a good answer; last, node {self.node}: {error}"
-                    ) from error
-                self._order.rotate(-1)
+                    blame = f"no node gave a good answer; last, node {self.node}: " if move_on else ""
+                    raise TimeoutError(f"{blame}{error}") from error
+                self._order.rotate(-1 if move_on else 0)
                 time.sleep(_RETRY_PAUSE_S)
 
-    def _request(self, path: str, body: object = None) -> Any:
-        """The JSON that the present node answers, whatever its status: only proofs count."""
-        url = urlsplit(self._roster.urls[self.node])
+    def _request(self, node: int, path: str, body: object = None) -> Any:
+        """The JSON that a node answers, whatever its status: only proofs count."""
+        url = urlsplit(self._roster.urls[node])
         connect = HTTPSConnection if url.scheme == "https" else HTTPConnection
         deadline, answer = time.monotonic() + self._patience, bytearray()
         with closing(connect(url.netloc, timeout=self._patience)) as connection:

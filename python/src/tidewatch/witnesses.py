@@ -1,0 +1,68 @@
+"""Asking enough nodes that one of those who answer is correct.
+
+Liars can always answer, so answers are set against the number of nodes asked. `docs/alerts.md` has the odds.
+"""
+
+import random
+import time
+from collections.abc import Callable, Container
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from functools import cache
+from http.client import HTTPException
+from math import comb
+
+from .errors import Invalid
+
+_ANSWERS_MIN = 16
+_ASKED_MAX = 256
+_WIDEN_AFTER_S = 0.5
+# Liars alone are enough among the first m nodes once in this many draws, for each m.
+_ODDS = 10**10
+
+
+class Witnesses:
+    """Nodes in a random order. It is drawn once, since each draw is a chance for the liars."""
+
+    def __init__(self, nodes: int, quorum: int) -> None:
+        self._order = random.SystemRandom().sample(range(nodes), min(nodes, _ASKED_MAX))
+        self._nodes, self._fewest = nodes, min(quorum, _ANSWERS_MIN)
+
+    def highest(self, ask: Callable[[int], int]) -> int:
+        """The highest of enough nodes' answers. Raises `Invalid` if too few give one."""
+        answers: dict[int, int] = {}
+        pending: dict[Future[int], int] = {}
+        asked, widen_at, failure = 0, 0.0, ""
+        pool = ThreadPoolExecutor(_ASKED_MAX)
+        try:
+            while not self._are_enough(answers):
+                if not pending or time.monotonic() >= widen_at:
+                    more = self._order[asked : max(2 * asked, self._fewest)]
+                    pending |= {pool.submit(ask, node): node for node in more}
+                    asked, widen_at = asked + len(more), time.monotonic() + _WIDEN_AFTER_S
+                if not pending:
+                    raise Invalid(f"only {len(answers)} of {asked} nodes answer; {failure}")
+                for done in wait(pending, _WIDEN_AFTER_S, FIRST_COMPLETED).done:
+                    node = pending.pop(done)
+                    try:
+                        answers[node] = done.result()
+                    except (HTTPException, Invalid, OSError) as error:
+                        failure = f"node {node}: {error}"
+        finally:
+            pool.shutdown(wait=False)
+        return max(answers.values())
+
+    def _are_enough(self, answered: Container[int]) -> bool:
+        count = 0
+        for asked, node in enumerate(self._order, 1):
+            count += node in answered
+            if node in answered and count >= self._fewest and _beats_liars(self._nodes, asked, count):
+                return True
+        return False
+
+
+@cache
+def _beats_liars(nodes: int, asked: int, count: int) -> bool:
+    """Whether it is implausible that `count` or more of `asked` random nodes lie."""
+    liars = (nodes - 1) // 3
+    draws = sum(comb(liars, k) * comb(nodes - liars, asked - k) for k in range(count, asked + 1))
+    return draws * _ODDS <= comb(nodes, asked)
