@@ -52,6 +52,9 @@ func ParseRoster(text string) (*Roster, error) {
 	if _, err := toml.Decode(text, r); err != nil {
 		return nil, err
 	}
+	if r.Epoch != 1 {
+		return nil, fmt.Errorf("the epoch is %d, and must be 1", r.Epoch)
+	}
 	identity := bytes.NewBuffer(slices.Concat(tag("tidewatch/1/network"), tag(r.Name), []byte{r.Lanes}))
 	for _, count := range []int{int(r.PaceMs), len(r.Nodes), len(r.Sensors)} {
 		identity.Write(little.AppendUint32(nil, uint32(count)))

@@ -21,6 +21,7 @@ def test_unsound_rosters_are_refused(roster_toml):
         (first["key"], second["key"], "twice"),
         (first["key"], "00" * 32, "prime order"),
         ("lanes = 3", "lanes = 17", "out of range"),
+        ("epoch = 1", "epoch = 2", "its epoch is 2"),
         ("epoch = 1", "", "malformed"),
     ]:
         with pytest.raises(Invalid, match=reason):

@@ -27,12 +27,14 @@ pub enum Error {
         quorum: usize,
     },
     /// The seal's signature is false, or was made in another network.
-    #[error("the seal was not signed by the nodes that it names")]
+    #[error("the seal was not signed by the nodes that it names, or was made under another roster")]
     ForgedSeal,
     /// The Merkle path does not lead from the entry to the seal's root.
     #[error("the sealed log does not hold this entry at this index")]
     NotIncluded,
     /// The entry's signature is false, or its sensor is unknown.
-    #[error("the entry was not signed by a sensor of this roster")]
+    #[error(
+        "the entry was not signed by a sensor of this roster: it is forged, or was made under another roster"
+    )]
     ForgedEntry,
 }

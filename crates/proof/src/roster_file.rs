@@ -18,7 +18,7 @@ const PACE_MS_MAX: u32 = 10_000;
 pub struct RosterFile {
     /// The valley's name.
     pub name: String,
-    /// The roster's edition.
+    /// The roster's edition, which must be 1.
     pub epoch: u32,
     /// How many authors write in each round.
     pub lanes: u8,
@@ -109,6 +109,18 @@ impl RosterFile {
         }
         self.sensors.iter().for_each(|sensor| hasher.update(sensor.key.0));
         Ok(Charter { network: hasher.finalize().into(), epoch, nodes, sensors, lanes, pace_ms })
+    }
+
+    /// The network's name does not cover the epoch, and nothing yet leads a valley from one epoch to the next. So
+    /// a later one would print the same name as the first, and could neither talk to its nodes nor check its seals.
+    pub(crate) fn check_epoch(&self) -> Result<()> {
+        match self.epoch {
+            1 => Ok(()),
+            epoch => Err(Error::Roster(format!(
+                "its epoch is {epoch}, and this version knows only epoch 1. A roster with other keys or settings \
+                 is a new network, which starts at epoch 1 too"
+            ))),
+        }
     }
 
     pub(crate) fn check_size(nodes: usize, sensors: usize) -> Result<()> {

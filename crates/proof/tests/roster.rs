@@ -164,6 +164,6 @@ fn a_receipt_needs_a_quorum_a_path_and_the_sensors_signature() {
         verify(Seal { head: Head { round: 10, ..head }, ..sound.seal.clone() }),
         Err(Error::ForgedSeal)
     );
-    let later = Roster::new(RosterFile { epoch: 2, ..valley.roster.file().clone() }).unwrap();
-    assert_eq!(sound.verify(&later), Err(Error::ForgedSeal));
+    let later = Charter { epoch: 2, ..valley.roster.charter() };
+    assert!(!valley.roster.check_votes(&sound.seal.signers, &head.message(&later), &sound.seal.signature));
 }

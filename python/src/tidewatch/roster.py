@@ -28,6 +28,7 @@ class Roster:
                 "its lanes or pace are out of range",
             )
             require(isinstance(file["name"], str) and file["name"], "the roster has no name")
+            require(file["epoch"] == 1, f"its epoch is {file['epoch']}, and this version knows only epoch 1")
 
             self.name: str = file["name"]
             self.epoch: int = file["epoch"]
