@@ -21,6 +21,8 @@ def answers(roster):
         def do_GET(self):
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
             self.send_response(200)
+            if "network" in answers:
+                self.send_header("Tidewatch-Network", answers["network"])
             self.end_headers()
             answer = answers.get(int(self.path.split("/")[1]))
             self.wfile.write(json.dumps(answer() if callable(answer) else answer).encode())
@@ -107,3 +109,9 @@ def test_following_leaves_a_node_that_replays_old_seals(roster, vectors, answers
     answers.update({node: true for node in range(10)} | {0: replay})
     assert next(Client(roster, node=0, patience=1).follow())[0] == 0
     assert next(rounds) < 200
+
+
+def test_nodes_with_another_roster_are_called_that(roster, answers):
+    answers.update({node: {"last": 0, "receipt": None} for node in range(10)} | {"network": "00" * 32})
+    with pytest.raises(TimeoutError, match="another roster"):
+        Client(roster, timeout=0).last_number(0)

@@ -25,6 +25,11 @@ pub type Answers = BoxStream<'static, Submitted>;
 pub trait Transport: Send + Sync {
     /// Sends a request once the stream is first polled.
     fn submit(&self, request: Request) -> Answers;
+
+    /// Whether a node's requests fail because it says that it is in another network.
+    fn has_other_roster(&self, _node: NodeId) -> bool {
+        false
+    }
 }
 
 /// Gets one sensor's entries saved. It keeps trying while any clone of it, or any [`Pending`], is held.
@@ -57,7 +62,7 @@ impl Client {
     /// Starts the client's task on the current Tokio runtime.
     pub fn spawn(submitter: Submitter, transport: Arc<dyn Transport>, verifier: Arc<dyn Verifier>) -> Self {
         let (inbox, entries) = mpsc::channel(UNSAVED_MAX);
-        let (shown, state) = watch::channel(State::of(&submitter));
+        let (shown, state) = watch::channel(State::of(&submitter, &*transport));
         let task = Task {
             submitter,
             transport,
@@ -94,8 +99,12 @@ impl Future for Pending {
 }
 
 impl State {
-    fn of(submitter: &Submitter) -> Self {
-        Self { node: submitter.node(), unsaved: submitter.unsaved(), trouble: submitter.trouble() }
+    fn of(submitter: &Submitter, transport: &dyn Transport) -> Self {
+        let trouble = submitter.trouble().map(|trouble| match trouble {
+            Trouble::Unreachable(node) if transport.has_other_roster(node) => Trouble::OtherRoster(node),
+            other => other,
+        });
+        Self { node: submitter.node(), unsaved: submitter.unsaved(), trouble }
     }
 }
 
@@ -118,7 +127,7 @@ impl Task {
             while let Some(action) = self.submitter.poll(start.elapsed()) {
                 self.act(action);
             }
-            shown.send_replace(State::of(&self.submitter));
+            shown.send_replace(State::of(&self.submitter, &*self.transport));
             let deadline = self.submitter.deadline();
             tokio::select! {
                 biased;

@@ -64,6 +64,9 @@ pub enum Stale {
     /// Nobody can vouch for it.
     #[error("too few nodes answer to tell how far the log has come")]
     Unwitnessed,
+    /// Too few nodes answer, and more than could be liars say that they are in another network.
+    #[error("the nodes hold another roster: compare what `tidewatch roster check` prints there and here")]
+    OtherRoster,
     /// It waits for an index that the log has not reached, and passes on nothing until then.
     #[error("the start, index {0}, is past the log's end")]
     PastEnd(u64),
@@ -259,8 +262,10 @@ impl Follower {
             self.complete = Some(at);
         }
         let next = self.next.unwrap_or(0);
+        let is_foreign = self.reader.http.foreign().len() > self.reader.roster().charter().faults();
+        let unanswered = if is_foreign { Stale::OtherRoster } else { Stale::Unwitnessed };
         let needs = [
-            (self.is_recent(self.report.answered), Stale::Unwitnessed),
+            (self.is_recent(self.report.answered), unanswered),
             (next <= self.sealed_size, Stale::PastEnd(next)),
             (self.is_recent(self.report.moved), Stale::Halted),
             (self.is_recent(self.complete), Stale::Behind),

@@ -1,21 +1,23 @@
 //! Talking to nodes over HTTP/2. Nothing here checks what they say, beyond its size and shape.
 
+use std::collections::BTreeSet;
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, future};
+use hex::FromHex;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
-use hyper::{Method, StatusCode};
+use hyper::{HeaderMap, Method, StatusCode};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
-use tidewatch_proof::{NodeId, Receipt, Roster, SensorId};
+use tidewatch_proof::{Hash, NodeId, Receipt, Roster, SensorId};
 use tokio::time::timeout;
 
 use crate::api::{self, path};
@@ -33,6 +35,9 @@ const PING_AFTER: Duration = Duration::from_secs(5);
 pub struct Http {
     urls: Arc<[String]>,
     client: Client<HttpConnector, Full<Bytes>>,
+    /// The network that answers must be from, if it is known, and the nodes whose last answer named another.
+    network: Option<Hash>,
+    foreign: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 
 /// Why a node's answer could not be read.
@@ -52,6 +57,18 @@ pub enum HttpError {
         /// The node's explanation.
         message: String,
     },
+    /// The node says that it is in another network than the roster's.
+    #[error(
+        "it holds another roster: `tidewatch roster check` prints the network {} there, and {} here",
+        hex::encode(.theirs),
+        hex::encode(.ours)
+    )]
+    OtherNetwork {
+        /// The node's.
+        theirs: Hash,
+        /// The roster's.
+        ours: Hash,
+    },
     /// The answer is not what the API describes.
     #[error("a malformed answer: {0}")]
     Malformed(String),
@@ -60,7 +77,7 @@ pub enum HttpError {
 impl Http {
     /// Connects to nothing yet.
     pub fn new(roster: Arc<Roster>) -> Self {
-        Self::at(roster.nodes().iter().map(|node| node.http.clone()))
+        Self::at(roster.nodes().iter().map(|node| node.http.clone())).in_network(roster.charter().network)
     }
 
     /// For nodes known only by their URLs. Each one's id is its place among them.
@@ -75,7 +92,17 @@ impl Http {
             .http2_keep_alive_interval(PING_AFTER)
             .http2_keep_alive_timeout(PING_AFTER)
             .build(connector);
-        Self { urls: urls.into_iter().collect(), client }
+        Self { urls: urls.into_iter().collect(), client, network: None, foreign: Arc::default() }
+    }
+
+    /// Refuses the answers of nodes that name another network than this.
+    pub fn in_network(self, network: Hash) -> Self {
+        Self { network: Some(network), ..self }
+    }
+
+    /// The nodes whose last answer named another network.
+    pub(crate) fn foreign(&self) -> MutexGuard<'_, BTreeSet<NodeId>> {
+        self.foreign.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The node's status.
@@ -187,6 +214,7 @@ impl Http {
             .body(Full::new(body))
             .map_err(|error| broken(&error))?;
         let response = self.client.request(request).await.map_err(|error| broken(&error))?;
+        self.check_network(node, response.headers())?;
         let status = response.status();
         if status == StatusCode::OK {
             return Ok(response.into_body());
@@ -196,6 +224,17 @@ impl Http {
         let printable = |text: String| text.chars().filter(|c| !c.is_control()).take(200).collect();
         let message = problem.map_or_else(|_| "no reason given".into(), |problem| printable(problem.error));
         Err(HttpError::Status { status: status.as_u16(), message })
+    }
+
+    /// The header only explains a failure, so an answer may do without it.
+    fn check_network(&self, node: NodeId, headers: &HeaderMap) -> Result<(), HttpError> {
+        let named = headers.get(api::NETWORK_HEADER).and_then(|hex| Hash::from_hex(hex).ok());
+        if let Some((theirs, ours)) = named.zip(self.network).filter(|(theirs, ours)| theirs != ours) {
+            self.foreign().insert(node);
+            return Err(HttpError::OtherNetwork { theirs, ours });
+        }
+        self.foreign().remove(&node);
+        Ok(())
     }
 }
 
@@ -207,6 +246,10 @@ impl Transport for Http {
         };
         let lines = self.lines(Method::POST, request.to, path, body.into());
         lines.into_stream().scan((), |(), line| future::ready(line.ok())).boxed()
+    }
+
+    fn has_other_roster(&self, node: NodeId) -> bool {
+        self.foreign().contains(&node)
     }
 }
 

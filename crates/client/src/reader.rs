@@ -37,7 +37,7 @@ pub struct ReadError {
     pub asked: usize,
     /// How many had failed when the rest could no longer be enough.
     pub failed: usize,
-    /// What went wrong with the last node that failed.
+    /// What went wrong with the last node that failed, or with one that holds another roster.
     pub last: String,
 }
 
@@ -106,10 +106,11 @@ where
 {
     let nodes = panel.nodes();
     let (mut answers, mut failures) = (BTreeMap::new(), BTreeSet::new());
-    let (mut pending, mut asked, mut wanted, mut last) = (FuturesUnordered::new(), 0, 0, String::new());
+    let (mut pending, mut asked, mut wanted, mut last) = (FuturesUnordered::new(), 0, 0, None);
     let mut patience = interval_at(Instant::now() + PATIENCE, PATIENCE);
     while panel.enough_within(|place| answers.contains_key(&place)).is_none() {
         let Some(hoped) = panel.enough_within(|place| !failures.contains(&place)) else {
+            let last = last.map(|(node, error)| format!("node {node}: {error}")).unwrap_or_default();
             return Err(ReadError { asked, failed: failures.len(), last });
         };
         wanted = hoped.max(wanted);
@@ -120,7 +121,9 @@ where
                 Ok(answer) => _ = answers.insert(place, answer),
                 Err(error) => {
                     failures.insert(place);
-                    last = format!("node {}: {error}", nodes[place]);
+                    if !matches!(last, Some((_, HttpError::OtherNetwork { .. }))) {
+                        last = Some((nodes[place], error));
+                    }
                 }
             },
             _ = patience.tick() => wanted = nodes.len().min(2 * asked),

@@ -45,6 +45,8 @@ pub(crate) enum Request {
 pub(crate) struct Snapshot {
     pub(crate) status: Status,
     pub(crate) counts: Counts,
+    /// A sentence about peers that seem to hold another roster, if there are any.
+    pub(crate) strangers: Option<String>,
 }
 
 /// The two kinds wait apart, so that a flooded node does not look dead to its operator or its watchdog.

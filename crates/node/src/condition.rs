@@ -74,6 +74,12 @@ impl Condition {
                     " Some may be unable to vote: see their status."
                 }
             ),
+            // In a large valley nobody writes to a node that is never heard, so it has no strangers to go by.
+            Self::Asking if status.live.len() == 1 => format!(
+                "Waiting for a quorum, and no peer is heard from. Check that they run, that UDP reaches this node \
+                 at its address in their roster, and that `tidewatch roster check` prints the network {} there too.",
+                hex::encode(charter.network)
+            ),
             Self::Asking => {
                 format!(
                     "Waiting for a quorum: {answers} of the {answers_needed} answers that it needs have come."

@@ -10,6 +10,7 @@ use tracing::{error, info, warn};
 
 use crate::Condition;
 use crate::condition::STALE_MS;
+use crate::strangers::Strangers;
 
 /// How often an unwell node looks at its condition.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -36,15 +37,31 @@ pub(crate) struct Diary {
     looked_at: Time,
     written_at: Time,
     written: Option<Condition>,
+    /// When to look for strangers next.
+    strangers_at: Time,
 }
 
 impl Diary {
     pub(crate) fn new(charter: Charter, now: Time) -> Self {
-        Self { charter, sealed_at: now, looked_at: now, written_at: now, written: None }
+        Self { charter, sealed_at: now, looked_at: now, written_at: now, written: None, strangers_at: now }
     }
 
     pub(crate) fn note_seal(&mut self, now: Time) {
         self.sealed_at = now;
+    }
+
+    /// Warns of peers that seem to hold another roster, even if this node is healthy without them.
+    pub(crate) fn warn_of(&mut self, strangers: &Strangers, now: Time, engine: &dyn Engine) {
+        if now < self.strangers_at {
+            return;
+        }
+        self.strangers_at = now + LOOK_EVERY;
+        if strangers.suspects(now).next().is_some()
+            && let Some(sentence) = strangers.explain(&engine.status(now), &self.charter, now)
+        {
+            self.strangers_at = now + REMINDER_EVERY;
+            warn!("{sentence}");
+        }
     }
 
     /// Cheap enough for every step: a node that is well is never asked for its status.

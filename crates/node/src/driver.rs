@@ -10,12 +10,13 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Charter, NodeId, Round};
 use tidewatch_protocol::link::Links;
-use tidewatch_protocol::{Engine, Phase, Time, Wire};
+use tidewatch_protocol::{Engine, Phase, Rejected, Time, Wire};
 use tidewatch_store::Reader;
 use utoipa::ToSchema;
 
 use crate::bridge::{Bridge, Request, Snapshot};
 use crate::diary::Diary;
+use crate::strangers::Strangers;
 use crate::{Clock, Node, Transport};
 
 /// From this many nodes on, input piles up between steps. In a smaller valley a node gets so few
@@ -42,6 +43,7 @@ pub struct Counts {
 }
 
 pub(crate) struct Driver {
+    charter: Charter,
     engine: Box<dyn Engine>,
     network: Network,
     log: Reader,
@@ -59,6 +61,7 @@ struct Network {
     clock: Clock,
     datagram: Vec<u8>,
     counts: Counts,
+    strangers: Strangers,
 }
 
 impl Driver {
@@ -71,6 +74,7 @@ impl Driver {
         let charter = node.roster.charter();
         let links = Links::new(node.roster.clone(), node.me, node.secret.clone());
         Self {
+            charter,
             engine,
             network: Network {
                 transport,
@@ -78,6 +82,7 @@ impl Driver {
                 clock: node.clock.clone(),
                 datagram: Vec::new(),
                 counts: Counts::default(),
+                strangers: Strangers::default(),
             },
             log,
             bridge: node.bridge.clone(),
@@ -125,8 +130,10 @@ impl Driver {
                 }
                 Request::Snapshot(reply) => {
                     let snapshot = snapshot.get_or_insert_with(|| {
+                        let status = self.engine.status(now);
                         Arc::new(Snapshot {
-                            status: self.engine.status(now),
+                            strangers: self.network.strangers.explain(&status, &self.charter, now),
+                            status,
                             counts: self.network.counts.clone(),
                         })
                     });
@@ -145,6 +152,7 @@ impl Driver {
             self.diary.note_seal(now);
         }
         self.diary.keep(now, &*self.engine);
+        self.diary.warn_of(&self.network.strangers, now, &*self.engine);
     }
 
     /// Sleeps until there is input or something is due.
@@ -169,7 +177,7 @@ impl Driver {
 impl Network {
     /// Returns whether the engine was handed any payload.
     fn receive(&mut self, now: Time, engine: &mut dyn Engine) -> bool {
-        let Self { transport, links, counts, .. } = self;
+        let Self { transport, links, counts, strangers, .. } = self;
         let mut received = false;
         transport.receive(now, &mut |datagram| {
             counts.received_datagrams += 1;
@@ -178,6 +186,9 @@ impl Network {
                 received = true;
                 engine.receive(now, from, payload)
             });
+            if taken == Err(Rejected::Unauthentic) {
+                strangers.note(datagram, now);
+            }
             if let Err(reason) = taken {
                 *counts.rejected.entry(reason.to_string()).or_default() += 1;
             }

@@ -16,6 +16,7 @@ mod http;
 pub mod install;
 mod layout;
 mod node;
+mod strangers;
 mod transport;
 
 pub use bridge::Stop;

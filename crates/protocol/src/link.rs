@@ -74,6 +74,11 @@ impl Links {
     }
 }
 
+/// Whom a datagram names as its sender. Until [`Links::unwrap`] has opened it, that is anyone's word.
+pub fn claimed_sender(datagram: &[u8]) -> Option<NodeId> {
+    datagram.first_chunk().map(|from| NodeId(u16::from_le_bytes(*from)))
+}
+
 fn tag(key: &[u8; 32], payload: &[u8]) -> u128 {
     let mut tag = [0; TAG_BYTES];
     tag.copy_from_slice(&blake3::keyed_hash(key, payload).as_bytes()[..TAG_BYTES]);

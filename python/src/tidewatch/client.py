@@ -154,6 +154,11 @@ class Client:
                 method, url.path.rstrip("/") + path, content, {"Content-Type": "application/json"}
             )
             with decoding("answer"), connection.getresponse() as response:
+                ours = self._roster.network.hex()
+                require(
+                    response.getheader("Tidewatch-Network", ours) == ours,
+                    f"it holds another roster: `tidewatch roster check` must print the network {ours} there",
+                )
                 while chunk := response.read1(65536):
                     answer += chunk
                     require(len(answer) <= _ANSWER_BYTES_MAX, "the answer is too long")

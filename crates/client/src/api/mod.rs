@@ -49,6 +49,9 @@ pub mod path {
 /// The media type of an answer that comes as one JSON value a line.
 pub const LINES: &str = "application/x-ndjson";
 
+/// The header in which a node names its network, in hex. It tells a client with another roster why nothing verifies.
+pub const NETWORK_HEADER: &str = "tidewatch-network";
+
 /// What went wrong with a request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

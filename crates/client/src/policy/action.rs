@@ -67,6 +67,9 @@ pub enum Trouble {
     /// The connection was refused or broke.
     #[error("node {0} cannot be reached")]
     Unreachable(NodeId),
+    /// The node says that it is in another network.
+    #[error("node {0} holds another roster: compare what `tidewatch roster check` prints there and here")]
+    OtherRoster(NodeId),
     /// Requests get no answer.
     #[error("node {0} does not answer")]
     Silent(NodeId),

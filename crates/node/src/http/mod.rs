@@ -22,14 +22,15 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::from_fn_with_state;
+use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures_util::{Stream, StreamExt};
 use serde_json::{Value, json};
-use tidewatch_client::api::LINES;
+use tidewatch_client::api::{LINES, NETWORK_HEADER};
 use tidewatch_proof::{NodeId, NodeSecret, Roster, Seal};
 use tidewatch_store::Reader;
 use tokio::signal::unix::{SignalKind, signal};
@@ -132,6 +133,8 @@ pub(crate) fn spawn(
 }
 
 fn router(api: &Arc<Api>, extra: Router) -> Router {
+    let network =
+        HeaderValue::try_from(hex::encode(api.roster.charter().network)).expect("hex fits a header");
     Router::from(described_routes(api.limits))
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI.as_str())))
         .merge(page::routes())
@@ -141,6 +144,10 @@ fn router(api: &Arc<Api>, extra: Router) -> Router {
         .method_not_allowed_fallback(async || {
             Failure::lasting(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
         })
+        .layer(map_response(move |mut response: Response| {
+            response.headers_mut().insert(NETWORK_HEADER, network.clone());
+            std::future::ready(response)
+        }))
 }
 
 /// The routes and their OpenAPI document, from one list so that the two cannot part.

@@ -116,6 +116,8 @@ impl Api {
         let mut protocol = snapshot.status.clone();
         protocol.equivocating_sensors = self.intake.equivocators_with(&protocol.equivocating_sensors);
         let condition = Condition::of(&protocol, &charter);
+        let mut summary = condition.explain(&protocol, &charter);
+        summary.extend(snapshot.strangers.iter().map(|sentence| format!(" {sentence}")));
         let health = self.log.health();
         Ok(NodeStatus {
             status: api::Status {
@@ -127,7 +129,7 @@ impl Api {
                 seal_age_ms: protocol.seal_age_ms,
             },
             condition,
-            summary: condition.explain(&protocol, &charter),
+            summary,
             valley: self.roster.name().into(),
             version: env!("CARGO_PKG_VERSION").into(),
             nodes: charter.nodes,

@@ -7,7 +7,7 @@ use serde_json::json;
 use tidewatch_client::api::path;
 use tidewatch_client::{Http, HttpError};
 use tidewatch_node::{Condition, HTTP_DEFAULT, NodeStatus};
-use tidewatch_proof::{NodeId, Roster};
+use tidewatch_proof::{Hash, NodeId, Roster};
 
 /// Nodes asked at once, well under the usual limit on open files.
 const ASKED_AT_ONCE: usize = 256;
@@ -32,12 +32,14 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let with_scheme =
             |url: &String| if url.contains("://") { url.clone() } else { format!("http://{url}") };
-        let urls = match &self.roster {
-            Some(roster) => Roster::load(roster)?.nodes().iter().map(|node| node.http.clone()).collect(),
+        let roster = self.roster.as_deref().map(Roster::load).transpose()?;
+        let urls = match &roster {
+            Some(roster) => roster.nodes().iter().map(|node| node.http.clone()).collect(),
             None if self.urls.is_empty() => vec![format!("http://{HTTP_DEFAULT}")],
             None => self.urls.iter().map(with_scheme).collect(),
         };
-        let asked = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(ask(urls));
+        let asking = ask(urls, roster.map(|roster| roster.charter().network));
+        let asked = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(asking);
 
         let lines = match &asked[..] {
             _ if self.json => asked.iter().map(as_json).collect(),
@@ -56,9 +58,10 @@ impl Args {
     }
 }
 
-async fn ask(urls: Vec<String>) -> Vec<Asked> {
+async fn ask(urls: Vec<String>, network: Option<Hash>) -> Vec<Asked> {
     let ask_one = |url: String| async move {
-        let status = Http::at([url.clone()]).get(NodeId(0), path::STATUS).await;
+        let http = network.into_iter().fold(Http::at([url.clone()]), Http::in_network);
+        let status = http.get(NodeId(0), path::STATUS).await;
         (url, status)
     };
     stream::iter(urls).map(ask_one).buffered(ASKED_AT_ONCE).collect().await
@@ -115,6 +118,7 @@ fn as_table(asked: &[Asked]) -> Vec<String> {
             status.seal_age_ms as f64 / 1000.0,
             if *condition == Condition::Healthy { String::new() } else { format!("  {summary}") }
         ),
+        Err(error @ HttpError::OtherNetwork { .. }) => format!("{url:width$}     -  {error}"),
         Err(error) => format!("{url:width$}     -  no answer: {error}"),
     });
     std::iter::once(header).chain(rows).collect()

@@ -115,7 +115,8 @@ impl Site {
 
     pub(crate) fn wait_until_serving(&self) {
         let runtime = tokio::runtime::Runtime::new().expect("a runtime");
-        let http = tidewatch_client::Http::new(Arc::new(self.valley.roster.clone()));
+        let http =
+            tidewatch_client::Http::at(self.valley.roster.nodes().iter().map(|node| node.http.clone()));
         for node in (0..self.nodes.len() as u16).map(NodeId).filter(|node| self.nodes[node.index()].is_some())
         {
             let serving = || runtime.block_on(http.status(node)).ok().filter(|status| status.serving);

@@ -9,5 +9,6 @@ mod liar;
 mod lies;
 mod lost_journals;
 mod mosquitto;
+mod other_rosters;
 mod receipts;
 mod setting_up;

@@ -1,0 +1,65 @@
+//! Rosters that look alike and cannot work together.
+
+use std::fs;
+
+use tidewatch_node::Layout;
+use tidewatch_proof::{Gap, NodeId, Payload, Roster, RosterFile, SensorId};
+
+use crate::harness::Site;
+
+/// Writes `other.toml`, which has the same keys and addresses and another pace.
+fn other_roster(site: &Site) -> Roster {
+    let file = site.valley.roster.file().clone();
+    let other = Roster::new(RosterFile { pace_ms: file.pace_ms + 1, ..file }).expect("a sound roster");
+    site.write("other.toml", &other.to_toml());
+    other
+}
+
+#[test]
+fn a_roster_of_another_epoch_never_prints_the_name_of_the_first() {
+    let site = Site::laid_out();
+    site.run("roster check --remember", "");
+    site.write("roster.toml", &site.read("roster.toml").replace("epoch = 1", "epoch = 2"));
+    for command in ["roster check", "node --config node-0/node.toml", "verify", "tail --once"] {
+        assert!(site.fail(command, "").contains("its epoch is 2"), "{command}");
+    }
+}
+
+#[test]
+fn a_node_with_another_roster_is_named_by_its_peers_and_told_what_to_compare() {
+    let mut site = Site::laid_out();
+    let other = other_roster(&site);
+    fs::remove_dir_all(site.path("node-3")).unwrap();
+    Layout::new(site.path("")).write_node(&other, NodeId(3), &site.valley.nodes[3], site.address(3)).unwrap();
+    site.write("node-3/node.toml", &site.read("node-3/node.toml").replace("roster.toml", "other.toml"));
+    (0..4).for_each(|node| site.start_node(node));
+
+    let warning = site.node(0).wait_for("another roster");
+    assert!(warning.contains("WARN") && warning.contains("node 3 "), "{warning}");
+    site.wait_for_status(0, |status| status.summary.contains("another roster"));
+    let network = hex::encode(other.charter().network);
+    site.wait_for_status(3, |status| {
+        status.summary.contains("roster check") && status.summary.contains(&network)
+    });
+
+    let table = site.output("status --roster roster.toml", "");
+    assert!(String::from_utf8_lossy(&table.stdout).lines().last().unwrap().contains("another roster"));
+}
+
+#[test]
+fn a_client_with_another_roster_says_so() {
+    let site = Site::start();
+    let receipt = site.submit(0, "level=1").to_string();
+    let other = other_roster(&site);
+    let gap = Gap { sensor: SensorId(1), from: 1, to: 1 };
+    let entry = site.valley.sensors[1].sign(&other.charter().network, &Payload::Gap(gap));
+    let resend = format!("submit --timeout 5s --entry {}", hex::encode(entry.unwrap().bytes()));
+
+    for command in ["tail --once", "submit --timeout 1s --key sensors/1.key level=1", &resend] {
+        let complaint = site.fail(&format!("{command} --roster other.toml"), "");
+        assert!(complaint.contains("another roster"), "{command}: {complaint}");
+    }
+    assert!(site.fail("verify --roster other.toml", &receipt).contains("another roster"));
+    site.spawn("follow --roster other.toml --stale-after 1s")
+        .wait_for("STALE: the nodes hold another roster");
+}
