@@ -203,3 +203,22 @@ fn a_greedy_sensor_outruns_all_the_rest() {
     assert!(report.passed && report.readings.signed == 7, "{report}");
     assert!(report.faults["greedy-sensor"] > 50, "{report}");
 }
+
+/// The second size has groups, so that no node gathers the whole valley's votes.
+#[test]
+fn nodes_that_are_dead_or_mute_are_no_voters_and_the_rest_are() {
+    for nodes in [10, 64] {
+        let faults =
+            "event = [{ at = 1, do = 'kill', nodes = 1 }, { at = 1, do = 'cut', one_way = true, nodes = 1 }]";
+        let scenario =
+            scenario(nodes, 7, &format!("load = {{ sensors = 20 }}\nnetwork = {{ loss = 0.15 }}\n{faults}"));
+        let mut counts = Vec::new();
+        let mut count = |scene: Scene| {
+            let is_settled = (5..7).contains(&scene.time().as_secs());
+            counts.extend(scene.statuses().filter(|_| is_settled).map(|(_, status)| status.voters.len()));
+        };
+        run(&scenario, &Options::default(), &mut count).unwrap();
+        counts.sort();
+        assert_eq!([counts[counts.len() / 2], counts[counts.len() - 1]], [nodes - 2; 2], "{counts:?}");
+    }
+}
