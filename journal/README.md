@@ -43,6 +43,7 @@ In the order of their writing: the later ones revise the earlier.
 | [backlogs](backlogs.md) | Why did some backlogs drain slowly while seals kept coming? |
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
+| [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
 
 ## The node and its costs
 
@@ -55,6 +56,7 @@ In the order of their writing: the later ones revise the earlier.
 | [memory](memory.md) | What keeps a node under 128 MB? |
 | [floods](floods.md) | How much traffic can a liar draw from the whole valley? |
 | [operators-page](operators-page.md) | How does one page show 4,000 gauges, and never look calm when it is out of date? |
+| [margin-and-rosters](margin-and-rosters.md) | How many nodes can really be spared, and how does a wrong roster show itself? |
 
 ## Testing
 

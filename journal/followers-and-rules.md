@@ -18,6 +18,8 @@ So 16 witnesses are drawn at random and kept while they answer. Each signs its n
 by anyone on the path. The view is complete as of the moment of *asking*, which needs no clock but our own monotonic one. The first seal
 seen may be of any age, so a new follower is not fresh until it has seen a second.
 
+**Keeping those that answer was wrong**: it let liars fill the sample during an outage. [witnesses.md](witnesses.md) has what replaced it.
+
 The tests put a liar with a node's real keys in front of a real node, and tell seven lies. With one liar the follower leaves it and prints the
 true log. With nothing but liars it never says `fresh`.
 
