@@ -1,6 +1,7 @@
 //! Questions about the log, put to as many nodes as it takes to get an answer that can be believed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use rand::seq::SliceRandom;
 use tidewatch_proof::{Entry, Head, NodeId, Receipt, Roster, SensorId};
 use tokio::time::{Instant, interval_at};
 
+use crate::api::PAGE_ENTRIES_MAX;
 use crate::panel::Panel;
 use crate::{Http, HttpError, SealCache, Verifier};
 
@@ -59,6 +61,13 @@ impl Reader {
         Self { witnesses: Arc::new(Panel::draw(&charter, fewest.min(charter.quorum()))), ..self }
     }
 
+    /// A reader that asks `node` before any other.
+    pub fn asking_first(&self, node: NodeId) -> Self {
+        let mut reader = self.clone();
+        reader.order.sort_by_key(|other| *other != node);
+        reader
+    }
+
     /// The roster that answers are checked against.
     pub fn roster(&self) -> &Arc<Roster> {
         self.seals.roster()
@@ -69,6 +78,18 @@ impl Reader {
         let ask = |node| async move {
             let receipt = self.http.receipt(node, index).await?;
             self.seals.receipt(receipt).filter(|receipt| receipt.index == index).ok_or_else(unproven)
+        };
+        Ok(survey(&Panel::any_of(&self.order), ask).await?.swap_remove(0))
+    }
+
+    /// The first of these entries: all of them, or a whole page. A node that gives fewer is passed over.
+    pub async fn entries(&self, indices: Range<u64>) -> Result<Vec<Entry>, ReadError> {
+        let from = indices.start;
+        let count = indices.end.saturating_sub(from).min(PAGE_ENTRIES_MAX.into()) as u32;
+        let ask = |node| async move {
+            let page = self.http.page(node, from, count).await?;
+            let whole = page.from == from && page.entries.len() == count as usize;
+            (whole && page.verify(&*self.seals).is_some()).then_some(page.entries).ok_or_else(unproven)
         };
         Ok(survey(&Panel::any_of(&self.order), ask).await?.swap_remove(0))
     }

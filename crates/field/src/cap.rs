@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Receipt, Roster};
 
 use crate::export::{gauge_name, timestamp};
-use crate::rules::{Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency};
+use crate::rules::{
+    Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency, readings_to_clear,
+};
 
 const NAMESPACE: &str = "urn:oasis:names:tc:emergency:cap:1.2";
 const RECEIPTS: &str = "Tidewatch receipts";
@@ -99,7 +101,10 @@ pub fn message(roster: &Roster, rules: &Rules, alert: &Alert, receipts: &[Receip
     let cleared = alert.clears.is_some();
     let headline = rule.headline.as_deref().unwrap_or(&rule.name);
     let headline = if cleared { format!("All clear: {headline}") } else { headline.into() };
-    let summary = format!("{headline}. {description}");
+    let mut summary = format!("{headline}. {description}");
+    if let (None, readings @ 2..) = (alert.clears, readings_to_clear(alert.recent_clears)) {
+        summary += &format!(" A gauge is flapping, and must stay down for {readings} readings to clear.");
+    }
     let receipts = serde_json::to_vec(receipts).expect("a receipt has a form in JSON");
     let parameters =
         [("network", network.clone()), ("index", alert.at.index.to_string()), ("rule", rule.name.clone())];

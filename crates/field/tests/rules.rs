@@ -118,6 +118,60 @@ fn a_wild_gauge_neither_overflows_nor_freezes_a_window() {
 }
 
 #[test]
+fn a_flapping_gauge_stays_raised_until_it_settles_and_is_forgiven_in_time() {
+    let mut log = Log::new("kind = 'level'; above = 1; forget_after = 100");
+    let mut tell = |sensor, levels: &str| {
+        let readings = levels.chars().map(|c| (sensor, 0, if c == '^' { "level=2" } else { "level=0" }));
+        log.story(&readings.collect::<Vec<_>>())
+    };
+    assert_eq!(tell(0, "^_^_^_^_^_^_^__^___^____"), "!o!o!o!.......o!.......o");
+    assert_eq!(tell(1, "^_"), "!o", "another gauge is not damped");
+    tell(0, &"_".repeat(300));
+    assert_eq!(tell(0, "^_"), "!o");
+}
+
+/// The thief forges the time, and clears the moment that the damping lets it.
+#[test]
+fn no_way_of_flapping_gets_many_alerts_out_of_a_rule() {
+    for rule in ["take = 'rise'; window = '15m'", "take = 'sum'; window = '1s'", "agree = 1", "clear = 0"] {
+        for step_s in [0, 2, 100_000] {
+            let mut log = Log::new(&format!("kind = 'level'; above = 0.5; {rule}"));
+            let (mut is_raised, mut count) = (false, 0);
+            for reading in 0..20_000 {
+                let level = if is_raised || reading == 0 { "level=0" } else { "level=1" };
+                if let Some(alert) = log.read(0, reading * step_s, level) {
+                    (is_raised, count) = (alert.clears.is_none(), count + 1);
+                }
+            }
+            assert!(count <= 40, "{count} alerts and all-clears from {rule}, {step_s} s apart");
+        }
+    }
+}
+
+#[test]
+fn damping_neither_hides_an_alert_nor_makes_one_up() {
+    for agree in [None, Some(1), Some(2), Some(3)] {
+        let key = agree.map(|agree| format!("agree = {agree}")).unwrap_or_default();
+        let mut log = Log::new(&format!("kind = 'level'; above = 2; clear = 1; forget_after = 20; {key}"));
+        let (mut high, mut raised, mut damped) = ([false; 3], [false; 3], 0);
+        for step in 0..5_000u32 {
+            let [sensor, level, ..] = *blake3::hash(&step.to_le_bytes()).as_bytes();
+            let (sensor, level) = (usize::from(sensor % 3), level % 4);
+            high[sensor] = level > 2 || high[sensor] && level > 1;
+            let holds = agree.map_or(high[sensor], |agree| high.iter().filter(|it| **it).count() >= agree);
+            let raised = &mut raised[if agree.is_some() { 0 } else { sensor }];
+            if let Some(alert) = log.read(sensor as u32, 0, &format!("level={level}")) {
+                assert_eq!((alert.clears.is_none(), *raised), (holds, !holds), "{agree:?} at {step}");
+                *raised = holds;
+            }
+            assert!(*raised || !holds, "{agree:?}: a false all-clear stands at {step}");
+            damped += u32::from(*raised && !holds);
+        }
+        assert!(damped > 0, "{agree:?}: nothing was damped, so nothing was tested");
+    }
+}
+
+#[test]
 fn memory_and_evidence_are_bounded() {
     let mut log = Log::new("agree = 3; kind = 'rain'; take = 'sum'; window = '1m'; above = 550");
     let alerts: Vec<_> =
@@ -135,6 +189,7 @@ fn an_unsound_file_is_refused_with_the_reason() {
         ("kind = 'level'; above = nan", "out of range"),
         ("kind = 'level'; above = 1; clear = 2", "`clear` must not be higher"),
         ("kind = 'level'; above = 1; abvoe = 2", "unknown field `abvoe`"),
+        ("kind = 'level'; above = 1; forget_after = 0", "nonzero"),
         ("kind = 'level'; above = 1; take = 'rise'", "needs a `window`"),
         ("kind = 'level'; above = 1; window = '1m'", "a `window` needs"),
         ("kind = 'level'; above = 1; gauges = ['nile']", "called `nile`"),

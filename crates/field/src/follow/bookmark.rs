@@ -1,4 +1,4 @@
-//! Where a follower stopped, and what its rules remembered there.
+//! Where a follower stopped, what its rules remembered there, and what had not gone out yet.
 
 use std::path::Path;
 use std::{fs, io};
@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Hash;
 
 use super::FollowError;
-use crate::rules::Memory;
+use crate::rules::{Alert, Memory};
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
 
@@ -16,9 +16,13 @@ pub(super) struct Bookmark {
     pub(super) network: Hash,
     /// The fingerprint of the rules, if there are any.
     pub(super) rules: Option<Hash>,
-    /// The first index that has not gone out everywhere; `None` until the log's end is known.
+    /// The first index that the rules have not seen; `None` until the log's end is known.
     pub(super) next: Option<u64>,
     pub(super) memory: Memory,
+    /// Alerts from before `next` that have not gone out everywhere.
+    pub(super) unsent: Vec<Alert>,
+    /// How many entries before `next` have not.
+    pub(super) unexported: u64,
 }
 
 impl Bookmark {
@@ -30,18 +34,19 @@ impl Bookmark {
             read => read.map_err(FollowError::file(path))?,
         };
         let body = bytes.split_first_chunk().filter(|(sum, body)| **sum == checksum(body));
-        let kept = body.and_then(|(_, body)| borsh::from_slice::<Self>(body).ok());
-        match kept {
-            None => Err(unfit("is damaged")),
+        let (_, body) = body.ok_or_else(|| unfit("is damaged"))?;
+        match borsh::from_slice::<Self>(body).ok() {
+            None => Err(unfit("was made by another version")),
             Some(kept) if kept.network != self.network => Err(unfit("belongs to another valley")),
             Some(kept) if kept.rules != self.rules => Err(unfit("was made with other rules")),
             Some(kept) => Ok(kept),
         }
     }
 
-    pub(super) fn keep(&self, path: &Path) -> Result<(), FollowError> {
-        let body = borsh::to_vec(self).expect("writing to memory cannot fail");
-        replace(path, &[&checksum(&body)[..], &body].concat())
+    /// Takes a copy now, and returns the work of writing it, which may wait for the disk.
+    pub(super) fn keeping(&self, path: &Path) -> impl FnOnce() -> Result<(), FollowError> + use<> {
+        let (body, path) = (borsh::to_vec(self).expect("writing to memory cannot fail"), path.to_owned());
+        move || replace(&path, &[&checksum(&body)[..], &body].concat())
     }
 }
 

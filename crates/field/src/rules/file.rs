@@ -1,6 +1,7 @@
 //! A rules file, and what makes one sound.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,8 @@ use super::Millionths;
 
 const NAME_BYTES_MAX: usize = 64;
 const THRESHOLD_MAX: f64 = 1e9;
+/// At 20,000 readings a second, stolen keys then get ten alerts and all-clears a second out of a rule.
+const FORGET_AFTER_DEFAULT: NonZeroU32 = NonZeroU32::new(4_096).unwrap();
 const WINDOW_MAX: Duration = Duration::from_secs(366 * 86_400);
 
 /// The checked contents of a rules file.
@@ -42,6 +45,8 @@ pub struct Rule {
     pub above: Millionths,
     /// and until it is back at or below this.
     pub clear: Millionths,
+    /// After how many of a gauge's readings the damping forgets one of its clearings. At least 1.
+    pub forget_after: u32,
     /// The kind of event, such as `Flood`.
     pub event: String,
     /// One line for the public.
@@ -130,6 +135,7 @@ struct WrittenRule {
     window: Option<String>,
     above: f64,
     clear: Option<f64>,
+    forget_after: Option<NonZeroU32>,
     event: Option<String>,
     headline: Option<String>,
     instruction: Option<String>,
@@ -164,7 +170,8 @@ impl Rules {
     /// A digest of all that decides when alerts are raised. Their wording is left out.
     pub(crate) fn fingerprint(&self) -> Hash {
         let conditions = self.rules.iter().map(|rule| {
-            let test = (rule.kind, rule.take as u8, rule.window_ms, rule.above, rule.clear);
+            let test =
+                (rule.kind, rule.take as u8, rule.window_ms, rule.above, rule.clear, rule.forget_after);
             (&rule.name, &rule.gauges, rule.agree, test)
         });
         let bytes = borsh::to_vec(&conditions.collect::<Vec<_>>()).expect("writing to memory cannot fail");
@@ -173,7 +180,7 @@ impl Rules {
 }
 
 impl Rule {
-    pub(super) fn watches(&self, sensor: SensorId) -> bool {
+    pub(crate) fn watches(&self, sensor: SensorId) -> bool {
         self.gauges.as_ref().is_none_or(|gauges| gauges.contains(&sensor))
     }
 }
@@ -202,6 +209,7 @@ impl WrittenRule {
             take: self.take,
             above,
             clear,
+            forget_after: self.forget_after.unwrap_or(FORGET_AFTER_DEFAULT).get(),
             event: self.event.unwrap_or_else(|| "Flood".into()),
             headline: self.headline,
             instruction: self.instruction,

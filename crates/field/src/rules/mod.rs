@@ -5,6 +5,7 @@
 //! indices. Windows run on each gauge's own clock, and no two gauges' clocks are ever compared, so a
 //! tampered gauge can spoil only its own vote.
 
+mod damping;
 mod file;
 mod window;
 
@@ -13,6 +14,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Entry, Payload, Reading, SensorId};
 
+use self::damping::Damping;
+pub(crate) use self::damping::readings_to_clear;
 pub use self::file::{Certainty, Rule, Rules, RulesError, Severity, Status, Take, Urgency};
 pub use self::window::Millionths;
 use self::window::Window;
@@ -21,10 +24,12 @@ use self::window::Window;
 pub const EVIDENCE_MAX: usize = 128;
 
 /// A rule has begun to hold, or has ceased to.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Alert {
     /// The rule's place in its file.
     pub rule: usize,
+    /// The gauge whose own alert it is, or `None` if the rule is one of agreement.
+    pub gauge: Option<SensorId>,
     /// The reading that tipped it.
     pub at: Moment,
     /// For an all-clear: the reading that raised the alert.
@@ -33,6 +38,8 @@ pub struct Alert {
     pub gauges: Vec<(SensorId, Millionths)>,
     /// The indices of the readings behind it, that of `at` first.
     pub evidence: Vec<u64>,
+    /// How often the gauge that tipped it had cleared of late, not counting this time.
+    pub recent_clears: u32,
 }
 
 /// A reading's place in the log, and its time by its gauge's clock.
@@ -52,9 +59,11 @@ pub struct Memory {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct RuleMemory {
-    windows: BTreeMap<SensorId, Window>,
+    gauges: BTreeMap<SensorId, (Window, Damping)>,
     /// The gauges that have gone above the threshold, and not yet back to the clearing level.
     high: BTreeMap<SensorId, High>,
+    /// The gauges that have come down, and whose clearing is damped. They keep an alert up, but raise none.
+    held: BTreeMap<SensorId, Held>,
     /// For gauges that must agree: when they came to.
     raised: Option<Moment>,
 }
@@ -64,6 +73,13 @@ struct High {
     since: Moment,
     figure: Millionths,
     evidence: Vec<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Held {
+    since: Moment,
+    /// Its readings since it was last high.
+    readings: u64,
 }
 
 impl Rules {
@@ -82,28 +98,40 @@ impl Rules {
 impl RuleMemory {
     fn apply(&mut self, place: usize, rule: &Rule, at: Moment, reading: &Reading) -> Option<Alert> {
         let measured = reading.measurements.iter().find(|measured| measured.kind == rule.kind)?;
-        let window = self.windows.entry(reading.sensor).or_default();
+        let sensor = reading.sensor;
+        let (window, damping) = self.gauges.entry(sensor).or_default();
         window.push(rule.window_ms, at, Millionths::of(measured));
-        let figure = window.figure(rule.take);
+        damping.count_reading(rule.forget_after);
+        let (figure, recent_clears) = (window.figure(rule.take), damping.clears());
         let own = |clears| Alert {
             rule: place,
+            gauge: rule.agree.is_none().then_some(sensor),
             at,
             clears,
-            gauges: vec![(reading.sensor, figure)],
+            gauges: vec![(sensor, figure)],
             evidence: window.evidence(rule.take),
+            recent_clears,
         };
-        if figure > rule.above && !self.high.contains_key(&reading.sensor) {
-            let alert = own(None);
-            self.high.insert(reading.sensor, High { since: at, figure, evidence: alert.evidence.clone() });
-            let Some(agree) = rule.agree else { return Some(alert) };
-            (self.raised.is_none() && self.high.len() >= agree).then(|| self.raise_together(alert))
-        } else if figure <= rule.clear {
-            let was = self.high.remove(&reading.sensor)?;
-            let Some(agree) = rule.agree else { return Some(own(Some(was.since))) };
-            self.raised.take_if(|_| self.high.len() < agree).map(|raised| own(Some(raised)))
-        } else {
-            None
+        if figure > rule.above && !self.high.contains_key(&sensor) {
+            let (alert, held) = (own(None), self.held.remove(&sensor));
+            let since = held.as_ref().map_or(at, |held| held.since);
+            self.high.insert(sensor, High { since, figure, evidence: alert.evidence.clone() });
+            let Some(agree) = rule.agree else { return held.is_none().then_some(alert) };
+            return (self.raised.is_none() && self.high.len() >= agree).then(|| self.raise_together(alert));
         }
+        let is_down = figure <= rule.clear;
+        if is_down && let Some(High { since, .. }) = self.high.remove(&sensor) {
+            self.held.insert(sensor, Held { since, readings: 0 });
+        }
+        let held = self.held.get_mut(&sensor)?;
+        held.readings += 1;
+        if !is_down || held.readings < readings_to_clear(recent_clears) {
+            return None;
+        }
+        let since = self.held.remove(&sensor)?.since;
+        damping.count_clear();
+        let Some(agree) = rule.agree else { return Some(own(Some(since))) };
+        self.raised.take_if(|_| self.high.len() + self.held.len() < agree).map(|raised| own(Some(raised)))
     }
 
     /// Widens one gauge's alert to all that agree. Each is cited once before any is cited twice.

@@ -10,8 +10,11 @@ pub(crate) fn file_of(announcement: &str) -> String {
     format!("alerts/{}.xml", announcement.split([' ', ':']).nth(1).expect("an identifier"))
 }
 
+/// In the order of their identifiers, since one rule's alerts do not wait for another's.
 fn alerts(follower: &Program) -> Vec<String> {
-    follower.lines().into_iter().filter(|line| line.starts_with("ALERT")).collect()
+    let mut alerts: Vec<_> = follower.lines().into_iter().filter(|line| line.starts_with("ALERT")).collect();
+    alerts.sort();
+    alerts
 }
 
 #[test]
@@ -32,6 +35,7 @@ fn a_restarted_follower_raises_the_same_alerts_as_one_that_never_stopped() {
     assert_eq!(after.indices_up_to(5), [3, 4, 5]);
     after.stop();
     steady.wait_for("All clear");
+    steady.stop();
 
     let raised = alerts(&steady);
     assert_eq!([alerts(&before), alerts(&after)].concat(), raised);

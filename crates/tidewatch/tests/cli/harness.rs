@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, ChildStdout, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -59,8 +59,13 @@ impl Site {
 
     /// With so many nodes, and none running.
     pub(crate) fn of_size(nodes: usize) -> Self {
+        Self::with_sensors(nodes, 8)
+    }
+
+    /// With so many nodes and sensors, and none running.
+    pub(crate) fn with_sensors(nodes: usize, sensors: usize) -> Self {
         let addresses = free_addresses(nodes).expect("free ports");
-        let valley = Valley::with(rand::random(), nodes, 8, |file| {
+        let valley = Valley::with(rand::random(), nodes, sensors, |file| {
             for (node, address) in file.nodes.iter_mut().zip(addresses) {
                 (node.udp, node.http) = (address, format!("http://{address}"));
             }
@@ -188,15 +193,29 @@ impl Site {
 
 impl Program {
     pub(crate) fn spawn(command: &mut Command) -> Self {
-        let (mut child, lines) = (piped(command), Arc::<Mutex<Vec<String>>>::default());
-        let read = |output: Box<dyn Read + Send>| {
-            let lines = lines.clone();
-            let keep = move |line| lines.lock().expect("no panic holds it").push(line);
-            thread::spawn(move || BufReader::new(output).lines().map_while(Result::ok).for_each(keep))
-        };
+        let (mut program, out) = Self::spawn_with_output(command);
+        program.collect(out);
+        program
+    }
+
+    /// Its standard output is left for the caller to read, or not.
+    pub(crate) fn spawn_with_output(command: &mut Command) -> (Self, ChildStdout) {
+        let mut child = piped(command);
         let (out, err) = (child.stdout.take().expect("a pipe"), child.stderr.take().expect("a pipe"));
-        let readers = vec![read(Box::new(out)), read(Box::new(err))];
-        Self { child, lines, readers, passed: 0 }
+        let mut program = Self { child, lines: Arc::default(), readers: Vec::new(), passed: 0 };
+        program.collect(err);
+        (program, out)
+    }
+
+    fn collect(&mut self, output: impl Read + Send + 'static) {
+        let lines = self.lines.clone();
+        let keep = move |line| lines.lock().expect("no panic holds it").push(line);
+        self.readers
+            .push(thread::spawn(|| BufReader::new(output).lines().map_while(Result::ok).for_each(keep)));
+    }
+
+    pub(crate) fn has_said(&self, text: &str) -> bool {
+        self.lines.lock().expect("no panic holds it").iter().any(|line| line.contains(text))
     }
 
     pub(crate) fn lines(&self) -> Vec<String> {

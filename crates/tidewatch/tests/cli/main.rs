@@ -3,6 +3,7 @@
 mod alerts;
 mod bad_nights;
 mod crowds;
+mod flapping;
 mod gauges;
 mod harness;
 mod liar;

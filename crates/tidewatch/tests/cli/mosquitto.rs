@@ -49,6 +49,15 @@ impl Mosquitto {
         subscriber
     }
 
+    /// A subscriber that prints the start of each alert, as far as its identifier.
+    pub(crate) fn identifiers_of_alerts(&self) -> Program {
+        self.publish("tidewatch/alerts/hello", "<identifier>", &["--retain"]);
+        let mut subscriber = self.client("mosquitto_sub");
+        let mut subscriber = Program::spawn(subscriber.args(["-F", "%.220p", "-t", "tidewatch/alerts/#"]));
+        subscriber.wait_for("<identifier>");
+        subscriber
+    }
+
     pub(crate) fn publish(&self, topic: &str, message: &str, options: &[&str]) {
         let status = self.client("mosquitto_pub").args(["-t", topic, "-m", message]).args(options).status();
         assert!(status.expect("mosquitto-clients is installed").success());
