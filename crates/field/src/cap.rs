@@ -29,10 +29,32 @@ pub struct Message {
     pub xml: String,
 }
 
+/// An alert as it arrived. Nothing in it has been checked.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Received {
+    /// The whole document.
+    pub xml: String,
+    /// The name of the rule that it says raised it.
+    pub rule: String,
+    /// For an all-clear: the alert that it says it clears.
+    pub references: Option<String>,
+    /// Its receipts: at least one.
+    pub receipts: Vec<Receipt>,
+    description: String,
+}
+
 /// A document that is not an alert with receipts.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("this is not a CAP alert with receipts: {0}")]
 pub struct NoReceipts(String);
+
+/// What differs between the documents of one rule.
+struct Particulars<'a> {
+    at: Moment,
+    references: Option<String>,
+    description: String,
+    receipts: &'a [Receipt],
+}
 
 // CAP fixes the order of elements, and these fields are in that order.
 #[derive(Serialize)]
@@ -70,10 +92,10 @@ struct Info<'a> {
     area: Area,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Parameter {
-    value_name: &'static str,
+    value_name: String,
     value: String,
 }
 
@@ -95,19 +117,70 @@ struct Area {
 /// Writes an alert that `rules` raised, with the receipts of its evidence.
 pub fn message(roster: &Roster, rules: &Rules, alert: &Alert, receipts: &[Receipt]) -> Message {
     let rule = &rules.rules[alert.rule];
-    let network = hex::encode(roster.charter().network);
-    let identify = |at: Moment| format!("tidewatch-{}-{}-{}", &network[..8], at.index, rule.name);
-    let (identifier, description) = (identify(alert.at), describe(roster, rule, alert));
-    let cleared = alert.clears.is_some();
-    let headline = rule.headline.as_deref().unwrap_or(&rule.name);
-    let headline = if cleared { format!("All clear: {headline}") } else { headline.into() };
-    let mut summary = format!("{headline}. {description}");
+    let description = describe(roster, rule, alert);
+    let reference = |at| format!("{},{},{}", rules.sender, identifier(roster, rule, at), cap_time(at));
+    let mut summary = format!("{}. {description}", headline(rule, alert.clears.is_some()));
     if let (None, readings @ 2..) = (alert.clears, readings_to_clear(alert.recent_clears)) {
         summary += &format!(" A gauge is flapping, and must stay down for {readings} readings to clear.");
     }
+    let particulars =
+        Particulars { at: alert.at, references: alert.clears.map(reference), description, receipts };
+    Message {
+        identifier: identifier(roster, rule, alert.at),
+        summary,
+        xml: write(roster, rules, rule, particulars),
+    }
+}
+
+/// The document that `rule` gives at `at`, if what `received` says of earlier readings is taken on trust.
+pub(crate) fn reworded(
+    roster: &Roster,
+    rules: &Rules,
+    rule: &Rule,
+    at: Moment,
+    received: &Received,
+) -> String {
+    let (references, description) = (received.references.clone(), received.description.clone());
+    write(roster, rules, rule, Particulars { at, references, description, receipts: &received.receipts })
+}
+
+impl Received {
+    /// Reads an alert that [`message`] could have written.
+    pub fn parse(xml: &str) -> Result<Self, NoReceipts> {
+        #[derive(Deserialize)]
+        struct Alert {
+            references: Option<String>,
+            info: Body,
+        }
+        #[derive(Deserialize)]
+        struct Body {
+            description: String,
+            parameter: Vec<Parameter>,
+            resource: Resource,
+        }
+        let no = |error: &dyn std::error::Error| NoReceipts(error.to_string());
+        let Alert { references, info } = quick_xml::de::from_str(xml).map_err(|error| no(&error))?;
+        let json = STANDARD.decode(info.resource.deref_uri.trim()).map_err(|error| no(&error))?;
+        let receipts: Vec<Receipt> = serde_json::from_slice(&json).map_err(|error| no(&error))?;
+        let rule = info.parameter.into_iter().find(|parameter| parameter.value_name == "rule");
+        let rule = rule.ok_or_else(|| NoReceipts("it names no rule".into()))?.value;
+        if receipts.is_empty() {
+            return Err(NoReceipts("it has none".into()));
+        }
+        Ok(Self { xml: xml.into(), rule, references, receipts, description: info.description })
+    }
+
+    /// The receipt of the reading that is said to have tipped the rule.
+    pub fn tipping(&self) -> &Receipt {
+        &self.receipts[0]
+    }
+}
+
+fn write(roster: &Roster, rules: &Rules, rule: &Rule, particulars: Particulars) -> String {
+    let Particulars { at, references, description, receipts } = particulars;
+    let (network, cleared) = (hex::encode(roster.charter().network), references.is_some());
     let receipts = serde_json::to_vec(receipts).expect("a receipt has a form in JSON");
-    let parameters =
-        [("network", network.clone()), ("index", alert.at.index.to_string()), ("rule", rule.name.clone())];
+    let parameters = [("network", network), ("index", at.index.to_string()), ("rule", rule.name.clone())];
     let info = Info {
         category: "Met",
         event: &rule.event,
@@ -115,10 +188,10 @@ pub fn message(roster: &Roster, rules: &Rules, alert: &Alert, receipts: &[Receip
         urgency: if cleared { Urgency::Past } else { rule.urgency },
         severity: rule.severity,
         certainty: rule.certainty,
-        headline,
+        headline: headline(rule, cleared),
         description: &description,
         instruction: rule.instruction.as_deref().filter(|_| !cleared),
-        parameter: parameters.map(|(value_name, value)| Parameter { value_name, value }),
+        parameter: parameters.map(|(name, value)| Parameter { value_name: name.into(), value }),
         resource: Resource {
             resource_desc: RECEIPTS.into(),
             mime_type: "application/json".into(),
@@ -129,36 +202,29 @@ pub fn message(roster: &Roster, rules: &Rules, alert: &Alert, receipts: &[Receip
     };
     let document = Document {
         namespace: NAMESPACE,
-        identifier: &identifier,
+        identifier: &identifier(roster, rule, at),
         sender: &rules.sender,
-        sent: cap_time(alert.at),
+        sent: cap_time(at),
         status: rules.status,
         msg_type: if cleared { "Update" } else { "Alert" },
         scope: "Public",
-        references: alert.clears.map(|at| format!("{},{},{}", rules.sender, identify(at), cap_time(at))),
+        references,
         info,
     };
     let mut xml = String::from("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
     let mut writer = quick_xml::se::Serializer::new(&mut xml);
     writer.indent(' ', 2);
     document.serialize(writer).expect("every field has a form in XML");
-    Message { identifier, summary, xml: xml + "\n" }
+    xml + "\n"
 }
 
-/// The receipts inside an alert. They are not checked.
-pub fn receipts(xml: &str) -> Result<Vec<Receipt>, NoReceipts> {
-    #[derive(Deserialize)]
-    struct Alert {
-        info: Carrier,
-    }
-    #[derive(Deserialize)]
-    struct Carrier {
-        resource: Resource,
-    }
-    let no = |error: &dyn std::error::Error| NoReceipts(error.to_string());
-    let alert: Alert = quick_xml::de::from_str(xml).map_err(|error| no(&error))?;
-    let json = STANDARD.decode(alert.info.resource.deref_uri.trim()).map_err(|error| no(&error))?;
-    serde_json::from_slice(&json).map_err(|error| no(&error))
+fn identifier(roster: &Roster, rule: &Rule, at: Moment) -> String {
+    format!("tidewatch-{}-{}-{}", hex::encode(&roster.charter().network[..4]), at.index, rule.name)
+}
+
+fn headline(rule: &Rule, cleared: bool) -> String {
+    let headline = rule.headline.as_deref().unwrap_or(&rule.name);
+    if cleared { format!("All clear: {headline}") } else { headline.into() }
 }
 
 /// As in `The level is above 2.5 m at gauge-3 (2.61 m), gauge-4 (2.7 m).`

@@ -214,8 +214,8 @@ fn alerts_are_cap_and_carry_their_receipts() {
     let seal = log.valley.seal(Head { round: 1, size: 1, root: entry.leaf() });
     let receipts = [Receipt { entry, index: 0, path: Vec::new(), seal }];
     let write = |alert| cap::message(&log.valley.roster, &log.rules, alert, &receipts).xml;
-    assert_eq!(cap::receipts(&write(&raised)).unwrap(), receipts);
-    assert!(cap::receipts("<alert><info/></alert>").is_err());
+    assert_eq!(cap::Received::parse(&write(&raised)).unwrap().receipts, receipts);
+    assert!(cap::Received::parse("<alert><info/></alert>").is_err());
     // Both files were checked against the schema that OASIS publishes.
     assert_eq!(write(&raised), include_str!("cap/raised.xml"));
     assert_eq!(write(&cleared), include_str!("cap/cleared.xml"));

@@ -10,6 +10,7 @@ use tidewatch_field::Broker;
 use tidewatch_field::export::Format;
 use tidewatch_field::follow::{self, Mqtt, Plan};
 use tidewatch_field::rules::Rules;
+use tidewatch_proof::Roster;
 
 use super::connect::{Connect, block_on, interrupted};
 
@@ -53,17 +54,13 @@ struct Start(Option<u64>);
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let roster = self.connect.roster()?;
-        let load = |path: &Path| {
-            let rules = || anyhow::Ok(Rules::from_toml(&fs::read_to_string(path)?, &roster)?);
-            rules().with_context(|| format!("cannot use the rules in {}", path.display()))
-        };
         let print = self.json || self.rules.is_none() && self.mqtt.is_none();
         let out: Box<dyn Write + Send> = Box::new(BufWriter::new(io::stdout()));
         let plan = Plan {
             options: FollowOptions { from: self.from.0, stale_after: self.stale_after },
             bookmark: self.bookmark,
             export: self.format.or(print.then_some(Format::Json)).map(|format| (format, out)),
-            rules: self.rules.as_deref().map(load).transpose()?,
+            rules: self.rules.as_deref().map(|path| load_rules(path, &roster)).transpose()?,
             alerts: self.alerts,
             mqtt: self.mqtt.map(|broker| Mqtt { broker, prefix: self.prefix }),
         };
@@ -72,6 +69,11 @@ impl Args {
             Ok(follow::run(reader, plan, Arc::new(|notice| eprintln!("{notice}")), interrupted()?).await?)
         })
     }
+}
+
+pub(super) fn load_rules(path: &Path, roster: &Roster) -> anyhow::Result<Rules> {
+    let rules = || anyhow::Ok(Rules::from_toml(&fs::read_to_string(path)?, roster)?);
+    rules().with_context(|| format!("cannot use the rules in {}", path.display()))
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {

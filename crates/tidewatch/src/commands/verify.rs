@@ -1,68 +1,200 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, ensure};
-use tidewatch_field::cap;
+use anyhow::{Context, bail, ensure};
+use serde_json::{Deserializer, Value};
+use tidewatch_field::cap::Received;
 use tidewatch_field::export::Logged;
+use tidewatch_field::recheck::{self, Support};
+use tidewatch_field::rules::Rules;
 use tidewatch_proof::{Receipt, Roster};
 
-const INPUT_BYTES_MAX: u64 = 64 << 20;
+use super::connect::{Connect, block_on};
+use super::follow::load_rules;
 
-/// Check receipts, or those inside a CAP alert, offline and from the roster alone
+const INPUT_BYTES_MAX: u64 = 64 << 20;
+/// The exit code when nothing was found false, but part of an alert could not be checked.
+const EXIT_UNVERIFIED: i32 = 3;
+
+/// Check receipts offline, or derive a CAP alert again from the rules and compare it
+///
+/// It exits with 0 if everything is verified, with 1 if anything is false, and with 3 if part of an alert
+/// could not be checked. An alert that rests on more than its one reading is checked against the log, which
+/// is read from the nodes without trusting them.
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The valley's roster: the one thing that is trusted
-    #[arg(long, value_name = "FILE", env = "TIDEWATCH_ROSTER")]
-    roster: PathBuf,
-    /// One or more receipts in JSON, or an alert in XML [default: standard input]
-    file: Option<PathBuf>,
-    /// Print each verified entry as JSON
+    #[command(flatten)]
+    connect: Connect,
+    /// Each holds receipts in JSON, or one alert in XML [default: standard input]
+    files: Vec<PathBuf>,
+    /// The rules that the alerts should follow from; without them only an alert's receipts are checked
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+    /// The index at which the follower that raised the alerts first started
+    #[arg(long, value_name = "INDEX", default_value = "0", requires = "rules")]
+    from: u64,
+    /// Ask no node, and say what only the log could show
+    #[arg(long)]
+    offline: bool,
+    /// Print each verified entry as JSON, and what is said of alerts on standard error
     #[arg(long)]
     json: bool,
 }
 
+/// One file, whose receipts are verified.
+struct Input {
+    name: String,
+    receipts: Vec<Receipt>,
+    alert: Option<(Received, Checked)>,
+}
+
+/// How much of an alert has been found true.
+enum Checked {
+    Receipts,
+    /// With why the log was not read.
+    Wording(String),
+    Whole,
+}
+
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
-        let roster = Roster::load(&self.roster)?;
-        let receipts = self.read()?;
-        ensure!(!receipts.is_empty(), "there is no receipt to verify");
+        let roster = self.connect.roster()?;
+        let paths = self.files.iter().map(|path| Some(path.as_path()));
+        let paths = paths.chain(self.files.is_empty().then_some(None));
         // Nothing is printed until all hold, so that no script can act on half of a forgery.
-        for receipt in &receipts {
-            receipt
-                .verify(&roster)
-                .with_context(|| format!("the receipt for index {} is false", receipt.index))?;
+        let mut inputs = paths.map(|path| Input::load(path, &roster)).collect::<anyhow::Result<Vec<_>>>()?;
+        if let Some(path) = &self.rules {
+            self.recheck(&roster, &load_rules(path, &roster)?, &mut inputs)?;
         }
-        let mut out = io::stdout().lock();
-        for Receipt { entry, index, seal, .. } in &receipts {
-            let logged = Logged { roster: &roster, index: *index, entry };
-            if self.json {
-                writeln!(out, "{}", logged.json())?;
-            } else {
-                let (signers, nodes, round) = (seal.signers.count(), roster.nodes().len(), seal.head.round);
-                writeln!(
-                    out,
-                    "verified {}  (sealed by {signers} of {nodes} nodes in round {round})",
-                    logged.text()
-                )?;
-            }
+        inputs.iter().try_for_each(|input| input.print(&roster, self.json))?;
+        if inputs.iter().flat_map(|input| &input.alert).any(|(_, checked)| !matches!(checked, Checked::Whole))
+        {
+            std::process::exit(EXIT_UNVERIFIED);
         }
         Ok(())
     }
 
-    fn read(&self) -> anyhow::Result<Vec<Receipt>> {
-        let input: Box<dyn Read> = match &self.file {
-            Some(path) => {
-                Box::new(File::open(path).with_context(|| format!("cannot open {}", path.display()))?)
+    fn recheck(&self, roster: &Arc<Roster>, rules: &Rules, inputs: &mut [Input]) -> anyhow::Result<()> {
+        let mut open = Vec::new();
+        for Input { name, alert, .. } in inputs {
+            let Some((alert, checked)) = alert else { continue };
+            let support = recheck::against_receipts(roster, rules, alert);
+            match support.with_context(|| format!("{name}: the alert does not follow from these rules"))? {
+                Support::Whole => *checked = Checked::Whole,
+                Support::Wording if self.offline => *checked = Checked::Wording("--offline was given".into()),
+                Support::Wording => open.push((name, &*alert, checked)),
             }
-            None => Box::new(io::stdin()),
-        };
-        let text = io::read_to_string(input.take(INPUT_BYTES_MAX + 1))?;
-        ensure!(text.len() as u64 <= INPUT_BYTES_MAX, "the input is over {} MiB", INPUT_BYTES_MAX >> 20);
-        if text.trim_start().starts_with('<') {
-            return Ok(cap::receipts(&text)?);
         }
-        let receipts = serde_json::Deserializer::from_str(&text).into_iter();
-        receipts.collect::<Result<_, _>>().context("this is not a receipt")
+        if open.is_empty() {
+            return Ok(());
+        }
+        block_on(async {
+            let (reader, from) = (self.connect.reader(roster.clone(), None)?, self.from);
+            let indices = open.iter().map(|(_, alert, _)| alert.tipping().index);
+            let derived = recheck::derive(&reader, rules, from, indices).await;
+            for (name, alert, checked) in open {
+                *checked = match &derived {
+                    Err(error) => Checked::Wording(error.to_string()),
+                    Ok(derived) => {
+                        let why =
+                            || format!("{name}: the alert does not follow from the log, read --from {from}");
+                        let derived = &derived[&alert.tipping().index];
+                        recheck::against_derived(roster, rules, alert, derived).with_context(why)?;
+                        Checked::Whole
+                    }
+                };
+            }
+            Ok(())
+        })
     }
+}
+
+impl Input {
+    fn load(path: Option<&Path>, roster: &Roster) -> anyhow::Result<Self> {
+        let name = path.map_or("standard input".into(), |path| path.display().to_string());
+        let load = || {
+            let text = read(path)?;
+            let alert = text.trim_start().starts_with('<').then(|| Received::parse(&text)).transpose()?;
+            let receipts =
+                alert.as_ref().map_or_else(|| parse_receipts(&text), |alert| Ok(alert.receipts.clone()))?;
+            ensure!(!receipts.is_empty(), "there is no receipt to verify");
+            for receipt in &receipts {
+                receipt
+                    .verify(roster)
+                    .with_context(|| format!("the receipt for index {} is false", receipt.index))?;
+            }
+            Ok(Self { name: name.clone(), receipts, alert: alert.map(|alert| (alert, Checked::Receipts)) })
+        };
+        load().with_context(|| name.clone())
+    }
+
+    fn print(&self, roster: &Roster, json: bool) -> io::Result<()> {
+        let mut out = io::stdout().lock();
+        for Receipt { entry, index, seal, .. } in &self.receipts {
+            let logged = Logged { roster, index: *index, entry };
+            let (signers, nodes, round) = (seal.signers.count(), roster.nodes().len(), seal.head.round);
+            // Beside an alert, the word `verified` is kept for the alert as a whole.
+            let word = if self.alert.is_some() { "saved" } else { "verified" };
+            if json {
+                writeln!(out, "{}", logged.json())?;
+            } else {
+                writeln!(
+                    out,
+                    "{word} {}  (sealed by {signers} of {nodes} nodes, by round {round})",
+                    logged.text()
+                )?;
+            }
+        }
+        let Some((alert, checked)) = &self.alert else { return Ok(()) };
+        let name = &self.name;
+        let verdict = match checked {
+            Checked::Receipts => format!(
+                "UNVERIFIED {name}: only its receipts were checked. That any rule raised it, and its sender, time, \
+                 status, severity, figures and text, were not. Give --rules to check them."
+            ),
+            Checked::Wording(why) => format!(
+                "UNVERIFIED {name}: its receipts hold, and its wording is that of the rule {}. That the rule began or \
+                 ceased to hold there, and its description, references and choice of receipts, were not checked. \
+                 They need the log, which was not read: {why}",
+                alert.rule
+            ),
+            Checked::Whole => format!(
+                "verified {name}: the rule {} gives this very {} at index {}. Later readings were not looked at.",
+                alert.rule,
+                if alert.references.is_some() { "all-clear" } else { "alert" },
+                alert.tipping().index
+            ),
+        };
+        if json { writeln!(io::stderr(), "{verdict}") } else { writeln!(out, "{verdict}") }
+    }
+}
+
+fn read(path: Option<&Path>) -> anyhow::Result<String> {
+    let input: Box<dyn Read> = match path {
+        Some(path) => Box::new(File::open(path).context("cannot open it")?),
+        None => Box::new(io::stdin()),
+    };
+    let text = io::read_to_string(input.take(INPUT_BYTES_MAX + 1))?;
+    ensure!(text.len() as u64 <= INPUT_BYTES_MAX, "the input is over {} MiB", INPUT_BYTES_MAX >> 20);
+    Ok(text)
+}
+
+/// A field that is no part of a receipt is refused: whoever reads the file next would take it as verified.
+fn parse_receipts(text: &str) -> anyhow::Result<Vec<Receipt>> {
+    let receipts = Deserializer::from_str(text).into_iter().collect::<Result<Vec<Receipt>, _>>();
+    let receipts = receipts.context("this is not a receipt or an alert, and nothing else carries a proof")?;
+    for (receipt, written) in receipts.iter().zip(Deserializer::from_str(text).into_iter()) {
+        if let Some(field) = extra_field(&written?, &serde_json::to_value(receipt)?) {
+            bail!("the receipt for index {} has a field {field:?}, which no signature covers", receipt.index);
+        }
+    }
+    Ok(receipts)
+}
+
+fn extra_field<'a>(written: &'a Value, known: &Value) -> Option<&'a str> {
+    let mut fields = written.as_object()?.iter();
+    fields
+        .find_map(|(key, value)| known.get(key).map_or(Some(key.as_str()), |known| extra_field(value, known)))
 }

@@ -41,7 +41,7 @@ fn a_restarted_follower_raises_the_same_alerts_as_one_that_never_stopped() {
     assert_eq!([alerts(&before), alerts(&after)].concat(), raised);
     let ends = raised.iter().zip(["-1-ford-high:", "-4-close-the-gate:", "-5-ford-high:"]);
     assert!(raised.len() == 3 && ends.clone().all(|(line, end)| line.contains(end)), "{raised:#?}");
-    let verdict = site.run(&format!("verify {}", file_of(&raised[1])), "");
+    let verdict = site.run(&format!("verify --rules rules.toml {}", file_of(&raised[1])), "");
     assert!(verdict.contains("level=3.1") && verdict.contains("level=3.2"), "{verdict}");
 
     assert!(site.fail("follow --bookmark gate", "").contains("was made with other rules"));
@@ -112,6 +112,6 @@ fn a_reading_typed_with_mosquitto_pub_comes_out_as_a_verified_alert() {
     let alert = &heard[heard.find("<?xml").unwrap()..heard.find("</alert>").unwrap() + "</alert>".len()];
     assert!(alert.contains("<status>Test</status>") && alert.contains("The ford is under water"), "{alert}");
     site.nodes.clear();
-    let verdict = site.run("verify", alert);
+    let verdict = site.run("verify --rules rules.toml", alert);
     assert!(verdict.contains("gauge-0 #1") && verdict.contains("level=2.61"), "{verdict}");
 }

@@ -100,6 +100,9 @@ fn a_hundred_flapping_keys_raise_few_alerts_and_the_same_ones_at_every_follower(
     // Each key has four alerts and three all-clears, so its alert stands.
     assert_eq!(alert_files(&site, "steady").len(), 701);
     assert_eq!(alert_files(&site, "steady"), alert_files(&site, "restarted"));
+    let files: Vec<_> =
+        alert_files(&site, "restarted").iter().map(|name| format!("restarted/{name}")).collect();
+    site.run(&format!("verify --rules rules.toml {}", files.join(" ")), "");
 }
 
 #[test]

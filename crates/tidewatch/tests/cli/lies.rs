@@ -71,6 +71,6 @@ fn a_liar_can_fake_neither_a_last_number_nor_a_receipt() {
     assert!(site.run("verify", &receipt).contains("gauge-0 #2"));
 
     let alert = site.spawn(&format!("{FOLLOW} --rules rules.toml --alerts alerts")).wait_for("ALERT");
-    let verdict = site.run(&format!("verify {}", crate::alerts::file_of(&alert)), "");
-    assert!(verdict.lines().count() == 1 && verdict.contains("level=2.6"), "{verdict}");
+    let verdict = site.run(&format!("verify --rules rules.toml {}", crate::alerts::file_of(&alert)), "");
+    assert!(verdict.matches("saved").count() == 1 && verdict.contains("level=2.6"), "{verdict}");
 }

@@ -4,6 +4,7 @@ mod alerts;
 mod bad_nights;
 mod crowds;
 mod flapping;
+mod forged_alerts;
 mod gauges;
 mod harness;
 mod liar;

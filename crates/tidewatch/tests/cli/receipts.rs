@@ -28,6 +28,11 @@ fn a_receipt_verifies_offline_and_no_doctored_one_does() {
         *doctored.pointer_mut(field).unwrap() = false_value;
         assert!(site.fail("verify", &format!("{receipt}\n{doctored}")).contains("is false"), "{field}");
     }
+    for object in ["", "/seal", "/seal/head"] {
+        let mut padded = receipt.clone();
+        padded.pointer_mut(object).unwrap()["level"] = json!(9);
+        assert!(site.fail("verify", &padded.to_string()).contains("no signature covers"), "{object}");
+    }
     site.write("other.toml", &Valley::new([9; 32], 4, 8).unwrap().roster.to_toml());
     assert!(site.fail("verify --roster other.toml", &receipt.to_string()).contains("is false"));
     assert!(site.fail("verify", "").contains("no receipt"));

@@ -1,0 +1,129 @@
+//! Checking an alert that someone else made, by deriving it again.
+//!
+//! An alert is not signed, and its receipts prove only the readings that it cites. They cannot show that no
+//! other reading matters: two true receipts from different years would pass for two gauges that agree. So
+//! in general it takes the rules and the log to vouch for an alert.
+
+use std::collections::BTreeMap;
+
+use tidewatch_client::{ReadError, Reader};
+use tidewatch_proof::{Payload, Roster};
+
+use crate::cap::{self, Received};
+use crate::rules::{Alert, Memory, Moment, Rules, Take};
+
+/// The most characters of a line that an error quotes.
+const QUOTED_MAX: usize = 200;
+
+/// How an alert departs from what the rules give.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Mismatch {
+    /// It names a rule that does not exist.
+    #[error("there is no rule called {0:?}")]
+    NoRule(String),
+    /// The reading that it cites first tips nothing.
+    #[error("its rule neither raises nor clears an alert at index {0}")]
+    NotRaised(u64),
+    /// It carries the wrong receipts.
+    #[error("it should cite the readings at {0:?}")]
+    Evidence(Vec<u64>),
+    /// Its text differs.
+    #[error("line {line} is {found:?}, where the rules give {derived:?}")]
+    Text {
+        /// The first line that differs, from 1.
+        line: usize,
+        /// What the alert has there.
+        found: String,
+        /// What it should have.
+        derived: String,
+    },
+}
+
+/// How far an alert's own receipts bear it out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Support {
+    /// All of it follows from the one reading that it cites.
+    Whole,
+    /// Its wording is the rule's. Only the log can show whether the rule began or ceased to hold at that
+    /// reading, and whether the description, the references and the choice of receipts are right.
+    Wording,
+}
+
+/// Compares an alert with all that the rules and its receipts determine. The receipts must be verified.
+pub fn against_receipts(roster: &Roster, rules: &Rules, received: &Received) -> Result<Support, Mismatch> {
+    let (place, tipping) = (place_of_rule(rules, received)?, received.tipping());
+    let (rule, not_raised) = (&rules.rules[place], Mismatch::NotRaised(tipping.index));
+    if rule.take == Take::Latest && rule.agree.is_none() && received.references.is_none() {
+        // This is what a follower raises if it starts at that very reading.
+        let alerts = rules.apply(&mut Memory::default(), tipping.index, &tipping.entry);
+        return against_derived(roster, rules, received, &alerts).map(|()| Support::Whole);
+    }
+    let Payload::Reading(reading) = tipping.entry.payload() else { return Err(not_raised) };
+    if !rule.watches(reading.sensor) || reading.measurements.iter().all(|measured| measured.kind != rule.kind)
+    {
+        return Err(not_raised);
+    }
+    let at = Moment { index: tipping.index, time_ms: reading.time_ms };
+    compare(&received.xml, &cap::reworded(roster, rules, rule, at, received)).map(|()| Support::Wording)
+}
+
+/// Compares every byte of an alert with the one of its rule among `derived`, the alerts at its index.
+pub fn against_derived(
+    roster: &Roster,
+    rules: &Rules,
+    received: &Received,
+    derived: &[Alert],
+) -> Result<(), Mismatch> {
+    let place = place_of_rule(rules, received)?;
+    let alert = derived.iter().find(|alert| alert.rule == place);
+    let alert = alert.ok_or(Mismatch::NotRaised(received.tipping().index))?;
+    if !received.receipts.iter().map(|receipt| &receipt.index).eq(&alert.evidence) {
+        return Err(Mismatch::Evidence(alert.evidence.clone()));
+    }
+    compare(&received.xml, &cap::message(roster, rules, alert, &received.receipts).xml)
+}
+
+/// Runs the rules over the log as a follower that starts at `from` does, and gives the alerts at each of
+/// `indices`. Every entry is checked against a seal, so the nodes can withhold an answer but not change it.
+pub async fn derive(
+    reader: &Reader,
+    rules: &Rules,
+    from: u64,
+    indices: impl IntoIterator<Item = u64>,
+) -> Result<BTreeMap<u64, Vec<Alert>>, ReadError> {
+    let mut wanted: BTreeMap<_, _> = indices.into_iter().map(|index| (index, Vec::new())).collect();
+    let end = wanted.last_key_value().map_or(0, |(last, _)| last + 1);
+    let (mut memory, mut next) = (Memory::default(), from);
+    while next < end {
+        for entry in reader.entries(next..end).await? {
+            let alerts = rules.apply(&mut memory, next, &entry);
+            wanted.entry(next).and_modify(|derived| *derived = alerts);
+            next += 1;
+        }
+    }
+    Ok(wanted)
+}
+
+fn place_of_rule(rules: &Rules, received: &Received) -> Result<usize, Mismatch> {
+    let place = rules.rules.iter().position(|rule| rule.name == received.rule);
+    place.ok_or_else(|| Mismatch::NoRule(quoted(&received.rule)))
+}
+
+/// The texts are compared, not their parsed forms, so nothing can hide where our parser does not look.
+fn compare(found: &str, derived: &str) -> Result<(), Mismatch> {
+    let (mut found, mut derived, mut line) = (found.trim().lines(), derived.trim().lines(), 1);
+    loop {
+        match (found.next(), derived.next()) {
+            (None, None) => return Ok(()),
+            (found, derived) if found == derived => line += 1,
+            (found, derived) => {
+                let [found, derived] = [found, derived].map(|text| quoted(text.unwrap_or_default()));
+                return Err(Mismatch::Text { line, found, derived });
+            }
+        }
+    }
+}
+
+fn quoted(text: &str) -> String {
+    text.trim().chars().take(QUOTED_MAX).collect()
+}

@@ -1,0 +1,95 @@
+//! `verify` against alerts that were edited, or put together from true receipts.
+
+use tidewatch_field::cap;
+use tidewatch_field::rules::{Alert, Millionths, Moment, Rules};
+use tidewatch_proof::{Payload, Receipt, SensorId};
+
+use crate::alerts::file_of;
+use crate::harness::Site;
+
+const VERIFY: &str = "verify --rules rules.toml";
+
+/// Runs a command that must find nothing false, and must not vouch for the alert either.
+fn unverified(site: &Site, words: &str, input: &str) -> String {
+    let output = site.output(words, input);
+    let said = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(output.status.code() == Some(3) && !said.contains("verified "), "{words}: {output:?}");
+    assert!(said.contains("UNVERIFIED"), "{said}");
+    said
+}
+
+#[test]
+fn no_edit_of_an_alert_passes_whatever_its_rule() {
+    let mut site = Site::start();
+    let mut follower = site.spawn("follow --rules rules.toml --alerts alerts");
+    let mut files = Vec::new();
+    for (sensor, values, raised) in [
+        (0, "level=2.61", Some("ford-high")),
+        (0, "level=2.2", Some("All clear")),
+        (1, "level=3.1 rain=20", None),
+        (2, "level=3.2", Some("close-the-gate")),
+        (1, "rain=20", Some("cloudburst")),
+        (2, "level=3.9", Some("fast-rise")),
+    ] {
+        site.submit(sensor, values);
+        files.extend(raised.map(|text| file_of(&follower.wait_for(text))));
+    }
+    let verdict = site.run(&format!("{VERIFY} {}", files.join(" ")), "");
+    assert_eq!(verdict.matches("verified alerts/").count(), 5, "{verdict}");
+
+    for xml in files.iter().map(|file| site.read(file)) {
+        let lines = xml.lines().filter(|line| line.contains("</") && !line.trim().starts_with("</"));
+        let edits = lines.map(|line| xml.replacen(line, &line.replacen('>', ">1", 1), 1));
+        let more = [("</info>", "<web>http://elsewhere</web></info>"), ("</alert>", "</alert><alert/>")];
+        for edited in edits.chain(more.map(|(old, new)| xml.replace(old, new))) {
+            site.fail(VERIFY, &edited);
+        }
+    }
+    let edited = site.read(&files[0]).replace("Moderate", "Extreme").replace("(2.61 m)", "(9 m)");
+    assert!(site.fail(VERIFY, &edited).contains("<severity>Extreme</severity>"));
+    assert!(unverified(&site, "verify", &edited).contains("severity"));
+    site.write("edited.xml", &edited);
+    assert!(site.fail(&format!("{VERIFY} {} edited.xml", files[0]), "").contains("edited.xml"));
+
+    site.nodes.clear();
+    site.run(&format!("{VERIFY} {}", files[0]), "");
+    for file in &files[1..] {
+        assert!(unverified(&site, &format!("{VERIFY} {file}"), "").contains("need the log"));
+        unverified(&site, &format!("{VERIFY} --offline {file}"), "");
+        site.fail(&format!("{VERIFY} --offline"), &site.read(file).replace(">Test<", ">Actual<"));
+    }
+}
+
+#[test]
+fn true_receipts_cannot_be_made_into_a_false_alert_or_all_clear() {
+    let site = Site::start();
+    let readings = [(1, "3.1"), (1, "1"), (2, "3.2"), (0, "2.6"), (0, "2.7"), (0, "2")];
+    let submit =
+        |(sensor, level)| serde_json::from_value(site.submit(sensor, &format!("level={level}"))).unwrap();
+    let receipts: [Receipt; 6] = readings.map(submit);
+    let rules = Rules::from_toml(&site.read("rules.toml"), &site.valley.roster).unwrap();
+    let moment = |index: usize| match receipts[index].entry.payload() {
+        Payload::Reading(reading) => Moment { index: index as u64, time_ms: reading.time_ms },
+        Payload::Gap(_) => unreachable!(),
+    };
+    let forge = |rule, cited: &[usize], clears: Option<usize>, figures: &[(u32, i64)]| {
+        let gauges = figures.iter().map(|(sensor, mm)| (SensorId(*sensor), Millionths(mm * 1000))).collect();
+        let (at, clears, evidence) = (moment(cited[0]), clears.map(moment), Vec::new());
+        let alert = Alert { rule, gauge: None, at, clears, gauges, evidence, recent_clears: 0 };
+        let cited: Vec<_> = cited.iter().map(|index| receipts[*index].clone()).collect();
+        cap::message(&site.valley.roster, &rules, &alert, &cited).xml
+    };
+    let (ford, gate) = (0, 3);
+    site.run(VERIFY, &forge(ford, &[5], Some(3), &[(0, 2000)]));
+    for (what, forged) in [
+        ("two gauges, high at different times", forge(gate, &[2, 0], None, &[(1, 3100), (2, 3200)])),
+        ("an all-clear while the ford is high", forge(ford, &[4], Some(3), &[(0, 2000)])),
+        ("an all-clear for another alert", forge(ford, &[5], Some(4), &[(0, 2000)])),
+        ("an alert from a low reading", forge(ford, &[5], None, &[(0, 2600)])),
+        ("an alert from another gauge", forge(ford, &[2], None, &[(2, 3200)])),
+        ("a reading that has nothing to do with it", forge(ford, &[3, 2], None, &[(0, 2600)])),
+    ] {
+        assert!(site.fail(VERIFY, &forged).contains("does not follow"), "{what}");
+        assert!(!site.output(&format!("{VERIFY} --offline"), &forged).status.success(), "{what}");
+    }
+}
