@@ -44,6 +44,7 @@ In the order of their writing: the later ones revise the earlier.
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
 | [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
+| [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
 
 ## The node and its costs
 
