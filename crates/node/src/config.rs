@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidewatch_proof::redact;
 
 use crate::{Error, Result};
 
@@ -66,7 +67,7 @@ impl Config {
     /// Reads a config file, and makes its paths start from the working folder.
     pub fn load(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
-        let mut config: Self = toml::from_str(&text).map_err(Error::file(path))?;
+        let mut config: Self = redact::from_toml(&text).map_err(Error::file(path))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.roster, &mut config.secret, &mut config.data] {
             *path = folder.join(&*path);

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
-    NodeId, NodeRecord, NodeSecret, Roster, RosterFile, SensorRecord, SensorSecret, secret_file,
+    NodeId, NodeRecord, NodeSecret, Roster, RosterFile, SensorRecord, SensorSecret, redact, secret_file,
 };
 use tidewatch_store::{FolderDisk, Store};
 
@@ -60,9 +60,8 @@ pub fn assemble(name: &str, parts: &[PathBuf]) -> Result<RosterFile> {
     let mut all = PublicPart::default();
     for path in parts {
         let text = fs::read_to_string(path).map_err(Error::file(path))?;
-        // Only the message: the whole error would quote the file, which may be a secret given by mistake.
-        let part: PublicPart = toml::from_str(&text)
-            .map_err(|error| format!("not a public part: {}", error.message()))
+        let part: PublicPart = redact::from_toml(&text)
+            .map_err(|error| format!("not a public part: {error}"))
             .map_err(Error::file(path))?;
         all.nodes.extend(part.nodes);
         all.sensors.extend(part.sensors);

@@ -14,6 +14,7 @@ mod ids;
 mod keys;
 mod measurement;
 pub mod merkle;
+pub mod redact;
 mod roster;
 mod roster_file;
 mod seal;

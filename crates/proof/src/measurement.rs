@@ -6,6 +6,7 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::redact::quoted;
 use crate::{Error, Result};
 
 /// What is measured, and so in which unit. The log takes any code; some have names.
@@ -78,7 +79,7 @@ impl FromStr for Kind {
         let named = KNOWN.iter().find(|known| known.1 == text).map(|known| known.0);
         named.or_else(|| text.strip_prefix("kind")?.parse().ok().map(Self)).ok_or_else(|| {
             let names = KNOWN.map(|known| known.1).join(", ");
-            Error::Measurement(format!("`{text}` is not a kind: use {names}, or kind0 to kind255"))
+            Error::Measurement(format!("{} is not a kind: use {names}, or kind0 to kind255", quoted(text)))
         })
     }
 }
@@ -100,8 +101,9 @@ pub struct Measurement {
 impl Measurement {
     /// Reads a decimal such as `-1.250` or `3e-2`. Digits that do not fit 32 bits are rounded away.
     pub fn from_decimal(kind: Kind, text: &str) -> Result<Self> {
-        let (value, exponent) = parse_decimal(text)
-            .ok_or_else(|| Error::Measurement(format!("`{text}` is not a decimal number in range")))?;
+        let (value, exponent) = parse_decimal(text).ok_or_else(|| {
+            Error::Measurement(format!("{} is not a decimal number in range", quoted(text)))
+        })?;
         Ok(Self { kind, exponent, value })
     }
 
@@ -136,7 +138,7 @@ impl FromStr for Measurement {
     fn from_str(text: &str) -> Result<Self> {
         let (kind, value) = text
             .split_once('=')
-            .ok_or_else(|| Error::Measurement(format!("`{text}` should look like level=1.25")))?;
+            .ok_or_else(|| Error::Measurement(format!("{} should look like level=1.25", quoted(text))))?;
         Self::from_decimal(kind.trim().parse()?, value.trim())
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::charter::tagged;
-use crate::{Charter, Error, NodePublic, Result, SensorPublic, bls, ed25519};
+use crate::{Charter, Error, NodePublic, Result, SensorPublic, bls, ed25519, redact};
 
 const NAME_BYTES_MAX: usize = 255;
 const PACE_MS_MAX: u32 = 10_000;
@@ -76,7 +76,7 @@ impl RosterFile {
 
     /// Reads the TOML, and checks nothing more.
     pub fn from_toml(text: &str) -> Result<Self> {
-        toml::from_str(text).map_err(|error| Error::Roster(error.to_string()))
+        redact::from_toml(text).map_err(Error::Roster)
     }
 
     /// Writes the TOML.

@@ -5,6 +5,8 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
+use crate::redact;
+
 /// Reads a seed, and refuses one that other users could have read too. Errors name the file.
 pub fn read(path: &Path) -> io::Result<[u8; 32]> {
     let read = || {
@@ -22,6 +24,9 @@ pub fn read(path: &Path) -> io::Result<[u8; 32]> {
 /// Writes a seed to a new file, and returns the file so that the caller may sync it. It never replaces one.
 pub fn create(path: &Path, seed: &[u8; 32]) -> io::Result<File> {
     let create = || {
+        if path.file_name().is_some_and(|name| redact::holds_seed(&name.to_string_lossy())) {
+            return Err(io::Error::other("this looks like a secret: give the name of a file to keep one in"));
+        }
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(format!("{}\n", hex::encode(seed)).as_bytes())?;
         Ok(file)
@@ -29,6 +34,10 @@ pub fn create(path: &Path, seed: &[u8; 32]) -> io::Result<File> {
     create().map_err(naming(path))
 }
 
+/// The "path" may be the secret itself, pasted where its file's name belongs.
 fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+    move |error| {
+        let name = path.to_string_lossy();
+        io::Error::new(error.kind(), format!("{}: {error}", redact::without_secrets_of(&name, &name)))
+    }
 }

@@ -1,10 +1,14 @@
 //! The `tidewatch` program. Each command is one small file; what it does lives in the crates below.
 
 mod commands;
+mod output;
 
+use std::env;
 use std::process::ExitCode;
 
 use clap::Parser;
+use clap::error::{ContextKind, ContextValue};
+use tidewatch_proof::redact;
 
 #[global_allocator]
 static HEAP: tidewatch_node::CountedHeap = tidewatch_node::CountedHeap;
@@ -18,11 +22,34 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    match Cli::parse().command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
+    match Cli::try_parse().map(|cli| cli.command.run()) {
+        Ok(Ok(())) => ExitCode::SUCCESS,
+        Ok(Err(error)) => {
+            output::warn(without_secrets(format!("error: {error:#}")));
             ExitCode::FAILURE
         }
+        Err(usage) => explain_usage(usage),
     }
+}
+
+/// Prints help, or what is wrong with the command line.
+fn explain_usage(mut usage: clap::Error) -> ExitCode {
+    // In a broker's address that does not parse, there is no telling which part is the password.
+    if usage.get(ContextKind::InvalidArg).is_some_and(|option| option.to_string().starts_with("--mqtt")) {
+        usage.insert(ContextKind::InvalidValue, ContextValue::String("***".into()));
+    }
+    let text = usage.render().to_string();
+    let masked = without_secrets(text.clone());
+    if masked == text {
+        usage.exit();
+    }
+    output::warn(masked.trim_end());
+    ExitCode::from(usage.exit_code() as u8)
+}
+
+/// Errors repeat arguments, and a key or a broker's address may have been given in place of any of them.
+fn without_secrets(message: String) -> String {
+    let settings = env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("TIDEWATCH_"));
+    let inputs = env::args_os().chain(settings.map(|(_, value)| value));
+    inputs.fold(message, |message, input| redact::without_secrets_of(&input.to_string_lossy(), &message))
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
+use tidewatch_proof::redact;
 
 pub use choice::Choice;
 pub use event::{Act, Effect, Event, LiarGroup};
@@ -152,8 +153,8 @@ pub enum ScenarioError {
     #[error("cannot read {}", .0.display())]
     Unreadable(PathBuf, #[source] std::io::Error),
     /// It is not TOML, lacks a key, or has an unknown one.
-    #[error(transparent)]
-    Malformed(#[from] toml::de::Error),
+    #[error("this is not a scenario: {0}")]
+    Malformed(String),
     /// It holds a value that TOML cannot.
     #[error(transparent)]
     Unwritable(#[from] toml::ser::Error),
@@ -171,8 +172,9 @@ impl Scenario {
 
     /// Parses and checks the text of a file.
     pub fn parse(text: &str, overrides: &Overrides) -> Result<Self, ScenarioError> {
-        let mut scenario: Self = toml::from_str(text)?;
-        event::refuse_unknown_keys(&toml::from_str(text)?, &scenario.events)?;
+        let mut scenario: Self = redact::from_toml(text).map_err(ScenarioError::Malformed)?;
+        let table = redact::from_toml(text).map_err(ScenarioError::Malformed)?;
+        event::refuse_unknown_keys(&table, &scenario.events)?;
         let names = &mut scenario.overridden;
         replace(&mut scenario.nodes, overrides.nodes, "nodes", names);
         replace(&mut scenario.load.sensors, overrides.sensors, "sensors", names);

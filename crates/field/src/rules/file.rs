@@ -151,7 +151,7 @@ struct WrittenRule {
 impl Rules {
     /// Reads a rules file, and checks it against the roster.
     pub fn from_toml(text: &str, roster: &Roster) -> Result<Self, RulesError> {
-        let file: WrittenFile = toml::from_str(text).map_err(|error| RulesError(error.to_string()))?;
+        let file: WrittenFile = tidewatch_proof::redact::from_toml(text).map_err(RulesError)?;
         if file.sender.is_empty()
             || file.sender.contains(|c: char| !c.is_ascii_graphic() || ",<&".contains(c))
         {

@@ -10,6 +10,7 @@ use tidewatch_drill::report::Report;
 use tidewatch_drill::scenario::{Overrides, Scenario};
 use tidewatch_drill::sim::swarm::{self, Sizes, Tally, Trial};
 use tidewatch_drill::sim::{self, Options, Outcome, Scene, Sharing};
+use tidewatch_proof::redact;
 use tidewatch_protocol::Status;
 
 use super::verdict::{self, Verdict};
@@ -154,7 +155,10 @@ impl Args {
 fn add_up(files: &[PathBuf], sizes: Sizes) -> anyhow::Result<Tally> {
     let mut sum = Tally::default();
     for file in files {
-        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
+        let read = || {
+            let text = std::fs::read_to_string(file)?;
+            anyhow::Ok(serde_json::from_str(redact::expect_json_object(&text).map_err(anyhow::Error::msg)?)?)
+        };
         sum.add(read().with_context(|| format!("cannot read a tally from {}", file.display()))?);
     }
     sum.failures.iter().for_each(|(seed, first)| print_failure((*seed, sizes), first));

@@ -9,7 +9,7 @@ use tidewatch_field::cap::Received;
 use tidewatch_field::export::Logged;
 use tidewatch_field::recheck::{self, Support};
 use tidewatch_field::rules::Rules;
-use tidewatch_proof::{Receipt, Roster};
+use tidewatch_proof::{Receipt, Roster, redact};
 
 use super::connect::{Connect, block_on};
 use super::follow::load_rules;
@@ -183,7 +183,9 @@ fn read(path: Option<&Path>) -> anyhow::Result<String> {
 
 /// A field that is no part of a receipt is refused: whoever reads the file next would take it as verified.
 fn parse_receipts(text: &str) -> anyhow::Result<Vec<Receipt>> {
-    let receipts = Deserializer::from_str(text).into_iter().collect::<Result<Vec<Receipt>, _>>();
+    let receipts = redact::expect_json_object(text).map_err(anyhow::Error::msg).and_then(|text| {
+        Ok(Deserializer::from_str(text).into_iter().collect::<Result<Vec<Receipt>, _>>()?)
+    });
     let receipts = receipts.context("this is not a receipt or an alert, and nothing else carries a proof")?;
     for (receipt, written) in receipts.iter().zip(Deserializer::from_str(text).into_iter()) {
         if let Some(field) = extra_field(&written?, &serde_json::to_value(receipt)?) {

@@ -13,4 +13,5 @@ mod lost_journals;
 mod mosquitto;
 mod other_rosters;
 mod receipts;
+mod secrets;
 mod setting_up;

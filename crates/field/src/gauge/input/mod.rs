@@ -6,6 +6,7 @@ mod table;
 mod tests;
 
 use jiff::Timestamp;
+use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Measurement, Reading};
 
 pub use self::table::Columns;
@@ -35,7 +36,7 @@ pub enum BadInput {
     #[error(transparent)]
     Measurement(#[from] tidewatch_proof::Error),
     /// A time is wrong.
-    #[error("`{0}` is not a time: use seconds since 1970, or RFC 3339 with an offset")]
+    #[error("{} is not a time: use seconds since 1970, or RFC 3339 with an offset", quoted(.0))]
     Time(String),
     /// It has no values, or too many for one moment.
     #[error("a reading holds 1 to 16 measurements, not {0}")]
