@@ -34,6 +34,11 @@ impl FromStr for Broker {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         const FORM: &str = "a broker is written as mqtt://[user:password@]host[:port]";
+        if text.starts_with("mqtts://") {
+            return Err(
+                "Tidewatch does not speak TLS: use mqtt:// to a broker on this machine, and let that bridge",
+            );
+        }
         let text = text.strip_prefix("mqtt://").unwrap_or(text);
         let (login, place) =
             text.rsplit_once('@').map_or((None, text), |(login, place)| (Some(login), place));
@@ -42,7 +47,7 @@ impl FromStr for Broker {
             Some((host, port)) => (host, port.parse().map_err(|_| FORM)?),
             None => (place, PORT_DEFAULT),
         };
-        if host.is_empty() || text.contains("://") || host.contains('/') {
+        if host.is_empty() || port == 0 || text.contains("://") || host.contains('/') {
             return Err(FORM);
         }
         Ok(Self {
@@ -68,7 +73,7 @@ mod tests {
         let shown = |text: &str| text.parse::<Broker>().ok().map(|broker| broker.to_string());
         assert_eq!(shown("localhost").unwrap(), "localhost:1883");
         assert_eq!(shown("mqtt://gate:p@ss:word@[::1]:99").unwrap(), "[::1]:99");
-        for bad in ["", "mqtts://host", "host:port", "user@host", "host/topic"] {
+        for bad in ["", "mqtts://host", "host:port", "host:0", "user@host", "host/topic"] {
             assert_eq!(shown(bad), None, "{bad}");
         }
     }

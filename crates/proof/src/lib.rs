@@ -4,6 +4,7 @@
 //! quorum of the [`Roster`]'s nodes signs the tree's [`Head`] into a [`Seal`], and a [`Receipt`] ties
 //! one entry to one seal. `docs/formats.md` gives every byte.
 
+pub mod address;
 mod bls;
 mod charter;
 mod ed25519;

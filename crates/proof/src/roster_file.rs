@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::charter::tagged;
-use crate::{Charter, Error, NodePublic, Result, SensorPublic, bls, ed25519, redact};
+use crate::{Charter, Error, NodePublic, Result, SensorPublic, address, bls, ed25519, redact};
 
 const NAME_BYTES_MAX: usize = 255;
 const PACE_MS_MAX: u32 = 10_000;
@@ -34,6 +34,7 @@ pub struct RosterFile {
 
 /// What everyone knows of a node.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NodeRecord {
     /// Its public keys.
     #[serde(flatten)]
@@ -58,6 +59,14 @@ pub struct SensorRecord {
     /// How far down the river it stands.
     #[serde(default)]
     pub km: f64,
+}
+
+impl SensorRecord {
+    /// Checks a name, which will stand in exports and alerts.
+    pub fn check_name(name: &str) -> Result<(), &'static str> {
+        let fits = (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control);
+        fits.then_some(()).ok_or("a name has 1 to 255 bytes, and no control characters")
+    }
 }
 
 impl RosterFile {
@@ -93,6 +102,7 @@ impl RosterFile {
         within("lanes", lanes.into(), 1, Charter::LANES_MAX.into())?;
         within("milliseconds between rounds", pace_ms as usize, 1, PACE_MS_MAX as usize)?;
         self.check_distinct()?;
+        self.check_addresses().and_then(|()| self.check_names()).map_err(Error::Roster)?;
         let mut places =
             self.nodes.iter().map(|node| node.km).chain(self.sensors.iter().map(|sensor| sensor.km));
         if !places.all(f64::is_finite) {
@@ -144,6 +154,31 @@ impl RosterFile {
             Some(id) => Err(Error::Roster(format!("the key of sensor {id} {weak}"))),
             None => Ok(()),
         }
+    }
+
+    fn check_addresses(&self) -> Result<(), String> {
+        let mut owners = HashMap::new();
+        for (id, node) in self.nodes.iter().enumerate() {
+            address::check_udp(node.udp).map_err(|why| format!("the `udp` address of node {id}: {why}"))?;
+            address::check_http(&node.http)
+                .map_err(|why| format!("the `http` address of node {id}: {why}"))?;
+            if let Some(first) = owners.insert(node.udp, id) {
+                return Err(format!("node {id} has the same `udp` address as node {first}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Rules choose gauges by name, and alerts and exports show it, so a name must mean one gauge.
+    fn check_names(&self) -> Result<(), String> {
+        let mut owners = HashMap::new();
+        for (id, SensorRecord { name, .. }) in self.sensors.iter().enumerate() {
+            SensorRecord::check_name(name).map_err(|why| format!("sensor {id}: {why}"))?;
+            if let Some(first) = owners.insert(name, id) {
+                return Err(format!("sensors {first} and {id} are both named {}", redact::quoted(name)));
+            }
+        }
+        Ok(())
     }
 
     /// One device under two ids would count twice, in a quorum or among gauges that agree.

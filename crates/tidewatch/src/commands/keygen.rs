@@ -1,8 +1,10 @@
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
+use anyhow::{Context, anyhow};
 use tidewatch_node::HTTP_DEFAULT;
 use tidewatch_node::install::{PublicPart, seed_at};
+use tidewatch_proof::{SensorRecord, address};
 
 /// Make this device's secret key, and print its public part for the roster
 ///
@@ -12,7 +14,7 @@ pub(crate) struct Args {
     #[command(subcommand)]
     device: Device,
     /// How far down the river the device stands
-    #[arg(long, global = true, default_value_t = 0.0)]
+    #[arg(long, global = true, default_value_t = 0.0, value_parser = parse_km)]
     km: f64,
 }
 
@@ -23,11 +25,11 @@ enum Device {
         /// Where to keep the secret
         #[arg(long, default_value = "node.key", value_name = "FILE")]
         key: PathBuf,
-        /// Where its peers will reach it, such as 10.0.0.7:7700
-        #[arg(long, value_name = "ADDRESS")]
-        udp: SocketAddr,
+        /// Where its peers will reach it, such as 10.0.0.7:7700. A host name is looked up now, once
+        #[arg(long, value_name = "HOST:PORT", value_parser = look_up)]
+        udp: Peer,
         /// Where clients will reach it [default: the same host, port 7700]
-        #[arg(long, value_name = "URL")]
+        #[arg(long, value_name = "URL", value_parser = parse_url)]
         http: Option<String>,
     },
     /// A sensor's key
@@ -35,10 +37,17 @@ enum Device {
         /// Where to keep the secret
         #[arg(long, default_value = "sensor.key", value_name = "FILE")]
         key: PathBuf,
-        /// What people call it
-        #[arg(long)]
+        /// What people call it. No other sensor may have this name
+        #[arg(long, value_parser = parse_name)]
         name: String,
     },
+}
+
+/// A host as it was given, and its address.
+#[derive(Clone)]
+struct Peer {
+    host: String,
+    address: SocketAddr,
 }
 
 impl Args {
@@ -46,12 +55,38 @@ impl Args {
         let part = match self.device {
             Device::Sensor { key, name } => PublicPart::of_sensor(seed_at(&key)?, name, self.km),
             Device::Node { key, udp, http } => {
-                let http = http
-                    .unwrap_or_else(|| format!("http://{}", SocketAddr::new(udp.ip(), HTTP_DEFAULT.port())));
-                PublicPart::of_node(seed_at(&key)?, udp, http, self.km)
+                let default = || parse_url(&format!("http://{}:{}", udp.host, HTTP_DEFAULT.port()));
+                let http = http.map_or_else(default, Ok).map_err(|why| anyhow!("give --http: {why}"))?;
+                PublicPart::of_node(seed_at(&key)?, udp.address, http, self.km)
             }
         };
         print!("{}", part.to_toml());
         Ok(())
     }
+}
+
+/// The roster gets the address and not the name, so that nodes find each other when the name service is down.
+fn look_up(text: &str) -> anyhow::Result<Peer> {
+    let (host, _) = text.rsplit_once(':').context("give a host and a port, such as 10.0.0.7:7700")?;
+    let found = text.to_socket_addrs()?;
+    // Many systems give their own name a loopback address, which no peer can reach.
+    let is_name = text.parse::<SocketAddr>().is_err() && host != "localhost";
+    let address =
+        found.filter(|address| !(is_name && address.ip().is_loopback())).min_by_key(SocketAddr::is_ipv6);
+    let address =
+        address.context("on this machine that name means loopback: give the address that peers use")?;
+    address::check_udp(address).map_err(anyhow::Error::msg)?;
+    Ok(Peer { host: host.into(), address })
+}
+
+fn parse_url(text: &str) -> Result<String, &'static str> {
+    address::check_http(text).map(|()| text.into())
+}
+
+fn parse_name(text: &str) -> Result<String, &'static str> {
+    SensorRecord::check_name(text).map(|()| text.into())
+}
+
+fn parse_km(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|km: &f64| km.is_finite()).ok_or("it must be a finite number")
 }

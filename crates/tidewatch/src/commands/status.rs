@@ -7,7 +7,7 @@ use serde_json::json;
 use tidewatch_client::api::path;
 use tidewatch_client::{Http, HttpError};
 use tidewatch_node::{Condition, HTTP_DEFAULT, NodeStatus};
-use tidewatch_proof::{Hash, NodeId, Roster};
+use tidewatch_proof::{Hash, NodeId, Roster, address};
 
 /// Nodes asked at once, well under the usual limit on open files.
 const ASKED_AT_ONCE: usize = 256;
@@ -16,7 +16,7 @@ const ASKED_AT_ONCE: usize = 256;
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The nodes to ask [default: the one on this machine, at port 7700]
-    #[arg(value_name = "URL", conflicts_with = "roster")]
+    #[arg(value_name = "URL", conflicts_with = "roster", value_parser = parse_url)]
     urls: Vec<String>,
     /// Ask every node of this roster
     #[arg(long, value_name = "FILE")]
@@ -30,13 +30,11 @@ type Asked = (String, Result<NodeStatus, HttpError>);
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
-        let with_scheme =
-            |url: &String| if url.contains("://") { url.clone() } else { format!("http://{url}") };
         let roster = self.roster.as_deref().map(Roster::load).transpose()?;
         let urls = match &roster {
             Some(roster) => roster.nodes().iter().map(|node| node.http.clone()).collect(),
             None if self.urls.is_empty() => vec![format!("http://{HTTP_DEFAULT}")],
-            None => self.urls.iter().map(with_scheme).collect(),
+            None => self.urls.clone(),
         };
         let asking = ask(urls, roster.map(|roster| roster.charter().network));
         let asked = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(asking);
@@ -56,6 +54,11 @@ impl Args {
         ensure!(healthy == asked.len(), "healthy nodes: {healthy} of {}", asked.len());
         Ok(())
     }
+}
+
+fn parse_url(text: &str) -> Result<String, &'static str> {
+    let url = if text.contains("://") { text.into() } else { format!("http://{text}") };
+    address::check_http(&url).map(|()| url)
 }
 
 async fn ask(urls: Vec<String>, network: Option<Hash>) -> Vec<Asked> {
