@@ -1,5 +1,8 @@
 //! The `tidewatch` program. Each command is one small file; what it does lives in the crates below.
 
+// They panic on a closed pipe: see `output`.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 mod output;
 

@@ -1,5 +1,6 @@
 //! What a drill shows while it runs: a live line on a terminal, or a line every ten seconds in a log.
 
+use std::io::{self, Write};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -22,7 +23,8 @@ impl Progress {
 
     /// Prints a line that stays.
     pub(super) fn say(&self, line: &str) {
-        self.0.suspend(|| eprintln!("{line}"));
+        // The drill goes on if nobody reads it.
+        self.0.suspend(|| writeln!(io::stderr(), "{line}").ok());
     }
 
     /// Shows how this machine's share is going, once a second.
@@ -34,7 +36,7 @@ impl Progress {
             signed - saved
         );
         if self.0.is_hidden() && now.as_secs().is_multiple_of(LOG_EVERY_S) {
-            eprintln!("{:6.1} s  {line}", now.as_secs_f64());
+            self.say(&format!("{:6.1} s  {line}", now.as_secs_f64()));
         }
         self.0.set_position(now.as_secs());
         self.0.set_message(line);

@@ -1,5 +1,5 @@
 use std::cmp::Reverse;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use tidewatch_proof::{Head, NodeId, Roster, Seal};
 use tidewatch_store::{FolderDisk, Inspection};
 
 use super::connect::block_on;
+use crate::output::say;
 
 /// Check whole copies of the log: every signature, each sensor's order, the tree and the seal
 ///
@@ -62,7 +63,7 @@ impl Args {
         for (name, copy) in opened {
             match copy.and_then(|(source, seal)| Ok((audit.admit(&name, &seal)?, source))) {
                 Ok((head, source)) => copies.push((name, head, source)),
-                Err(error) => self.report(&name, &Err(error)),
+                Err(error) => self.report(&name, &Err(error))?,
             }
         }
         copies.sort_by_key(|(_, head, _)| Reverse(head.size));
@@ -72,17 +73,17 @@ impl Args {
             let outcome = check(audit.begin(head), source, &http, &seals, &bar).await;
             bar.finish_and_clear();
             passed += usize::from(outcome.is_ok());
-            self.report(&name, &outcome.map(|()| head));
+            self.report(&name, &outcome.map(|()| head))?;
         }
         ensure!(passed == total, "{} of {total} copies failed the audit", total - passed);
         if total > 1 && !self.json {
-            say(&format!("All {total} copies are prefixes of one log."));
+            say(format!("All {total} copies are prefixes of one log."))?;
         }
         Ok(())
     }
 
-    fn report(&self, name: &str, outcome: &anyhow::Result<Head>) {
-        say(&match (outcome, self.json) {
+    fn report(&self, name: &str, outcome: &anyhow::Result<Head>) -> io::Result<()> {
+        let line = match (outcome, self.json) {
             (Ok(head), true) => json!({ "copy": name, "sound": true, "head": head }).to_string(),
             (Err(flaw), true) => {
                 json!({ "copy": name, "sound": false, "flaw": format!("{flaw:#}") }).to_string()
@@ -91,13 +92,10 @@ impl Args {
                 format!("{name}: sound, {} entries sealed by round {}", head.size, head.round)
             }
             (Err(flaw), false) => format!("{name}: FAILED: {flaw:#}"),
-        });
+        };
+        // A node's words are not to steer the terminal.
+        say(line.replace(char::is_control, " "))
     }
-}
-
-/// A node's words are not to steer the terminal, and a closed pipe is not to change the verdict.
-fn say(line: &str) {
-    let _ = writeln!(io::stdout(), "{}", line.replace(char::is_control, " "));
 }
 
 fn open_folder(folder: &Path, roster: &Roster) -> anyhow::Result<(Source, Seal)> {

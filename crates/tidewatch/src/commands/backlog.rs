@@ -1,8 +1,9 @@
-use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Context;
 use tidewatch_field::gauge::Backlog;
+
+use crate::output::say;
 
 /// Show the readings that wait in a gauge's spool, whether or not it is running
 #[derive(clap::Args)]
@@ -19,6 +20,6 @@ impl Args {
         let backlog =
             Backlog::read(&self.spool).with_context(|| format!("cannot read {}", self.spool.display()))?;
         let text = if self.json { serde_json::to_string(&backlog)? } else { backlog.to_string() };
-        Ok(writeln!(io::stdout(), "{text}")?)
+        Ok(say(text)?)
     }
 }

@@ -1,6 +1,6 @@
-use std::io::Write;
-
 use clap::CommandFactory;
+
+use crate::output::say;
 
 /// Print a script that completes commands and options in a shell
 #[derive(clap::Args)]
@@ -14,6 +14,6 @@ impl Args {
         // The generator panics if its output fails, as a closed pipe does.
         let mut script = Vec::new();
         clap_complete::generate(self.shell, &mut crate::Cli::command(), "tidewatch", &mut script);
-        Ok(std::io::stdout().write_all(&script)?)
+        Ok(say(String::from_utf8(script)?.trim_end())?)
     }
 }

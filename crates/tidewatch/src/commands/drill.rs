@@ -5,6 +5,7 @@ use tidewatch_drill::run::{self, Options};
 use tidewatch_drill::scenario::{Overrides, Scenario};
 
 use super::verdict::{self, Verdict};
+use crate::output::say;
 
 /// Start real nodes, load them, inject a scenario's faults, and check every promise
 #[derive(clap::Args)]
@@ -28,10 +29,11 @@ impl Args {
         let record = run::run(&scenario, &self.options)?;
         verdict::write(self.record.as_deref(), || Ok(record.to_bytes()))?;
         if self.options.hosts.len() > 1 {
-            record.violations.iter().for_each(|violation| println!("VIOLATED  {}", violation.what));
-            println!(
-                "This machine's share is recorded. `tidewatch judge` gives the verdict on all the records."
-            );
+            record
+                .violations
+                .iter()
+                .try_for_each(|violation| say(format!("VIOLATED  {}", violation.what)))?;
+            say("This machine's share is recorded. `tidewatch judge` gives the verdict on all the records.")?;
             return Ok(());
         }
         self.verdict.deliver(&judge(&scenario, &[record]))

@@ -13,6 +13,7 @@ use tidewatch_field::rules::Rules;
 use tidewatch_proof::Roster;
 
 use super::connect::{Connect, block_on, interrupted};
+use crate::output::warn;
 
 /// Hold the log without trusting any node: export it, raise alerts, and say when it is stale
 #[derive(clap::Args)]
@@ -66,7 +67,7 @@ impl Args {
         };
         block_on(async {
             let reader = self.connect.reader(roster, None)?;
-            Ok(follow::run(reader, plan, Arc::new(|notice| eprintln!("{notice}")), interrupted()?).await?)
+            Ok(follow::run(reader, plan, Arc::new(warn), interrupted()?).await?)
         })
     }
 }

@@ -7,6 +7,7 @@ use tidewatch_node::{HTTP_DEFAULT, Layout, Node, install};
 use tidewatch_proof::{NodeId, Valley};
 
 use super::roster::{Settings, describe, summary};
+use crate::output::say;
 
 /// Make a valley for one machine: keys, a roster and configs. Or prepare one node for its first start
 #[derive(clap::Args)]
@@ -46,9 +47,9 @@ impl Args {
         let node = Node::load(config)?;
         install::first_boot(&node)?;
         if self.json {
-            println!("{}", json!({ "node": node.me, "data": node.config.data.display().to_string() }));
+            say(json!({ "node": node.me, "data": node.config.data.display().to_string() }))?;
         } else {
-            println!("Node {} of {} is ready for its first start.", node.me, node.roster.name());
+            say(format!("Node {} of {} is ready for its first start.", node.me, node.roster.name()))?;
         }
         Ok(())
     }
@@ -69,13 +70,13 @@ impl Args {
         layout.write_valley(&valley)?;
 
         if self.json {
-            println!("{}", summary(&valley.roster, &layout.roster()));
+            say(summary(&valley.roster, &layout.roster()))?;
         } else {
-            println!("{}", describe(&valley.roster, &layout.roster()));
-            println!(
+            say(describe(&valley.roster, &layout.roster()))?;
+            say(format!(
                 "\nStart each node like this:\n  tidewatch node --config {}",
                 layout.config(NodeId(0)).display()
-            );
+            ))?;
         }
         Ok(())
     }

@@ -6,6 +6,8 @@ use tidewatch_node::HTTP_DEFAULT;
 use tidewatch_node::install::{PublicPart, seed_at};
 use tidewatch_proof::{SensorRecord, address};
 
+use crate::output::say;
+
 /// Make this device's secret key, and print its public part for the roster
 ///
 /// If the key file exists it is kept, and its public part is printed again.
@@ -60,8 +62,7 @@ impl Args {
                 PublicPart::of_node(seed_at(&key)?, udp.address, http, self.km)
             }
         };
-        print!("{}", part.to_toml());
-        Ok(())
+        Ok(say(part.to_toml().trim_end())?)
     }
 }
 

@@ -5,6 +5,8 @@ use serde_json::json;
 use tidewatch_node::install;
 use tidewatch_proof::{Roster, RosterFile};
 
+use crate::output::say;
+
 /// Put a roster together from devices' public parts, or check one
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -76,10 +78,7 @@ impl Args {
                 (roster, out)
             }
         };
-        println!(
-            "{}",
-            if self.json { summary(&roster, &path).to_string() } else { describe(&roster, &path) }
-        );
+        say(if self.json { summary(&roster, &path).to_string() } else { describe(&roster, &path) })?;
         Ok(())
     }
 }

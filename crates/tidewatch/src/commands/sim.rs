@@ -1,4 +1,4 @@
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -14,6 +14,7 @@ use tidewatch_proof::redact;
 use tidewatch_protocol::Status;
 
 use super::verdict::{self, Verdict};
+use crate::output::say;
 
 /// Run a drill in simulated time, or hunt for broken promises in a swarm of random ones
 #[derive(clap::Args)]
@@ -94,7 +95,7 @@ impl Args {
 
     fn replay(&self) -> anyhow::Result<()> {
         let trial = Trial::draw(self.seeds.start, self.sizes());
-        println!("{}\n# {:?}\n", trial.scenario.to_toml()?, trial.options);
+        say(format!("{}\n# {:?}\n", trial.scenario.to_toml()?, trial.options))?;
         self.play(&trial.scenario, &trial.options)
     }
 
@@ -130,14 +131,14 @@ impl Args {
             if self.trace { trace(&line, &scene) } else { show_progress(&line) }
         })?;
         show_progress("");
-        println!("{traffic}");
+        say(traffic)?;
         self.verdict.deliver(&report)
     }
 
     fn conclude_swarm(&self, tally: &Tally) -> anyhow::Result<()> {
         verdict::write(self.verdict.report.as_deref(), || Ok(serde_json::to_string_pretty(tally)? + "\n"))?;
         show_progress("");
-        println!("{tally}");
+        say(tally)?;
         ensure!(tally.failures.is_empty(), "the swarm found a broken promise");
         Ok(())
     }
@@ -165,33 +166,33 @@ fn add_up(files: &[PathBuf], sizes: Sizes) -> anyhow::Result<Tally> {
     Ok(sum)
 }
 
+/// A line that cannot be written does not stop the run: the same failure comes again with the report.
 fn trace(headline: &str, scene: &Scene) {
-    println!("{headline}");
+    say(headline).ok();
     for (node, status) in scene.statuses() {
         let Status { phase, round, sealed_round, log_size, waiting, fence, terms, round_trip_ms, .. } =
             &status;
-        print!(
-            "  node {node}: {phase:?}, round {round}, sealed {sealed_round}, log {log_size}, {waiting} waiting"
-        );
         let (fence, lost) =
             (fence.map_or(String::new(), |round| format!(", fence {round}")), status.journal_lost);
-        println!(
-            ", terms {terms:?}, trip {round_trip_ms:.0} ms{fence}{}",
+        let line = format!(
+            "  node {node}: {phase:?}, round {round}, sealed {sealed_round}, log {log_size}, {waiting} waiting, \
+             terms {terms:?}, trip {round_trip_ms:.0} ms{fence}{}",
             if lost { ", journal lost" } else { "" }
         );
+        say(line).ok();
     }
 }
 
 fn print_failure((seed, sizes): (u64, Sizes), why: &str) {
     show_progress("");
     let large = if sizes == Sizes::Large { " --large" } else { "" };
-    println!("tidewatch sim --swarm{large} --seeds {seed}  # {why}");
+    say(format!("tidewatch sim --swarm{large} --seeds {seed}  # {why}")).ok();
 }
 
 /// Rewrites the terminal's last line.
 fn show_progress(line: &str) {
     if std::io::stderr().is_terminal() {
-        eprint!("\r\x1b[K{line}");
+        write!(std::io::stderr(), "\r\x1b[K{line}").ok();
     }
 }
 

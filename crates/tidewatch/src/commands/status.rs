@@ -1,4 +1,3 @@
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::ensure;
@@ -8,6 +7,8 @@ use tidewatch_client::api::path;
 use tidewatch_client::{Http, HttpError};
 use tidewatch_node::{Condition, HTTP_DEFAULT, NodeStatus};
 use tidewatch_proof::{Hash, NodeId, Roster, address};
+
+use crate::output::say;
 
 /// Nodes asked at once, well under the usual limit on open files.
 const ASKED_AT_ONCE: usize = 256;
@@ -46,7 +47,7 @@ impl Args {
         };
         for line in lines {
             // A node's words are not to steer the terminal.
-            writeln!(std::io::stdout(), "{}", line.replace(char::is_control, " "))?;
+            say(line.replace(char::is_control, " "))?;
         }
         let is_healthy =
             |(_, status): &&Asked| status.as_ref().is_ok_and(|s| s.condition == Condition::Healthy);

@@ -1,4 +1,3 @@
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -8,6 +7,7 @@ use tidewatch_proof::{Entry, Measurement, SensorSecret, secret_file};
 use tokio::time::{sleep, timeout};
 
 use super::connect::{Connect, block_on};
+use crate::output::{say, warn};
 
 /// Nodes that are starting or catching up cannot yet say what the sensor's last number is.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -52,11 +52,11 @@ impl Args {
             };
             let receipt = result.context("refused")?;
             let (number, index, ms) = (entry.number(), receipt.index, started.elapsed().as_millis());
-            eprintln!(
+            warn(format!(
                 "saved: number {number} of sensor {} is at index {index}, after {ms} ms",
                 entry.sensor()
-            );
-            Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&receipt)?)?)
+            ));
+            Ok(say(serde_json::to_string(&receipt)?)?)
         })
     }
 

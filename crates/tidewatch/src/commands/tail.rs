@@ -5,6 +5,7 @@ use tidewatch_client::{Event, FollowOptions, Follower};
 use tidewatch_field::export::{Format, Logged};
 
 use super::connect::{Connect, block_on};
+use crate::output::warn;
 
 /// Print the end of the log, verified, and go on as it grows
 #[derive(clap::Args)]
@@ -64,9 +65,9 @@ impl Args {
                 }
                 Event::Stale(why) => {
                     stale = true;
-                    eprintln!("STALE: {why}");
+                    warn(format!("STALE: {why}"));
                 }
-                Event::Fresh if std::mem::take(&mut stale) => eprintln!("fresh again"),
+                Event::Fresh if std::mem::take(&mut stale) => warn("fresh again"),
                 Event::Fresh | Event::Left { .. } => {}
             }
         }

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use tidewatch_drill::report::Report;
 
+use crate::output::say;
+
 #[derive(clap::Args)]
 pub(super) struct Verdict {
     /// Write the report here, as JSON
@@ -18,7 +20,7 @@ pub(super) struct Verdict {
 impl Verdict {
     /// Prints the summary and writes the files. A drill that failed is an error.
     pub(super) fn deliver(&self, report: &Report) -> anyhow::Result<()> {
-        println!("{report}");
+        say(report)?;
         write(self.report.as_deref(), || Ok(serde_json::to_string_pretty(report)? + "\n"))?;
         write(self.html.as_deref(), || Ok(report.to_html()))?;
         ensure!(report.passed, "the drill failed");

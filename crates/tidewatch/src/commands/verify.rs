@@ -1,5 +1,5 @@
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use tidewatch_proof::{Receipt, Roster, redact};
 
 use super::connect::{Connect, block_on};
 use super::follow::load_rules;
+use crate::output::{say, warn};
 
 const INPUT_BYTES_MAX: u64 = 64 << 20;
 /// The exit code when nothing was found false, but part of an alert could not be checked.
@@ -131,20 +132,18 @@ impl Input {
     }
 
     fn print(&self, roster: &Roster, json: bool) -> io::Result<()> {
-        let mut out = io::stdout().lock();
         for Receipt { entry, index, seal, .. } in &self.receipts {
             let logged = Logged { roster, index: *index, entry };
             let (signers, nodes, round) = (seal.signers.count(), roster.nodes().len(), seal.head.round);
             // Beside an alert, the word `verified` is kept for the alert as a whole.
             let word = if self.alert.is_some() { "saved" } else { "verified" };
             if json {
-                writeln!(out, "{}", logged.json())?;
+                say(logged.json())?;
             } else {
-                writeln!(
-                    out,
+                say(format!(
                     "{word} {}  (sealed by {signers} of {nodes} nodes, by round {round})",
                     logged.text()
-                )?;
+                ))?;
             }
         }
         let Some((alert, checked)) = &self.alert else { return Ok(()) };
@@ -167,7 +166,12 @@ impl Input {
                 alert.tipping().index
             ),
         };
-        if json { writeln!(io::stderr(), "{verdict}") } else { writeln!(out, "{verdict}") }
+        if json {
+            warn(verdict)
+        } else {
+            say(verdict)?
+        }
+        Ok(())
     }
 }
 

@@ -13,6 +13,7 @@ mod lies;
 mod lost_journals;
 mod mosquitto;
 mod other_rosters;
+mod pipes;
 mod receipts;
 mod secrets;
 mod setting_up;

@@ -1,0 +1,63 @@
+//! A reader that goes away, as `head` does, changes neither a command's exit code nor the files it writes.
+
+use std::fs::File;
+use std::io;
+
+use tidewatch_node::Condition;
+
+use crate::harness::Site;
+
+const SCENARIO: &str = "name = 'short'\nnodes = 4\nseconds = 1\nload.sensors = 8\n";
+
+/// The exit code of a command whose outputs both lead to a pipe that nobody reads.
+fn code_unread(site: &Site, words: &str) -> Option<i32> {
+    let (_, pipe) = io::pipe().expect("a pipe");
+    let mut command = site.command(words);
+    command.stdin(File::open("/dev/null").expect("it exists")).stdout(pipe.try_clone().expect("a copy"));
+    command.stderr(pipe).status().expect("it runs").code()
+}
+
+#[test]
+fn no_command_minds_a_closed_pipe() {
+    let site = Site::start();
+    site.write("receipt.json", &site.submit(0, "level=1").to_string());
+    site.run("gauge --key sensors/2.key --spool spool", "1\n");
+    site.write("short.toml", SCENARIO);
+    site.write("hopeless.toml", &format!("{SCENARIO}expect.p99_ms = 1"));
+    site.wait_for_status(0, |status| status.condition == Condition::Healthy);
+    let healthy = format!("status {}", site.address(0));
+    let mut wrong = Vec::new();
+    for (words, code) in [
+        ("--help", 0),
+        ("nonsense", 2),
+        ("completions bash", 0),
+        ("init new", 0),
+        ("init new", 1),
+        ("keygen sensor --name weir", 0),
+        ("roster check", 0),
+        (&healthy, 0),
+        ("status 127.0.0.1:1", 1),
+        ("submit --timeout 90s --key sensors/1.key level=1", 0),
+        ("tail --from 0", 0),
+        ("follow", 0),
+        ("verify receipt.json", 0),
+        ("backlog spool", 0),
+        ("audit --node 0", 0),
+        ("sim short.toml --trace --report report.json", 0),
+        ("sim hopeless.toml", 1),
+        ("sim --swarm --seeds 0..2 --stop-after 0", 0),
+    ] {
+        wrong.extend(Some((words, code_unread(&site, words))).filter(|(_, found)| *found != Some(code)));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+    assert!(site.read("report.json").contains("\"passed\": true"));
+}
+
+#[test]
+fn output_that_is_lost_to_a_full_disk_is_an_error() {
+    let site = Site::laid_out();
+    let full = File::create("/dev/full").unwrap();
+    let output = site.command("keygen sensor --name weir").stdout(full).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("No space left"));
+}
