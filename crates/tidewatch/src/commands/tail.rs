@@ -1,8 +1,11 @@
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 
-use anyhow::Context;
-use tidewatch_client::{Event, FollowOptions, Follower};
+use anyhow::{Context, ensure};
+use tidewatch_client::api::PAGE_ENTRIES_MAX;
+use tidewatch_client::{Event, FollowOptions, Follower, Reader};
 use tidewatch_field::export::{Format, Logged};
+use tidewatch_proof::{Roster, SensorId};
 
 use super::connect::{Connect, block_on};
 use crate::output::warn;
@@ -12,7 +15,7 @@ use crate::output::warn;
 pub(crate) struct Args {
     #[command(flatten)]
     connect: Connect,
-    /// Start this many entries before the end
+    /// Start this many entries before the end. With --sensor, only its entries count
     #[arg(short = 'n', long, value_name = "COUNT", default_value_t = 10)]
     lines: u64,
     /// Start at this index instead
@@ -22,8 +25,8 @@ pub(crate) struct Args {
     #[arg(long)]
     once: bool,
     /// Print this sensor's entries only
-    #[arg(long, value_name = "ID")]
-    sensor: Option<u32>,
+    #[arg(long, value_name = "ID|NAME")]
+    sensor: Option<String>,
     /// text, json, csv or senml
     #[arg(long, default_value = "text")]
     format: Format,
@@ -40,13 +43,8 @@ impl Args {
     async fn tail(self) -> anyhow::Result<()> {
         let roster = self.connect.roster()?;
         let reader = self.connect.reader(roster.clone(), None)?;
-        let (from, end) = match self.from {
-            Some(from) if !self.once => (from, u64::MAX),
-            from => {
-                let size = reader.newest().await.context("cannot learn where the log ends")?.size;
-                (from.unwrap_or(size.saturating_sub(self.lines)), if self.once { size } else { u64::MAX })
-            }
-        };
+        let sensor = self.sensor.as_deref().map(|sensor| find_sensor(&roster, sensor)).transpose()?;
+        let Range { start: from, end } = self.stretch(&reader, sensor).await?;
         let format = if self.json { Format::Json } else { self.format };
         let mut out = BufWriter::new(io::stdout());
         format.write_header(&mut out)?;
@@ -57,7 +55,7 @@ impl Args {
             match follower.next().await {
                 Event::Entries { from, entries, .. } => {
                     for (index, entry) in (from..end).zip(&entries) {
-                        if self.sensor.is_none_or(|sensor| sensor == entry.sensor().0) {
+                        if sensor.is_none_or(|sensor| sensor == entry.sensor()) {
                             format.write(&mut out, Logged { roster: &roster, index, entry })?;
                         }
                     }
@@ -73,4 +71,57 @@ impl Args {
         }
         Ok(out.flush()?)
     }
+
+    /// The part of the log that holds all that was asked for.
+    async fn stretch(&self, reader: &Reader, sensor: Option<SensorId>) -> anyhow::Result<Range<u64>> {
+        if let (Some(from), false) = (self.from, self.once) {
+            return Ok(from..u64::MAX);
+        }
+        let size = reader.newest().await.context("cannot learn where the log ends")?.size;
+        let so_far = match (self.from, sensor) {
+            (Some(from), _) => {
+                ensure!(from <= size, "index {from} is past the log's end: it has {size} entries");
+                from..size
+            }
+            (None, None) => size.saturating_sub(self.lines)..size,
+            (None, Some(sensor)) => {
+                let found = last_entries(reader, sensor, self.lines).await;
+                // The nodes that know of no entry may be a moment behind the one that gave the size.
+                let near_end = size.saturating_sub(PAGE_ENTRIES_MAX.into());
+                found.context("cannot search the log")?.unwrap_or(near_end..size)
+            }
+        };
+        Ok(if self.once { so_far } else { so_far.start..u64::MAX })
+    }
+}
+
+fn find_sensor(roster: &Roster, text: &str) -> anyhow::Result<SensorId> {
+    let by_id = text.parse().ok().map(SensorId).filter(|id| roster.sensor(*id).is_some());
+    let by_name =
+        roster.sensors().iter().position(|sensor| sensor.name == text).map(|id| SensorId(id as u32));
+    if let Some((id, named)) = by_id.zip(by_name).filter(|(id, named)| id != named) {
+        warn(format!(
+            "`{text}` is taken as the id of sensor {id}, though it is also the name of sensor {named}"
+        ));
+    }
+    by_id.or(by_name).with_context(|| format!("the roster has no sensor with the id or the name `{text}`"))
+}
+
+/// The part of the log that holds a sensor's last `count` entries, or `None` if it has logged nothing. It reads
+/// the log backwards, because a node's list of a sensor's readings has no proof that it is complete.
+async fn last_entries(reader: &Reader, sensor: SensorId, count: u64) -> anyhow::Result<Option<Range<u64>>> {
+    let Some(last) = reader.last(sensor).await? else { return Ok(None) };
+    let end = last.index + 1;
+    let (mut start, mut unread, mut wanted) = (end, end, count);
+    while wanted > 0 && unread > 0 {
+        let from = unread.saturating_sub(PAGE_ENTRIES_MAX.into());
+        let page = (from..).zip(reader.entries(from..unread).await?);
+        let own: Vec<_> = page.filter(|(_, entry)| entry.sensor() == sensor).collect();
+        for (index, entry) in own.into_iter().rev().take(wanted as usize) {
+            let is_first = entry.number() == 1;
+            (start, wanted) = (index, if is_first { 0 } else { wanted - 1 });
+        }
+        unread = from;
+    }
+    Ok(Some(start..end))
 }

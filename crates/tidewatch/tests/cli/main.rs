@@ -15,5 +15,6 @@ mod mosquitto;
 mod other_rosters;
 mod pipes;
 mod receipts;
+mod searches;
 mod secrets;
 mod setting_up;
