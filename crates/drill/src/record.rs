@@ -215,7 +215,7 @@ pub struct Violation {
     pub what: String,
 }
 
-/// The first few violations of each promise: one fork would otherwise fill the record.
+/// The first few violations of each promise, and a note if there were more: one fork would otherwise fill the record.
 #[derive(Debug, Default)]
 pub(crate) struct Violations(pub(crate) Vec<Violation>);
 
@@ -225,8 +225,13 @@ impl Violations {
     pub(crate) fn add(&mut self, promise: impl Into<Option<Promise>>, what: String) {
         let violation = Violation { promise: promise.into(), what };
         let kept = self.0.iter().filter(|kept| kept.promise == violation.promise).count();
-        if kept < Self::EACH_MAX && !self.0.contains(&violation) {
-            self.0.push(violation);
+        if kept <= Self::EACH_MAX && !self.0.contains(&violation) {
+            let rest = || "and more of this kind, which are not listed".into();
+            self.0.push(if kept < Self::EACH_MAX {
+                violation
+            } else {
+                Violation { what: rest(), ..violation }
+            });
         }
     }
 }
@@ -234,4 +239,17 @@ impl Violations {
 /// A time as the record keeps it.
 pub(crate) fn millis(time: Duration) -> Millis {
     Millis::try_from(time.as_millis()).unwrap_or(NEVER_MS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_violations_says_when_it_is_cut_short() {
+        let mut violations = Violations::default();
+        (0..20).for_each(|index| violations.add(Promise::OneOrder, format!("a fork at {index}")));
+        assert_eq!(violations.0.len(), Violations::EACH_MAX + 1);
+        assert!(violations.0[Violations::EACH_MAX].what.contains("not listed"));
+    }
 }
