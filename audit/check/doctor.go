@@ -94,6 +94,9 @@ var Lies = []Lie{
 	{TrueLists, "a list lacks its newest reading", func(d *doctor) {
 		d.last(listing, func(a *answer) { a.Readings = a.Readings[:len(a.Readings)-1] })
 	}},
+	{TrueLists, "a list is silent about older readings", func(d *doctor) {
+		d.last(func(a *answer) bool { return listing(a) && a.Next != nil }, func(a *answer) { a.Next = nil })
+	}},
 	{StopsClean, "a node panics", func(d *doctor) { d.note(record.Event{Kind: record.Exit, Status: 101, Text: "panicked"}) }},
 	{Bounded, "a node holds 129 MB", func(d *doctor) { d.note(record.Event{Kind: record.Memory, Kilobytes: 129_000_000 / 1024}) }},
 	{GaugeKeeps, "a gauge held a reading that the log lacks", func(d *doctor) { d.note(record.Event{Kind: record.Spooled, Number: 1, Level: -1}) }},

@@ -22,6 +22,8 @@ type Body struct {
 	Error     string         `json:"error,omitzero"`
 	Size      uint64         `json:"size,omitzero"`
 	Readings  []Listed       `json:"readings,omitzero"`
+	Gaps      []ListedGap    `json:"gaps,omitzero"`
+	Next      *uint64        `json:"next,omitzero"`
 }
 
 // Listed is a decoded reading, and where a node says that it is.
@@ -35,6 +37,16 @@ type Listed struct {
 			Value int32 `json:"value"`
 		} `json:"measurements"`
 	} `json:"reading"`
+}
+
+// ListedGap is a decoded gap, and where a node says that it is.
+type ListedGap struct {
+	Index uint64 `json:"index"`
+	Gap   struct {
+		Sensor uint32 `json:"sensor"`
+		From   uint64 `json:"from"`
+		To     uint64 `json:"to"`
+	} `json:"gap"`
 }
 
 // Outcome is what became of one entry.

@@ -5,7 +5,9 @@ import random
 import re
 import socket
 import subprocess
+import time
 from contextlib import ExitStack
+from importlib import import_module
 from itertools import islice
 from pathlib import Path
 
@@ -74,6 +76,32 @@ def test_each_language_verifies_the_others_receipts(roster):
     theirs = Receipt.from_json(json.loads(output))
     theirs.verify(roster)
     assert theirs.entry.payload.measurements == (LEVEL,)
+
+
+def test_a_client_generated_from_the_openapi_document_reads_every_outcome(roster, monkeypatch):
+    sensor, url = Sensor.load(roster, "sensors/0.key"), roster.urls[0]
+    saved = sensor.reading(1, LEVEL, time_ms=1)
+    Client(roster).submit(saved)
+    subprocess.run(
+        f"openapi-python-client generate --url {url}/openapi.json --meta none --output-path made".split(),
+        check=True,
+    )
+    monkeypatch.syspath_prepend(".")
+    client, models = import_module("made").Client(url), import_module("made.models")
+
+    def submit(entry):
+        body = models.Submission([bytes(entry).hex()])
+        answer = import_module("made.api.submit.submit").sync_detailed(client=client, body=body, wait_ms=0)
+        return answer.status_code, answer.parsed and type(answer.parsed.outcomes[0]).__name__
+
+    # This node may have yet to get the seal that another has shown.
+    deadline = time.monotonic() + 60
+    while submit(saved) != (200, "Saved"):
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+    assert submit(sensor.reading(1, LEVEL, time_ms=2)) == (422, "Refused")
+    assert submit(sensor.reading(3, LEVEL)) == (202, "Waiting")
+    assert import_module("made.api.read.log").sync(client=client, limit=0).next_ == 0
 
 
 def test_a_number_is_logged_once(roster):

@@ -125,22 +125,6 @@ impl Http {
         self.get(node, &path::SENSOR.replace("{sensor}", &sensor.0.to_string())).await
     }
 
-    /// Every sensor's newest reading.
-    pub async fn latest(&self, node: NodeId) -> Result<api::Readings, HttpError> {
-        self.get(node, path::LATEST).await
-    }
-
-    /// A sensor's newest readings.
-    pub async fn recent(
-        &self,
-        node: NodeId,
-        sensor: SensorId,
-        limit: u32,
-    ) -> Result<api::Readings, HttpError> {
-        let path = path::RECENT.replace("{sensor}", &sensor.0.to_string());
-        self.get(node, &format!("{path}?limit={limit}")).await
-    }
-
     /// The proof that the log at size `from` is a prefix of the log at size `to`.
     pub async fn consistency(&self, node: NodeId, from: u64, to: u64) -> Result<api::Consistency, HttpError> {
         self.get(node, &format!("{}?from={from}&to={to}", path::CONSISTENCY)).await

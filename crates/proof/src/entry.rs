@@ -49,14 +49,16 @@ impl Reading {
     pub const MEASUREMENTS_MAX: usize = 16;
 }
 
-/// A sensor's word that some of its numbers are lost for good, so that the log may go on past them.
+/// A sensor's word that it can no longer supply some of its numbers, so that the log may go on past them.
+/// Any of them that the log took before the gap keep their readings.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Gap {
     /// Whose numbers.
     pub sensor: SensorId,
-    /// The first lost number.
+    /// The first number that it gives up.
     pub from: u64,
-    /// The last lost number.
+    /// The last.
     pub to: u64,
 }
 

@@ -102,7 +102,9 @@ fn time_reads(store: &Store) -> Result {
             Ok(())
         })?;
     }
-    time("a sensor's last 100 entries", size, &|index| Ok(reader.recent(origin(index).0, 100).map(drop)?))?;
+    time("a sensor's last 100 entries", size, &|index| {
+        Ok(reader.recent(origin(index).0, u64::MAX, 100).map(drop)?)
+    })?;
     time("scrub step", size, &|_| {
         reader.scrub();
         Ok(())

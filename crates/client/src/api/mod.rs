@@ -24,7 +24,7 @@ pub mod path {
     /// which tells a sensor that its request arrived, then one whenever more entries are settled. It ends
     /// when none is waiting or the wait is over. Each line is a whole `Submitted`.
     pub const SUBMIT: &str = "/v1/entries";
-    /// `GET` with a [`LogQuery`](super::LogQuery), for a [`Page`](super::Page).
+    /// `GET` with a [`LogQuery`](super::LogQuery), for a [`LogPage`](super::LogPage).
     pub const LOG: &str = "/v1/log";
     /// `GET` with a [`FollowQuery`](super::FollowQuery), for an endless stream of [`Page`](super::Page)s,
     /// one a line, each starting where the last ended. The first comes at once, and then one with every
@@ -32,7 +32,7 @@ pub mod path {
     pub const FOLLOW: &str = "/v1/follow";
     /// `GET` a [`Receipt`](tidewatch_proof::Receipt); 404 if the log is not that long.
     pub const RECEIPT: &str = "/v1/receipts/{index}";
-    /// `GET` every sensor's newest reading, as [`Readings`](super::Readings).
+    /// `GET` every sensor's newest entry, as [`Readings`](super::Readings).
     pub const LATEST: &str = "/v1/sensors";
     /// `GET` a [`SensorLast`](super::SensorLast); 404 if the roster has no such sensor.
     pub const SENSOR: &str = "/v1/sensors/{sensor}";

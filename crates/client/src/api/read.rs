@@ -2,27 +2,28 @@
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
-    Charter, Entry, Hash, Head, NodeId, NodeSecret, NodeSignature, Reading, Receipt, Roster, Seal, SensorId,
+    Charter, Entry, Gap, Hash, Head, NodeId, NodeSecret, NodeSignature, Reading, Receipt, Roster, Seal,
+    SensorId,
 };
 
 /// The most entries in a page, and the number sent unless fewer are asked for.
 pub const PAGE_ENTRIES_MAX: u32 = 2_048;
-/// The most recent readings of one sensor in an answer.
-pub const RECENT_READINGS_MAX: u32 = 512;
 
 /// Which stretch of the log to read.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
 pub struct LogQuery {
     /// The first index; 0 if left out.
     pub from: Option<u64>,
-    /// The most entries wanted. More than 2,048 are never sent.
+    /// The most entries wanted. One answer holds 2,048 at most, and its `next` leads to the rest.
     pub limit: Option<u32>,
 }
 
 /// Where to start following.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
 pub struct FollowQuery {
     /// The first index, which the log need not have reached; the log's present end if left out.
     pub from: Option<u64>,
@@ -44,6 +45,18 @@ pub struct Page {
     pub seal: Seal,
 }
 
+/// A page, and where the log goes on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct LogPage {
+    /// The page.
+    #[serde(flatten)]
+    pub page: Page,
+    /// The `from` of the next page; null if this one reaches its seal's size. It follows from the page's other
+    /// fields, so a client that trusts no node works it out from those.
+    pub next: Option<u64>,
+}
+
 /// A sensor's last number. A liar can give an old one, but cannot prove one that is too high.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -59,9 +72,12 @@ pub struct SensorLast {
 /// How many of a sensor's newest readings are wanted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
 pub struct RecentQuery {
-    /// The most readings wanted. More than 512 are never sent.
+    /// The most readings wanted. One answer holds 512 readings and gaps at most, and its `next` leads to the rest.
     pub limit: Option<u32>,
+    /// Only entries whose last number is below this; the newest if left out.
+    pub before: Option<u64>,
 }
 
 /// Decoded readings, for display. They are the node's word: fetch a receipt to check one.
@@ -72,6 +88,10 @@ pub struct Readings {
     pub size: u64,
     /// The readings.
     pub readings: Vec<LoggedReading>,
+    /// The gaps that were found with them.
+    pub gaps: Vec<LoggedGap>,
+    /// The `before` that asks for the sensor's older entries; null if there is nothing more to ask for.
+    pub next: Option<u64>,
 }
 
 /// A reading and its place in the log.
@@ -84,9 +104,20 @@ pub struct LoggedReading {
     pub reading: Reading,
 }
 
+/// A gap and its place in the log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct LoggedGap {
+    /// Its index.
+    pub index: u64,
+    /// What it says.
+    pub gap: Gap,
+}
+
 /// Two sizes of the log, with `from` ≤ `to` ≤ its present size.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
 pub struct ConsistencyQuery {
     /// The older size.
     pub from: u64,
@@ -113,6 +144,7 @@ pub struct Consistency {
 /// A challenge that no node can have answered before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
 pub struct FreshQuery {
     /// 32 random bytes.
     #[serde(with = "hex")]
@@ -151,6 +183,13 @@ pub struct Status {
     pub sealed_round: u64,
     /// Time since it last learned of a newer seal.
     pub seal_age_ms: u64,
+}
+
+impl From<Page> for LogPage {
+    fn from(page: Page) -> Self {
+        let end = page.from + page.entries.len() as u64;
+        Self { next: (end < page.seal.head.size).then_some(end), page }
+    }
 }
 
 impl Fresh {

@@ -17,6 +17,7 @@ pub const WAIT_MS_MAX: u32 = 30_000;
 /// One entry, or a run of them in order. Handing in the same entries again is harmless.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Submission {
     /// The signed entries.
     #[cfg_attr(feature = "openapi", schema(min_items = 1, max_items = 64))]
@@ -26,6 +27,7 @@ pub struct Submission {
 /// How long to wait for the receipts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(deny_unknown_fields)]
 pub struct SubmitQuery {
     /// Milliseconds: 5,000 if left out, 30,000 at most, and 0 for an answer at once.
     pub wait_ms: Option<u32>,

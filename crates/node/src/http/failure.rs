@@ -1,8 +1,10 @@
 //! Answers that say what went wrong.
 
 use axum::Json;
+use axum::extract::FromRequestParts;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::RETRY_AFTER;
+use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tidewatch_client::api::{Problem, Reason};
@@ -41,6 +43,22 @@ impl Failure {
 
     pub(super) fn busy() -> Self {
         Self::unavailable("the node is too busy for this request")
+    }
+}
+
+/// For a handler that takes no parameters: to ignore one would answer another question than the one asked.
+pub(super) struct NoQuery;
+
+impl<S: Sync> FromRequestParts<S> for NoQuery {
+    type Rejection = Failure;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Failure> {
+        let Some(query) = request.uri.query().filter(|query| !query.is_empty()) else { return Ok(Self) };
+        let name = query.split(['=', '&']).next().unwrap_or(query);
+        Err(Failure::lasting(
+            StatusCode::BAD_REQUEST,
+            format!("unknown parameter `{name}`: this path takes none"),
+        ))
     }
 }
 

@@ -15,7 +15,7 @@ use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 use tidewatch_client::api::Problem;
 
-use super::failure::Failure;
+use super::failure::{Failure, NoQuery};
 use super::{Api, NodeStatus};
 use crate::Condition;
 
@@ -24,9 +24,10 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", tag = "operate", responses(
     (status = 200, description = "The metrics", body = String, content_type = "application/openmetrics-text"),
+    (status = 400, description = "It takes no parameters", body = Problem),
     (status = 503, description = "The node is stuck, or too busy", body = Problem),
 ))]
-pub(super) async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Failure> {
+pub(super) async fn metrics(State(api): State<Arc<Api>>, _: NoQuery) -> Result<impl IntoResponse, Failure> {
     let status = api.status().await?;
     let mut registry = Registry::default();
     process(&mut registry);

@@ -180,7 +180,17 @@ fn described_routes(limits: Limits) -> OpenApiRouter<Arc<Api>> {
 fn openapi() -> Value {
     let mut document = json!(described_routes(Limits::default()).into_openapi());
     state_unsigned_ranges(&mut document);
+    name_outcomes(&mut document["components"]["schemas"]);
     document
+}
+
+/// Gives each kind of `Outcome` a schema of its own. Generators of clients make a class of each, and
+/// `openapi-python-client` cannot read a nameless `allOf` inside a `oneOf`.
+fn name_outcomes(schemas: &mut Value) {
+    for (place, name) in ["Saved", "Waiting", "Told", "Refused"].into_iter().enumerate() {
+        let reference = json!({ "$ref": format!("#/components/schemas/{name}") });
+        schemas[name] = std::mem::replace(&mut schemas["Outcome"]["oneOf"][place], reference);
+    }
 }
 
 /// The generator describes an unsigned integer as a signed one that is not negative, which is half its range.
@@ -217,12 +227,13 @@ impl Api {
     }
 }
 
-/// An answer of one JSON value a line, each sent as it comes.
-fn lines(values: impl Stream<Item = impl serde::Serialize> + Send + 'static) -> Response {
+/// An answer of one JSON value a line, each sent as it comes. At a failure it is aborted, so that the client
+/// cannot take it for complete.
+fn lines(values: impl Stream<Item = Result<impl serde::Serialize, Failure>> + Send + 'static) -> Response {
     let lines = values.map(|value| {
-        let mut line = serde_json::to_vec(&value)?;
+        let mut line = serde_json::to_vec(&value.map_err(|_| io::ErrorKind::ConnectionAborted)?)?;
         line.push(b'\n');
-        Ok::<_, serde_json::Error>(line)
+        io::Result::Ok(line)
     });
     ([(CONTENT_TYPE, LINES)], Body::from_stream(lines)).into_response()
 }

@@ -9,15 +9,15 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use futures_util::{StreamExt, stream};
 use tidewatch_client::api::{
-    Consistency, ConsistencyQuery, FollowQuery, Fresh, FreshQuery, LogQuery, LoggedReading, PAGE_ENTRIES_MAX,
-    Page, Problem, RECENT_READINGS_MAX, Readings, RecentQuery, SensorLast, path,
+    Consistency, ConsistencyQuery, FollowQuery, Fresh, FreshQuery, LogPage, LogQuery, LoggedGap,
+    LoggedReading, PAGE_ENTRIES_MAX, Page, Problem, Readings, RecentQuery, SensorLast, path,
 };
 use tidewatch_proof::{Payload, Receipt, Round, SensorId};
 use tidewatch_store::{ReadError, Selection};
 use tokio::time::timeout;
 use utoipa::IntoResponses;
 
-use super::failure::{Answer, Failure};
+use super::failure::{Answer, Failure, NoQuery};
 use super::{Api, lines};
 
 /// The store keeps at least this many of the newest entries in memory.
@@ -27,7 +27,7 @@ const RECENT_ENTRIES: u64 = 8_192;
 #[derive(IntoResponses)]
 #[expect(dead_code)]
 enum Otherwise {
-    /// The request is malformed
+    /// A parameter is malformed or unknown
     #[response(status = 400)]
     Malformed(Problem),
     /// The node is not serving yet, is too busy, or is mending that part of its log
@@ -37,14 +37,15 @@ enum Otherwise {
 
 /// Read a stretch of the log, with its proof
 #[utoipa::path(get, path = path::LOG, tag = "read", params(LogQuery), responses(
-    (status = 200, description = "The entries: none if the log ends at or before `from`", body = Page), Otherwise,
+    (status = 200, description = "The entries: none if the log ends at or before `from`", body = LogPage), Otherwise,
 ))]
 pub(super) async fn log(
     State(api): State<Arc<Api>>,
     query: Result<Query<LogQuery>, QueryRejection>,
-) -> Answer<Page> {
+) -> Answer<LogPage> {
     let Query(LogQuery { from, limit }) = query?;
-    page(&api, from.unwrap_or(0), limit.unwrap_or(PAGE_ENTRIES_MAX).min(PAGE_ENTRIES_MAX)).await.map(Json)
+    let limit = limit.unwrap_or(PAGE_ENTRIES_MAX).min(PAGE_ENTRIES_MAX);
+    Ok(Json(page(&api, from.unwrap_or(0), limit).await?.into()))
 }
 
 /// Follow the log from any index
@@ -60,18 +61,18 @@ pub(super) async fn follow(
 ) -> Result<Response, Failure> {
     let from = query?.from.unwrap_or(api.seal()?.head.size);
     let first = page(&api, from, PAGE_ENTRIES_MAX).await?;
-    let later = stream::unfold((api, Place::after(&first)), async |(api, place)| {
+    let later = stream::try_unfold((api, Place::after(&first)), async |(api, place)| {
         if place.next >= place.size {
             let mut seals = api.bridge.sealed_round.subscribe();
             // Running out of time only means an empty page, which keeps the connection from looking idle.
             let _ = timeout(api.limits.idle() / 3, seals.wait_for(|&round| round > place.round)).await;
         }
-        // At damage the stream ends, and the follower's next request is told why.
-        let page = page(&api, place.next, PAGE_ENTRIES_MAX).await.ok()?;
+        // At damage the stream breaks off, and the follower's next request is told why.
+        let page = page(&api, place.next, PAGE_ENTRIES_MAX).await?;
         let place = Place::after(&page);
-        Some((page, (api, place)))
+        Ok(Some((page, (api, place))))
     });
-    Ok(lines(stream::iter([first]).chain(later)))
+    Ok(lines(stream::iter([Ok(first)]).chain(later)))
 }
 
 /// The receipt of the entry at an index
@@ -82,17 +83,18 @@ pub(super) async fn follow(
 pub(super) async fn receipt(
     State(api): State<Arc<Api>>,
     index: Result<Path<u64>, PathRejection>,
+    _: NoQuery,
 ) -> Answer<Receipt> {
     let Path(index) = index?;
     api.seal()?;
     api.on_disk(move |api| Ok(Json(api.log.receipt(index)?))).await
 }
 
-/// Every sensor's newest reading
+/// Every sensor's newest entry
 #[utoipa::path(get, path = path::LATEST, tag = "read", responses(
-    (status = 200, description = "One for each sensor whose last entry is a reading", body = Readings), Otherwise,
+    (status = 200, description = "A reading or a gap for each sensor that has logged anything", body = Readings), Otherwise,
 ))]
-pub(super) async fn latest(State(api): State<Arc<Api>>) -> Answer<Readings> {
+pub(super) async fn latest(State(api): State<Arc<Api>>, _: NoQuery) -> Answer<Readings> {
     api.seal()?;
     api.on_disk(|api| Ok(readings(api.log.latest_of_all()?))).await
 }
@@ -105,6 +107,7 @@ pub(super) async fn latest(State(api): State<Arc<Api>>) -> Answer<Readings> {
 pub(super) async fn sensor(
     State(api): State<Arc<Api>>,
     sensor: Result<Path<SensorId>, PathRejection>,
+    _: NoQuery,
 ) -> Answer<SensorLast> {
     let sensor = known(&api, sensor?.0)?;
     api.seal()?;
@@ -127,10 +130,11 @@ pub(super) async fn recent(
     sensor: Result<Path<SensorId>, PathRejection>,
     query: Result<Query<RecentQuery>, QueryRejection>,
 ) -> Answer<Readings> {
-    let limit = query?.limit.unwrap_or(RECENT_READINGS_MAX).min(RECENT_READINGS_MAX);
+    let Query(RecentQuery { limit, before }) = query?;
+    let (before, limit) = (before.unwrap_or(u64::MAX), limit.unwrap_or(u32::MAX) as usize);
     let sensor = known(&api, sensor?.0)?;
     api.seal()?;
-    api.on_disk(move |api| Ok(readings(api.log.recent(sensor, limit as usize)?))).await
+    api.on_disk(move |api| Ok(readings(api.log.recent(sensor, before, limit)?))).await
 }
 
 /// The proof that the log at one size is a prefix of the log at another
@@ -201,10 +205,13 @@ fn known(api: &Api, sensor: SensorId) -> Result<SensorId, Failure> {
     api.roster.sensor(sensor).map(|_| sensor).ok_or_else(unknown)
 }
 
-fn readings(Selection { size, entries }: Selection) -> Json<Readings> {
-    let readings = entries.into_iter().filter_map(|(index, entry)| match entry.payload() {
-        Payload::Reading(reading) => Some(LoggedReading { index, reading }),
-        Payload::Gap(_) => None,
-    });
-    Json(Readings { size, readings: readings.collect() })
+fn readings(Selection { size, entries, next }: Selection) -> Json<Readings> {
+    let (mut readings, mut gaps) = (Vec::new(), Vec::new());
+    for (index, entry) in entries {
+        match entry.payload() {
+            Payload::Reading(reading) => readings.push(LoggedReading { index, reading }),
+            Payload::Gap(gap) => gaps.push(LoggedGap { index, gap }),
+        }
+    }
+    Json(Readings { size, readings, gaps, next })
 }

@@ -11,7 +11,7 @@ use tidewatch_protocol::Phase;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use super::failure::{Answer, Failure};
+use super::failure::{Answer, Failure, NoQuery};
 use super::{Api, Waits};
 use crate::bridge::Request;
 use crate::condition::margin;
@@ -77,9 +77,10 @@ pub struct DiskCounts {
 /// It is answered in every condition, also while the node starts or catches up.
 #[utoipa::path(get, path = path::STATUS, tag = "operate", responses(
     (status = 200, description = "The status", body = NodeStatus),
+    (status = 400, description = "It takes no parameters", body = Problem),
     (status = 503, description = "The node is stuck, or too busy", body = Problem),
 ))]
-pub(super) async fn status(State(api): State<Arc<Api>>) -> Answer<NodeStatus> {
+pub(super) async fn status(State(api): State<Arc<Api>>, _: NoQuery) -> Answer<NodeStatus> {
     api.status().await.map(Json)
 }
 
@@ -88,18 +89,20 @@ pub(super) async fn status(State(api): State<Arc<Api>>) -> Answer<NodeStatus> {
 /// A restart is no cure for a lost quorum, so this does not fail for want of one.
 #[utoipa::path(get, path = "/livez", tag = "operate", responses(
     (status = 200, description = "It answers", body = String),
+    (status = 400, description = "It takes no parameters", body = Problem),
     (status = 503, description = "It is stuck, or too busy", body = Problem),
 ))]
-pub(super) async fn livez(State(api): State<Arc<Api>>) -> Result<&'static str, Failure> {
+pub(super) async fn livez(State(api): State<Arc<Api>>, _: NoQuery) -> Result<&'static str, Failure> {
     api.status().await.map(|_| "live\n")
 }
 
 /// Readiness: is the node serving, and its log fresh?
 #[utoipa::path(get, path = "/readyz", tag = "operate", responses(
     (status = 200, description = "It is healthy", body = String),
+    (status = 400, description = "It takes no parameters", body = Problem),
     (status = 503, description = "It is not, and this says why", body = Problem),
 ))]
-pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str, Failure> {
+pub(super) async fn readyz(State(api): State<Arc<Api>>, _: NoQuery) -> Result<&'static str, Failure> {
     match api.status().await? {
         NodeStatus { condition: Condition::Healthy, .. } => Ok("ready\n"),
         NodeStatus { summary, .. } => Err(Failure::unavailable(summary)),

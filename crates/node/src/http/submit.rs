@@ -62,7 +62,7 @@ pub(super) async fn submit(
         let later = stream::unfold(run, async |mut run| {
             if run.more_settled().await { Some((run.answer().await, run)) } else { None }
         });
-        return Ok(lines(stream::iter([first]).chain(later)));
+        return Ok(lines(stream::iter([first]).chain(later).map(Ok)));
     }
     while run.more_settled().await {}
     let answer = run.answer().await;

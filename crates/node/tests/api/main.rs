@@ -5,6 +5,7 @@ mod audit;
 mod limits;
 mod operate;
 mod page;
+mod paging;
 mod read;
 mod rig;
 mod submit;

@@ -62,22 +62,24 @@ impl<'a> Lookup<'a> {
         None
     }
 
-    /// Up to `count` of a sensor's entries, newest first, from the one that ends at `last` back.
+    /// A sensor's entries that end at `last` or before, newest first, up to the one of which `is_enough` holds.
     pub(super) fn back_from(
         &mut self,
         sensor: SensorId,
         mut last: u64,
-        count: usize,
+        mut is_enough: impl FnMut(&Entry) -> bool,
     ) -> Option<Vec<(u64, Entry)>> {
         let mut found = Vec::new();
         while last > 0 {
             let (span, pieces) = self.span_of(sensor, last)?;
             for piece in pieces.rev() {
                 let entries = self.of_sensor(piece, sensor)?.into_iter().rev();
-                found.extend(entries.filter(|(_, entry)| entry.number() <= last));
-                if found.len() >= count {
-                    found.truncate(count);
-                    return Some(found);
+                for (index, entry) in entries.filter(|(_, entry)| entry.number() <= last) {
+                    let is_last = is_enough(&entry);
+                    found.push((index, entry));
+                    if is_last {
+                        return Some(found);
+                    }
                 }
             }
             last = span.checked_sub(1).map_or(Some(0), |before| self.index.number(before, sensor))?;

@@ -42,6 +42,8 @@ pub struct Selection {
     pub size: u64,
     /// The entries.
     pub entries: Vec<(u64, Entry)>,
+    /// If a search stopped before the sensor's first entry: the number below which it would go on.
+    pub next: Option<u64>,
 }
 
 /// The state of the disk, and the work done on it since the store was opened.
@@ -144,19 +146,31 @@ impl Reader {
         };
         let entries =
             (0..).zip(sensors).filter_map(|(id, latest)| self.entry_of(SensorId(id), latest).transpose());
-        Ok(Selection { size, entries: entries.collect::<Result<_, _>>()? })
+        Ok(Selection { size, entries: entries.collect::<Result<_, _>>()?, next: None })
     }
 
-    /// The sensor's last sealed entries with their indices, oldest first, and [`RECENT_ENTRIES_MAX`] at most.
-    pub fn recent(&self, sensor: SensorId, count: usize) -> Result<Selection, ReadError> {
+    /// A sensor's last `readings` among its sealed entries that end below the number `before`, with the gaps
+    /// among and after them, oldest first. A sensor can log any number of gaps, so the search also stops at
+    /// [`RECENT_ENTRIES_MAX`] entries.
+    pub fn recent(&self, sensor: SensorId, before: u64, readings: usize) -> Result<Selection, ReadError> {
         let (size, last) = {
             let view = self.0.view.lock();
-            (view.sealed_size(), view.last_number(sensor))
+            (view.sealed_size(), view.last_number(sensor).min(before.saturating_sub(1)))
         };
-        let count = count.min(RECENT_ENTRIES_MAX);
-        let mut entries = Lookup::new(&self.0).back_from(sensor, last, count).ok_or(Damaged)?;
+        if readings == 0 {
+            return Ok(Selection { size, entries: Vec::new(), next: (last > 0).then_some(last + 1) });
+        }
+        let (mut wanted, mut room) = (readings, RECENT_ENTRIES_MAX);
+        let is_enough = |entry: &Entry| {
+            wanted -= usize::from(!entry.is_gap());
+            room -= 1;
+            wanted == 0 || room == 0
+        };
+        let mut entries = Lookup::new(&self.0).back_from(sensor, last, is_enough).ok_or(Damaged)?;
         entries.reverse();
-        Ok(Selection { size, entries })
+        let oldest = entries.first().map(|(_, entry)| entry.number());
+        let next = oldest.filter(|&number| number > 1 && (wanted == 0 || room == 0));
+        Ok(Selection { size, entries, next })
     }
 
     /// Checks the next stored piece and its part of the index, and wraps round at the end. Ten calls

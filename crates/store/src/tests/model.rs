@@ -233,11 +233,12 @@ pub(super) fn refused_reads(reader: &Reader) -> usize {
         let last = own.last().map_or(0, |(_, entry)| entry.number());
         assert_eq!(reader.last_number(sensor), last);
         results.push(reader.latest(sensor).map(|latest| assert_eq!(latest.as_ref(), own.last())));
-        results.push(
-            reader
-                .recent(sensor, 9)
-                .map(|recent| assert_eq!(recent.entries, own[own.len().saturating_sub(9)..])),
-        );
+        for before in [u64::MAX, last / 2] {
+            let own = &own[..own.partition_point(|(_, entry)| entry.number() < before)];
+            let ninth_last = (0..own.len()).rev().filter(|&at| !own[at].1.is_gap()).nth(8);
+            let expected = &own[ninth_last.unwrap_or(0)..];
+            results.push(reader.recent(sensor, before, 9).map(|recent| assert_eq!(recent.entries, expected)));
+        }
         for number in [1, last.div_ceil(2).max(1), last + 1] {
             let expected = own.iter().find(|(_, entry)| entry.number() >= number).map(|(index, _)| *index);
             results.push(reader.find(sensor, number).map(|found| assert_eq!(found, expected)));

@@ -186,9 +186,10 @@ fn a_selection_is_of_the_size_that_it_names_though_seals_keep_coming() {
     let (_disk, mut store) = sealed_store(1);
     let (reader, end) = (store.reader(), 601);
     let read = || {
-        let mut seen = vec![(reader.latest_of_all().unwrap(), reader.recent(SensorId(0), 2).unwrap())];
+        let mut seen =
+            vec![(reader.latest_of_all().unwrap(), reader.recent(SensorId(0), u64::MAX, 2).unwrap())];
         while seen.last().is_some_and(|(all, _)| all.size < end) {
-            seen.push((reader.latest_of_all().unwrap(), reader.recent(SensorId(0), 2).unwrap()));
+            seen.push((reader.latest_of_all().unwrap(), reader.recent(SensorId(0), u64::MAX, 2).unwrap()));
             seen.dedup();
         }
         seen
