@@ -6,7 +6,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import closing
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPConnection, HTTPException
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -42,6 +42,7 @@ class Client:
     def __init__(
         self, roster: Roster, node: int | None = None, patience: float = 5, timeout: float = 60
     ) -> None:
+        require(node is None or 0 <= node < len(roster.urls), "the roster has no such node")
         self._roster, self._patience, self._timeout = roster, patience, timeout
         order = random.sample(range(len(roster.urls)), len(roster.urls))
         self._order = deque(sorted(order, key=lambda other: other != node))
@@ -80,6 +81,7 @@ class Client:
 
     def last_number(self, sensor: int) -> int:
         """The sensor's last number in the log, or 0. A liar may give an old one, so several are asked."""
+        require(0 <= sensor < len(self._roster.sensor_keys), "the roster has no such sensor")
 
         def ask(node: int) -> int:
             with decoding("answer"):
@@ -99,6 +101,7 @@ class Client:
         Every `patience` seconds it asks several nodes for the log's size, and leaves a node that lacks
         what they showed the time before. If they show that `start` is past the end, it raises `IndexError`.
         """
+        require(0 <= start < 2**64, "an index runs from 0 to 2^64 - 1")
         index, round_seen = start, 0
         owed, owed_at = 0, time.monotonic() + self._patience
 
@@ -146,9 +149,8 @@ class Client:
     def _request(self, node: int, path: str, body: object = None) -> Any:
         """The JSON that a node answers, whatever its status: only proofs count."""
         url = urlsplit(self._roster.urls[node])
-        connect = HTTPSConnection if url.scheme == "https" else HTTPConnection
         deadline, answer = time.monotonic() + self._patience, bytearray()
-        with closing(connect(url.netloc, timeout=self._patience)) as connection:
+        with closing(HTTPConnection(url.netloc, timeout=self._patience)) as connection:
             method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
             connection.request(
                 method, url.path.rstrip("/") + path, content, {"Content-Type": "application/json"}

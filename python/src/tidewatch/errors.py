@@ -1,5 +1,6 @@
 """Why something was not believed."""
 
+import re
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -7,6 +8,11 @@ from contextlib import contextmanager
 
 class Invalid(ValueError):
     """An entry, roster or proof is malformed or false."""
+
+
+def without_seeds(text: str) -> str:
+    """A key, or its file, may have been given in the wrong place, and errors end up in logs."""
+    return re.sub(r"[0-9a-fA-F]{64}", "***", text)
 
 
 def require(condition: object, otherwise: str) -> None:
@@ -22,4 +28,4 @@ def decoding(what: str) -> Iterator[None]:
     except Invalid:
         raise
     except (ArithmeticError, LookupError, RecursionError, TypeError, ValueError, struct.error) as error:
-        raise Invalid(f"malformed {what}: {error!r}") from error
+        raise Invalid(f"malformed {what}: {type(error).__name__}: {without_seeds(str(error))}") from None

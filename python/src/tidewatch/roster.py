@@ -1,17 +1,21 @@
 """Who is in a valley, and a sensor's means to sign in it."""
 
 import hashlib
+import re
 import struct
 import time
 import tomllib
+from contextlib import suppress
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Self
+from urllib.parse import urlsplit
 
 from nacl.signing import SigningKey
 from py_arkworks_bls12381 import G2Point
 
 from .entry import Entry, Gap, Measurement, Reading
-from .errors import decoding, require
+from .errors import decoding, require, without_seeds
 from .signatures import POSSESSION_SUITE, bls_holds, ed25519_holds, is_sound_key, tag
 
 
@@ -29,6 +33,13 @@ class Roster:
             )
             require(isinstance(file["name"], str) and file["name"], "the roster has no name")
             require(file["epoch"] == 1, f"its epoch is {file['epoch']}, and this version knows only epoch 1")
+
+            for node in nodes:
+                _check_addresses(node["udp"], node["http"])
+            require(len({node["udp"] for node in nodes}) == len(nodes), "two nodes have one `udp` address")
+            names = {sensor["name"] for sensor in sensors}
+            require(len(names) == len(sensors), "two sensors have one name")
+            require(all(map(_is_name, names)), "a name has 1 to 255 bytes, and no control characters")
 
             self.name: str = file["name"]
             self.epoch: int = file["epoch"]
@@ -48,7 +59,7 @@ class Roster:
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
-        return cls(Path(path).read_text(encoding="utf-8"))
+        return cls(_read(path, "roster"))
 
     def message(self, payload: Reading | Gap) -> bytes:
         """What a sensor signs."""
@@ -68,6 +79,7 @@ class Sensor:
 
     def __init__(self, roster: Roster, seed: bytes) -> None:
         self._roster = roster
+        require(isinstance(seed, bytes) and len(seed) == 32, "a seed is 32 bytes")
         self._secret = SigningKey(seed)
         key = bytes(self._secret.verify_key)
         require(key in roster.sensor_keys, "the roster has no sensor with this key")
@@ -75,7 +87,8 @@ class Sensor:
 
     @classmethod
     def load(cls, roster: Roster, path: str | Path) -> Self:
-        return cls(roster, bytes.fromhex(Path(path).read_text(encoding="ascii")))
+        with decoding("key"):
+            return cls(roster, bytes.fromhex(_read(path, "key")))
 
     def reading(self, number: int, *measurements: Measurement, time_ms: int | None = None) -> Entry:
         """Signs a reading, taken now unless a time is given."""
@@ -88,6 +101,30 @@ class Sensor:
 
     def _sign(self, payload: Reading | Gap) -> Entry:
         return Entry(payload, self._secret.sign(self._roster.message(payload)).signature)
+
+
+def _read(path: str | Path, what: str) -> str:
+    try:
+        with decoding(what):
+            return Path(path).read_text(encoding="utf-8")
+    except OSError as error:
+        raise OSError(error.errno, error.strerror, without_seeds(str(path))) from None
+
+
+def _is_name(name: str) -> bool:
+    return 1 <= len(name.encode()) <= 255 and not re.search(r"[\x00-\x1f\x7f-\x9f]", name)
+
+
+def _check_addresses(udp: str, http: str) -> None:
+    require(re.fullmatch(r"http://[^@?#\s]+", http), "an `http` address must be http://HOST[:PORT][/PATH]")
+    peer, url = urlsplit(f"//{udp}"), urlsplit(http)
+    require(peer.port and url.port != 0 and url.hostname, "an address lacks its host or its port")
+    addresses = [ip_address(peer.hostname or "")]
+    with suppress(ValueError):  # Only `http` may have a host name.
+        addresses.append(ip_address(url.hostname or ""))
+    for address in addresses:
+        is_many = address.is_unspecified or address.is_multicast or str(address) == "255.255.255.255"
+        require(not is_many, "an address must name one machine")
 
 
 def _possessed(key_hex: str, proof_hex: str) -> G2Point:
