@@ -108,7 +108,7 @@ impl Logged<'_> {
         serde_json::to_string(&line).expect("every field has a form in JSON")
     }
 
-    /// A gap is one row of kind `gap`, whose value is the first lost number.
+    /// A gap is one row of kind `gap`, whose value is the first number that it covers.
     fn csv(&self) -> io::Result<Vec<u8>> {
         let (index, sensor, gauge, number) =
             (self.index, self.entry.sensor(), self.gauge(), self.entry.number());
