@@ -35,12 +35,12 @@ of 64 for 20 s, each as soon as the last is saved: about 3,500 readings a second
 just long enough to clear. Thirteen true alerts are tipped from the first moment to the last, twelve of them under the very rule that is attacked.
 The table has the slowest of them, from the gauge's receipt to the subscriber, and in brackets from the gauge's signature, which is surely before the seal.
 
-| Thieves | `d59622b`, one run | Now, two runs | Alert files before | Now |
+| Thieves | `d59622b`, one run | Now, three runs | Alert files before | Now |
 |---|--:|--:|--:|--:|
-| 1, alternating | over 60 s | 11 ms (67), 11 ms (59) | 20,472 (110 MB) and growing | 54 to 56 |
-| 100, alternating | over 60 s | 61 ms (169), 92 ms (412) | 21,530 (123 MB) and growing | 713 to 781 (3.8 MB) |
-| 100, patient | 13.8 s | 59 ms (248), 107 ms (281) | 2,383 (13 MB) | 2,346 to 2,376 (12 MB) |
-| The same, and the follower's home node is paused | over 60 s | 122 ms (236), 155 ms (321) | 157, stuck | 2,372 to 2,413 (13 MB) |
+| 1, alternating | over 60 s | 11 ms (67), 11 ms (59), 10 ms (51) | 20,472 (110 MB) and growing | 54 to 56 |
+| 100, alternating | over 60 s | 61 ms (169), 92 ms (412), 117 ms (203) | 21,530 (123 MB) and growing | 713 to 781 (3.8 MB) |
+| 100, patient | 13.8 s | 59 ms (248), 107 ms (281), 92 ms (480) | 2,383 (13 MB) | 2,346 to 2,376 (12 MB) |
+| The same, and the follower's home node is paused | over 60 s | 122 ms (236), 155 ms (321), 131 ms (193) | 157, stuck | 2,355 to 2,413 (13 MB) |
 
 `cargo test --release -p tidewatch --test cli -- --ignored --nocapture how_soon` repeats it. The third row shows that damping alone would not have done:
 the old follower wrote as few alerts there, and was still 14 s late.
