@@ -66,10 +66,10 @@ fn fill() -> Result<MemoryDisk, Box<dyn Error>> {
     let mut store = Store::create(disk.clone(), &CHARTER, NodeId(0))?;
     for record in RECORDS {
         store.record(9, record)?;
-        store.sync()?;
+        store.begin_sync()?;
     }
     store.append(&LOG, &Vec::from_iter(LOG.iter().map(Entry::leaf)))?;
     store.publish(TRUTH.valley.seal(head(1, &LOG)))?;
-    store.checkpoint()?;
+    store.begin_checkpoint()?;
     Ok(disk)
 }

@@ -56,10 +56,17 @@ struct Queues {
     snapshots: VecDeque<Request>,
 }
 
+/// Wakes the protocol's thread. It is readable from a ring until it is silenced.
+#[derive(Debug)]
+pub(crate) struct Bell(OwnedFd);
+
 pub(crate) struct Bridge {
     requests: Mutex<Queues>,
-    /// Readable when the protocol's thread should look at the requests.
-    bell: OwnedFd,
+    /// Rings when the protocol's thread should look at the requests. Silence it before taking them, or one
+    /// could be left waiting with the bell silent.
+    pub(crate) bell: Bell,
+    /// Rings when a sync or a checkpoint has ended.
+    pub(crate) disk_bell: Arc<Bell>,
     serving: AtomicBool,
     lag_ms: AtomicU64,
     pub(crate) stopped: watch::Sender<bool>,
@@ -73,7 +80,8 @@ impl Bridge {
     pub(crate) fn new() -> io::Result<Self> {
         Ok(Self {
             requests: Mutex::default(),
-            bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            bell: Bell::new()?,
+            disk_bell: Arc::new(Bell::new()?),
             serving: AtomicBool::new(false),
             lag_ms: AtomicU64::new(0),
             stopped: watch::Sender::new(false),
@@ -86,7 +94,7 @@ impl Bridge {
     pub(crate) async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Option<T> {
         let (reply, answer) = oneshot::channel();
         if self.queue(request(reply))? == 0 {
-            self.ring();
+            self.bell.ring();
         }
         answer.await.ok()
     }
@@ -100,19 +108,9 @@ impl Bridge {
             taken.push(request);
         }
         if !queues.submissions.is_empty() {
-            self.ring();
+            self.bell.ring();
         }
         taken
-    }
-
-    pub(crate) fn bell(&self) -> BorrowedFd<'_> {
-        self.bell.as_fd()
-    }
-
-    /// Call it before [`Bridge::take_requests`], or a request could be left waiting with the bell silent.
-    pub(crate) fn silence_bell(&self) {
-        // It fails only if the bell is silent already.
-        let _ = rustix::io::read(&self.bell, &mut [0; 8]);
     }
 
     pub(crate) fn announce_seal(&self, head: &Head) {
@@ -140,7 +138,7 @@ impl Bridge {
 
     pub(crate) fn stop(&self) {
         self.stopped.send_replace(true);
-        self.ring();
+        self.bell.ring();
     }
 
     /// Returns how many of its kind were waiting before it, or `None` if there is no room.
@@ -154,10 +152,27 @@ impl Bridge {
         queue.push_back(request);
         Some(before)
     }
+}
 
-    fn ring(&self) {
+impl Bell {
+    fn new() -> io::Result<Self> {
+        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    pub(crate) fn ring(&self) {
         // It fails only if the bell is ringing already.
-        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+        let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+    }
+
+    pub(crate) fn silence(&self) {
+        // It fails only if the bell is silent already.
+        let _ = rustix::io::read(&self.0, &mut [0; 8]);
+    }
+}
+
+impl AsFd for Bell {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 
@@ -178,7 +193,7 @@ mod tests {
         let first = bridge.take_requests();
         assert!(matches!(first[..], [Request::Snapshot(_), Request::Submit(..), Request::Submit(..)]));
         let mut taken = 2;
-        while rustix::io::read(bridge.bell(), &mut [0; 8]).is_ok() {
+        while rustix::io::read(&bridge.bell, &mut [0; 8]).is_ok() {
             taken += bridge.take_requests().len();
         }
         assert_eq!(taken, REQUESTS_MAX);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,22 +96,18 @@ impl Driver {
     /// Runs until the node is stopped, or its disk fails.
     pub(crate) fn run(mut self) -> Result<(), crate::Error> {
         let clock = self.network.clock.clone();
+        let mut synced = false;
         while !*self.bridge.stopped.borrow() {
             let woken = clock.now();
             let received = self.network.receive(woken, &mut *self.engine);
             let submitted = self.answer_requests(woken);
-            if received || submitted || self.engine.deadline() <= woken {
+            if received || submitted || synced || self.engine.deadline() <= woken {
                 self.network.counts.steps += 1;
                 self.engine.step(clock.now(), &mut self.network).map_err(crate::Error::Disk)?;
             }
             self.network.flush();
             self.announce(woken);
-            if received && !self.wake_gap.is_zero() {
-                // More is likely to follow. Asleep, the thread is not woken for each datagram.
-                std::thread::sleep((woken + self.wake_gap).saturating_sub(clock.now()));
-            } else {
-                self.wait(woken).map_err(crate::Error::System)?;
-            }
+            synced = self.wait(woken, received).map_err(crate::Error::System)?;
         }
         Ok(())
     }
@@ -155,22 +152,31 @@ impl Driver {
         self.diary.warn_of(&self.network.strangers, now, &*self.engine);
     }
 
-    /// Sleeps until there is input or something is due.
-    fn wait(&self, woken: Time) -> io::Result<()> {
-        let transport = &self.network.transport;
-        let due = self.engine.deadline().min(transport.deadline().unwrap_or(Time::MAX));
+    /// Sleeps until there is input or something is due. Returns whether a sync or a checkpoint has ended.
+    fn wait(&self, woken: Time, received: bool) -> io::Result<bool> {
+        let (transport, Bridge { bell, disk_bell, .. }) = (&self.network.transport, &*self.bridge);
+        let mut watched = [disk_bell.as_fd(), bell.as_fd(), transport.socket()]
+            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        // After a datagram more are likely to follow, and the thread is not woken for each. Only the disk
+        // may cut that rest short, since votes wait for it.
+        let (due, sources) = match received && !self.wake_gap.is_zero() {
+            true => (Time::ZERO, 1),
+            false => (self.engine.deadline().min(transport.deadline().unwrap_or(Time::MAX)), watched.len()),
+        };
         let wait = due.max(woken + self.wake_gap).saturating_sub(self.network.clock.now()).min(WAIT_MAX);
         let wait = Timespec::try_from(wait).map_err(io::Error::other)?;
-        let mut watched =
-            [transport.socket(), self.bridge.bell()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-        match poll(&mut watched, Some(&wait)) {
+        match poll(&mut watched[..sources], Some(&wait)) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        if !watched[1].revents().is_empty() {
-            self.bridge.silence_bell();
+        let [synced, asked, _] = watched.map(|fd| !fd.revents().is_empty());
+        if synced {
+            disk_bell.silence();
         }
-        Ok(())
+        if asked {
+            bell.silence();
+        }
+        Ok(synced)
     }
 }
 

@@ -14,6 +14,7 @@ use tracing::{info, warn};
 
 use crate::bridge::Bridge;
 use crate::driver::Driver;
+use crate::syncer::Syncer;
 use crate::{Clock, Config, Error, Result, Stop, Transport, Udp, http};
 
 const LISTEN_PATIENCE: Duration = Duration::from_secs(2);
@@ -100,6 +101,8 @@ impl Node {
     pub fn start(&self, disk: impl Disk + 'static) -> Result<(Box<dyn Engine>, Reader)> {
         let (store, recovered) =
             Store::open(disk, &self.roster.charter(), self.me).map_err(Error::file(&self.config.data))?;
+        let syncer = |name| Syncer::spawn(name, self.bridge.disk_bell.clone()).map_err(Error::System);
+        let store = store.with_runners(syncer("journal")?, syncer("checkpoint")?);
         let log = store.reader();
         let machine = Machine::start(self.setup(), Box::new(store), recovered, self.clock.now());
         Ok((Box::new(machine.map_err(Error::Disk)?), log))

@@ -18,7 +18,7 @@ const DATAGRAM_BYTES_MAX: usize = 1280;
 const BATCH: usize = 32;
 /// Batches taken in before the protocol gets a turn, so that a flood cannot starve its timers.
 const BATCHES_MAX: usize = 32;
-/// Asked of the kernel, which cuts it to `net.core.rmem_max`: input piles up while a sync is awaited.
+/// Asked of the kernel, which cuts it to `net.core.rmem_max`: input piles up during a long step.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 /// Carries whole datagrams, with no promise that they arrive. No method may block.

@@ -17,8 +17,8 @@ use crate::gather::Gather;
 use crate::order::Known;
 use crate::signing::{Cues, Votes};
 use crate::spread::{Sighting, Spread};
-use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Term, all_lanes};
-use crate::wal::Record;
+use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Statement, Term, all_lanes};
+use crate::wal::{Position, Record};
 
 /// Retries that a seal gets, before the readies behind it are signed.
 const SEAL_RETRIES: u32 = 8;
@@ -31,6 +31,11 @@ pub(crate) struct Ballot {
     pub(crate) head: Option<Head>,
     /// When it chose that head, if in this life.
     pub(crate) head_at: Option<Time>,
+    /// The records of that head, and of the newest echo or ready.
+    pub(crate) head_record: Position,
+    vote_record: Position,
+    /// Statements that are due, and wait for their records to become durable.
+    pub(crate) held: Vec<(Position, Statement)>,
     /// Set when the node becomes free to cast new votes here. Its timers run from then.
     pub(crate) opening: Option<Opening>,
     pub(crate) is_closed: bool,
@@ -91,7 +96,7 @@ impl Ballot {
     pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
         let earlier = self.votes(stage).choices.insert(slot.lane, choice);
         assert!(earlier.is_none(), "a node votes once in each stage of a slot");
-        cx.wal.record(slot.round, &Record::Vote(stage, slot, choice));
+        self.vote_record = cx.wal.record(slot.round, &Record::Vote(stage, slot, choice));
     }
 
     /// Casts whichever votes can be decided now, and finds the authors that have failed.
@@ -123,13 +128,8 @@ impl Ballot {
         }
     }
 
-    /// The sets of votes that should be signed now.
-    pub(crate) fn sign(
-        &mut self,
-        cx: &mut Context,
-        sight: Sight,
-        round: Round,
-    ) -> Vec<(Stage, Vec<(Lane, Choice)>)> {
+    /// The statements that should be signed now: they are due, and their votes would survive a power cut.
+    pub(crate) fn sign(&mut self, cx: &mut Context, sight: Sight, round: Round) -> Vec<Statement> {
         let cues = Cues {
             stage: Stage::Echo,
             known: sight.dag.known_in(round),
@@ -139,11 +139,13 @@ impl Ballot {
             is_split: self.is_split,
         };
         let hold = self.ready_hold(cx, sight, round);
-        let mut sets = Vec::new();
         for cues in [cues, Cues { stage: Stage::Ready, hold, is_split: false, ..cues }] {
-            sets.extend(self.votes(cues.stage).sign(cx, cues).into_iter().map(|set| (cues.stage, set)));
+            for choices in self.votes(cues.stage).sign(cx, cues) {
+                self.held.push((self.vote_record, Statement::Slots { stage: cues.stage, round, choices }));
+            }
         }
-        sets
+        let durable = self.held.extract_if(.., |(record, _)| cx.wal.is_durable(*record));
+        durable.map(|(_, statement)| statement).collect()
     }
 
     fn case(&mut self, cx: &mut Context, (sight, gather): (Sight, &Gather), slot: Slot) -> Option<Case> {

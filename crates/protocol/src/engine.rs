@@ -31,7 +31,7 @@ pub struct Setup {
 }
 
 /// A node as its host sees it. Hand it all the input that is waiting, then call [`Engine::step`];
-/// step again at [`Engine::deadline`] if nothing arrives before.
+/// step again when a sync or a checkpoint ends, and at [`Engine::deadline`] if nothing comes before.
 pub trait Engine: Send {
     /// Takes the payload of a datagram that is known to come from `from`.
     fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected>;
@@ -40,7 +40,7 @@ pub trait Engine: Send {
     /// its fate shows in the log. Handing in the same entry again is harmless.
     fn submit(&mut self, now: Time, entry: Entry) -> Result<(), Refusal>;
 
-    /// Does all that is due: writes, syncs, and hands payloads to `wire`. After an error the node must stop.
+    /// Does all that is due: writes, begins syncs, and hands payloads to `wire`. After an error the node must stop.
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()>;
 
     /// When to step next if there is no input.
@@ -67,7 +67,7 @@ pub trait Engine: Send {
 pub trait Wire {
     /// Queues a payload for a peer, never for the node itself.
     fn send(&mut self, to: NodeId, payload: &[u8]);
-    /// Sends what is queued now, because the node is about to wait for its disk.
+    /// Sends what is queued now, because the node has more work to do in this step.
     fn flush(&mut self) {}
 }
 

@@ -69,7 +69,6 @@ impl Gather {
         }
         let desk = self.desk(cx, statement.topic());
         if desk.cast.iter().all(|(cast, _)| *cast != statement) {
-            cx.wal.promise();
             let signature = cx.keys.sign_vote(&statement.message(&cx.charter));
             desk.cast.push((statement, signature));
             desk.sends.count = if desk.sends.count < SENDS_NARROW { 0 } else { SENDS_NARROW };

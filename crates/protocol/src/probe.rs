@@ -32,15 +32,10 @@ const AWAITED_MAX: usize = 32;
 /// themselves and one correct node, and so set the round trip.
 const TIMED_ALL_NODES_MAX: usize = 9;
 
-/// A pause after a sync that is longer than this was spent on the disk.
-const SYNC_SLOW: Time = Time::from_millis(50);
-
 #[derive(Default)]
 pub(crate) struct Prober {
     sent_at: Option<Time>,
     hasty: u32,
-    /// The start of a step that waited for the disk, until the node is next heard from.
-    synced_at: Option<Time>,
     awaited: VecDeque<(NodeId, u64, Time)>,
     /// The peers whose turn is still to come.
     turns: Vec<NodeId>,
@@ -86,17 +81,6 @@ impl Prober {
         };
         let is_small = cx.charter.nodes <= TIMED_ALL_NODES_MAX;
         choose(draw, |peer| cx.peers.is_voting(peer, cx.now) || is_small && cx.peers.is_in_play(peer, cx.now))
-    }
-
-    pub(crate) fn synced(&mut self, now: Time) {
-        self.synced_at = Some(now);
-    }
-
-    /// Forgets the probes that were out while the node waited for a slow disk: they would time that.
-    pub(crate) fn resume(&mut self, now: Time) {
-        if self.synced_at.take().is_some_and(|at| now > at + SYNC_SLOW) {
-            self.awaited.clear();
-        }
     }
 
     pub(crate) fn on_probed(&mut self, cx: &mut Context, from: NodeId, nonce: u64) {

@@ -20,7 +20,7 @@ use crate::dag::Dag;
 use crate::message::{Answer, Hello, Message};
 use crate::order::OVERLAP;
 use crate::vote::Topic;
-use crate::wal::Record;
+use crate::wal::{Position, Record};
 use crate::{Phase, Rejected, Time};
 
 /// A sound node lifts its fence after this long without a new seal.
@@ -124,10 +124,11 @@ impl Rejoin {
         *self = Self::new(cx, Memory::Lost, false, sealed);
     }
 
-    /// Journals what the journal can speak for. Nothing leaves until that is synced.
-    pub(crate) fn record(&self, cx: &mut Context, sealed: Round) {
-        cx.wal.record(sealed + 1, &Record::Memory(self.memory));
-        cx.wal.promise();
+    /// Journals what the journal can speak for. Only new votes rest on that, and their records come after it.
+    pub(crate) fn record(&self, cx: &mut Context, sealed: Round) -> Position {
+        let position = cx.wal.record(sealed + 1, &Record::Memory(self.memory));
+        cx.wal.want(position);
+        position
     }
 
     /// While asking: the answers that count, those needed, and the peers that have lost their journals.

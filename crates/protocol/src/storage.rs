@@ -8,20 +8,27 @@ use tidewatch_proof::{Entry, Hash, Round, Seal, SensorId, merkle::Frontier};
 /// History is fetched, checked and mended in pieces of this many entries, aligned to their size.
 pub const PIECE_ENTRIES: u64 = 512;
 
-/// A node's durable state. Any error from a write is fatal: the node stops.
+/// A node's durable state. Any error is fatal: the node stops.
+///
+/// No call waits for a sync. One sync of the journal and one checkpoint of the log may be under way at a time,
+/// and the host steps the node when either ends.
 pub trait Storage: Journal + Log {}
 
 impl<T: Journal + Log> Storage for T {}
 
 /// Votes, vertices and certificates of recent rounds, as opaque records.
 pub trait Journal {
-    /// Adds a record that must be kept until `round` is pruned. It is not durable until [`Journal::sync`].
+    /// Adds a record that must be kept until `round` is pruned. It is not durable until a later sync has ended.
     fn record(&mut self, round: Round, record: &[u8]) -> io::Result<()>;
 
-    /// Returns once every record so far would survive a power cut.
-    fn sync(&mut self) -> io::Result<()>;
+    /// Begins to make every record so far durable. The last sync must have been seen to end.
+    fn begin_sync(&mut self) -> io::Result<()>;
+
+    /// Whether the last sync has ended, so that the records before its beginning would survive a power cut.
+    fn poll_sync(&mut self) -> io::Result<bool>;
 
     /// Allows records of `round` and before to be forgotten. They may linger, and be recovered again.
+    /// The last checkpoint stands in for them, and must have been seen to end.
     fn prune(&mut self, round: Round) -> io::Result<()>;
 }
 
@@ -47,15 +54,18 @@ pub trait Log {
     /// The number of the sensor's last appended entry, or 0.
     fn last_number(&self, sensor: SensorId) -> u64;
 
-    /// Appends entries, with their leaf hashes. They are not durable until [`Log::checkpoint`].
+    /// Appends entries, with their leaf hashes. They are not durable until a later checkpoint has ended.
     fn append(&mut self, entries: &[Entry], leaves: &[Hash]) -> io::Result<()>;
 
     /// Shows readers all that was appended. The seal's size and root are those of the frontier.
     fn publish(&mut self, seal: Seal) -> io::Result<()>;
 
-    /// Makes the entries, the frontier, the sensors' numbers and the seal durable together. A
-    /// restart finds the log as it was at its last checkpoint.
-    fn checkpoint(&mut self) -> io::Result<()>;
+    /// Begins to make the entries, the frontier, the sensors' numbers and the seal durable together, as they
+    /// are now. The last checkpoint must have been seen to end.
+    fn begin_checkpoint(&mut self) -> io::Result<()>;
+
+    /// Whether the last checkpoint has ended. Until then, a restart may find it or the one before.
+    fn poll_checkpoint(&mut self) -> io::Result<bool>;
 
     /// The entries of a range within one piece, and their range proof in the tree of `size` entries.
     /// `None` if they are not all here, or are damaged.

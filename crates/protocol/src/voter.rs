@@ -1,5 +1,5 @@
 //! This node's own votes: at most one echo and one ready in each slot and one head for each round, ever,
-//! each journalled before it is signed. A [`Ballot`] decides those of one round.
+//! each durable before it is signed. A [`Ballot`] decides those of one round.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::dag::Dag;
 use crate::gather::Gather;
 use crate::pace::Pace;
-use crate::vote::{Choice, Lanes, Slot, Stage, Statement, Term};
+use crate::vote::{Choice, Lanes, Slot, Stage, Term};
 use crate::wal::Record;
 
 #[derive(Default)]
@@ -30,15 +30,15 @@ impl Voter {
         self.ballots.entry(head.round).or_default().head = Some(head);
     }
 
-    /// Votes for this head if the node is free to. Returns whether it is the node's vote for its round.
-    /// After a wrong guess it is not, and the seal of a later round must cover this one.
+    /// Votes for this head if the node is free to. Returns whether it is the node's vote for its round, and
+    /// durable. After a wrong guess it never is, and the seal of a later round must cover this one.
     pub(crate) fn choose_head(&mut self, cx: &mut Context, head: Head) -> bool {
         let Some(ballot) = self.ballots.get_mut(&head.round) else { return false };
         if ballot.head.is_none() && ballot.opening.is_some() {
             (ballot.head, ballot.head_at) = (Some(head), Some(cx.now));
-            cx.wal.record(head.round, &Record::Head(head));
+            ballot.head_record = cx.wal.record(head.round, &Record::Head(head));
         }
-        ballot.head == Some(head)
+        ballot.head == Some(head) && cx.wal.is_durable(ballot.head_record)
     }
 
     /// When it voted for a round's seal, if it did so in this life.
@@ -82,9 +82,12 @@ impl Voter {
         Some(self.ballots.get(&slot.round)?.opening.as_ref()?.terms[usize::from(slot.lane)])
     }
 
-    /// Takes that freedom back from every round.
+    /// Takes that freedom back from every round, and drops the votes that still wait for the disk.
     pub(crate) fn close_all(&mut self) {
-        self.ballots.values_mut().for_each(|ballot| ballot.opening = None);
+        for ballot in self.ballots.values_mut() {
+            ballot.opening = None;
+            ballot.held.clear();
+        }
     }
 
     /// Echoes this node's own vertex. The echo is also its record of having used the slot.
@@ -112,8 +115,8 @@ impl Voter {
                 cx.timers.closed(cx.now);
             }
             ballot.consider(cx, (sight, gather), round, &mut findings);
-            for (stage, choices) in ballot.sign(cx, sight, round) {
-                gather.cast(cx, sight.dag, Statement::Slots { stage, round, choices });
+            for statement in ballot.sign(cx, sight, round) {
+                gather.cast(cx, sight.dag, statement);
             }
         }
         findings

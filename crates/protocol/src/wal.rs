@@ -1,4 +1,8 @@
-//! The write-ahead log: records on their way to the journal, and the rule for when it is synced.
+//! The write-ahead log: records on their way to the journal, and how many of them are durable.
+//!
+//! Nothing waits for the disk but what rests on a record, such as a vote. Its owner keeps the record's
+//! [`Position`], and asks at each step whether that is durable. Records become durable in order, so all that was
+//! recorded before it is then durable too. One sync runs at a time, and the next takes all that came meanwhile.
 
 use std::io;
 
@@ -10,6 +14,12 @@ use crate::message::encode;
 use crate::rejoin::Memory;
 use crate::vertex::Vertex;
 use crate::vote::{Choice, Lanes, Slot, Stage, Sum};
+
+/// Records are synced once they take this much memory, though nothing waits for them.
+const UNSYNCED_BYTES_USUAL_MAX: usize = 512 << 10;
+
+/// A disk that falls this far behind is taken as failed. That is about five minutes of the full valley.
+const UNSYNCED_BYTES_MAX: usize = 64 << 20;
 
 /// What the journal holds.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -28,38 +38,70 @@ pub(crate) enum Record {
     Head(Head),
 }
 
-/// Records that have not been written yet.
+/// How many records had been made since the node's start. The default stands for those recalled from the
+/// journal, which are durable.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position(u64);
+
 #[derive(Default)]
 pub(crate) struct Wal {
+    /// The records since the last sync began, and their bytes.
     records: Vec<(Round, Vec<u8>)>,
-    /// Whether the journal holds a vote, or a claim about its own past, that has not been synced.
-    unsynced: bool,
-    promised: bool,
+    bytes: usize,
+    end: Position,
+    /// The furthest position that anything waits for.
+    wanted: Position,
+    /// How far the sync that is under way reaches.
+    syncing: Option<Position>,
+    durable: Position,
 }
 
 impl Wal {
     /// Journals a record until `round` is pruned.
-    pub(crate) fn record(&mut self, round: Round, record: &Record) {
-        self.unsynced |= matches!(record, Record::Vote(..) | Record::Head(_) | Record::Memory(_));
-        self.records.push((round, encode(record)));
+    pub(crate) fn record(&mut self, round: Round, record: &Record) -> Position {
+        let record = encode(record);
+        self.bytes += record.len();
+        self.records.push((round, record));
+        self.end.0 += 1;
+        self.end
     }
 
-    /// Makes the next write sync every vote so far, with all that was recorded before it.
-    pub(crate) fn promise(&mut self) {
-        self.promised = true;
+    /// Whether the records up to a position would survive a power cut. If not, they will be synced, and the
+    /// node will be stepped when they are.
+    pub(crate) fn is_durable(&mut self, position: Position) -> bool {
+        self.want(position);
+        position <= self.durable
     }
 
-    /// Writes the records, and syncs them if a promise rests on them. Returns whether it synced.
-    pub(crate) fn write(&mut self, journal: &mut dyn Journal) -> io::Result<bool> {
+    /// Has the records up to a position synced as soon as the disk is free.
+    pub(crate) fn want(&mut self, position: Position) {
+        self.wanted = self.wanted.max(position);
+    }
+
+    /// Finds out whether the sync that was under way has ended. Returns whether more is durable than before.
+    pub(crate) fn poll(&mut self, journal: &mut dyn Journal) -> io::Result<bool> {
+        let Some(position) = self.syncing else { return Ok(false) };
+        if journal.poll_sync()? {
+            (self.durable, self.syncing) = (position, None);
+        }
+        Ok(self.syncing.is_none())
+    }
+
+    /// Begins a sync if one is wanted and none is under way. Returns whether it has ended already.
+    pub(crate) fn sync(&mut self, journal: &mut dyn Journal) -> io::Result<bool> {
+        if self.bytes > UNSYNCED_BYTES_MAX {
+            let advice =
+                "a sync has not ended for minutes. Check the disk and the kernel's log, then start again";
+            return Err(io::Error::new(io::ErrorKind::TimedOut, advice));
+        }
+        if self.syncing.is_some() || self.wanted <= self.durable && self.bytes < UNSYNCED_BYTES_USUAL_MAX {
+            return Ok(false);
+        }
         for (round, record) in self.records.drain(..) {
             journal.record(round, &record)?;
         }
-        let must_sync = self.promised && self.unsynced;
-        if must_sync {
-            journal.sync()?;
-            self.unsynced = false;
-        }
-        self.promised = false;
-        Ok(must_sync)
+        journal.begin_sync()?;
+        (self.syncing, self.bytes) = (Some(self.end), 0);
+        self.poll(journal)
     }
 }

@@ -17,6 +17,10 @@ pub struct Disk {
     is_lost: bool,
     /// The power fails after this many more syncs, checkpoints and prunes.
     pub fuse: Option<usize>,
+    /// Only this many more syncs of the journal end. The next stays under way until a script allows more.
+    pub syncs_left: Option<usize>,
+    /// The same for checkpoints.
+    pub checkpoints_left: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -31,6 +35,9 @@ pub(crate) struct Mounted {
     disk: Arc<Mutex<Disk>>,
     unsynced: Vec<(Round, Vec<u8>)>,
     log: Entries,
+    /// What the sync and the checkpoint that are under way will make durable.
+    syncing: Option<Vec<(Round, Vec<u8>)>>,
+    checkpointing: Option<Entries>,
 }
 
 impl Disk {
@@ -45,15 +52,15 @@ impl Mounted {
         let Disk { journal, log, is_lost, .. } = lock(&disk).clone();
         let records = journal.into_iter().map(|(_, record)| record).collect();
         (
-            Self { disk, unsynced: Vec::new(), log },
+            Self { disk, unsynced: Vec::new(), log, syncing: None, checkpointing: None },
             if is_lost { Recovered::Lost } else { Recovered::Sound(records) },
         )
     }
 
     fn persist(&self, change: impl FnOnce(&mut Disk)) -> io::Result<()> {
         let mut disk = lock(&self.disk);
-        if let Some(fuse) = &mut disk.fuse {
-            *fuse = fuse.checked_sub(1).ok_or_else(|| io::Error::other("the power has failed"))?;
+        if !take_one(&mut disk.fuse) {
+            return Err(io::Error::other("the power has failed"));
         }
         change(&mut disk);
         Ok(())
@@ -66,12 +73,20 @@ impl Journal for Mounted {
         Ok(())
     }
 
-    fn sync(&mut self) -> io::Result<()> {
-        let records = std::mem::take(&mut self.unsynced);
-        self.persist(|disk| {
-            disk.is_lost &= records.is_empty();
-            disk.journal.extend(records);
-        })
+    fn begin_sync(&mut self) -> io::Result<()> {
+        let earlier = self.syncing.replace(std::mem::take(&mut self.unsynced));
+        assert!(earlier.is_none(), "two syncs at once");
+        Ok(())
+    }
+
+    fn poll_sync(&mut self) -> io::Result<bool> {
+        if let Some(records) = self.syncing.take_if(|_| take_one(&mut lock(&self.disk).syncs_left)) {
+            self.persist(|disk| {
+                disk.is_lost &= records.is_empty();
+                disk.journal.extend(records);
+            })?;
+        }
+        Ok(self.syncing.is_none())
     }
 
     fn prune(&mut self, round: Round) -> io::Result<()> {
@@ -109,8 +124,17 @@ impl Log for Mounted {
         Ok(())
     }
 
-    fn checkpoint(&mut self) -> io::Result<()> {
-        self.persist(|disk| disk.log = self.log.clone())
+    fn begin_checkpoint(&mut self) -> io::Result<()> {
+        let earlier = self.checkpointing.replace(self.log.clone());
+        assert!(earlier.is_none(), "two checkpoints at once");
+        Ok(())
+    }
+
+    fn poll_checkpoint(&mut self) -> io::Result<bool> {
+        if let Some(log) = self.checkpointing.take_if(|_| take_one(&mut lock(&self.disk).checkpoints_left)) {
+            self.persist(|disk| disk.log = log)?;
+        }
+        Ok(self.checkpointing.is_none())
     }
 
     fn piece(&mut self, range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)> {
@@ -136,6 +160,13 @@ pub fn piece(log: &[Entry], range: Range<u64>, size: u64) -> Option<(Vec<Entry>,
 
 pub(crate) fn root(entries: &[Entry]) -> Hash {
     merkle::root(&Vec::from_iter(entries.iter().map(Entry::leaf)))
+}
+
+/// Counts one operation against a limit, if there is one. Returns whether it is allowed.
+fn take_one(left: &mut Option<usize>) -> bool {
+    let is_allowed = *left != Some(0);
+    *left = left.map(|left| left.saturating_sub(1));
+    is_allowed
 }
 
 pub(crate) fn lock(disk: &Mutex<Disk>) -> MutexGuard<'_, Disk> {

@@ -54,9 +54,11 @@ impl Puppet {
         puppet
     }
 
-    /// Cuts the power, and starts the node again.
+    /// Cuts the power, and starts the node again on a disk that works.
     pub fn power_cut(&mut self) {
-        self.disk().fuse = None;
+        let mut disk = self.disk();
+        (disk.fuse, disk.syncs_left, disk.checkpoints_left) = (None, None, None);
+        drop(disk);
         self.starts = self.starts.wrapping_add(1);
         let (keys, entropy) = (Arc::new(keys::Credulous), [self.starts; 32]);
         let setup = Setup { charter: CHARTER, me: self.me, keys, entropy, trust_lost_journal: false };

@@ -33,7 +33,7 @@ fn main() -> Result {
     let mut store = Store::create(FolderDisk::open(Path::new(&folder))?, &CHARTER, NodeId(0))?;
     let before = proc_figure("io", "write_bytes")?;
     (1..=rounds).try_for_each(|round| run_round(&mut store, round))?;
-    store.checkpoint()?;
+    store.begin_checkpoint()?;
     let (health, size) = (store.reader().health(), store.frontier().size());
     let per_byte = |bytes: u64| bytes as f64 / health.logged_bytes as f64;
     println!("{size} entries of {} bytes", health.logged_bytes / size);
@@ -61,13 +61,13 @@ fn run_round(store: &mut Store, round: u64) -> Result {
     }
     for _ in 0..3 {
         store.record(round, &[0; 300])?;
-        store.sync()?;
+        store.begin_sync()?;
     }
     store.append(&entries, &entries.iter().map(Entry::leaf).collect::<Vec<_>>())?;
     let head = Head { round, size: store.frontier().size(), root: store.frontier().root() };
     store.publish(Seal { head, signers: Signers::new(CHARTER.nodes), signature: VoteSignature([0; 48]) })?;
     if round.is_multiple_of(CHECKPOINT_ROUNDS) {
-        store.checkpoint()?;
+        store.begin_checkpoint()?;
         store.prune(round)?;
     }
     Ok(())

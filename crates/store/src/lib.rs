@@ -6,13 +6,14 @@
 //!
 //! [`Store`] is the protocol's side of both, and [`Reader`] serves the log to other threads. They
 //! stand on a [`Disk`]: a [`FolderDisk`] in a node, or a [`MemoryDisk`] whose power can be cut.
-//! `docs/storage.md` describes the files.
+//! Syncs and checkpoints are [`Job`]s, which run beside the protocol. `docs/storage.md` describes the files.
 
 mod checksum;
 mod disk;
 mod error;
 mod files;
 mod geometry;
+mod job;
 mod journal;
 mod log;
 mod register;
@@ -22,5 +23,6 @@ mod tests;
 
 pub use disk::{Counts, Disk, DiskFile, FolderDisk, MemoryDisk, TearableDisk};
 pub use error::{OpenError, ReadError};
+pub use job::{Job, Runner};
 pub use log::{EXCERPT_ENTRIES_MAX, Excerpt, Health, Inspection, RECENT_ENTRIES_MAX, Reader, Selection};
 pub use store::Store;

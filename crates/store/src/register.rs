@@ -12,6 +12,7 @@ use tidewatch_proof::{Hash, NodeId};
 use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::error::OpenError;
 use crate::files::{File, Files};
+use crate::job::Operations;
 
 /// The version of all the store's file formats.
 const FORMAT: u16 = 1;
@@ -89,7 +90,7 @@ impl Register {
         let value = copy.map(|copy| copy.value);
         if let Some(value) = value.as_ref().filter(|_| older_version < version) {
             register.copies[0].write(0, &register.encode(value)?)?;
-            register.sync_second_copy()?;
+            register.copies[0].sync()?;
         }
         Ok((register, value))
     }
@@ -98,19 +99,20 @@ impl Register {
         self.version
     }
 
-    /// Replaces the value durably, with one sync.
-    pub(crate) fn write(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
+    /// Lists what replaces the value durably, with one sync.
+    pub(crate) fn write(&mut self, value: &impl BorshSerialize, job: &mut Operations) -> io::Result<()> {
         self.version += 1;
         let bytes = self.encode(value)?;
-        self.copies[0].write(0, &bytes)?;
-        self.copies[0].sync()?;
+        job.write(&self.copies[0], 0, bytes.clone());
+        job.sync(&self.copies[0]);
         self.copies.swap(0, 1);
-        self.copies[0].write(0, &bytes)
+        job.write(&self.copies[0], 0, bytes);
+        Ok(())
     }
 
     /// Without this, a power cut and then damage to the synced copy can bring back an older value.
-    pub(crate) fn sync_second_copy(&self) -> io::Result<()> {
-        self.copies[0].sync()
+    pub(crate) fn sync_second_copy(&self, job: &mut Operations) {
+        job.sync(&self.copies[0]);
     }
 
     fn encode(&self, value: &impl BorshSerialize) -> io::Result<Vec<u8>> {

@@ -11,6 +11,7 @@ use crate::disk::Disk;
 use crate::error::OpenError;
 use crate::files::Files;
 use crate::geometry::Geometry;
+use crate::job::{Operations, Runner, Worker};
 use crate::journal::{self, Segments};
 use crate::log::{self, Reader, Writer};
 use crate::register::{Owner, Register};
@@ -23,6 +24,8 @@ use crate::register::{Owner, Register};
 pub struct Store {
     journal: Segments,
     log: Writer,
+    syncs: Worker,
+    checkpoints: Worker,
     failed: bool,
 }
 
@@ -58,6 +61,14 @@ impl Store {
         )
     }
 
+    /// Hands the journal's syncs and the log's checkpoints to these runners, so that neither the caller nor
+    /// the other waits for them. Without runners, each is done by the call that begins it.
+    pub fn with_runners(mut self, syncs: impl Runner + 'static, checkpoints: impl Runner + 'static) -> Self {
+        self.syncs.runner = Some(Box::new(syncs));
+        self.checkpoints.runner = Some(Box::new(checkpoints));
+        self
+    }
+
     /// A handle with which other threads read the sealed log.
     pub fn reader(&self) -> Reader {
         self.log.reader()
@@ -68,7 +79,9 @@ impl Store {
             return Err(OpenError::AlreadyUsed);
         }
         let (mut store, _) = Self::open_with(files, owner, geometry)?;
-        store.journal.declare_sound()?;
+        let mut job = Operations::new(files);
+        store.journal.declare_sound(&mut job)?;
+        job.run()?;
         Ok(store)
     }
 
@@ -80,11 +93,12 @@ impl Store {
         let mut log = Writer::open(files, owner, geometry)?;
         let (journal, recovered) = Segments::open(files, owner, geometry.segment_bytes, log.version())?;
         // A log that had no checkpoint gets one only now that the journal has noted any loss.
-        log.checkpoint()?;
-        Ok((Self { journal, log, failed: false }, recovered))
+        log.checkpoint()?.run()?;
+        let (syncs, checkpoints) = Default::default();
+        Ok((Self { journal, log, syncs, checkpoints, failed: false }, recovered))
     }
 
-    fn write(&mut self, write: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
+    fn write<T>(&mut self, write: impl FnOnce(&mut Self) -> io::Result<T>) -> io::Result<T> {
         if self.failed {
             return Err(io::Error::other("an earlier write to the disk failed; start the node again"));
         }
@@ -97,11 +111,17 @@ impl Journal for Store {
         self.write(|store| store.journal.record(round, record))
     }
 
-    fn sync(&mut self) -> io::Result<()> {
-        self.write(|store| store.journal.sync())
+    fn begin_sync(&mut self) -> io::Result<()> {
+        self.write(|store| store.syncs.start(|| store.journal.sync()))
+    }
+
+    fn poll_sync(&mut self) -> io::Result<bool> {
+        self.write(|store| store.syncs.poll())
     }
 
     fn prune(&mut self, round: Round) -> io::Result<()> {
+        // The journal's head will name this checkpoint, and a restart that finds an older one reports a loss.
+        assert!(self.checkpoints.is_idle(), "the journal was pruned against an unfinished checkpoint");
         self.journal.prune(round, self.log.version());
         Ok(())
     }
@@ -128,8 +148,12 @@ impl Log for Store {
         self.write(|store| store.log.publish(seal))
     }
 
-    fn checkpoint(&mut self) -> io::Result<()> {
-        self.write(|store| store.log.checkpoint())
+    fn begin_checkpoint(&mut self) -> io::Result<()> {
+        self.write(|store| store.checkpoints.start(|| store.log.checkpoint()))
+    }
+
+    fn poll_checkpoint(&mut self) -> io::Result<bool> {
+        self.write(|store| store.checkpoints.poll())
     }
 
     fn piece(&mut self, range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)> {

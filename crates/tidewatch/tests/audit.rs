@@ -54,7 +54,7 @@ impl Bench {
         doctor(&mut seal);
         store.publish(seal).unwrap();
         store.append(beyond, &leaves(beyond)).unwrap();
-        store.checkpoint().unwrap();
+        store.begin_checkpoint().unwrap();
     }
 
     fn flip(&self, file: &str) {

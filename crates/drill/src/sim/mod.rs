@@ -6,8 +6,8 @@
 //! on any thread. Letters are ordered by time, sender and serial number, never by who posted
 //! first, so the number of threads changes nothing.
 //!
-//! A step takes time: the node is busy for its syncs, and for what its signatures and datagrams
-//! would cost on a real core. What it sends leaves when it would have, and input piles up meanwhile.
+//! A step takes time: the node is busy for what its signatures and datagrams would cost on a real core.
+//! What it sends leaves when it would have, and input piles up meanwhile. Syncs take their time beside that.
 
 mod cores;
 mod desk;

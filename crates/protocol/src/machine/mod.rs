@@ -1,5 +1,6 @@
 //! The parts of a node, put together. [`input`] routes what arrives, and [`step`] does what is due.
 
+mod checkpoint;
 mod input;
 mod status;
 mod step;
@@ -7,9 +8,9 @@ mod step;
 use std::io;
 use std::ops::RangeInclusive;
 
-use rand::Rng;
 use tidewatch_proof::{Entry, Head, NodeId, Round};
 
+use self::checkpoint::Checkpoints;
 use crate::author::Author;
 use crate::batch::Batch;
 use crate::blame::Blame;
@@ -32,9 +33,6 @@ use crate::vote::Certificate;
 use crate::voter::Voter;
 use crate::wal::Record;
 use crate::{Engine, Phase, Recovered, Refusal, Rejected, Setup, Status, Storage, Time, Wire};
-
-/// How often the log is synced and the journal pruned.
-const CHECKPOINT_EVERY: Time = Time::from_secs(4);
 
 /// A correct node.
 pub struct Machine {
@@ -64,9 +62,7 @@ pub struct Machine {
     sealed_at: Time,
     /// The newest round whose seal this node votes for.
     seal_voted: Round,
-    checkpoint_at: Time,
-    /// The log's size and the journal's floor at the last checkpoint.
-    checkpointed: (u64, Round),
+    checkpoints: Checkpoints,
 }
 
 impl Machine {
@@ -113,8 +109,7 @@ impl Machine {
             author: Author::new(setup.charter.nodes),
             fetch: Fetch::new(&setup.charter),
             turnout: Turnout::new(&setup.charter),
-            checkpoint_at: now + CHECKPOINT_EVERY.mul_f64(cx.rng.random()),
-            checkpointed: (storage.frontier().size(), ledger.applied()),
+            checkpoints: Checkpoints::new(&mut cx, storage.frontier().size(), ledger.applied()),
             pool: Pool::default(),
             courier: Courier::default(),
             batch: Batch::default(),
@@ -148,7 +143,6 @@ impl Machine {
 impl Engine for Machine {
     fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
         self.cx.now = now;
-        self.prober.resume(now);
         if from == self.cx.me || from.index() >= self.cx.charter.nodes {
             return Err(Rejected::Unauthentic);
         }
@@ -179,7 +173,6 @@ impl Engine for Machine {
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
         (self.cx.now, self.cx.wake) = (now, Time::MAX);
-        self.prober.resume(now);
         self.run(wire)
     }
 

@@ -4,7 +4,7 @@ use std::io;
 
 use tidewatch_proof::Round;
 
-use super::{CHECKPOINT_EVERY, Machine};
+use super::Machine;
 use crate::ballot::Sight;
 use crate::ledger::Room;
 use crate::order::{OVERLAP, View};
@@ -22,20 +22,22 @@ const SEAL_VOTES_MAX: Round = 4;
 impl Machine {
     pub(super) fn run(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
         self.cx.timers.watch(self.sealed_at, self.cx.now);
-        // Relays and replies leave first: they wait for neither signatures nor the disk.
-        self.release(wire)?;
+        self.cx.wal.poll(&mut *self.storage)?;
+        // Relays and replies leave first: they wait for no signature.
+        self.release(wire);
         self.check_vertices();
         let awaited = loop {
             self.order()?;
-            self.catch_up(wire)?;
+            self.catch_up()?;
+            self.checkpoint()?;
             self.enter();
             // A vertex needs no sync. An author that forgets one and writes another only loses its slot.
-            self.release(wire)?;
+            self.release(wire);
             let awaited = self.vote();
-            // This node's own votes count toward a certificate only once they are synced.
-            self.release(wire)?;
+            let is_synced = self.cx.wal.sync(&mut *self.storage)?;
+            self.release(wire);
             let finished = self.gather.step(&mut self.cx, &self.dag);
-            if finished.is_empty() {
+            if finished.is_empty() && !is_synced {
                 break awaited;
             }
             for certificate in finished {
@@ -43,19 +45,16 @@ impl Machine {
                     self.learn(certificate);
                 }
             }
-            self.release(wire)?;
+            self.release(wire);
         };
         self.ask_around(&awaited);
-        self.release(wire)?;
-        self.prune(wire)
+        self.release(wire);
+        self.prune();
+        Ok(())
     }
 
-    fn release(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
-        if self.cx.wal.write(&mut *self.storage)? {
-            self.prober.synced(self.cx.now);
-        }
+    fn release(&mut self, wire: &mut dyn Wire) {
         self.cx.outbox.release(wire);
-        Ok(())
     }
 
     /// Orders the rounds that are decided or foreseen, and logs those that are sealed.
@@ -90,7 +89,7 @@ impl Machine {
     }
 
     /// Fetches the log when the DAG cannot bring it up to the seal, and takes a starting node through its phases.
-    fn catch_up(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
+    fn catch_up(&mut self) -> io::Result<()> {
         let newest = self.dag.seal().and_then(Certificate::to_seal);
         if let Some(since) = self.ledger.behind_since()
             && self.fetch.needs_target(self.cx.now)
@@ -105,9 +104,8 @@ impl Machine {
             self.ledger.cast_off();
         }
         if is_reached {
-            // The journal cannot derive what was fetched, so a later seal vote must not rest on it unsynced.
             self.ledger.rebase(&self.cx.charter, &*self.storage, self.cx.now);
-            self.checkpoint(wire)?;
+            self.checkpoints.note_fetch();
             self.order()?;
             self.cx.after(Time::ZERO);
         }
@@ -199,7 +197,7 @@ impl Machine {
         }
         let rounds = [oldest].into_iter().chain(first..=newest).filter(|&round| round <= newest);
         for head in rounds.filter_map(|round| self.ledger.head(round)) {
-            if self.voter.choose_head(&mut self.cx, head) {
+            if self.checkpoints.cover_fetches() && self.voter.choose_head(&mut self.cx, head) {
                 self.gather.cast(&mut self.cx, &self.dag, Statement::Seal(head));
             }
         }
@@ -221,7 +219,7 @@ impl Machine {
         self.prober.step(cx, &self.dag, window, is_stuck);
     }
 
-    fn prune(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
+    fn prune(&mut self) {
         let floor = self.dag.sealed().saturating_sub(Round::from(KEEP_MS.div_ceil(self.cx.charter.pace_ms)));
         if floor > self.dag.floor() {
             self.dag.prune(floor);
@@ -229,31 +227,5 @@ impl Machine {
             self.voter.prune(floor);
             self.cx.after(Time::ZERO);
         }
-        if self.cx.now >= self.checkpoint_at && self.checkpointed != self.durable_point() {
-            self.checkpoint(wire)?;
-        }
-        Ok(())
-    }
-
-    /// Syncs the log, and only then lets the journal forget the rounds that it came from.
-    fn checkpoint(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
-        let sealed = self.dag.sealed();
-        let dismissals = (0..self.cx.charter.lanes).filter_map(|lane| self.dag.dismissal(lane));
-        for certificate in dismissals.chain(self.dag.seal()) {
-            self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
-        }
-        self.rejoin.record(&mut self.cx, sealed);
-        self.release(wire)?;
-        self.storage.checkpoint()?;
-        (self.checkpointed, self.checkpoint_at) = (self.durable_point(), self.cx.now + CHECKPOINT_EVERY);
-        self.storage.prune(self.checkpointed.1)
-    }
-
-    /// The log's size, and the rounds that the journal can do without once the log is synced. Rounds
-    /// that the log lacks may go only once a fetch is its one way on, which ends in a checkpoint. At
-    /// any other time the node may yet sign a seal that rests on them.
-    fn durable_point(&self) -> (u64, Round) {
-        let fetched = if self.ledger.is_adrift() { self.dag.floor() } else { 0 };
-        (self.storage.frontier().size(), self.ledger.applied().max(fetched))
     }
 }

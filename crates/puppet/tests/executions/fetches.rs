@@ -77,6 +77,48 @@ fn a_saved_reading_outlives_a_power_cut_after_an_unanswered_fetch() {
     assert_eq!(node.status().log_size, 1);
 }
 
+/// A node that has fetched the log up to one round's seal and ordered the next, with no checkpoint ended since.
+fn fetched_and_not_checkpointed(log: &[Entry]) -> Puppet {
+    let mut node = Puppet::serving(JOINED);
+    node.disk().checkpoints_left = Some(0);
+    node.certify(Statement::Seal(head(NEXT, log)));
+    while !node.said.iter().any(|(_, message)| matches!(message, Message::Fetch(..))) {
+        node.wait_ms(1);
+    }
+    serve_first_piece(&mut node, log);
+    node.commit_round(NEXT + 1, &[]);
+    node
+}
+
+/// Its vote would say that it holds readings which a power cut would take from it.
+#[test]
+fn a_seal_vote_after_a_fetch_waits_for_the_checkpoint() {
+    let log = [reading(0, 1)];
+    let (mut node, seal) = (fetched_and_not_checkpointed(&log), Statement::Seal(head(NEXT + 1, &log)));
+    assert!(!node.has_signed(&seal));
+    node.disk().checkpoints_left = None;
+    node.wait_ms(1);
+    assert!(node.has_signed(&seal));
+}
+
+/// Had the vote been journalled before the checkpoint, the next life would send it with no sync at all.
+#[test]
+fn a_seal_vote_after_a_lost_fetch_waits_for_the_vertices_that_replace_it() {
+    let log = [reading(0, 1)];
+    let (mut node, seal) = (fetched_and_not_checkpointed(&log), Statement::Seal(head(NEXT + 1, &log)));
+    node.power_cut();
+    node.disk().syncs_left = Some(0);
+    node.disk().checkpoints_left = Some(0);
+    node.commit_round(NEXT, &log);
+    node.commit_round(NEXT + 1, &[]);
+    node.welcome(NEXT + 1);
+    node.wait_ms(10_000);
+    assert!(!node.has_signed(&seal));
+    node.disk().syncs_left = None;
+    node.wait_ms(1);
+    assert!(node.has_signed(&seal));
+}
+
 /// Each peer's quota grows with the log, so only the slow start keeps a flood of requests off a thin link.
 #[test]
 fn history_is_served_from_a_slow_start_though_every_peer_is_within_its_quota() {

@@ -6,6 +6,7 @@
 mod authors;
 mod censors;
 mod complaints;
+mod disks;
 mod fetches;
 mod forgeries;
 mod margin;

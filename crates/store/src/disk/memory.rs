@@ -29,6 +29,8 @@ pub struct Counts {
     pub written_bytes: u64,
     /// Bytes returned by reads.
     pub bytes_read: u64,
+    /// Writes that failed because the disk was full.
+    pub refusals: u64,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -241,6 +243,7 @@ impl State {
         if let Some(capacity_bytes) = self.capacity_bytes {
             let used_bytes: u64 = self.contents.values().map(Content::used_bytes).sum();
             if capacity_bytes == 0 || used_bytes + growth_bytes > capacity_bytes {
+                self.counts.refusals += 1;
                 return Err(ErrorKind::StorageFull.into());
             }
         }

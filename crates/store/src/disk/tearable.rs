@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -27,7 +28,8 @@ pub struct TearableDisk {
 #[derive(Debug)]
 struct TearableFile {
     file: Arc<dyn DiskFile>,
-    notes: File,
+    /// Locked during a change and during a sync, or one thread's sync could drop the note of another's write.
+    notes: Mutex<File>,
 }
 
 /// A file as it was just before one change.
@@ -64,7 +66,7 @@ impl TearableDisk {
 
     fn watch(&self, name: &str, file: Arc<dyn DiskFile>) -> io::Result<Arc<dyn DiskFile>> {
         let notes = File::options().append(true).create(true).open(self.notes.join(name))?;
-        Ok(Arc::new(TearableFile { file, notes }))
+        Ok(Arc::new(TearableFile { file, notes: Mutex::new(notes) }))
     }
 }
 
@@ -97,18 +99,21 @@ impl DiskFile for TearableFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.note(offset..offset + bytes.len() as u64)?;
+        let notes = self.notes.lock();
+        self.note(&notes, offset..offset + bytes.len() as u64)?;
         self.file.write_at(offset, bytes)
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        self.note(size..size.max(self.size()?))?;
+        let notes = self.notes.lock();
+        self.note(&notes, size..size.max(self.size()?))?;
         self.file.resize(size)
     }
 
     fn sync(&self) -> io::Result<()> {
+        let notes = self.notes.lock();
         self.file.sync()?;
-        self.notes.set_len(0)
+        notes.set_len(0)
     }
 
     fn drop_cache(&self) -> io::Result<()> {
@@ -117,9 +122,9 @@ impl DiskFile for TearableFile {
 }
 
 impl TearableFile {
-    fn note(&self, changed: Range<u64>) -> io::Result<()> {
+    fn note(&self, mut notes: &File, changed: Range<u64>) -> io::Result<()> {
         let note = Note { size: self.size()?, bytes: read_within(&*self.file, &changed)?, changed };
-        (&self.notes).write_all(&borsh::to_vec(&note)?)
+        notes.write_all(&borsh::to_vec(&note)?)
     }
 }
 

@@ -10,6 +10,7 @@ use std::io;
 use super::batch::BatchNumber;
 use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::files::{File, Files};
+use crate::job::Operations;
 
 const NAME: &str = "journal.mark";
 /// A rotten mark looks like a torn one, and has to be forgiven. So rot must hit many copies to tell.
@@ -31,15 +32,15 @@ impl Mark {
         Some(intact.filter_map(|body| borsh::from_slice(body).ok()).max().unwrap_or(0))
     }
 
-    pub(super) fn set(&self, synced: BatchNumber) -> io::Result<()> {
+    pub(super) fn set(&self, synced: BatchNumber, job: &mut Operations) {
         let mut copy = Vec::new();
         Salt::new(NAME.as_bytes()).wrap(&synced.to_le_bytes(), &mut copy);
-        self.0.write(0, &copy.repeat(COPIES))
+        job.write(&self.0, 0, copy.repeat(COPIES));
     }
 
     /// Clears the mark durably, for a journal that counts from 1 again.
-    pub(super) fn reset(&self) -> io::Result<()> {
-        self.set(0)?;
-        self.0.sync()
+    pub(super) fn reset(&self, job: &mut Operations) {
+        self.set(0, job);
+        job.sync(&self.0);
     }
 }

@@ -18,6 +18,7 @@ use self::batch::{Batch, BatchNumber};
 use self::mark::Mark;
 use crate::error::OpenError;
 use crate::files::{File, Files};
+use crate::job::Operations;
 use crate::register::{Owner, Register};
 
 pub(crate) const HEAD: &str = "journal.head";
@@ -91,54 +92,59 @@ impl Segments {
             pruned_at_checkpoint: 0,
         };
         files.sync_names()?;
-        let head = &mut journal.head;
+        let (head, mut job) = (&mut journal.head, Operations::new(files));
         if !head.lost
             && head.checkpoint <= checkpoint
             && let Some(marked) = journal.mark.get()
             && let Some(replay) = recovery::replay(files, &mut head.segments, marked)?
         {
             journal.tip = replay.tip;
-            journal.mark.set(journal.next_batch() - 1)?;
+            journal.mark.set(journal.next_batch() - 1, &mut job);
+            job.run()?;
             return Ok((journal, Recovered::Sound(replay.records)));
         }
         journal.head = Head { lost: true, ..Head::default() };
-        journal.write_head()?;
-        journal.mark.reset()?;
+        journal.write_head(&mut job)?;
+        journal.mark.reset(&mut job);
+        job.run()?;
         Ok((journal, Recovered::Lost))
     }
 
     /// Declares that the journal is whole from here on: on a first boot, or once a loss is written down.
-    pub(crate) fn declare_sound(&mut self) -> io::Result<()> {
+    pub(crate) fn declare_sound(&mut self, job: &mut Operations) -> io::Result<()> {
         self.head.lost = false;
-        self.write_head()
+        self.write_head(job)
     }
 
     pub(crate) fn record(&mut self, round: Round, record: &[u8]) -> io::Result<()> {
-        self.pending.push(round, record)?;
-        // An early sync breaks no promise, and bounds the memory that waiting records take.
-        if self.pending.encoded_bytes() >= self.segment_bytes / 2 { self.sync() } else { Ok(()) }
+        self.pending.push(round, record)
     }
 
-    pub(crate) fn sync(&mut self) -> io::Result<()> {
+    /// Lists what makes the records so far durable.
+    pub(crate) fn sync(&mut self) -> io::Result<Operations> {
+        let mut job = Operations::new(&self.files);
         let batch = std::mem::take(&mut self.pending);
         let bytes = batch.encoded_bytes();
         if bytes == 0 {
-            return Ok(());
+            return Ok(job);
         }
         let next = self.next_batch();
         let size = self.head.segments.last().map_or(0, |segment| segment.bytes);
         let Tip { file, offset, .. } = match self.tip.take() {
             Some(tip) if tip.offset + bytes <= size => tip,
-            _ => self.roll(next, bytes.max(self.segment_bytes))?,
+            _ => self.roll(next, bytes.max(self.segment_bytes), &mut job)?,
         };
-        file.write(offset, &batch.encode(next, offset))?;
-        file.sync()?;
-        self.mark.set(next)?;
+        job.write(&file, offset, batch.encode(next, offset));
+        job.sync(&file);
+        self.mark.set(next, &mut job);
         self.tip = Some(Tip { file, offset: offset + bytes, next: next + 1 });
         if let Some(segment) = self.head.segments.last_mut() {
             segment.highest_round = segment.highest_round.max(Some(batch.highest_round));
         }
-        if self.head.lost { self.declare_sound() } else { Ok(()) }
+        if self.head.lost {
+            self.declare_sound(&mut job)?;
+        }
+        Ok(job)
     }
 
     /// Costs nothing now: pruned segments are let go when the next one is needed.
@@ -152,7 +158,7 @@ impl Segments {
     }
 
     /// Closes the last segment, lets go of the pruned ones, and opens one for batch `next`.
-    fn roll(&mut self, next: BatchNumber, bytes: u64) -> io::Result<Tip> {
+    fn roll(&mut self, next: BatchNumber, bytes: u64, job: &mut Operations) -> io::Result<Tip> {
         if let Some(last) = self.head.segments.last_mut() {
             last.end = Some(next);
         }
@@ -164,40 +170,41 @@ impl Segments {
 
         let (slot, file) = match self.spares.pop_if(|_| bytes == self.segment_bytes) {
             Some(slot) => (slot, self.files.create(&slot_name(slot))?),
-            None => self.blank_slot(bytes, &freed)?,
+            None => self.blank_slot(bytes, &freed, job)?,
         };
         self.head.segments.push(Segment { slot, bytes, first: next, end: None, highest_round: None });
         self.head.checkpoint = self.head.checkpoint.max(self.pruned_at_checkpoint);
-        self.write_head()?;
+        self.write_head(job)?;
 
         let odd_sized = freed.iter().filter(|segment| segment.bytes != self.segment_bytes);
         let surplus = self.spares.split_off(self.spares.len().min(SPARE_SEGMENTS_MAX));
         for slot in odd_sized.map(|segment| segment.slot).chain(surplus) {
-            self.files.remove(&slot_name(slot))?;
+            job.remove(slot_name(slot));
         }
         Ok(Tip { file, offset: 0, next })
     }
 
     /// Makes a segment of zeros, at its full size so that a cut can be noticed. Slots just `freed`
     /// are still listed on disk, and must not be wiped yet.
-    fn blank_slot(&self, bytes: u64, freed: &[Segment]) -> io::Result<(u32, File)> {
+    fn blank_slot(&self, bytes: u64, freed: &[Segment], job: &mut Operations) -> io::Result<(u32, File)> {
         let listed = |slot| self.head.segments.iter().chain(freed).any(|segment| segment.slot == slot);
         let mut slot = 0;
         while listed(slot) || self.spares.contains(&slot) {
             slot += 1;
         }
         let file = self.files.create(&slot_name(slot))?;
-        file.resize(0)?;
-        file.resize(bytes)?;
-        file.sync()?;
-        self.files.sync_names()?;
+        job.resize(&file, 0);
+        job.resize(&file, bytes);
+        job.sync(&file);
+        job.sync_names();
         Ok((slot, file))
     }
 
     /// Syncs both copies, because an older head would hide the newest segment.
-    fn write_head(&mut self) -> io::Result<()> {
-        self.register.write(&self.head)?;
-        self.register.sync_second_copy()
+    fn write_head(&mut self, job: &mut Operations) -> io::Result<()> {
+        self.register.write(&self.head, job)?;
+        self.register.sync_second_copy(job);
+        Ok(())
     }
 }
 

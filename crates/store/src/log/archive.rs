@@ -14,6 +14,7 @@ use super::piece::Piece;
 use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::files::{File, Files};
 use crate::geometry::Geometry;
+use crate::job::Operations;
 
 const OPEN_FILES_MAX: usize = 32;
 /// Further damaged pieces are forgotten, and found again by a read or the scrub.
@@ -119,9 +120,10 @@ impl Archive {
         self.existing(Part::Entries, volume).or_else(|| self.existing(Part::Index, volume)).is_some()
     }
 
-    pub(super) fn sync_volume(&self, volume: u64) -> io::Result<()> {
-        self.created(Part::Entries, volume)?.sync()?;
-        self.created(Part::Index, volume)?.sync()
+    pub(super) fn sync_volume(&self, volume: u64, job: &mut Operations) -> io::Result<()> {
+        job.sync(&self.created(Part::Entries, volume)?);
+        job.sync(&self.created(Part::Index, volume)?);
+        Ok(())
     }
 
     /// Keeps the lowest, since mending a piece may be what shows where the next one starts.

@@ -23,6 +23,7 @@ use super::{Reader, Shared};
 use crate::error::OpenError;
 use crate::files::Files;
 use crate::geometry::Geometry;
+use crate::job::Operations;
 use crate::register::{Owner, Register};
 
 #[derive(Debug)]
@@ -76,7 +77,7 @@ impl Writer {
         Reader(Arc::clone(&self.shared))
     }
 
-    /// Rises with every checkpoint.
+    /// Rises with every checkpoint that is begun.
     pub(crate) fn version(&self) -> u64 {
         self.register.version()
     }
@@ -123,23 +124,25 @@ impl Writer {
         Ok(())
     }
 
-    /// Three syncs as a rule: the entries, the index, and then the checkpoint that counts on them.
-    pub(crate) fn checkpoint(&mut self) -> io::Result<()> {
+    /// Lists what makes the log durable as it is now. That is three syncs as a rule: the entries, the index,
+    /// and then the checkpoint that counts on them. Pieces that are stored meanwhile wait for the next.
+    pub(crate) fn checkpoint(&mut self) -> io::Result<Operations> {
         let archive = &self.shared.archive;
+        let mut job = Operations::new(&archive.files);
         let volumes = std::mem::take(&mut self.unsynced_volumes);
-        volumes.iter().try_for_each(|&volume| archive.sync_volume(volume))?;
+        volumes.iter().try_for_each(|&volume| archive.sync_volume(volume, &mut job))?;
         if volumes.iter().any(|&volume| Some(volume) != self.named_volume) {
-            archive.files.sync_names()?;
+            job.sync_names();
             self.named_volume = volumes.last().copied();
         }
         if !std::mem::take(&mut self.changed) {
-            return Ok(());
+            return Ok(job);
         }
         let view = self.shared.view.lock();
         let sealed_numbers = self.unsealed.keys().map(|&sensor| (sensor, view.last_number(sensor))).collect();
         let tail = view.tail().entries().to_vec();
         drop(view);
-        self.register.write(&Checkpoint {
+        let checkpoint = Checkpoint {
             frontier: self.frontier.clone(),
             seal: self.seal.clone(),
             numbers: self.numbers.clone(),
@@ -147,7 +150,9 @@ impl Writer {
             tail,
             frame_end: self.frame_end,
             scrub_next: archive.counters.scrub_next.load(Relaxed),
-        })
+        };
+        self.register.write(&checkpoint, &mut job)?;
+        Ok(job)
     }
 
     pub(crate) fn piece(&self, range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)> {

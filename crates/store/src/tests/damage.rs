@@ -102,7 +102,7 @@ fn the_last_batch_needs_the_mark_as_its_witness_and_earlier_ones_do_not() {
     let mut store = create(&sound).unwrap();
     for record in [b"one", b"two"] {
         store.record(1, record).unwrap();
-        store.sync().unwrap();
+        store.begin_sync().unwrap();
     }
     let found = |batch: u64, harm_mark: fn(&MemoryDisk)| {
         let disk = sound.snapshot();
@@ -146,10 +146,10 @@ fn a_restart_repairs_a_rotten_copy_before_the_other_can_rot() {
 fn a_new_journal_inherits_nothing_from_a_lost_one() {
     let disk = MemoryDisk::new();
     let mut store = create(&disk).unwrap();
-    (1..5).try_for_each(|round| store.record(round, b"old").and_then(|()| store.sync())).unwrap();
+    (1..5).try_for_each(|round| store.record(round, b"old").and_then(|()| store.begin_sync())).unwrap();
     disk.flip("journal-0", 0);
     let (mut store, recovered) = open(&disk).unwrap();
-    store.record(1, b"new").and_then(|()| store.sync()).unwrap();
+    store.record(1, b"new").and_then(|()| store.begin_sync()).unwrap();
     assert_eq!([recovered, open(&disk).unwrap().1], [Recovered::Lost, Recovered::Sound(vec![b"new".into()])]);
 }
 

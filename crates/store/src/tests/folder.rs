@@ -17,10 +17,10 @@ fn a_folder_keeps_its_journal_and_log_and_can_be_inspected_in_use() {
     let path = parent.path().join("valley/node-1");
     let mut store = Store::create(FolderDisk::open(&path).unwrap(), &CHARTER, NodeId(1)).unwrap();
     store.record(1, b"vote").unwrap();
-    store.sync().unwrap();
+    store.begin_sync().unwrap();
     append(&mut store, 5000).unwrap();
     publish(&mut store).unwrap();
-    store.checkpoint().unwrap();
+    store.begin_checkpoint().unwrap();
     append(&mut store, 1000).unwrap();
 
     assert_eq!(FolderDisk::open(&path).unwrap_err().kind(), ErrorKind::ResourceBusy);

@@ -3,6 +3,7 @@
 mod damage;
 mod disks;
 mod folder;
+mod jobs;
 mod model;
 mod power;
 mod reading;

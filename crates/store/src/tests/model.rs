@@ -121,9 +121,11 @@ pub(super) struct Model {
     records: Vec<(Round, Vec<u8>)>,
     records_made: u64,
     synced: usize,
+    /// The records that the last sync to begin covers.
+    syncing: usize,
     pruned: Round,
     checkpoint: Sizes,
-    /// A checkpoint that failed may have been made all the same.
+    /// A checkpoint that failed, or has not been seen to end, may have been made all the same.
     attempted_checkpoint: Sizes,
 }
 
@@ -137,12 +139,15 @@ impl Model {
                 self.records.push((self.records_made + longer, record.clone()));
                 store.record(self.records_made + longer, &record)
             }
-            Step::Sync => store.sync().map(|()| self.synced = self.records.len()),
+            Step::Sync => {
+                self.syncing = self.records.len();
+                store.begin_sync().and_then(|()| self.poll(store)).map(drop)
+            }
             Step::Append(count) => append(store, count),
             Step::Publish => publish(store),
             Step::Checkpoint => {
                 self.attempted_checkpoint = sizes(store);
-                store.checkpoint().map(|()| self.checkpoint = sizes(store))
+                store.begin_checkpoint().and_then(|()| self.poll(store)).map(drop)
             }
             Step::Prune => {
                 self.pruned = self.records_made.saturating_sub(2);
@@ -151,12 +156,24 @@ impl Model {
         }
     }
 
+    /// Whether the last sync and the last checkpoint have ended. Each that has is promised from now on.
+    pub(super) fn poll(&mut self, store: &mut Store) -> io::Result<[bool; 2]> {
+        let ended = [store.poll_sync()?, store.poll_checkpoint()?];
+        if ended[0] {
+            self.synced = self.syncing;
+        }
+        if ended[1] {
+            self.checkpoint = self.attempted_checkpoint;
+        }
+        Ok(ended)
+    }
+
     /// Checks what a restart found, and takes it as promised from now on: the node may act on it.
     pub(super) fn restarted(&mut self, store: &Store, recovered: &Recovered) {
         self.check_journal(recovered);
         let Recovered::Sound(found) = recovered else { unreachable!() };
         self.records.retain(|(_, record)| found.contains(record));
-        self.synced = self.records.len();
+        (self.synced, self.syncing) = (self.records.len(), self.records.len());
         assert!([self.checkpoint, self.attempted_checkpoint].contains(&sizes(store)), "{:?}", sizes(store));
         (self.checkpoint, self.attempted_checkpoint) = (sizes(store), sizes(store));
     }

@@ -83,13 +83,13 @@ fn what_a_restart_found_after_a_kill_survives_a_power_cut() {
 fn halves_of_two_torn_batches_never_make_a_whole() {
     let fresh = MemoryDisk::new();
     let mut store = create(&fresh).unwrap();
-    store.record(1, &[0; 600]).and_then(|()| store.sync()).unwrap();
+    store.record(1, &[0; 600]).and_then(|()| store.begin_sync()).unwrap();
     for seed in 0..5000 {
         let disk = fresh.snapshot();
         for life in 1..=2 {
             let mut store = open(&disk).unwrap().0;
             disk.fail_after(Some(1));
-            store.record(1, &[life; 600]).and_then(|()| store.sync()).unwrap_err();
+            store.record(1, &[life; 600]).and_then(|()| store.begin_sync()).unwrap_err();
             disk.power_cut(2 * seed + u64::from(life));
         }
         let Recovered::Sound(records) = open(&disk).unwrap().1 else {
@@ -111,7 +111,7 @@ fn a_loss_is_reported_until_a_new_record_is_synced() {
             disk.fail_after(Some(operations));
             let noted = open(&disk).is_ok_and(|(mut store, recovered)| {
                 assert_eq!(recovered, Recovered::Lost);
-                store.sync().is_ok() && store.record(1, b"lost").is_ok() && store.sync().is_ok()
+                store.begin_sync().is_ok() && store.record(1, b"lost").is_ok() && store.begin_sync().is_ok()
             });
             disk.power_cut(operations * 100 + seed);
             match open(&disk).unwrap().1 {
@@ -135,7 +135,7 @@ fn a_full_disk_stops_the_store_with_advice_and_loses_nothing() {
         assert_eq!(error.kind(), ErrorKind::StorageFull);
         assert!(error.to_string().contains("make room"), "{error}");
         disk.set_capacity(None);
-        assert!(store.sync().is_err() && store.checkpoint().is_err(), "a failed store went on");
+        assert!(store.begin_sync().is_err() && store.begin_checkpoint().is_err(), "a failed store went on");
 
         let mut store = restart(&disk, &mut model);
         short_run().into_iter().for_each(|step| model.apply(&mut store, step).unwrap());

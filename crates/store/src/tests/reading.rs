@@ -11,7 +11,7 @@ fn sealed_store(size: u64) -> (MemoryDisk, Store) {
     let mut store = create(&disk).unwrap();
     append(&mut store, size).unwrap();
     publish(&mut store).unwrap();
-    store.checkpoint().unwrap();
+    store.begin_checkpoint().unwrap();
     (disk, store)
 }
 
@@ -24,6 +24,7 @@ fn cost<T>(disk: &MemoryDisk, work: impl FnOnce() -> T) -> Counts {
         syncs: after.syncs - before.syncs,
         written_bytes: after.written_bytes - before.written_bytes,
         bytes_read: after.bytes_read - before.bytes_read,
+        refusals: after.refusals - before.refusals,
     }
 }
 
@@ -135,7 +136,7 @@ fn a_pruned_journal_stays_small_and_a_sync_is_one_sync() {
     for round in 1..2000u64 {
         // One record that outlives all others must pin its own segment only.
         store.record(if round == 9 { u64::MAX } else { round }, &[1; 400]).unwrap();
-        syncs.push(cost(&disk, || store.sync().unwrap()).syncs);
+        syncs.push(cost(&disk, || store.begin_sync().unwrap()).syncs);
         store.prune(round.saturating_sub(20)).unwrap();
     }
     let segments = disk.files().iter().filter(|(name, _)| name.starts_with("journal-")).count();
@@ -149,7 +150,7 @@ fn a_checkpoint_takes_three_syncs_at_most() {
     let (disk, mut store) = sealed_store(PIECE_ENTRIES);
     for (entries, syncs) in [(0, 0), (10, 1), (3 * PIECE_ENTRIES, 3)] {
         append(&mut store, entries).unwrap();
-        assert_eq!(cost(&disk, || store.checkpoint().unwrap()).syncs, syncs);
+        assert_eq!(cost(&disk, || store.begin_checkpoint().unwrap()).syncs, syncs);
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod conduct;
 mod process;
+mod syncer;
 mod wire;
 
 use std::error::Error;
@@ -12,11 +13,12 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Charter, NodeId};
 use tidewatch_protocol::{Keys, Machine, Setup, Status};
-use tidewatch_store::{MemoryDisk, OpenError, Store};
+use tidewatch_store::{Counts, MemoryDisk, OpenError, Store};
 
 use self::conduct::Conduct;
 use self::process::Process;
-use self::wire::{Line, Sent, SyncTime};
+use self::syncer::{SyncTime, Syncer};
+use self::wire::{Line, Sent};
 use super::desk::Call;
 use super::meter::Meter;
 use super::post::{Evidence, Post};
@@ -27,7 +29,7 @@ use crate::network::{Downlink, Uplink};
 use crate::plan::{Faults, Liar};
 use crate::scenario::{Effect, Scenario};
 
-/// A node that is killed gets this many more writes and syncs at most, so it dies inside a step.
+/// A node that is killed gets this many more writes and syncs at most, so it dies amid its writes.
 const LAST_OPERATIONS_MAX: u64 = 8;
 
 /// The bytes that rot flips, at most.
@@ -58,6 +60,8 @@ pub(super) struct Host {
     segment_bytes: Option<u64>,
     is_paused: bool,
     is_disk_full: bool,
+    /// The writes that the disk had refused before the node's last start.
+    old_refusals: u64,
     process: Option<Process>,
     /// How the node is about to die, and when at the latest.
     doom: Option<(Effect, Duration)>,
@@ -92,10 +96,16 @@ impl Host {
             meter: Arc::new(Meter::new(keys, options.cpu_factor)),
             uplink: Uplink::new(scenario, me, 0),
             rng: scenario.rng("host", me.0.into()),
-            sync: SyncTime { healthy: options.sync, delay: Duration::ZERO, slow_until: Duration::ZERO },
+            sync: SyncTime {
+                healthy: options.sync,
+                delay: Duration::ZERO,
+                slow_until: Duration::ZERO,
+                rng: scenario.rng("syncs", me.0.into()),
+            },
             segment_bytes: options.segment_bytes,
             is_paused: false,
             is_disk_full: false,
+            old_refusals: 0,
             process: None,
             doom: None,
             sent: Sent {
@@ -155,23 +165,27 @@ impl Host {
         if self.liar.is_some_and(|liar| now >= self.origin + liar.from) {
             self.cue.begin();
         }
+        process.advance_syncs(now, &mut self.sync);
+        if now < process.step_at() {
+            return;
+        }
         if process.has_news() {
             return process.show(self.origin, self.is_read, post);
         }
-        let sync =
-            SyncTime { healthy: self.sync.healthy.mul_f64(self.rng.random_range(0.5..1.5)), ..self.sync };
-        let mut line = Line::new(now, sync, &self.meter, &self.disk, &mut self.uplink, &mut self.sent, post);
-        if let Err(error) = process.step(&mut line) {
+        let mut line = Line::new(now, &self.meter, &mut self.uplink, &mut self.sent, post);
+        if let Err(error) = process.step(&mut line, &mut self.sync) {
             self.fail(now, &error, post);
         }
     }
 
     /// Starts the node on whatever its disk holds.
     pub(super) fn start(&mut self, now: Duration, post: &mut Post) {
-        let syncs = self.disk.counts().syncs;
+        let Counts { syncs, refusals, .. } = self.disk.counts();
+        self.old_refusals = refusals;
         match self.boot(now) {
             Ok(mut process) => {
-                process.free_at = now + self.sync.of(self.disk.counts().syncs - syncs, now);
+                process.free_at =
+                    (syncs..self.disk.counts().syncs).fold(now, |start, _| self.sync.end(start));
                 self.process = Some(process);
                 self.reported.0 = now;
             }
@@ -236,12 +250,13 @@ impl Host {
         self.sync.delay = faults.sync_delay(self.me);
         self.is_paused = faults.is_paused(self.me);
         if let Some(process) = &mut self.process {
-            process.free_at = process.free_at.max(now);
+            process.resume(now);
         }
         if faults.is_down(self.me) || (self.is_disk_full && was_disk_full) {
             return false;
         }
-        if self.doom.is_some() {
+        // A node whose write was refused is about to stop, though its protocol may not have heard yet.
+        if self.doom.is_some() || self.disk.counts().refusals > self.old_refusals {
             self.stop(now, post);
         }
         let starts = !self.is_running();
@@ -275,11 +290,14 @@ impl Host {
             Some(bytes) => Store::open_with_segments(self.disk.clone(), &self.charter, self.me, bytes)?,
             None => Store::open(self.disk.clone(), &self.charter, self.me)?,
         };
+        let ((journal, syncs), (checkpointer, checkpoints)) = (Syncer::new(), Syncer::new());
+        let store = store.with_runners(syncs, checkpoints);
         let log = store.reader();
         let (charter, me, keys) = (self.charter, self.me, self.meter.clone());
         let setup = Setup { charter, me, keys, entropy: self.rng.random(), trust_lost_journal: false };
         let engine = Box::new(Machine::start(setup.clone(), Box::new(store), recovered, now)?);
-        Ok(Process::new(liars::wrap(engine, &setup, &self.band, &self.cue), log, &charter, now))
+        let engine = liars::wrap(engine, &setup, &self.band, &self.cue);
+        Ok(Process::new(engine, log, [journal, checkpointer], &charter, now))
     }
 
     /// A disk error stops the node. That is wrong only if nothing was wrong with the disk.

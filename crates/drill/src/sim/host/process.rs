@@ -8,6 +8,7 @@ use tidewatch_protocol::{Engine, Phase, Rejected, Wire};
 use tidewatch_store::Reader;
 
 use super::Input;
+use super::syncer::{SyncTime, Syncer};
 use super::wire::Line;
 use crate::sim::desk::Desk;
 use crate::sim::meter::STEP_NS;
@@ -30,6 +31,9 @@ pub(super) struct Process {
     pub(super) read: u64,
     desk: Desk,
     inputs: Vec<Input>,
+    syncers: [Syncer; 2],
+    /// When one of them ended a job that the engine has not heard of. That cuts its rest short.
+    synced_at: Duration,
     /// When it has something to do, and the earliest that it may step again.
     due: Duration,
     rested_at: Duration,
@@ -44,7 +48,13 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn new(engine: Box<dyn Engine>, log: Reader, charter: &Charter, now: Duration) -> Self {
+    pub(super) fn new(
+        engine: Box<dyn Engine>,
+        log: Reader,
+        syncers: [Syncer; 2],
+        charter: &Charter,
+        now: Duration,
+    ) -> Self {
         Self {
             engine,
             log,
@@ -52,6 +62,8 @@ impl Process {
             read: 0,
             desk: Desk::default(),
             inputs: Vec::new(),
+            syncers,
+            synced_at: Duration::MAX,
             due: now,
             rested_at: now,
             held_until: now,
@@ -64,11 +76,31 @@ impl Process {
     }
 
     pub(super) fn deadline(&self) -> Duration {
+        self.syncers.iter().map(Syncer::deadline).fold(self.step_at(), Duration::min)
+    }
+
+    /// When the protocol's thread has something to do.
+    pub(super) fn step_at(&self) -> Duration {
         if self.has_news() {
             self.free_at
         } else {
-            self.due.max(self.rested_at).max(self.free_at).max(self.held_until)
+            self.due.max(self.rested_at).min(self.synced_at).max(self.free_at).max(self.held_until)
         }
+    }
+
+    /// Ends the syncs whose time is up.
+    pub(super) fn advance_syncs(&mut self, now: Duration, time: &mut SyncTime) {
+        for syncer in &mut self.syncers {
+            if syncer.advance(now, time) {
+                self.synced_at = self.synced_at.min(now);
+            }
+        }
+    }
+
+    /// Makes sure that nothing happens before `now`, as after a pause.
+    pub(super) fn resume(&mut self, now: Duration) {
+        self.free_at = self.free_at.max(now);
+        self.syncers.iter_mut().for_each(|syncer| syncer.resume(now));
     }
 
     pub(super) fn hold_until(&mut self, free_at: Duration) {
@@ -87,7 +119,7 @@ impl Process {
         }
     }
 
-    pub(super) fn step(&mut self, line: &mut Line) -> io::Result<()> {
+    pub(super) fn step(&mut self, line: &mut Line, sync_time: &mut SyncTime) -> io::Result<()> {
         let woken = line.now();
         line.meter.charge(STEP_NS);
         if let Some(conduct) = &mut line.sent.conduct {
@@ -106,6 +138,12 @@ impl Process {
         let stepped = self.engine.step(line.now(), line);
         // A host may send as soon as it is handed a payload, so even a step that fails has sent all.
         line.flush();
+        self.synced_at = Duration::MAX;
+        for syncer in &mut self.syncers {
+            if syncer.begin(line.now(), sync_time) {
+                self.synced_at = line.now();
+            }
+        }
         stepped?;
         (self.free_at, self.rested_at, self.due) =
             (line.now(), woken + self.wake_gap, self.engine.deadline());

@@ -7,7 +7,6 @@ use tidewatch_proof::NodeId;
 use tidewatch_protocol::Wire;
 use tidewatch_protocol::link::OVERHEAD_BYTES;
 use tidewatch_protocol::message::Message;
-use tidewatch_store::MemoryDisk;
 
 use super::conduct::Conduct;
 use crate::network::Uplink;
@@ -25,32 +24,13 @@ pub(super) struct Sent {
     pub(super) conduct: Option<Conduct>,
 }
 
-/// How long syncs take.
-#[derive(Clone, Copy)]
-pub(super) struct SyncTime {
-    pub(super) healthy: Duration,
-    /// What a slow disk adds to each sync that begins before `slow_until`.
-    pub(super) delay: Duration,
-    pub(super) slow_until: Duration,
-}
-
-impl SyncTime {
-    /// The time for so many syncs in a row.
-    pub(super) fn of(&self, syncs: u64, from: Duration) -> Duration {
-        let slow = self.slow_until.saturating_sub(from).div_duration_f64(self.healthy + self.delay).ceil();
-        self.healthy * syncs as u32 + self.delay * (syncs as u32).min(slow as u32)
-    }
-}
-
 pub(super) struct Line<'a> {
     pub(super) meter: &'a Meter,
     pub(super) post: &'a mut Post,
-    disk: &'a MemoryDisk,
     uplink: &'a mut Uplink,
     pub(super) sent: &'a mut Sent,
-    /// The time, the processor time and the count of syncs when the step began.
-    began: (Duration, Duration, u64),
-    sync: SyncTime,
+    /// The time and the processor time when the step began.
+    began: (Duration, Duration),
     queue: Vec<(NodeId, Box<[u8]>)>,
 }
 
@@ -58,21 +38,19 @@ impl<'a> Line<'a> {
     /// Begins a step.
     pub(super) fn new(
         now: Duration,
-        sync: SyncTime,
         meter: &'a Meter,
-        disk: &'a MemoryDisk,
         uplink: &'a mut Uplink,
         sent: &'a mut Sent,
         post: &'a mut Post,
     ) -> Self {
-        let began = (now, meter.spent(), disk.counts().syncs);
-        Self { meter, post, disk, uplink, sent, began, sync, queue: Vec::new() }
+        let began = (now, meter.spent());
+        Self { meter, post, uplink, sent, began, queue: Vec::new() }
     }
 
-    /// The step's start, and all the work and waiting since.
+    /// The step's start, and all the work since.
     pub(super) fn now(&self) -> Duration {
-        let (at, spent, syncs) = self.began;
-        at + (self.meter.spent() - spent) + self.sync.of(self.disk.counts().syncs - syncs, at)
+        let (at, spent) = self.began;
+        at + (self.meter.spent() - spent)
     }
 }
 

@@ -54,6 +54,17 @@ fn slow_disks_and_far_links_cost_time() {
 }
 
 #[test]
+fn a_slow_disk_that_the_quorum_can_spare_delays_no_reader() {
+    let rest = "
+        load = { sensors = 70 }
+        network = { loss = 0.1 }
+        event = [{ at = 1, for = 9, do = 'slow-disk', nodes = 'f', sync_ms = 2000 }]
+        expect = { p99_ms = 1000 }";
+    let report = simulate(&scenario(7, 10, rest), &Options::default()).report;
+    assert!(report.passed, "{report}");
+}
+
+#[test]
 fn too_few_shared_cores_cost_time_and_the_same_on_any_number_of_threads() {
     let scenario = scenario(10, 3, "load = { sensors = 400 }");
     let on = |cores, threads| {

@@ -1,0 +1,48 @@
+//! The threads that wait for the disk, so that the protocol's thread never does.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+use std::thread::{self, JoinHandle};
+
+use tidewatch_store::{Job, Runner};
+
+use crate::bridge::Bell;
+
+/// A thread that does the store's jobs, and rings a bell after each.
+#[derive(Debug)]
+pub(crate) struct Syncer {
+    jobs: Sender<Job>,
+    /// Dropped after `jobs`, which tells the thread to end.
+    _thread: Joined,
+}
+
+/// Waits for a thread when dropped, so that a node which has stopped has let go of its folder.
+#[derive(Debug)]
+struct Joined(Option<JoinHandle<()>>);
+
+impl Syncer {
+    pub(crate) fn spawn(name: &str, bell: Arc<Bell>) -> io::Result<Self> {
+        let (jobs, queue) = channel::<Job>();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            for job in queue {
+                job.run();
+                bell.ring();
+            }
+        })?;
+        Ok(Self { jobs, _thread: Joined(Some(thread)) })
+    }
+}
+
+impl Runner for Syncer {
+    fn start(&mut self, job: Job) {
+        self.jobs.start(job);
+    }
+}
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        // A panic there has been printed, and has failed the store.
+        self.0.take().map(JoinHandle::join);
+    }
+}

@@ -1,0 +1,102 @@
+//! Checkpoints: the log is synced every few seconds, and only then may the journal forget the rounds that it
+//! came from. The node goes on while one is under way.
+
+use std::io;
+
+use rand::Rng;
+use tidewatch_proof::Round;
+
+use super::Machine;
+use crate::Time;
+use crate::context::Context;
+use crate::wal::{Position, Record};
+
+/// The time from the end of one checkpoint to the beginning of the next.
+const PAUSE: Time = Time::from_secs(4);
+
+pub(super) struct Checkpoints {
+    due_at: Time,
+    running: Option<Running>,
+    last: Reach,
+    /// The fetches that have reached their seal since the node's start.
+    fetches: u64,
+}
+
+struct Running {
+    reach: Reach,
+    /// The end of the records that replace those which will be pruned.
+    renewed: Position,
+}
+
+/// What a checkpoint makes durable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Reach {
+    log_size: u64,
+    /// The round up to which the journal may then be pruned.
+    floor: Round,
+    fetches: u64,
+}
+
+impl Checkpoints {
+    /// Takes the log that the node started with as checkpointed.
+    pub(super) fn new(cx: &mut Context, log_size: u64, floor: Round) -> Self {
+        let due_at = cx.now + PAUSE.mul_f64(cx.rng.random());
+        Self { due_at, running: None, last: Reach { log_size, floor, fetches: 0 }, fetches: 0 }
+    }
+
+    /// Notes that a fetch has reached its seal, which makes a checkpoint due at once.
+    pub(super) fn note_fetch(&mut self) {
+        self.fetches += 1;
+    }
+
+    /// Whether all that was fetched is durable. The journal cannot derive it, so until then the node must not
+    /// vote for a seal that builds on it. It must not even journal that vote, as a restart would take it as safe.
+    pub(super) fn cover_fetches(&self) -> bool {
+        self.last.fetches == self.fetches
+    }
+}
+
+impl Machine {
+    /// Ends the checkpoint that is under way if the disk has, and begins the next if that is due.
+    pub(super) fn checkpoint(&mut self) -> io::Result<()> {
+        self.end_checkpoint()?;
+        let (reach, checkpoints) = (self.reach(), &self.checkpoints);
+        let is_due = self.cx.now >= checkpoints.due_at || !checkpoints.cover_fetches();
+        if checkpoints.running.is_some() || !is_due || reach == checkpoints.last {
+            return Ok(());
+        }
+        let sealed = self.dag.sealed();
+        let dismissals = (0..self.cx.charter.lanes).filter_map(|lane| self.dag.dismissal(lane));
+        for certificate in dismissals.chain(self.dag.seal()) {
+            self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
+        }
+        let renewed = self.rejoin.record(&mut self.cx, sealed);
+        self.storage.begin_checkpoint()?;
+        self.checkpoints.running = Some(Running { reach, renewed });
+        Ok(())
+    }
+
+    fn end_checkpoint(&mut self) -> io::Result<()> {
+        if let Some(Running { reach, renewed }) = self.checkpoints.running
+            && self.storage.poll_checkpoint()?
+            && self.cx.wal.is_durable(renewed)
+        {
+            self.storage.prune(reach.floor)?;
+            let checkpoints = &mut self.checkpoints;
+            (checkpoints.running, checkpoints.last, checkpoints.due_at) = (None, reach, self.cx.now + PAUSE);
+        }
+        Ok(())
+    }
+
+    /// What a checkpoint that began now would make durable. Rounds that the log lacks may be pruned only once a
+    /// fetch is its one way on, which ends in a checkpoint. At any other time the node may yet sign a seal that
+    /// rests on them.
+    fn reach(&self) -> Reach {
+        let fetched = if self.ledger.is_adrift() { self.dag.floor() } else { 0 };
+        Reach {
+            log_size: self.storage.frontier().size(),
+            floor: self.ledger.applied().max(fetched),
+            fetches: self.checkpoints.fetches,
+        }
+    }
+}

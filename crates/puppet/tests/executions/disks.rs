@@ -1,0 +1,95 @@
+//! Syncs and checkpoints that take their time, while the node goes on.
+
+use tidewatch_proof::Round;
+use tidewatch_protocol::message::{Message, Probe};
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, reading, slot};
+
+use crate::{JOINED, NEXT, entered};
+
+/// Longer than the pause between checkpoints.
+const CHECKPOINT_MS: u64 = 5000;
+
+/// Shows the node a vertex in each lane of a round.
+fn propose_all(node: &mut Puppet, round: Round) {
+    for lane in 0..CHARTER.lanes {
+        node.propose((slot(round, lane), 0), Puppet::body(NEXT, &[]));
+    }
+}
+
+/// If it stood still instead, it would fall further behind with every sync.
+#[test]
+fn a_node_logs_and_answers_while_its_disk_is_busy() {
+    let (mut node, log) = (Puppet::serving(JOINED), [reading(0, 1)]);
+    node.disk().syncs_left = Some(0);
+    node.disk().checkpoints_left = Some(0);
+    node.said.clear();
+    node.seal_round(NEXT, &[], &log);
+    let probe = Probe { nonce: 7, sealed: NEXT, terms: vec![0, 0], from: NEXT, known: Vec::new() };
+    node.hear(node.peers()[0], &Message::Probe(probe)).unwrap();
+
+    assert_eq!(node.status().log_size, 1);
+    assert!(node.said.iter().any(|(_, message)| *message == Message::Probed(7)));
+    assert!(!node.said.iter().any(|(_, message)| matches!(message, Message::Vote(..))));
+}
+
+/// A sync covers only what was recorded before it began. A power cut would make a liar of a node that forgot this.
+#[test]
+fn a_vote_waits_for_a_sync_that_began_after_it() {
+    let mut node = entered();
+    node.disk().syncs_left = Some(0);
+    for round in NEXT..NEXT + 3 {
+        propose_all(&mut node, round);
+        node.wait_ms(CHARTER.pace_ms.into());
+    }
+    // The first sync began with the first round's echoes. One more is enough for all that came meanwhile.
+    for expected in [[false; 3], [true, false, false], [true; 3]] {
+        assert_eq!([0, 1, 2].map(|later| node.vote(Stage::Echo, slot(NEXT + later, 0)).is_some()), expected);
+        node.disk().syncs_left = Some(1);
+        node.wait_ms(1);
+    }
+}
+
+/// The journal would have dropped the vertex, and the log would never have had its reading.
+#[test]
+fn a_saved_reading_outlives_a_power_cut_in_the_middle_of_a_checkpoint() {
+    let (mut node, log) = (Puppet::serving(JOINED), [reading(0, 1)]);
+    node.disk().checkpoints_left = Some(0);
+    node.seal_round(NEXT, &[], &log);
+    (NEXT + 1..NEXT + 100).for_each(|round| node.seal_round(round, &log, &[]));
+
+    node.power_cut();
+    node.certify(Statement::Seal(head(NEXT, &log)));
+    assert_eq!(node.status().log_size, 1);
+}
+
+/// Pruning would take the record of the loss before its renewal was synced, and the fence with it.
+#[test]
+fn a_wiped_node_keeps_its_fence_when_a_checkpoint_overtakes_a_sync() {
+    let mut node = Puppet::start(Disk::lost());
+    node.welcome(0);
+    node.disk().syncs_left = Some(0);
+    node.seal_round(1, &[], &[]);
+    node.wait_ms(CHECKPOINT_MS);
+
+    node.power_cut();
+    assert!(node.status().journal_lost);
+}
+
+/// It has just been shown that it voted otherwise in an earlier life.
+#[test]
+fn a_node_that_gives_up_its_journal_drops_the_votes_that_wait_for_a_sync() {
+    let mut node = Puppet::start(Disk::default());
+    node.welcome(0);
+    node.disk().syncs_left = Some(0);
+    node.wait_ms(4 * node.status().patience.lapsed_ms + CHECKPOINT_MS);
+    let signers = [&node.peers()[1..CHARTER.quorum()], &[node.me]].concat();
+    let forgotten = Statement::Slots { stage: Stage::Echo, round: 1, choices: vec![(0, Some([9; 32]))] };
+    node.hear(signers[0], &certificate(forgotten, &signers)).unwrap();
+
+    node.disk().syncs_left = None;
+    node.wait_ms(1);
+    node.welcome(0);
+    node.wait_ms(CHECKPOINT_MS);
+    assert_eq!(node.vote(Stage::Echo, slot(1, 0)), None);
+}

@@ -1,0 +1,90 @@
+//! Syncs and checkpoints that run beside the store's caller, and beside each other.
+
+use std::sync::mpsc::{Receiver, channel};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_protocol::{Journal, Log};
+
+use super::model::{Model, Step, check_log, create, open, short_run};
+use crate::{Job, MemoryDisk, Store};
+
+/// A runner that a test moves on, one sync at a time.
+struct Crank {
+    queue: Receiver<Job>,
+    job: Option<Job>,
+}
+
+impl Crank {
+    fn turn(&mut self) {
+        self.job = match self.job.take() {
+            Some(job) => job.sync(),
+            None => self.queue.try_recv().ok().and_then(Job::write),
+        };
+    }
+}
+
+/// A new store, and the runners of its syncs and of its checkpoints.
+fn cranked(disk: &MemoryDisk) -> (Store, [Crank; 2]) {
+    let ((syncs, first), (checkpoints, second)) = (channel(), channel());
+    let store = create(disk).unwrap().with_runners(syncs, checkpoints);
+    (store, [first, second].map(|queue| Crank { queue, job: None }))
+}
+
+#[test]
+fn a_power_cut_amid_a_sync_a_checkpoint_and_new_writes_loses_nothing() {
+    for seed in 0..6 {
+        let (disk, mut model) = (MemoryDisk::new(), Model::default());
+        let (mut store, mut cranks) = cranked(&disk);
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut steps = short_run().into_iter().peekable();
+        let mut is_prune_due = false;
+        while let Some(&step) = steps.peek() {
+            let [is_synced, is_checkpointed] = model.poll(&mut store).unwrap();
+            // As in the protocol, pruning waits for the checkpoint, and nothing waits for pruning.
+            if is_checkpointed && std::mem::take(&mut is_prune_due) {
+                model.apply(&mut store, Step::Prune).unwrap();
+            }
+            let is_free = match step {
+                Step::Sync => is_synced,
+                Step::Checkpoint => is_checkpointed,
+                _ => true,
+            };
+            if is_free && random.random_bool(0.7) {
+                match step {
+                    Step::Prune => is_prune_due = true,
+                    _ => model.apply(&mut store, step).unwrap(),
+                }
+                steps.next();
+                continue;
+            }
+            cranks[usize::from(random.random_bool(0.3))].turn();
+            let (disk, mut model) = (disk.snapshot(), model.clone());
+            model.poll(&mut store).unwrap();
+            disk.power_cut(random.random());
+            let (store, recovered) = open(&disk).unwrap();
+            model.restarted(&store, &recovered);
+            check_log(&store);
+        }
+    }
+}
+
+#[test]
+fn a_job_that_fails_or_is_dropped_stops_the_store() {
+    for is_dropped in [false, true] {
+        let disk = MemoryDisk::new();
+        let (mut store, [mut syncs, _checkpoints]) = cranked(&disk);
+        store.record(1, b"vote").and_then(|()| store.begin_sync()).unwrap();
+        syncs.turn();
+        assert!(!store.poll_sync().unwrap());
+        if is_dropped {
+            syncs.job = None;
+        } else {
+            disk.fail_after(Some(0));
+            syncs.turn();
+            disk.fail_after(None);
+        }
+        assert!(store.poll_sync().is_err());
+        assert!(store.poll_sync().is_err() && store.begin_checkpoint().is_err(), "a failed store went on");
+    }
+}
