@@ -45,7 +45,7 @@ func NewValley(program, folder string, nodes, sensors int, seed uint64, out *rec
 	v.command("ip", "link", "set", "lo", "up")
 	v.command(program, "init", folder, fmt.Sprint("--nodes=", nodes), fmt.Sprint("--sensors=", sensors), fmt.Sprint("--port=", firstPort))
 	// All gauges come from one address here, which the default limits would take for an attack.
-	v.configure(`s/^(connections|connections_per_address) = .*/\1 = 8192/`, v.all()...)
+	v.configure(`s/^connections = .*/connections = 8192/`, v.all()...)
 	small := nodes - 1
 	v.command("mv", v.path(small, ""), v.path(small, "")+".first")
 	v.command("mount", "--mkdir", "-t", "tmpfs", "-o", "size=512m", "small", v.path(small, ""))

@@ -20,7 +20,7 @@ use crate::driver::Counts;
 const REQUESTS_MAX: usize = 1024;
 
 /// Submissions stop being taken for one step once they hold this many entries. Each entry costs a
-/// signature check, and needs no key to make, so a flood of them must not hold up the node's votes.
+/// signature check, so a flood of them must not hold up the node's votes.
 const STEP_ENTRIES_MAX: usize = 128;
 
 /// Stops a running node, from any thread.
@@ -42,6 +42,7 @@ pub(crate) enum Request {
 }
 
 /// What only the protocol's thread knows.
+#[derive(Clone)]
 pub(crate) struct Snapshot {
     pub(crate) status: Status,
     pub(crate) counts: Counts,

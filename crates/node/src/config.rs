@@ -41,19 +41,10 @@ pub struct Config {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Open connections. Any more are closed at once.
+    /// Open connections. To let in one more, the node closes one of the address that has most.
     pub connections: NonZeroU32,
-    /// Open connections from one other machine.
-    pub connections_per_address: NonZeroU32,
-    /// Requests at once on one HTTP/2 connection from another machine. The connection keeps room for
-    /// as many as it ever had, until it closes.
-    pub requests_per_connection: NonZeroU32,
     /// A connection is closed once it has taken no byte of an answer for this long.
     pub idle_s: NonZeroU32,
-    /// Memory for submissions that wait. Any more get 503.
-    pub submitting_mb: NonZeroU32,
-    /// Memory for answers that readers have not yet taken. Any more get 503.
-    pub reading_mb: NonZeroU32,
     /// Memory that the whole node may have allocated. Past it, connections are closed until there is room.
     pub memory_mb: NonZeroU32,
 }
@@ -109,14 +100,6 @@ impl Limits {
 impl Default for Limits {
     fn default() -> Self {
         let positive = |value| NonZeroU32::new(value).unwrap_or(NonZeroU32::MIN);
-        Self {
-            connections: positive(2048),
-            connections_per_address: positive(128),
-            requests_per_connection: positive(256),
-            idle_s: positive(40),
-            submitting_mb: positive(32),
-            reading_mb: positive(16),
-            memory_mb: positive(80),
-        }
+        Self { connections: positive(2048), idle_s: positive(40), memory_mb: positive(80) }
     }
 }

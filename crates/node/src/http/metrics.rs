@@ -98,7 +98,7 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     gauge("journal_lost", "1 while the node's journal is lost", u8::from(protocol.journal_lost).into());
     gauge("damaged_pieces", "Pieces of the log that wait to be mended", status.disk.damaged_pieces as f64);
     gauge("heap_bytes", "Memory allocated, which `limits.memory_mb` bounds", crate::heap::bytes() as f64);
-    gauge("http_connections", "Open connections", api.door.connections().into());
+    gauge("http_connections", "Open connections", api.server.connections.load(Relaxed) as f64);
     gauge("uptime_seconds", "Time since the node's start", status.uptime_ms as f64 / 1e3);
     if let Ok(disk) = rustix::fs::statvfs(&api.data) {
         gauge(
@@ -123,9 +123,9 @@ fn counters(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     counter("scrubbed_pieces", "Pieces of the log read back and checked", disk.scrubbed_pieces);
     counter("mended_pieces", "Damaged pieces fetched again", disk.mended_pieces);
     counter(
-        "http_turned_away",
-        "Connections closed for being too many, or asking too much",
-        api.door.turned_away.load(Relaxed),
+        "http_evicted",
+        "Connections closed because the node was short of connections or of memory",
+        api.server.evicted.load(Relaxed),
     );
 }
 

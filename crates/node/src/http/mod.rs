@@ -1,17 +1,19 @@
 //! The HTTP thread. `tidewatch_client::api` has the API's types, and `docs/api.md` its description.
 
-mod budget;
 mod chores;
-mod door;
+mod client;
+mod connection;
+mod eviction;
 mod failure;
+mod fair_queue;
 mod intake;
 mod metrics;
 pub mod page;
 mod read;
 mod server;
+mod socket;
 mod status;
 mod submit;
-mod tickets;
 
 use std::io;
 use std::net::TcpListener;
@@ -24,7 +26,6 @@ use axum::Router;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, StatusCode};
-use axum::middleware::from_fn_with_state;
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -34,13 +35,12 @@ use tidewatch_client::api::{LINES, NETWORK_HEADER};
 use tidewatch_proof::{NodeId, NodeSecret, Roster, Seal};
 use tidewatch_store::Reader;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::budget::Budget;
-use self::door::Door;
+use self::client::CLIENT;
 use self::failure::Failure;
 use self::intake::Intake;
 pub use self::intake::Waits;
@@ -50,14 +50,6 @@ use crate::{Clock, Limits, Node, heap};
 
 /// Threads for reads that may go to the disk. They start when needed, and stay: see [`heap`].
 const DISK_THREADS_MAX: usize = 2;
-/// Reads that are with those threads, or done and not yet taken. The rest wait, and go if their clients do.
-const DISK_READS_MAX: usize = 32;
-/// Submissions that may wait for old receipts. More are refused: a client that hears nothing asks again,
-/// and a longer queue would fill with such repeats.
-const LOOK_UPS_MAX: usize = 32;
-/// Connections that the kernel holds until they are accepted, as when every gauge returns at once.
-const BACKLOG: i32 = 1024;
-const OPERATING_MB: u32 = 4;
 
 /// One copy for all who ask, made when the first does.
 static OPENAPI: LazyLock<String> = LazyLock::new(|| openapi().to_string());
@@ -72,11 +64,8 @@ struct Api {
     clock: Clock,
     log: Reader,
     bridge: Arc<Bridge>,
-    door: Arc<Door>,
+    server: Arc<server::Counts>,
     intake: Intake,
-    /// A permit for each submission that may wait for the disk.
-    look_ups: Arc<Semaphore>,
-    disk_reads: Arc<Semaphore>,
 }
 
 /// Starts the thread, which ends when the node is stopped, and stops the node on SIGTERM or SIGINT.
@@ -95,10 +84,8 @@ pub(crate) fn spawn(
         clock: node.clock.clone(),
         log,
         bridge: node.bridge.clone(),
-        door: Arc::new(Door::new(node.config.limits, heap::bytes)),
+        server: Arc::default(),
         intake: Intake::default(),
-        look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
-        disk_reads: Arc::new(Semaphore::new(DISK_READS_MAX)),
     });
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -107,15 +94,13 @@ pub(crate) fn spawn(
         .thread_name("disk")
         .build()?;
 
-    rustix::net::listen(&listener, BACKLOG)?;
-    listener.set_nonblocking(true)?;
+    socket::prepare(&listener)?;
     let (listener, mut terminate, mut interrupt) = {
         let _inside = runtime.enter();
         let listener = tokio::net::TcpListener::from_std(listener)?;
         (listener, signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
-    runtime.spawn(server::serve(listener, router(&api, extra), api.door.clone()));
-    runtime.spawn(api.door.clone().keep_room());
+    runtime.spawn(server::serve(listener, router(&api, extra), api.limits, api.server.clone()));
     runtime.spawn(chores::scrub(api.clone()));
     runtime.spawn(chores::reassure_systemd(api.clone()));
 
@@ -135,7 +120,7 @@ pub(crate) fn spawn(
 fn router(api: &Arc<Api>, extra: Router) -> Router {
     let network =
         HeaderValue::try_from(hex::encode(api.roster.charter().network)).expect("hex fits a header");
-    Router::from(described_routes(api.limits))
+    Router::from(described_routes())
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI.as_str())))
         .merge(page::routes())
         .with_state(api.clone())
@@ -151,8 +136,7 @@ fn router(api: &Arc<Api>, extra: Router) -> Router {
 }
 
 /// The routes and their OpenAPI document, from one list so that the two cannot part.
-fn described_routes(limits: Limits) -> OpenApiRouter<Arc<Api>> {
-    let within = |megabytes| from_fn_with_state(Budget::new(megabytes), budget::charge);
+fn described_routes() -> OpenApiRouter<Arc<Api>> {
     let submitting = OpenApiRouter::new().routes(routes!(submit::submit));
     let reading = OpenApiRouter::new()
         .routes(routes!(read::log))
@@ -172,13 +156,13 @@ fn described_routes(limits: Limits) -> OpenApiRouter<Arc<Api>> {
     let mut info = Info::new("Tidewatch", env!("CARGO_PKG_VERSION"));
     info.description = Some("One signed, agreed, ordered log. Bytes are hex strings.".into());
     OpenApiRouter::with_openapi(OpenApi::new(info, Paths::new()))
-        .merge(submitting.route_layer(within(limits.submitting_mb.get())))
-        .merge(reading.route_layer(within(limits.reading_mb.get())))
-        .merge(operating.route_layer(within(OPERATING_MB)))
+        .merge(submitting)
+        .merge(reading)
+        .merge(operating)
 }
 
 fn openapi() -> Value {
-    let mut document = json!(described_routes(Limits::default()).into_openapi());
+    let mut document = json!(described_routes().into_openapi());
     state_unsigned_ranges(&mut document);
     name_outcomes(&mut document["components"]["schemas"]);
     document
@@ -221,9 +205,17 @@ impl Api {
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        let (api, turn) = (self.clone(), self.disk_reads.clone().acquire_owned().await);
-        let done = tokio::task::spawn_blocking(move || (read(&api), turn)).await;
-        done.map_err(|_| Failure::not_serving())?.0
+        let (api, client, (reply, done)) = (self.clone(), CLIENT.get(), oneshot::channel());
+        let permit = client.disk.reads.clone().acquire_owned().await;
+        tokio::task::spawn_blocking(move || {
+            if !reply.is_closed() {
+                let (result, bytes) = heap::measure(|| read(&api));
+                client.add_bytes(bytes);
+                // It fails if the client has left meanwhile.
+                let _ = reply.send((result, permit));
+            }
+        });
+        done.await.map_err(|_| Failure::not_serving())?.0
     }
 }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
-use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -15,7 +14,6 @@ use serde::Serialize;
 use tidewatch_proof::{Entry, Kind, NodeId, Payload, SensorId};
 
 use super::Api;
-use super::budget::{self, Budget};
 use super::failure::Answer;
 
 /// The page itself, for the path `/`.
@@ -34,9 +32,6 @@ const FILES: [(&str, &str); 11] = [
     ("/page/summary.js", include_str!("../../page/summary.js")),
     ("/page/words.js", include_str!("../../page/words.js")),
 ];
-
-/// The memory that all viewers together may hold: they cannot starve gauges, followers or probes.
-const VIEWING_MB: u32 = 4;
 
 /// The roster, without its keys.
 #[derive(Serialize)]
@@ -85,7 +80,6 @@ pub(super) fn routes() -> Router<Arc<Api>> {
         .route("/", get(async || file("index.html", INDEX)))
         .route("/page/valley.json", get(valley))
         .route("/page/levels.json", get(levels))
-        .route_layer(from_fn_with_state(Budget::new(VIEWING_MB), budget::charge))
 }
 
 async fn valley(State(api): State<Arc<Api>>) -> Response {

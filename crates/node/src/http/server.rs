@@ -1,149 +1,291 @@
-//! Connections: taking them, and closing those that make no headway.
+//! One task that owns every connection, and shares the node between them.
+//!
+//! It gives connections short turns in the order of a [`FairQueue`], and measures the time and the memory that each
+//! turn takes. When connections or memory run short, it closes those that [`eviction`] names. Nothing is reserved in
+//! advance and nobody is refused for what others hold, so a client gains nothing by coming first or by dawdling.
 
-use std::io::{self, IoSlice};
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
 use std::pin::{Pin, pin};
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, PoisonError};
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{
+    AtomicBool, AtomicU64,
+    Ordering::{Relaxed, SeqCst},
+};
+use std::task::{Context, Wake, Waker};
+use std::time::{Duration, Instant};
 
 use axum::Router;
-use futures_util::FutureExt;
-use futures_util::future::select;
-use hyper::rt::Executor;
-use hyper::service::{Service, service_fn};
-use hyper_util::rt::TokioIo;
-use hyper_util::server::conn::auto;
-use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
+use rustix::time::{ClockId, clock_gettime};
+use tidewatch_proof::SensorId;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::{coop::unconstrained, yield_now};
+use tokio::time::sleep;
 
-use super::door::{Door, Seat};
-use super::tickets::Tickets;
+use super::client::{CLIENT, Client, ConnectionId, DiskShare, address_of};
+use super::connection::{TURN, converse};
+use super::eviction::{self, Holding};
+use super::fair_queue::FairQueue;
+use crate::{Limits, heap};
 
-/// The most that a request's headers may hold.
-const HEADER_BYTES_MAX: u32 = 16 << 10;
-/// How long a connection that is told to close may take to do so.
-const PARTING: Duration = Duration::from_secs(1);
+/// The memory that a sensor's word covers. A connection with a waiting reading holds about half as much.
+const SENSOR_BYTES: usize = 64 << 10;
+/// What clients may have even if the rest of the node is over the limit, so that it can still be asked why.
+const ROOM_BYTES_MIN: usize = 8 << 20;
+/// Closing goes on until this fraction of the limit is free, so that connections are seldom ranked.
+const SLACK_DIVISOR: usize = 64;
 /// The pause after `accept` fails, as it does when descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// A socket that notes when its client last took bytes, and reads none while memory is short.
-struct Watched {
-    stream: TcpStream,
-    door: Arc<Door>,
-    wrote_at: Arc<Mutex<Instant>>,
+/// What the metrics tell of the server.
+#[derive(Default)]
+pub(super) struct Counts {
+    pub(super) connections: AtomicU64,
+    pub(super) evicted: AtomicU64,
 }
 
-/// Runs an HTTP/2 connection's requests. They outlast it a little, and keep its seat until they end.
-#[derive(Clone)]
-struct Seated(Arc<Seat>);
+struct Server {
+    limits: Limits,
+    router: Router,
+    counts: Arc<Counts>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    next_id: ConnectionId,
+    addresses: HashMap<IpAddr, Address>,
+    /// Where each sensor's newest entry came from. So one stolen key vouches for one connection.
+    sensors: HashMap<SensorId, (ConnectionId, IpAddr)>,
+    /// It holds each connection at most once.
+    woken: UnboundedSender<ConnectionId>,
+    queue: FairQueue<Flow, ConnectionId>,
+    heap_bytes_max: usize,
+}
+
+struct Connection {
+    conversation: Pin<Box<dyn Future<Output = ()> + Send>>,
+    wakeup: Arc<Wakeup>,
+    client: Arc<Client>,
+    address: IpAddr,
+    /// How many sensors vouch for it.
+    sensors: usize,
+    /// When it was opened, or last vouched for.
+    since: Instant,
+}
+
+/// It is kept while it has a connection or a sensor.
+#[derive(Default)]
+struct Address {
+    connections: usize,
+    sensors: usize,
+    disk: DiskShare,
+}
+
+/// Who is charged for a turn. Strangers share their address's time, so more connections get them no more of it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Flow {
+    Vouched(ConnectionId),
+    Strangers(IpAddr),
+}
+
+/// Asks for a connection's next turn.
+struct Wakeup {
+    id: ConnectionId,
+    is_queued: AtomicBool,
+    woken: UnboundedSender<ConnectionId>,
+}
 
 /// Serves HTTP/1.1 and HTTP/2 for ever.
-pub(super) async fn serve(listener: TcpListener, router: Router, door: Arc<Door>) {
-    let tickets = Tickets::new(&door.limits);
+pub(super) async fn serve(listener: TcpListener, router: Router, limits: Limits, counts: Arc<Counts>) {
+    let (woken, mut wakeups) = unbounded_channel();
+    let mut server = Server::new(limits, router, counts, woken);
+    let (mut arrivals, mut trimmer) = (pin!(arrivals(listener)), heap::Trimmer::new());
     loop {
-        let Ok((stream, peer)) = listener.accept().await else {
-            sleep(ACCEPT_PAUSE).await;
-            continue;
-        };
-        door.room().await;
-        let address = peer.ip().to_canonical();
-        let is_local = address.is_loopback() || stream.local_addr().is_ok_and(|own| own.ip() == peer.ip());
-        if let Some((seat, eviction)) = door.admit(address, is_local) {
-            let conversation =
-                converse(stream, router.clone(), Arc::new(seat), tickets.for_another_connection());
-            tokio::spawn(select(eviction, Box::pin(conversation)).map(drop));
+        let (mut is_idle, turns_end) = (false, Instant::now() + TURN);
+        while !is_idle && Instant::now() < turns_end {
+            std::iter::from_fn(|| wakeups.try_recv().ok()).for_each(|id| server.enqueue(id));
+            is_idle = !server.give_turn();
         }
-    }
-}
-
-/// One rule ends idle, dripping and deaf clients alike: for `idle_s` they have taken no byte of an answer.
-async fn converse(stream: TcpStream, router: Router, seat: Arc<Seat>, tickets: Tickets) {
-    // Without it an answer can wait 40 ms for an acknowledgement; it fails only on a dead socket.
-    let _ = stream.set_nodelay(true);
-    let (door, wrote_at) = (seat.door.clone(), Arc::new(Mutex::new(Instant::now())));
-    let socket = TokioIo::new(Watched { stream, door: door.clone(), wrote_at: wrote_at.clone() });
-
-    let mut builder = auto::Builder::new(Seated(seat.clone()));
-    builder.http1().max_buf_size(HEADER_BYTES_MAX as usize);
-    builder
-        .http2()
-        .max_header_list_size(HEADER_BYTES_MAX)
-        .max_concurrent_streams(seat.requests_max)
-        // After a pause, a node finds many requests that their clients have since withdrawn.
-        .max_pending_accept_reset_streams(seat.requests_max as usize);
-    let (router, overdrawn) = (TowerToHyperService::new(router), Notify::new());
-    let service = service_fn(|request| {
-        let (ticket, door, answer) = (tickets.take(), door.clone(), router.call(request));
-        if ticket.is_none() {
-            overdrawn.notify_one();
+        // Newcomers get as much time as turns do, so that the kernel's backlog does not overflow and drop a gauge.
+        let arrivals_end = Instant::now() + TURN;
+        while Instant::now() < arrivals_end
+            && let Some(Some((stream, peer))) = arrivals.next().now_or_never()
+        {
+            server.admit(stream, peer);
         }
-        async move {
-            let ticket = ticket.ok_or(io::ErrorKind::QuotaExceeded)?;
-            door.room().await;
-            answer.await.map(|answer| ticket.tie_to(answer)).map_err(io::Error::other)
-        }
-    });
-    let mut connection = pin!(builder.serve_connection(socket, service));
+        trimmer.keep_near(server.heap_bytes_max);
+        server.counts.connections.store(server.connections.len() as u64, Relaxed);
 
-    let patience_ends = || *wrote_at.lock().unwrap_or_else(PoisonError::into_inner) + door.limits.idle();
-    while patience_ends() > Instant::now() {
-        tokio::select! {
-            _ = &mut connection => return,
-            () = overdrawn.notified() => {
-                door.turned_away.fetch_add(1, Relaxed);
-                return;
+        if is_idle {
+            tokio::select! {
+                Some((stream, peer)) = arrivals.next() => server.admit(stream, peer),
+                Some(id) = wakeups.recv() => server.enqueue(id),
             }
-            () = sleep_until(patience_ends()) => {}
+        } else {
+            // The runtime learns of sockets and timers only while this task yields.
+            yield_now().await;
         }
     }
-    connection.as_mut().graceful_shutdown();
-    let _ = timeout(PARTING, connection).await;
 }
 
-impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Seated {
-    fn execute(&self, request: F) {
-        let seat = self.0.clone();
-        tokio::spawn(request.map(move |()| drop(seat)));
-    }
-}
-
-impl AsyncRead for Watched {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        ready!(self.door.poll_room(cx));
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
-    }
-}
-
-impl AsyncWrite for Watched {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        slices: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
-        if written.is_ready() {
-            *self.wrote_at.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
+fn arrivals(listener: TcpListener) -> impl Stream<Item = (TcpStream, IpAddr)> {
+    stream::unfold(listener, async |listener| {
+        loop {
+            match listener.accept().await {
+                Ok((stream, peer)) => return Some(((stream, address_of(peer.ip())), listener)),
+                Err(_) => sleep(ACCEPT_PAUSE).await,
+            }
         }
-        written
+    })
+}
+
+impl Server {
+    fn new(
+        limits: Limits,
+        router: Router,
+        counts: Arc<Counts>,
+        woken: UnboundedSender<ConnectionId>,
+    ) -> Self {
+        Self {
+            limits,
+            router,
+            counts,
+            connections: BTreeMap::new(),
+            next_id: 0,
+            addresses: HashMap::new(),
+            sensors: HashMap::new(),
+            woken,
+            queue: FairQueue::new(),
+            heap_bytes_max: limits.memory_bytes(),
+        }
     }
 
-    fn is_write_vectored(&self) -> bool {
+    fn admit(&mut self, stream: TcpStream, address: IpAddr) {
+        if self.connections.is_empty() {
+            // None of what is held now is held for a client.
+            self.heap_bytes_max = self.limits.memory_bytes().max(heap::bytes() + ROOM_BYTES_MIN);
+        }
+        let most = self.limits.connections.get() as usize;
+        if self.connections.len() >= most {
+            self.evict(|_| 1, 1, |server| server.connections.len() < most - most / SLACK_DIVISOR);
+        }
+
+        let id = self.next_id;
+        self.next_id += 1;
+        let shared = self.addresses.entry(address).or_default();
+        shared.connections += 1;
+        let client = Arc::new(Client::new(shared.disk.clone()));
+        let (conversation, bytes) = heap::measure(|| {
+            let conversation = converse(stream, self.router.clone(), self.limits.idle());
+            // Turns take the place of the runtime's own budget, which all connections would share.
+            Box::pin(unconstrained(CLIENT.scope(client.clone(), conversation)))
+        });
+        client.add_bytes(bytes);
+        let wakeup = Arc::new(Wakeup { id, is_queued: AtomicBool::new(false), woken: self.woken.clone() });
+        wakeup.wake_by_ref();
+        let connection =
+            Connection { conversation, wakeup, client, address, sensors: 0, since: Instant::now() };
+        self.connections.insert(id, connection);
+    }
+
+    fn enqueue(&mut self, id: ConnectionId) {
+        let Some(Connection { sensors, address, .. }) = self.connections.get(&id) else { return };
+        self.queue.push(if *sensors > 0 { Flow::Vouched(id) } else { Flow::Strangers(*address) }, id);
+    }
+
+    /// Returns false if no connection wants a turn.
+    fn give_turn(&mut self) -> bool {
+        let Some((flow, id)) = self.queue.pop() else { return false };
+        let began = processor_time();
+        self.run(id);
+        // A flow has a share for itself and one for each of its sensors, since a gateway speaks for many.
+        let sensors = match flow {
+            Flow::Vouched(id) => self.connections.get(&id).map_or(0, |connection| connection.sensors),
+            Flow::Strangers(address) => self.addresses.get(&address).map_or(0, |address| address.sensors),
+        };
+        self.queue.charge(flow, processor_time().saturating_sub(began) / (1 + sensors as u32));
+
+        let most = self.heap_bytes_max;
+        if heap::bytes() > most {
+            self.evict(Client::held_bytes, SENSOR_BYTES, |_| heap::bytes() < most - most / SLACK_DIVISOR);
+        }
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+    fn run(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.wakeup.is_queued.store(false, SeqCst);
+        let waker = Waker::from(connection.wakeup.clone());
+        let (progress, bytes) =
+            heap::measure(|| connection.conversation.as_mut().poll(&mut Context::from_waker(&waker)));
+        connection.client.add_bytes(bytes);
+        for sensor in connection.client.take_vouchers() {
+            self.vouch(sensor, id);
+        }
+        if progress.is_ready() {
+            self.close(id);
+        }
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+    fn vouch(&mut self, sensor: SensorId, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        (connection.sensors, connection.since) = (connection.sensors + 1, Instant::now());
+        self.addresses.entry(connection.address).or_default().sensors += 1;
+        if let Some((id, address)) = self.sensors.insert(sensor, (id, connection.address)) {
+            self.connections.entry(id).and_modify(|connection| connection.sensors -= 1);
+            self.release(address, |address| address.sensors -= 1);
+        }
     }
+
+    /// Closes connections until there `is_room`. Each sensor covers `allowance` of a connection's `amount`.
+    fn evict(
+        &mut self,
+        amount: impl Fn(&Client) -> usize,
+        allowance: usize,
+        is_room: impl Fn(&Self) -> bool,
+    ) {
+        let now = Instant::now();
+        let holdings = self.connections.iter().map(|(&id, connection)| Holding {
+            id,
+            address: connection.address,
+            amount: amount(&connection.client),
+            allowance: allowance * connection.sensors,
+            age: now - connection.since,
+        });
+        for id in eviction::order(holdings.collect()) {
+            if is_room(self) {
+                break;
+            }
+            self.close(id);
+            self.counts.evicted.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// The connection's requests and answers are freed with it, at once.
+    fn close(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.remove(&id) {
+            self.release(connection.address, |address| address.connections -= 1);
+        }
+    }
+
+    fn release(&mut self, address: IpAddr, change: impl FnOnce(&mut Address)) {
+        let Some(shared) = self.addresses.get_mut(&address) else { return };
+        change(shared);
+        if shared.connections + shared.sensors == 0 {
+            self.addresses.remove(&address);
+        }
+    }
+}
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        if !self.is_queued.swap(true, SeqCst) {
+            // It fails only when the node is stopping.
+            let _ = self.woken.send(self.id);
+        }
+    }
+}
+
+/// This thread's own time, so that no client is charged for a moment in which the kernel ran something else.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

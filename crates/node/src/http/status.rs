@@ -11,10 +11,12 @@ use tidewatch_protocol::Phase;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use super::client::CLIENT;
 use super::failure::{Answer, Failure, NoQuery};
 use super::{Api, Waits};
-use crate::bridge::Request;
+use crate::bridge::{Request, Snapshot};
 use crate::condition::margin;
+use crate::heap;
 use crate::{Condition, Counts};
 
 /// A protocol thread that takes longer than this to answer is taken to be stuck.
@@ -113,10 +115,14 @@ impl Api {
     pub(super) async fn status(&self) -> Result<NodeStatus, Failure> {
         let stuck = |_| Failure::unavailable("the protocol's thread does not answer: check the node's disk");
         let snapshot = timeout(STUCK_AFTER, self.bridge.ask(Request::Snapshot)).await.map_err(stuck)?;
-        let snapshot = snapshot.ok_or_else(Failure::busy)?;
+        let shared = snapshot.ok_or_else(Failure::busy)?;
+        let snapshot = Snapshot::clone(&shared);
+        // The protocol's thread allocated it, so freeing it must not count in the client's favour.
+        let ((), freed) = heap::measure(|| drop(shared));
+        let _ = CLIENT.try_with(|client| client.add_bytes(-freed));
 
         let charter = self.roster.charter();
-        let mut protocol = snapshot.status.clone();
+        let mut protocol = snapshot.status;
         protocol.equivocating_sensors = self.intake.equivocators_with(&protocol.equivocating_sensors);
         let condition = Condition::of(&protocol, &charter);
         let mut summary = condition.explain(&protocol, &charter);
@@ -142,7 +148,7 @@ impl Api {
             uptime_ms: self.clock.now().as_millis() as u64,
             waits: self.intake.waits(),
             protocol,
-            counts: snapshot.counts.clone(),
+            counts: snapshot.counts,
             disk: DiskCounts {
                 written_bytes: health.written_bytes,
                 logged_bytes: health.logged_bytes,

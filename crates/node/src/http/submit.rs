@@ -22,6 +22,7 @@ use tidewatch_protocol::Refusal;
 use tidewatch_store::ReadError;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::client::CLIENT;
 use super::failure::{Failure, RETRY_AFTER_S, with_status};
 use super::{Api, lines};
 use crate::bridge::Request;
@@ -52,7 +53,7 @@ pub(super) async fn submit(
     let (patience, wait) = (api.limits.idle() / 5, wait.min(api.limits.idle() * 3 / 4));
     let accept = headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
     let wants_lines = accept.is_some_and(|accept| accept.contains(LINES));
-    // They can be far larger than the entries, and are not charged to the budget.
+    // They can be far larger than the entries, and would be held for the whole wait.
     drop(headers);
     let entries = read_entries(body, patience).await?;
     let mut run = Run::hand_in(api, entries, wait).await;
@@ -127,6 +128,7 @@ impl Run {
         };
         let mut entries: Vec<_> =
             entries.into_iter().map(|entry| (entry.clone(), standing(&entry))).collect();
+        check_signatures(&api, &mut entries);
 
         let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
         if !new.is_empty() {
@@ -189,15 +191,35 @@ impl Run {
         answer
     }
 
-    /// `None` if too many wait for the disk already.
+    /// `None` if too many from this address wait for the disk already.
     async fn answer_from_disk(&self) -> Option<Submitted> {
-        let (permit, entries) = (self.api.look_ups.clone().try_acquire_owned().ok()?, self.entries.clone());
+        let (permit, entries) =
+            (CLIENT.get().disk.look_ups.clone().try_acquire_owned().ok()?, self.entries.clone());
         let read = move |api: &Api| {
             // The read goes on even if its client leaves, so the permit goes with the read.
             let _permit = permit;
             Ok(answer(api, &entries))
         };
         self.api.on_disk(read).await.ok()
+    }
+}
+
+/// Refuses waiting entries that their sensors did not sign, and lets the rest vouch for their connection.
+///
+/// The engine checks them again. But here a forgery costs its sender's own turn, and never gets into the queue
+/// for the protocol's thread, which all gauges share.
+fn check_signatures(api: &Api, entries: &mut [(Entry, Standing)]) {
+    let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
+    let batch: Vec<_> = new.iter().map(|(entry, _)| entry.clone()).collect();
+    let are_all_true = batch.len() > 1 && api.roster.check_entries(&batch);
+    for (entry, standing) in new {
+        if api.roster.sensor(entry.sensor()).is_none() {
+            *standing = Standing::Refused(Reason::UnknownSensor);
+        } else if are_all_true || api.roster.check_entries(std::slice::from_ref(entry)) {
+            CLIENT.with(|client| client.note_new_entry(entry));
+        } else {
+            *standing = Standing::Refused(Reason::BadSignature);
+        }
     }
 }
 

@@ -1,11 +1,11 @@
-use std::io::{ErrorKind, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroU32;
 
-use tidewatch_client::api::{LINES, Problem};
+use tidewatch_client::api::Problem;
 use tidewatch_node::Limits;
 
-use crate::rig::{PATIENCE, Rig, decode, submission, until};
+use crate::rig::{PATIENCE, Rig, submission, until};
 
 fn connect(rig: &Rig, sent: &str) -> TcpStream {
     let mut stream = TcpStream::connect(rig.address).unwrap();
@@ -39,73 +39,48 @@ fn silent_and_dripping_clients_are_hung_up_on() {
 }
 
 #[test]
-fn connections_past_the_limit_are_turned_away() {
+fn at_the_limit_the_oldest_stranger_makes_way_and_a_gauge_keeps_its_connection() {
     let rig = Rig::with(Limits { connections: NonZeroU32::new(8).unwrap(), ..Limits::default() });
-    let is_served = || {
-        let mut stream = connect(&rig, "");
-        let asked = stream.write_all(b"GET /livez HTTP/1.1\r\nconnection: close\r\n\r\n");
-        asked.is_ok() && until_closed(stream).starts_with("HTTP/1.1 200")
+    let post = |number| {
+        let body = submission(&[rig.reading(0, number, 0)]);
+        format!("POST /v1/entries?wait_ms=30000 HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len())
     };
-    let mut held = Vec::new();
-    while is_served() {
-        held.push(connect(&rig, ""));
-        assert!(held.len() <= 8);
+    let is_saved = |mut stream: &TcpStream, number| {
+        stream.write_all(post(number).as_bytes()).unwrap();
+        let mut answer = BufReader::new(stream).lines().map(Result::unwrap);
+        answer.next().is_some_and(|line| line.ends_with("200 OK"))
+    };
+    let (gauge, copier) = (connect(&rig, ""), connect(&rig, ""));
+    assert!(is_saved(&gauge, 1));
+    // Anyone can copy an entry from the log, so to hand one in proves nothing.
+    assert!(is_saved(&copier, 1));
+
+    let mut strangers: Vec<_> = (0..20).map(|_| connect(&rig, "")).collect();
+    assert_eq!(rig.get("/livez").status(), 200);
+    until_closed(copier);
+    until_closed(strangers.remove(0));
+    (&gauge).write_all(b"GET /livez HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
+    assert!(until_closed(gauge).contains("HTTP/1.1 200"));
+}
+
+#[test]
+fn a_request_that_cannot_be_parsed_is_told_why_in_json() {
+    let rig = Rig::serving();
+    let long = |start: &str| format!("{start}{}", "x".repeat((16 << 10) - start.len()));
+    let requests = [
+        ("400", "nonsense\r\n\r\n".into()),
+        ("400", "GET /livez HTTP/1.1\r\nno colon\r\n\r\n".into()),
+        ("400", "POST /v1/entries HTTP/1.1\r\ncontent-length: many\r\n\r\n".into()),
+        ("400", "POST /v1/entries HTTP/1.0\r\ntransfer-encoding: chunked\r\n\r\n".into()),
+        ("431", long("GET /livez HTTP/1.1\r\nx: ")),
+        ("431", long("GET /")),
+        ("431", format!("GET /livez HTTP/1.1\r\n{}\r\n", "x: y\r\n".repeat(101))),
+    ];
+    for (code, request) in requests {
+        let answer = until_closed(connect(&rig, &request));
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        assert_eq!(head.split(' ').nth(1), Some(code), "{answer}");
+        assert!(head.contains(&format!("application/json\r\ncontent-length: {}", body.len())), "{answer}");
+        assert!(!serde_json::from_str::<Problem>(body).unwrap().retry);
     }
-    drop(held);
-    until(is_served);
-}
-
-#[test]
-fn readers_that_take_nothing_cannot_crowd_out_gauges() {
-    let rig = Rig::with(Limits { reading_mb: NonZeroU32::MIN, ..Limits::default() });
-    rig.fill(2048);
-    let mut deaf = Vec::new();
-    until(|| {
-        deaf.push(connect(&rig, &"GET /v1/log HTTP/1.1\r\n\r\n".repeat(100)));
-        rig.get("/v1/log").status() == 503
-    });
-    assert_eq!(rig.submit(&[rig.reading(1, 1, 0)], 30_000).0, 200);
-    assert_eq!(rig.get("/readyz").status(), 200);
-    drop(deaf);
-    until(|| rig.get("/v1/log").status() == 200);
-}
-
-#[test]
-fn waiting_submissions_are_bounded() {
-    let rig = Rig::with(Limits { submitting_mb: NonZeroU32::MIN, ..Limits::default() });
-    rig.script().sealing = false;
-    let body = submission(&[rig.reading(0, 1, 0)]) + &" ".repeat(16_000);
-    let mut waiting = Vec::new();
-    let refused = loop {
-        let response = rig.post("?wait_ms=30000", LINES, &body);
-        if response.status() != 200 {
-            break response;
-        }
-        waiting.push(response);
-        assert!(waiting.len() < 64);
-    };
-    assert_eq!(refused.headers()["retry-after"], "1");
-    assert!(matches!(decode(refused), (503, Problem { retry: true, .. })));
-
-    drop(waiting);
-    until(|| rig.post("?wait_ms=0", "*/*", &body).status() == 202);
-}
-
-/// Each answer that a client will not take holds a stream's memory, though it be only a refusal.
-#[test]
-fn a_client_that_asks_without_end_and_takes_no_answer_is_hung_up_on() {
-    let (small, long) = (NonZeroU32::MIN, NonZeroU32::new(3600).unwrap());
-    let rig =
-        Rig::with(Limits { submitting_mb: small, reading_mb: small, idle_s: long, ..Limits::default() });
-    let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {
-        [&[0, 0, body.len() as u8, kind, flags], &stream.to_be_bytes()[..], body].concat()
-    };
-    let window_of_one_byte = frame(4, 0, 0, &[0, 4, 0, 0, 0, 1]);
-    let request = |at: u32| frame(1, 5, 2 * at + 1, &[0x82, 0x86, 0x04, 2, b'/', b'x']);
-    let mut greedy = connect(&rig, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
-    greedy.write_all(&window_of_one_byte).unwrap();
-    // It may be cut off before it has asked them all.
-    _ = greedy.write_all(&Vec::from_iter((0..4000).flat_map(request)));
-    until_closed(greedy);
-    assert_eq!(rig.submit(&[rig.reading(1, 1, 0)], 30_000).0, 200);
 }

@@ -5,18 +5,18 @@ use std::net::TcpStream;
 
 use crate::harness::{PATIENCE, Site};
 
-const PROMISED_BYTES_MAX: u64 = 128_000_000;
+pub(crate) const PROMISED_BYTES_MAX: u64 = 128_000_000;
 
-const DATA: u8 = 0;
+pub(crate) const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
 const UNKNOWN: u8 = 0x77;
-const END_HEADERS: u8 = 4;
-const END_BOTH: u8 = 5;
+pub(crate) const END_HEADERS: u8 = 4;
+pub(crate) const END_BOTH: u8 = 5;
 
 /// Requests, in HTTP/2's packed form.
 const GET: &[u8] = b"\x82\x86\x04\x02/x";
-const POST: &[u8] = b"\x83\x86\x04\x0b/v1/entries";
+pub(crate) const POST: &[u8] = b"\x83\x86\x04\x0b/v1/entries";
 
 #[test]
 fn no_crowd_of_clients_takes_a_node_past_its_memory() {
@@ -62,7 +62,7 @@ fn attacks() -> [(&'static str, usize, Vec<u8>); 5] {
 }
 
 /// An HTTP/2 connection that takes one byte of each answer, with `after` following each request.
-fn requests(count: u32, flags: u8, headers: &[u8], after: &[u8]) -> Vec<u8> {
+pub(crate) fn requests(count: u32, flags: u8, headers: &[u8], after: &[u8]) -> Vec<u8> {
     let mut bytes =
         [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 1])].concat();
     for at in 0..count {
@@ -72,6 +72,6 @@ fn requests(count: u32, flags: u8, headers: &[u8], after: &[u8]) -> Vec<u8> {
     bytes
 }
 
-fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
+pub(crate) fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
 }

@@ -8,6 +8,7 @@ mod flapping;
 mod forged_alerts;
 mod gauges;
 mod harness;
+mod hoarders;
 mod liar;
 mod lies;
 mod lost_journals;

@@ -1,0 +1,95 @@
+//! What the server and the handlers know of the client on one connection.
+//!
+//! Clients do not log in, but a gauge shows what it is with every reading. A sensor *vouches* for the connection that
+//! brought its newest entry, if that entry had a true signature and was not in the log, from where anyone could copy it.
+
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use tidewatch_proof::{Entry, SensorId};
+use tokio::sync::Semaphore;
+
+/// One address's reads that are with the disk's threads, or done and not yet taken. So addresses take turns there.
+const DISK_READS_MAX: usize = 4;
+/// One address's submissions that may wait for old receipts. More are refused: a client that hears nothing asks
+/// again, and a longer queue would fill with such repeats.
+const LOOK_UPS_MAX: usize = 32;
+/// More than is allocated for an entry on this thread and then freed by the protocol's.
+const HANDED_OVER_BYTES: isize = 512;
+
+tokio::task_local! {
+    /// The client whose connection is being served.
+    pub(super) static CLIENT: Arc<Client>;
+}
+
+pub(super) type ConnectionId = u64;
+
+pub(super) struct Client {
+    pub(super) disk: DiskShare,
+    held_bytes: AtomicUsize,
+    /// The sensors of new entries, until the server collects them.
+    vouchers: Mutex<Vec<SensorId>>,
+}
+
+/// The permits that all connections from one address share.
+#[derive(Clone)]
+pub(super) struct DiskShare {
+    pub(super) reads: Arc<Semaphore>,
+    pub(super) look_ups: Arc<Semaphore>,
+}
+
+/// The address under which a peer is counted. One IPv6 host can use a whole /64.
+pub(super) fn address_of(peer: IpAddr) -> IpAddr {
+    match peer.to_canonical() {
+        IpAddr::V6(peer) => Ipv6Addr::from_bits(peer.to_bits() >> 64 << 64).into(),
+        v4 @ IpAddr::V4(_) => v4,
+    }
+}
+
+impl Client {
+    pub(super) fn new(disk: DiskShare) -> Self {
+        Self { disk, held_bytes: AtomicUsize::new(0), vouchers: Mutex::default() }
+    }
+
+    /// What was allocated while this client was served, less what was freed.
+    pub(super) fn held_bytes(&self) -> usize {
+        self.held_bytes.load(Relaxed)
+    }
+
+    pub(super) fn add_bytes(&self, change: isize) {
+        self.held_bytes.update(Relaxed, Relaxed, |bytes| bytes.saturating_add_signed(change));
+    }
+
+    /// Notes an entry that has a true signature, is not in the log, and is about to go to the protocol's thread.
+    pub(super) fn note_new_entry(&self, entry: &Entry) {
+        self.add_bytes(-HANDED_OVER_BYTES);
+        self.vouchers.lock().unwrap_or_else(PoisonError::into_inner).push(entry.sensor());
+    }
+
+    pub(super) fn take_vouchers(&self) -> Vec<SensorId> {
+        std::mem::take(&mut self.vouchers.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+}
+
+impl Default for DiskShare {
+    fn default() -> Self {
+        Self {
+            reads: Arc::new(Semaphore::new(DISK_READS_MAX)),
+            look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ipv6_host_is_one_address_and_mapped_ipv4_hosts_are_not() {
+        let of = |peer: &str| address_of(peer.parse().unwrap());
+        assert_eq!(of("2001:db8::1"), of("2001:db8::ffff:2"));
+        assert_ne!(of("2001:db8::1"), of("2001:db8:0:1::1"));
+        assert_ne!(of("::ffff:192.0.2.1"), of("::ffff:192.0.2.2"));
+    }
+}

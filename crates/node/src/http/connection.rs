@@ -1,0 +1,117 @@
+//! One connection and all of its requests, as a single future that works in short turns.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::Router;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use hyper::rt::Executor;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::socket::Socket;
+
+/// How long a connection may go on starting new work before others get their turn.
+pub(super) const TURN: Duration = Duration::from_millis(1);
+/// The most that a request's headers may hold.
+pub(super) const HEADER_BYTES_MAX: u32 = 16 << 10;
+/// Requests at once on an HTTP/2 connection. A gateway may carry thousands of gauges.
+const REQUESTS_MAX: u32 = 8192;
+/// How long a connection that is told to close may take to do so.
+const PARTING: Duration = Duration::from_secs(1);
+
+type Request = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// The times that a connection's socket and its requests share.
+pub(super) struct Pace {
+    turn_ends: Mutex<Instant>,
+    wrote_at: Mutex<Instant>,
+}
+
+/// Keeps HTTP/2's requests within their connection's future, where they use its turns and end when it does.
+#[derive(Clone)]
+struct InPlace {
+    started: UnboundedSender<Request>,
+    pace: Arc<Pace>,
+}
+
+/// One rule ends idle, dripping and deaf clients alike: for `idle` they have taken no byte of an answer.
+pub(super) async fn converse(stream: TcpStream, router: Router, idle: Duration) {
+    let pace = Arc::new(Pace { turn_ends: Instant::now().into(), wrote_at: Instant::now().into() });
+    let (started, mut starting) = unbounded_channel();
+    let mut builder = auto::Builder::new(InPlace { started, pace: pace.clone() });
+    builder.http1().max_buf_size(HEADER_BYTES_MAX as usize);
+    builder
+        .http2()
+        .max_header_list_size(HEADER_BYTES_MAX)
+        .max_concurrent_streams(REQUESTS_MAX)
+        // After a pause, a node finds many requests that their clients have since withdrawn.
+        .max_pending_accept_reset_streams(REQUESTS_MAX as usize);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|request| pace.clone().in_turns(router.call(request)));
+    let mut connection =
+        pin!(builder.serve_connection(TokioIo::new(Socket::new(stream, pace.clone())), service));
+
+    let mut requests = FuturesUnordered::new();
+    // The socket and the requests each get a turn, so that neither can keep the other waiting.
+    let mut work = |connection: Pin<&mut _>, cx: &mut Context| {
+        pace.begin_turn();
+        let outcome = Future::poll(connection, cx);
+        requests.extend(std::iter::from_fn(|| starting.try_recv().ok()));
+        pace.begin_turn();
+        while let Poll::Ready(Some(())) = requests.poll_next_unpin(cx) {}
+        outcome.map(drop)
+    };
+
+    let patience_ends = || *pace.wrote_at.lock().unwrap_or_else(PoisonError::into_inner) + idle;
+    while patience_ends() > Instant::now() {
+        tokio::select! {
+            () = poll_fn(|cx| work(connection.as_mut(), cx)) => return,
+            () = sleep_until(patience_ends()) => {}
+        }
+    }
+    connection.as_mut().graceful_shutdown();
+    let _ = timeout(PARTING, poll_fn(|cx| work(connection.as_mut(), cx))).await;
+}
+
+impl Pace {
+    /// Ready while the turn lasts. After that it asks for another.
+    pub(super) fn poll_turn(&self, cx: &mut Context) -> Poll<()> {
+        if Instant::now() < *self.turn_ends.lock().unwrap_or_else(PoisonError::into_inner) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    pub(super) fn note_write(&self) {
+        *self.wrote_at.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
+    }
+
+    fn begin_turn(&self) {
+        *self.turn_ends.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now() + TURN;
+    }
+
+    fn in_turns<F: Future + Unpin>(self: Arc<Self>, mut work: F) -> impl Future<Output = F::Output> {
+        poll_fn(move |cx| {
+            ready!(self.poll_turn(cx));
+            work.poll_unpin(cx)
+        })
+    }
+}
+
+impl<F: Future<Output = ()> + Send + 'static> Executor<F> for InPlace {
+    fn execute(&self, request: F) {
+        // It fails only once the connection has ended.
+        let _ = self.started.send(Box::pin(self.pace.clone().in_turns(Box::pin(request))));
+    }
+}

@@ -1,0 +1,117 @@
+//! A client's socket, as the HTTP library sees it.
+
+use std::io::{self, IoSlice};
+use std::net::TcpListener;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use socket2::SockRef;
+use tidewatch_client::api::Problem;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::connection::{HEADER_BYTES_MAX, Pace};
+
+/// Connections that the kernel holds until they are accepted, as when every gauge returns at once.
+const BACKLOG: i32 = 4096;
+/// About what the kernel keeps for a connection of unsent answers, and of unread requests. Left to itself it would keep
+/// megabytes, which the node's own count of memory does not see.
+const KERNEL_BYTES_MAX: u32 = 64 << 10;
+
+/// It is read only in its connection's turn, and notes when its client last took bytes.
+pub(super) struct Socket {
+    stream: TcpStream,
+    pace: Arc<Pace>,
+    /// Whether the last write found the client's buffers full.
+    is_blocked: bool,
+}
+
+/// Sets the options that accepted sockets inherit.
+pub(super) fn prepare(listener: &TcpListener) -> io::Result<()> {
+    let listener = SockRef::from(listener);
+    // Without it an answer can wait 40 ms for an acknowledgement.
+    listener.set_tcp_nodelay(true)?;
+    listener.set_tcp_notsent_lowat(KERNEL_BYTES_MAX)?;
+    listener.set_recv_buffer_size(KERNEL_BYTES_MAX as usize)?;
+    listener.set_nonblocking(true)?;
+    listener.listen(BACKLOG)
+}
+
+impl Socket {
+    pub(super) fn new(stream: TcpStream, pace: Arc<Pace>) -> Self {
+        Self { stream, pace, is_blocked: false }
+    }
+}
+
+/// The library itself answers an HTTP/1 request that it cannot parse, with no body, and has no hook to change that.
+/// If `written` is such an answer, this returns it with the [`Problem`] that every failure is promised.
+fn with_problem(written: &[u8]) -> Option<String> {
+    let code = written.strip_prefix(b"HTTP/1.1 4").or(written.strip_prefix(b"HTTP/1.0 4"))?;
+    let head = str::from_utf8(written).ok()?.strip_suffix("\r\n\r\n")?;
+    let (before, after) = head.split_once("\r\ncontent-length: 0")?;
+    let error = match code.starts_with(b"00") {
+        true => "the request is not well-formed HTTP".into(),
+        false => format!("a request's path and headers hold {HEADER_BYTES_MAX} bytes at most, in 100 lines"),
+    };
+    let body = serde_json::to_string(&Problem { error, retry: false }).ok()?;
+    let length = body.len();
+    Some(format!(
+        "{before}\r\ncontent-type: application/json\r\ncontent-length: {length}{after}\r\n\r\n{body}"
+    ))
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        ready!(self.pace.poll_turn(cx));
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let stream = Pin::new(&mut self.stream);
+        let written = if let [only] = slices
+            && let Some(answer) = with_problem(only)
+        {
+            // The connection ends here, so if only a part is taken, the rest is given up.
+            stream.poll_write(cx, answer.as_bytes()).map_ok(|_| only.len())
+        } else {
+            stream.poll_write_vectored(cx, slices)
+        };
+        self.is_blocked = written.is_pending();
+        if written.is_ready() {
+            self.pace.note_write();
+        }
+        written
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        if self.is_blocked {
+            // Otherwise the kernel would keep the unsent answer for minutes. It fails only on a dead socket.
+            let _ = self.stream.set_zero_linger();
+        }
+    }
+}
