@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use rustix::event::{EventfdFlags, eventfd};
 use tidewatch_proof::{Entry, Head, Round};
 use tidewatch_protocol::{Refusal, Status, Time};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
 use crate::driver::Counts;
 
@@ -36,8 +36,8 @@ impl Stop {
 
 /// Work for the protocol's thread.
 pub(crate) enum Request {
-    /// Hand these to the engine, and give its answer to each.
-    Submit(Vec<Entry>, oneshot::Sender<Vec<Result<(), Refusal>>>),
+    /// Hand these to the engine, and give its answer to each. The permit is their sensor's place in the queue.
+    Submit(Vec<Entry>, Option<OwnedSemaphorePermit>, oneshot::Sender<Vec<Result<(), Refusal>>>),
     Snapshot(oneshot::Sender<Arc<Snapshot>>),
 }
 
@@ -105,7 +105,7 @@ impl Bridge {
         let mut queues = self.requests.lock().unwrap_or_else(PoisonError::into_inner);
         let (mut taken, mut count) = (Vec::from_iter(queues.snapshots.drain(..)), 0);
         while let Some(request) = queues.submissions.pop_front_if(|_| count < STEP_ENTRIES_MAX) {
-            count += if let Request::Submit(entries, _) = &request { entries.len() } else { 0 };
+            count += if let Request::Submit(entries, ..) = &request { entries.len() } else { 0 };
             taken.push(request);
         }
         if !queues.submissions.is_empty() {
@@ -187,7 +187,8 @@ mod tests {
     fn a_flood_of_submissions_is_taken_a_little_at_a_time_and_hides_no_snapshot() {
         let bridge = Bridge::new().unwrap();
         let junk = Entry::new(&Payload::Gap(Gap { sensor: SensorId(0), from: 1, to: 1 }), [0; 64]).unwrap();
-        let half_a_step = || Request::Submit(vec![junk.clone(); STEP_ENTRIES_MAX / 2], oneshot::channel().0);
+        let half_a_step =
+            || Request::Submit(vec![junk.clone(); STEP_ENTRIES_MAX / 2], None, oneshot::channel().0);
         while bridge.queue(half_a_step()).is_some() {}
         assert_eq!(bridge.queue(Request::Snapshot(oneshot::channel().0)), Some(0));
 

@@ -120,7 +120,7 @@ impl Driver {
         // A reply fails if its client has left, which is no concern of this thread.
         for request in self.bridge.take_requests() {
             match request {
-                Request::Submit(entries, reply) => {
+                Request::Submit(entries, _place, reply) => {
                     submitted = true;
                     let _ =
                         reply.send(entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect());

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::socket::Socket;
 
 /// How long a connection may go on starting new work before others get their turn.
-pub(super) const TURN: Duration = Duration::from_millis(1);
+pub(super) const TURN: Duration = Duration::from_micros(250);
 /// The most that a request's headers may hold.
 pub(super) const HEADER_BYTES_MAX: u32 = 16 << 10;
 /// Requests at once on an HTTP/2 connection. A gateway may carry thousands of gauges.

@@ -12,7 +12,7 @@ const FLOWS_UNSWEPT_MIN: usize = 1024;
 
 /// Items that wait to be served, each in the flow that its key names.
 pub(super) struct FairQueue<Key, Item> {
-    /// The tag of the flow that was served last.
+    /// The latest tag that has been served.
     now: Duration,
     flows: BTreeMap<Key, Flow<Item>>,
     /// The flows that have items, by tag and then by arrival.
@@ -32,11 +32,14 @@ impl<Key: Ord + Copy, Item> FairQueue<Key, Item> {
         Self { now, flows, order, arrivals, flows_after_sweep }
     }
 
-    pub(super) fn push(&mut self, key: Key, item: Item) {
-        let flow = self.flows.entry(key).or_insert(Flow { tag: self.now, items: VecDeque::new() });
+    /// A flow that has been quiet starts `head_start` before the present. That shortens its wait, but does not add to its
+    /// share while it stays busy.
+    pub(super) fn push(&mut self, key: Key, item: Item, head_start: Duration) {
+        let start = self.now.saturating_sub(head_start);
+        let flow = self.flows.entry(key).or_insert(Flow { tag: start, items: VecDeque::new() });
         flow.items.push_back(item);
         if flow.items.len() == 1 {
-            flow.tag = flow.tag.max(self.now);
+            flow.tag = flow.tag.max(start);
             self.arrivals += 1;
             self.order.insert((flow.tag, self.arrivals), key);
         }
@@ -49,7 +52,7 @@ impl<Key: Ord + Copy, Item> FairQueue<Key, Item> {
             self.flows.clear();
             return None;
         };
-        self.now = tag;
+        self.now = self.now.max(tag);
         Some((key, self.flows.get_mut(&key)?.items.pop_front()?))
     }
 
@@ -85,27 +88,37 @@ mod tests {
     #[test]
     fn flows_get_equal_time_whatever_their_items_cost() {
         let mut queue = FairQueue::new();
-        (0..9).for_each(|_| queue.push('a', 3));
-        (0..9).for_each(|_| queue.push('b', 1));
+        (0..9).for_each(|_| queue.push('a', 3, Duration::ZERO));
+        (0..9).for_each(|_| queue.push('b', 1, Duration::ZERO));
         assert_eq!(serve(&mut queue, 8), "abbbabbb");
     }
 
     #[test]
     fn a_newcomer_passes_a_backlog_but_gets_no_credit_for_its_absence() {
         let mut queue = FairQueue::new();
-        (0..1000).for_each(|_| queue.push('a', 1));
+        (0..1000).for_each(|_| queue.push('a', 1, Duration::ZERO));
         serve(&mut queue, 500);
-        (0..3).for_each(|_| queue.push('b', 1));
+        (0..3).for_each(|_| queue.push('b', 1, Duration::ZERO));
         assert_eq!(serve(&mut queue, 6), "bababa");
     }
 
     #[test]
     fn a_flow_keeps_its_debt_while_it_is_idle() {
         let mut queue = FairQueue::new();
-        queue.push('a', 3);
-        (0..9).for_each(|_| queue.push('b', 1));
+        queue.push('a', 3, Duration::ZERO);
+        (0..9).for_each(|_| queue.push('b', 1, Duration::ZERO));
         assert_eq!(serve(&mut queue, 2), "ab");
-        queue.push('a', 3);
+        queue.push('a', 3, Duration::ZERO);
         assert_eq!(serve(&mut queue, 4), "bbab");
+    }
+
+    #[test]
+    fn a_head_start_passes_other_newcomers_and_is_then_used_up() {
+        let mut queue = FairQueue::new();
+        (0..9).for_each(|_| queue.push('a', 5, Duration::ZERO));
+        serve(&mut queue, 2);
+        queue.push('b', 1, Duration::ZERO);
+        (0..4).for_each(|_| queue.push('c', 1, Duration::from_millis(2)));
+        assert_eq!(serve(&mut queue, 5), "ccbcc");
     }
 }

@@ -35,7 +35,7 @@ use tidewatch_client::api::{LINES, NETWORK_HEADER};
 use tidewatch_proof::{NodeId, NodeSecret, Roster, Seal};
 use tidewatch_store::Reader;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -50,6 +50,9 @@ use crate::{Clock, Limits, Node, heap};
 
 /// Threads for reads that may go to the disk. They start when needed, and stay: see [`heap`].
 const DISK_THREADS_MAX: usize = 2;
+/// One sensor's submissions that may be queued for the protocol's thread. The rest wait on their own connections, so
+/// that a hundred stolen keys cannot fill the queue.
+const SENSOR_QUEUED_MAX: usize = 8;
 
 /// One copy for all who ask, made when the first does.
 static OPENAPI: LazyLock<String> = LazyLock::new(|| openapi().to_string());
@@ -66,6 +69,8 @@ struct Api {
     bridge: Arc<Bridge>,
     server: Arc<server::Counts>,
     intake: Intake,
+    /// For each sensor, its places in the queue for the protocol's thread.
+    queue_places: Vec<Arc<Semaphore>>,
 }
 
 /// Starts the thread, which ends when the node is stopped, and stops the node on SIGTERM or SIGINT.
@@ -86,6 +91,12 @@ pub(crate) fn spawn(
         bridge: node.bridge.clone(),
         server: Arc::default(),
         intake: Intake::default(),
+        queue_places: node
+            .roster
+            .sensors()
+            .iter()
+            .map(|_| Arc::new(Semaphore::new(SENSOR_QUEUED_MAX)))
+            .collect(),
     });
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

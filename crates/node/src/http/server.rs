@@ -189,7 +189,17 @@ impl Server {
 
     fn enqueue(&mut self, id: ConnectionId) {
         let Some(Connection { sensors, address, .. }) = self.connections.get(&id) else { return };
-        self.queue.push(if *sensors > 0 { Flow::Vouched(id) } else { Flow::Strangers(*address) }, id);
+        let flow = if *sensors > 0 { Flow::Vouched(id) } else { Flow::Strangers(*address) };
+        // Without it, a gauge would wait a turn for each address whose requests came just before its own.
+        let head_start = if self.sensors_of(flow) > 0 { TURN } else { Duration::ZERO };
+        self.queue.push(flow, id, head_start);
+    }
+
+    fn sensors_of(&self, flow: Flow) -> usize {
+        match flow {
+            Flow::Vouched(id) => self.connections.get(&id).map_or(0, |connection| connection.sensors),
+            Flow::Strangers(address) => self.addresses.get(&address).map_or(0, |address| address.sensors),
+        }
     }
 
     /// Returns false if no connection wants a turn.
@@ -198,11 +208,8 @@ impl Server {
         let began = processor_time();
         self.run(id);
         // A flow has a share for itself and one for each of its sensors, since a gateway speaks for many.
-        let sensors = match flow {
-            Flow::Vouched(id) => self.connections.get(&id).map_or(0, |connection| connection.sensors),
-            Flow::Strangers(address) => self.addresses.get(&address).map_or(0, |address| address.sensors),
-        };
-        self.queue.charge(flow, processor_time().saturating_sub(began) / (1 + sensors as u32));
+        let shares = 1 + self.sensors_of(flow) as u32;
+        self.queue.charge(flow, processor_time().saturating_sub(began) / shares);
 
         let most = self.heap_bytes_max;
         if heap::bytes() > most {

@@ -18,6 +18,8 @@ const BACKLOG: i32 = 4096;
 /// About what the kernel keeps for a connection of unsent answers, and of unread requests. Left to itself it would keep
 /// megabytes, which the node's own count of memory does not see.
 const KERNEL_BYTES_MAX: u32 = 64 << 10;
+/// The library works through all that it has read, and this much can hold as many HTTP/2 requests as fill a turn.
+const READ_BYTES_MAX: usize = 2 << 10;
 
 /// It is read only in its connection's turn, and notes when its client last took bytes.
 pub(super) struct Socket {
@@ -64,7 +66,11 @@ fn with_problem(written: &[u8]) -> Option<String> {
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         ready!(self.pace.poll_turn(cx));
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        let mut piece = [0; READ_BYTES_MAX];
+        let mut piece = ReadBuf::new(&mut piece[..buffer.remaining().min(READ_BYTES_MAX)]);
+        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut piece))?;
+        buffer.put_slice(piece.filled());
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -131,9 +131,10 @@ impl Run {
         check_signatures(&api, &mut entries);
 
         let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
-        if !new.is_empty() {
+        if let Some((first, _)) = new.first() {
+            let place = api.queue_places[first.sensor().index()].clone().acquire_owned().await.ok();
             let handed = new.iter().map(|(entry, _)| entry.clone()).collect();
-            let answers = api.bridge.ask(|reply| Request::Submit(handed, reply)).await;
+            let answers = api.bridge.ask(|reply| Request::Submit(handed, place, reply)).await;
             let answers = answers.unwrap_or_else(|| vec![Err(Refusal::Overloaded); new.len()]);
             for ((_, standing), answer) in new.into_iter().zip(answers) {
                 *standing = answer.err().and_then(reason).map_or(Standing::Waiting, Standing::Refused);

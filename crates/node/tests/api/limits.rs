@@ -84,3 +84,23 @@ fn a_request_that_cannot_be_parsed_is_told_why_in_json() {
         assert!(!serde_json::from_str::<Problem>(body).unwrap().retry);
     }
 }
+
+#[test]
+fn one_stolen_key_cannot_fill_the_queue_for_a_busy_protocol() {
+    let rig = Rig::serving();
+    let post = |sensor| {
+        let body = submission(&[rig.reading(sensor, 1, 0)]);
+        let head = format!("connection: close\r\ncontent-length: {}", body.len());
+        connect(&rig, &format!("POST /v1/entries?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}"))
+    };
+    // Strangers from one address are served in order, so this returns once earlier requests have been read.
+    let catch_up = || assert_eq!(rig.get("/v1/log").status(), 200);
+
+    let stuck = rig.script();
+    let _thief: Vec<_> = (0..1200).map(|_| post(0)).collect();
+    catch_up();
+    let gauge = post(1);
+    catch_up();
+    drop(stuck);
+    assert!(until_closed(gauge).starts_with("HTTP/1.1 200"));
+}
