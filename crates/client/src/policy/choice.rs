@@ -112,17 +112,10 @@ impl Choice {
         self.vacant_until.get_or_insert(now + pause);
     }
 
-    /// Another node. The first is a neighbour, for the short path. The rest come from the whole valley,
-    /// since a flood or a cut takes neighbours together.
+    /// Another node, from anywhere in the valley, since a flood or a cut takes neighbours together.
     pub(super) fn pick(&mut self, in_use: impl Fn(NodeId) -> bool) -> NodeId {
         self.vacant_until = None;
-        let start = if self.failures == 1 {
-            let reach = (self.nodes / 16).max(2);
-            let home = self.home.index();
-            self.random.random_range(home.saturating_sub(reach)..self.nodes.min(home + reach + 1))
-        } else {
-            self.random.random_range(0..self.nodes)
-        };
+        let start = self.random.random_range(0..self.nodes);
         let free = || (start..self.nodes).chain(0..start).map(|n| NodeId(n as u16)).filter(|n| !in_use(*n));
         let untried = free().find(|node| !self.tried.contains(node));
         let node = untried.or_else(|| self.tried.iter().copied().find(|node| !in_use(*node)));

@@ -3,7 +3,7 @@
 //! An entry leaves at once, without waiting for earlier receipts, and is kept until a receipt for that
 //! very payload verifies. Nothing else that a node says is final. Three signs bring in another node:
 //!
-//! - the node **fails**: the connection breaks, it is not ready, or it says what is provably false;
+//! - the node **fails**: a request ends with no answer, it is not ready, or it says what is provably false;
 //! - it is **silent**: three requests in a row get no answer, each within its round trip;
 //! - a receipt is **overdue**, by what this sensor has come to expect.
 //!
@@ -211,8 +211,16 @@ impl Submitter {
     /// Notes that a request will get no more answers, for whatever reason.
     pub fn ended(&mut self, now: Duration, id: RequestId) {
         let Some(open) = self.open.remove(&id) else { return };
-        if open.waiting != Some(false) && now < open.sent + WAIT / 2 {
-            self.fail(now, open.to, Trouble::Unreachable(open.to));
+        if open.waiting == Some(false) || now >= open.sent + WAIT / 2 {
+            return;
+        }
+        match open.waiting.and(open.entries.last()) {
+            // The node has answered, so it may be only this request that broke. The next one will show.
+            Some(&(last, _)) => {
+                let soon = now + self.round_trip.limit();
+                self.route(open.to).into_iter().for_each(|route| route.hasten(last + 1, soon));
+            }
+            None => self.fail(now, open.to, Trouble::Unreachable(open.to)),
         }
     }
 

@@ -69,6 +69,31 @@ fn a_node_that_is_dead_or_provably_false_costs_a_round_trip() {
     }
 }
 
+/// One node in eight is in the stretch, so about so many sensors meet one more bad node.
+#[test]
+fn a_sensor_is_not_sent_to_the_stretch_whose_trouble_it_is_leaving() {
+    let is_late = |seed: &u64| {
+        let mut world = settled_in(*seed);
+        world.acts[HOME.index() - 62..=HOME.index() + 62].fill(Act::Swallows);
+        world.acts[HOME.index()] = Act::Dead;
+        world.report(1, 10_000);
+        world.waits()[10] > ms(770)
+    };
+    let late = (0..100).filter(is_late).count();
+    assert!(late <= 25, "{late} of 100");
+}
+
+#[test]
+fn a_node_whose_answers_break_off_is_asked_again_and_not_left() {
+    let mut world = settled_in(1);
+    world.acts[HOME.index()] = Act::BreaksOff;
+    world.sent.clear();
+    world.report(10, 2_000);
+    assert!(world.waits().iter().all(|wait| *wait < ms(820)), "{:?}", world.waits());
+    let elsewhere = world.sent.iter().filter(|(_, request)| request.to != HOME).count();
+    assert!(elsewhere == 0 && world.sent.len() < 100, "{elsewhere} of {}", world.sent.len());
+}
+
 #[test]
 fn a_paused_node_is_told_from_a_slow_seal() {
     let waits = waits_when_home(Act::Paused, 1);

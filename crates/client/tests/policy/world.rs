@@ -36,6 +36,8 @@ pub(crate) enum Act {
     Censors,
     /// Censors, and calls the log stalled, to excuse its fellows.
     Covers,
+    /// Is well, but each answer ends after its first line.
+    BreaksOff,
     /// Passes entries on after so many milliseconds.
     Holds(u64),
     /// Shows the entry under a seal of its own making.
@@ -252,13 +254,16 @@ impl World {
             Act::SwapsReceipts => {
                 Some(all(Outcome::Saved(inclusion(&self.log, 0)), Some(seal_of(&self.log))))
             }
-            act @ (Act::Well | Act::Censors | Act::Covers | Act::Holds(_)) => {
+            act @ (Act::Well | Act::BreaksOff | Act::Censors | Act::Covers | Act::Holds(_)) => {
                 let held = if let Act::Holds(held) = act { held } else { 0 };
                 let span = ms(held + self.random.random_range(self.seal_ms.clone()));
                 for entry in request.entries.iter().filter(|_| !matches!(act, Act::Censors | Act::Covers)) {
                     self.after(span, Event::Ripens(entry.clone()));
                 }
-                self.after(request.wait, Event::Expires(request.id));
+                self.after(
+                    if act == Act::BreaksOff { ms(30) } else { request.wait },
+                    Event::Expires(request.id),
+                );
                 return self.answer(request, true);
             }
         };
