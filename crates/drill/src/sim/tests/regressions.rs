@@ -102,7 +102,7 @@ fn laggards_that_the_quorum_waits_for_get_history_at_full_speed() {
         network = { delay_ms = [1, 1], jitter_ms = 0 }
         event = [{ at = 1, do = 'pause', nodes = 'key:2', for = 7 }, { at = 8.05, do = 'cut', nodes = 'key:2' }]";
     let report = simulate(&scenario(7, 12, rest), &Options::default()).report;
-    assert!(report.passed && report.longest_stall_ms < 1500, "{report}");
+    assert!(report.passed && report.saved_ms.max < 1500, "{report}");
 }
 
 /// The sensor's own node passes everything on, but late, so no other node ever seems to cure it.
