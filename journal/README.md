@@ -56,6 +56,7 @@ In the order of their writing: the later ones revise the earlier.
 | [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
 | [cpu](cpu.md) | Where does the rest of the processor's time go? |
 | [memory](memory.md) | What keeps a node under 128 MB? |
+| [sharing-the-api](sharing-the-api.md) | Why can clients that dawdle or hoard no longer keep gauges out? |
 | [floods](floods.md) | How much traffic can a liar draw from the whole valley? |
 | [operators-page](operators-page.md) | How does one page show 4,000 gauges, and never look calm when it is out of date? |
 | [margin-and-rosters](margin-and-rosters.md) | How many nodes can really be spared, and how does a wrong roster show itself? |

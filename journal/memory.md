@@ -1,6 +1,7 @@
 # A bound on memory
 
 A node is to stay under 128 MB. One audit run peaked at 121 MB for no known reason, and hostile clients were known to go past.
+The budgets that this page describes were [later replaced](sharing-the-api.md). The count for the whole process remains.
 
 ## The 121 MB
 

@@ -30,7 +30,7 @@ use super::eviction::{self, Holding};
 use super::fair_queue::FairQueue;
 use crate::{Limits, heap};
 
-/// The memory that a sensor's word covers. A connection with a waiting reading holds about half as much.
+/// The memory that one sensor covers, meant for a connection's buffers and a few waiting readings.
 const SENSOR_BYTES: usize = 64 << 10;
 /// What clients may have even if the rest of the node is over the limit, so that it can still be asked why.
 const ROOM_BYTES_MIN: usize = 8 << 20;
