@@ -53,6 +53,7 @@ In the order of their writing: the later ones revise the earlier.
 |---|---|
 | [node-runtime](node-runtime.md) | Which threads does a node have, and how does it bear slow clients? |
 | [storage](storage.md) | How are votes and entries laid out on disk, and a torn write told from rot? |
+| [slow-disks](slow-disks.md) | Why did a node with a slow disk fall ever further behind, and what must wait for a sync? |
 | [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
 | [cpu](cpu.md) | Where does the rest of the processor's time go? |
 | [memory](memory.md) | What keeps a node under 128 MB? |
