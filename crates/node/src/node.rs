@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,9 +16,11 @@ use tracing::{info, warn};
 use crate::bridge::Bridge;
 use crate::driver::Driver;
 use crate::syncer::Syncer;
-use crate::{Clock, Config, Error, Result, Stop, Transport, Udp, http};
+use crate::{Clock, Config, Error, Limits, Result, Stop, Transport, Udp, http};
 
 const LISTEN_PATIENCE: Duration = Duration::from_secs(2);
+/// Descriptors that connections may not take. A node needs about 25, and more while its journal is long.
+const DESCRIPTORS_KEPT: u64 = 256;
 
 /// A node that knows who it is, and has opened nothing yet.
 ///
@@ -116,8 +119,9 @@ impl Node {
     /// Runs the protocol on this thread and HTTP on another, until SIGTERM, SIGINT, a [`Stop`] or an error.
     ///
     /// There is nothing to put away at the end: all that matters was synced before anyone heard of it.
-    pub fn run(self, parts: Parts) -> Result<()> {
+    pub fn run(mut self, parts: Parts) -> Result<()> {
         allow_all_descriptors();
+        fit_to_descriptors(&mut self.config.limits);
         let address = self.config.http;
         let listener = listen("http", address, || TcpListener::bind(address))?;
         let http = http::spawn(&self, listener, parts.log.clone(), parts.routes).map_err(Error::System)?;
@@ -164,7 +168,23 @@ fn listen<T>(key: &'static str, address: SocketAddr, bind: impl Fn() -> io::Resu
     }
 }
 
-/// Lifts the usual soft limit of 1,024 descriptors, lest connections use up those that the store needs.
+/// Lowers the limit on connections until they cannot use up the descriptors. If they could, the server would not
+/// get to close one for a newcomer, and the store's next new file would stop the node.
+fn fit_to_descriptors(limits: &mut Limits) {
+    let Some(descriptors) = getrlimit(Resource::Nofile).current else { return };
+    let room = descriptors - DESCRIPTORS_KEPT.min(descriptors / 2);
+    let room = u32::try_from(room).ok().and_then(NonZeroU32::new);
+    if let Some(room) = room.filter(|&room| room < limits.connections) {
+        warn!(
+            "This process may open only {descriptors} files, so it takes {room} connections and not {}. \
+             Raise `LimitNOFILE` or `ulimit -n`.",
+            limits.connections
+        );
+        limits.connections = room;
+    }
+}
+
+/// Lifts the usual soft limit of 1,024 descriptors, which is below the default limit on connections.
 pub fn allow_all_descriptors() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // If this is refused, the node serves as many clients as it can.

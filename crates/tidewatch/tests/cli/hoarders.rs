@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::crowds::{DATA, END_BOTH, END_HEADERS, POST, PROMISED_BYTES_MAX, frame, requests};
-use crate::harness::{PATIENCE, Site};
+use crate::harness::{PATIENCE, Program, Site};
 
 /// More connections than a node takes by default.
 const TOO_MANY: usize = 2200;
@@ -58,6 +58,25 @@ fn no_crowd_of_clients_keeps_a_gauge_out() {
     assert!(failures.is_empty(), "{failures:#?}");
     let peak = site.node(0).peak_bytes();
     assert!(peak < PROMISED_BYTES_MAX, "the node held {peak} bytes");
+}
+
+/// With no descriptor left, a node could neither take a gauge's connection nor start a file of its journal.
+#[test]
+fn a_node_with_fewer_descriptors_than_connections_keeps_some_for_gauges_and_its_disk() {
+    let mut site = Site::laid_out();
+    site.nodes[0] = Some(Program::spawn(&mut site.first_node_after("ulimit -n 200")));
+    (1..4).for_each(|node| site.start_node(node));
+    site.wait_until_serving();
+
+    let _idle: Vec<_> = (0..300).map(|_| std::net::TcpStream::connect(site.address(0)).unwrap()).collect();
+    let (from, entry) = (Ipv4Addr::new(127, 2, 0, 1), reading(&site, 1, 1));
+    let answer = runtime().block_on(submit_once(from, site.address(0), &entry));
+    assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+    let metrics = ureq::get(format!("http://{}/metrics", site.address(0))).call().unwrap();
+    let metrics = metrics.into_body().read_to_string().unwrap();
+    let evicted = metrics.lines().find_map(|line| line.strip_prefix("tidewatch_http_evicted_total "));
+    assert!(evicted.unwrap().parse::<u32>().unwrap() >= 200, "it waited for the idle to time out");
+    site.node(0).wait_for("100 connections");
 }
 
 /// Attacks a valley of 13 nodes, and prints how long 400 gauges waited, each on a connection of its own.
