@@ -25,8 +25,15 @@ use crate::{Answers, Request, Transport};
 
 /// The longest that a read may take, and a stream may take to begin.
 const READ_TIME_MAX: Duration = Duration::from_secs(10);
-/// The largest answer, or line of a stream, that is read.
+/// The largest answer that is read at a path with no limit of its own.
 const ANSWER_BYTES_MAX: usize = 16 << 20;
+/// The largest page, or line of a stream. A true one is under half of this.
+const PAGE_BYTES_MAX: usize = 2 << 20;
+/// The largest refusal, or answer with one seal and one proof. Many of these are awaited at once from nodes
+/// that may lie, and each is held until it ends.
+const PROOF_BYTES_MAX: usize = 32 << 10;
+/// The most characters of a node's words that an error repeats.
+const QUOTED_MAX: usize = 200;
 /// A connection that has been silent this long is pinged, and closed if as long again brings no reply.
 const PING_AFTER: Duration = Duration::from_secs(5);
 
@@ -112,27 +119,27 @@ impl Http {
 
     /// At most `limit` entries, starting at index `from`.
     pub async fn page(&self, node: NodeId, from: u64, limit: u32) -> Result<api::Page, HttpError> {
-        self.get(node, &format!("{}?from={from}&limit={limit}", path::LOG)).await
+        decode(&self.read(node, &format!("{}?from={from}&limit={limit}", path::LOG), PAGE_BYTES_MAX).await?)
     }
 
     /// The receipt of the entry at `index`.
     pub async fn receipt(&self, node: NodeId, index: u64) -> Result<Receipt, HttpError> {
-        self.get(node, &path::RECEIPT.replace("{index}", &index.to_string())).await
+        self.get_proof(node, &path::RECEIPT.replace("{index}", &index.to_string())).await
     }
 
     /// A sensor's last number.
     pub async fn sensor(&self, node: NodeId, sensor: SensorId) -> Result<api::SensorLast, HttpError> {
-        self.get(node, &path::SENSOR.replace("{sensor}", &sensor.0.to_string())).await
+        self.get_proof(node, &path::SENSOR.replace("{sensor}", &sensor.0.to_string())).await
     }
 
     /// The proof that the log at size `from` is a prefix of the log at size `to`.
     pub async fn consistency(&self, node: NodeId, from: u64, to: u64) -> Result<api::Consistency, HttpError> {
-        self.get(node, &format!("{}?from={from}&to={to}", path::CONSISTENCY)).await
+        self.get_proof(node, &format!("{}?from={from}&to={to}", path::CONSISTENCY)).await
     }
 
     /// The node's newest seal, signed together with `nonce`.
     pub async fn fresh(&self, node: NodeId, nonce: &[u8; 32]) -> Result<api::Fresh, HttpError> {
-        self.get(node, &format!("{}?nonce={}", path::FRESH, hex::encode(nonce))).await
+        self.get_proof(node, &format!("{}?nonce={}", path::FRESH, hex::encode(nonce))).await
     }
 
     /// The log from index `from`, or from its present end, for as long as the node sends it.
@@ -152,8 +159,17 @@ impl Http {
 
     /// Whatever is at any path of a node.
     pub async fn get_bytes(&self, node: NodeId, path: &str) -> Result<Bytes, HttpError> {
+        self.read(node, path, ANSWER_BYTES_MAX).await
+    }
+
+    async fn get_proof<T: DeserializeOwned>(&self, node: NodeId, path: &str) -> Result<T, HttpError> {
+        decode(&self.read(node, path, PROOF_BYTES_MAX).await?)
+    }
+
+    async fn read(&self, node: NodeId, path: &str, bytes_max: usize) -> Result<Bytes, HttpError> {
         let read = async {
-            collect(self.call(Method::GET, node, path, "application/json", Bytes::new()).await?).await
+            collect(self.call(Method::GET, node, path, "application/json", Bytes::new()).await?, bytes_max)
+                .await
         };
         timeout(READ_TIME_MAX, read).await.map_err(|_| HttpError::TimedOut)?
     }
@@ -203,10 +219,8 @@ impl Http {
         if status == StatusCode::OK {
             return Ok(response.into_body());
         }
-        let problem = decode::<api::Problem>(&collect(response.into_body()).await?);
-        // A node's words end up on terminals.
-        let printable = |text: String| text.chars().filter(|c| !c.is_control()).take(200).collect();
-        let message = problem.map_or_else(|_| "no reason given".into(), |problem| printable(problem.error));
+        let problem = decode::<api::Problem>(&collect(response.into_body(), PROOF_BYTES_MAX).await?);
+        let message = problem.map_or_else(|_| "no reason given".into(), |problem| printable(&problem.error));
         Err(HttpError::Status { status: status.as_u16(), message })
     }
 
@@ -251,7 +265,7 @@ impl Lines {
                 return Ok(Some(self.buffer.split_to(searched + end + 1)));
             }
             searched = self.buffer.len();
-            if searched > ANSWER_BYTES_MAX {
+            if searched > PAGE_BYTES_MAX {
                 return Err(HttpError::Malformed("a line is too long".into()));
             }
             let Some(frame) = self.body.frame().await else { return Ok(None) };
@@ -262,13 +276,13 @@ impl Lines {
     }
 }
 
-async fn collect(body: Incoming) -> Result<Bytes, HttpError> {
-    let collected = Limited::new(body, ANSWER_BYTES_MAX).collect().await;
+async fn collect(body: Incoming, bytes_max: usize) -> Result<Bytes, HttpError> {
+    let collected = Limited::new(body, bytes_max).collect().await;
     Ok(collected.map_err(|error| broken(&*error))?.to_bytes())
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, HttpError> {
-    serde_json::from_slice(bytes).map_err(|error| HttpError::Malformed(error.to_string()))
+    serde_json::from_slice(bytes).map_err(|error| HttpError::Malformed(printable(&error.to_string())))
 }
 
 /// The innermost cause, which is the one that tells people something.
@@ -276,5 +290,10 @@ fn broken(mut error: &(dyn Error + 'static)) -> HttpError {
     while let Some(cause) = error.source() {
         error = cause;
     }
-    HttpError::Connection(error.to_string())
+    HttpError::Connection(printable(&error.to_string()))
+}
+
+/// A node's words end up on terminals and in logs, also where a parser quotes them.
+fn printable(text: &str) -> String {
+    text.chars().filter(|c| !c.is_control()).take(QUOTED_MAX).collect()
 }

@@ -1,11 +1,14 @@
 //! An HTTP server that stands in front of an honest node, holds its keys, and twists its answers.
 
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::{Stream, StreamExt, stream};
@@ -40,11 +43,15 @@ pub(crate) enum Lie {
     VouchesForOldSeals,
     /// The same, but it repeats its answer to the first challenge.
     ReplaysChallenges,
+    /// Answers each challenge with 15 MB and no end, and streams a page with a long text in place of a number.
+    Bloats,
 }
 
 /// Liars, for as long as this is held. The site's `lying.toml` is a roster that leads to them.
 pub(crate) struct Liars {
     _runtime: Runtime,
+    /// How many challenges they have had.
+    pub(crate) challenges: Arc<AtomicUsize>,
 }
 
 struct Liar {
@@ -55,6 +62,7 @@ struct Liar {
     honest: Http,
     old: Page,
     first_answer: Mutex<Option<Fresh>>,
+    challenges: Arc<AtomicUsize>,
 }
 
 type Shared = State<Arc<Liar>>;
@@ -62,18 +70,20 @@ type Shared = State<Arc<Liar>>;
 impl Liars {
     /// Puts a liar in the place of each of the first `count` nodes.
     pub(crate) fn start(site: &Site, count: u16, lie: Lie) -> Self {
-        let (runtime, roster) = (Runtime::new().expect("a runtime"), Arc::new(site.valley.roster.clone()));
+        let (runtime, roster) = (Runtime::new().expect("a runtime"), &site.valley.roster);
+        let challenges = Arc::<AtomicUsize>::default();
         let lying = site.valley.roster.clone().with_addresses(|node| {
             let record = &roster.nodes()[node.index()];
-            let url = (node.0 < count).then(|| runtime.block_on(serve(site, roster.clone(), node, lie)));
+            let url = (node.0 < count).then(|| runtime.block_on(serve(site, node, lie, challenges.clone())));
             (record.udp, url.unwrap_or(record.http.clone()))
         });
         site.write("lying.toml", &lying.to_toml());
-        Self { _runtime: runtime }
+        Self { _runtime: runtime, challenges }
     }
 }
 
-async fn serve(site: &Site, roster: Arc<Roster>, node: NodeId, lie: Lie) -> String {
+async fn serve(site: &Site, node: NodeId, lie: Lie, challenges: Arc<AtomicUsize>) -> String {
+    let roster = Arc::new(site.valley.roster.clone());
     let honest = Http::new(roster.clone());
     let old = honest.page(node, 0, 100).await.expect("the node serves");
     let secret = site.valley.nodes[node.index()].clone();
@@ -97,6 +107,7 @@ async fn serve(site: &Site, roster: Arc<Roster>, node: NodeId, lie: Lie) -> Stri
                 honest,
                 old,
                 first_answer: Mutex::default(),
+                challenges,
             }));
     let listener = TcpListener::bind("127.0.0.1:0").await.expect("a free port");
     let url = format!("http://{}", listener.local_addr().expect("it is bound"));
@@ -120,7 +131,12 @@ async fn receipt(State(liar): Shared) -> Result<Json<Receipt>, StatusCode> {
 async fn fresh(
     State(liar): Shared,
     Query(FreshQuery { nonce }): Query<FreshQuery>,
-) -> Result<Json<Fresh>, StatusCode> {
+) -> Result<Response, StatusCode> {
+    liar.challenges.fetch_add(1, Ordering::Relaxed);
+    if liar.lie == Lie::Bloats {
+        let blanks = stream::repeat(Ok::<_, Infallible>(Bytes::from_static(&[b' '; 10_000]))).take(1500);
+        return Ok(Body::from_stream(blanks.chain(stream::pending())).into_response());
+    }
     let old = Fresh::sign(&liar.roster.charter(), liar.node, &liar.secret, &nonce, liar.old.seal.clone());
     Ok(Json(match liar.lie {
         Lie::VouchesForOldSeals => old,
@@ -128,7 +144,8 @@ async fn fresh(
             liar.first_answer.lock().expect("no panic holds it").get_or_insert(old).clone()
         }
         _ => liar.honest.fresh(liar.node, &nonce).await.or(Err(StatusCode::SERVICE_UNAVAILABLE))?,
-    }))
+    })
+    .into_response())
 }
 
 async fn follow(State(liar): Shared, Query(query): Query<FollowQuery>) -> Body {
@@ -137,6 +154,7 @@ async fn follow(State(liar): Shared, Query(query): Query<FollowQuery>) -> Body {
     let true_pages = true_pages.filter_map(async |page| page.ok());
     let bare = move |page: Page| Page { from, entries: Vec::new(), proof: Vec::new(), ..page };
     match liar.lie {
+        Lie::Bloats => format!("{{\"from\":\"{}\"}}\n", "ALERT ".repeat(100_000)).into(),
         Lie::Skips | Lie::Rewinds => lines(true_pages),
         Lie::HoldsEntries => lines(true_pages.map(bare)),
         Lie::Doctors | Lie::ForgesSeals => lines(true_pages.map(move |page| doctor(page, liar.lie))),

@@ -1,6 +1,8 @@
 //! The commands against nodes that lie.
 
-use crate::harness::Site;
+use std::sync::atomic::Ordering;
+
+use crate::harness::{Site, eventually};
 use crate::liar::{Liars, Lie};
 
 const FOLLOW: &str = "follow --roster lying.toml --node 0";
@@ -32,6 +34,18 @@ fn a_follower_leaves_a_liar_and_prints_only_the_true_log() {
         let printed: Vec<_> = follower.lines().into_iter().filter(|line| line.starts_with('{')).collect();
         assert_eq!(printed, truth.lines().collect::<Vec<_>>(), "{lie:?}");
     }
+}
+
+/// A gate's computer is small, and a follower that is out of memory or of disk raises no alert.
+#[test]
+fn a_liar_can_fill_neither_the_memory_of_a_follower_nor_its_messages() {
+    let site = Site::start();
+    let liars = Liars::start(&site, 1, Lie::Bloats);
+    let mut follower = site.spawn(&format!("{FOLLOW} --stale-after 1s"));
+    let told = follower.wait_for("left node 0").len();
+    eventually(|| "20 challenges".into(), || (liars.challenges.load(Ordering::Relaxed) > 20).then_some(()));
+    let peak = follower.peak_bytes();
+    assert!(peak < 64_000_000 && told < 400, "it held {peak} bytes, and wrote a line of {told}");
 }
 
 /// Last year's flood has true receipts, and would raise this year's alerts.
