@@ -56,6 +56,7 @@ def test_a_secret_in_place_of_an_argument_is_not_repeated(roster, roster_toml):
         ('"127.0.0.1:17000"', '"[::]:7700"'),
         ('"127.0.0.1:17000"', '"host:7700"'),
         ('"127.0.0.1:17000"', '"127.0.0.1:17001"'),
+        (FIRST_URL, "http://127.0.0.1:17001/"),
         ("gauge-1", "gauge-0"),
         ("gauge-1", ""),
     ],

@@ -157,13 +157,16 @@ impl RosterFile {
     }
 
     fn check_addresses(&self) -> Result<(), String> {
-        let mut owners = HashMap::new();
+        let (mut owners, mut servers) = (HashMap::new(), HashMap::new());
         for (id, node) in self.nodes.iter().enumerate() {
             address::check_udp(node.udp).map_err(|why| format!("the `udp` address of node {id}: {why}"))?;
             address::check_http(&node.http)
                 .map_err(|why| format!("the `http` address of node {id}: {why}"))?;
             if let Some(first) = owners.insert(node.udp, id) {
                 return Err(format!("node {id} has the same `udp` address as node {first}"));
+            }
+            if let Some(first) = servers.insert(node.http.trim_end_matches('/'), id) {
+                return Err(format!("node {id} has the same `http` address as node {first}"));
             }
         }
         Ok(())

@@ -37,6 +37,8 @@ class Roster:
             for node in nodes:
                 _check_addresses(node["udp"], node["http"])
             require(len({node["udp"] for node in nodes}) == len(nodes), "two nodes have one `udp` address")
+            urls = {node["http"].rstrip("/") for node in nodes}
+            require(len(urls) == len(nodes), "two nodes have one `http` address")
             names = {sensor["name"] for sensor in sensors}
             require(len(names) == len(sensors), "two sensors have one name")
             require(all(map(_is_name, names)), "a name has 1 to 255 bytes, and no control characters")

@@ -63,12 +63,21 @@ fn parse_url(text: &str) -> Result<String, &'static str> {
 }
 
 async fn ask(urls: Vec<String>, network: Option<Hash>) -> Vec<Asked> {
-    let ask_one = |url: String| async move {
+    let ask_one = |(url, id): (String, usize)| async move {
         let http = network.into_iter().fold(Http::at([url.clone()]), Http::in_network);
-        let status = http.get(NodeId(0), path::STATUS).await;
+        let status = http.get(NodeId(0), path::STATUS).await.and_then(|status: NodeStatus| {
+            let node = status.status.node;
+            // With a network, the URLs are those of its roster, in order.
+            if network.is_some() && node.index() != id {
+                return Err(HttpError::Connection(format!(
+                    "it is node {node}, where the roster has node {id}"
+                )));
+            }
+            Ok(status)
+        });
         (url, status)
     };
-    stream::iter(urls).map(ask_one).buffered(ASKED_AT_ONCE).collect().await
+    stream::iter(urls.into_iter().zip(0..)).map(ask_one).buffered(ASKED_AT_ONCE).collect().await
 }
 
 fn as_json((url, status): &Asked) -> String {

@@ -42,9 +42,29 @@ fn an_address_that_nobody_could_use_is_refused_everywhere() {
     }
     site.write("bad.toml", &roster.replace(&format!("\"{first}\""), &format!("'{}'", site.address(1))));
     assert_refused(&site, "roster check bad.toml", "node 1 has the same `udp` address as node 0");
+    // `status` and `audit` would take node 1's answers for node 0's too, and call a dead node sound.
+    site.write("bad.toml", &roster.replace(&format!("//{first}"), &format!("//{}/", site.address(1))));
+    assert_refused(&site, "roster check bad.toml", "node 1 has the same `http` address as node 0");
     assert_refused(&site, "keygen node --udp 10.0.0.7:7700 --km nan", "km");
     assert_refused(&site, "follow --mqtt mqtts://broker", "TLS");
     assert!(!site.path("node.key").exists(), "a command that is refused makes no key");
+}
+
+#[test]
+fn status_does_not_take_one_node_for_another_that_has_its_address_in_other_words() {
+    let mut site = Site::start();
+    site.nodes[3] = None;
+    let alias = format!("http://localhost:{}", site.address(2).port());
+    site.write(
+        "alias.toml",
+        &site.read("roster.toml").replace(&format!("http://{}", site.address(3)), &alias),
+    );
+    let output = site.output("status --roster alias.toml", "");
+    let table = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        !output.status.success() && table.contains("it is node 2, where the roster has node 3"),
+        "{table}"
+    );
 }
 
 #[test]
