@@ -1,7 +1,9 @@
 """The client against nodes that say what they like."""
 
 import json
+import socket
 import time
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count, islice
 from threading import Thread
@@ -115,3 +117,29 @@ def test_nodes_with_another_roster_are_called_that(roster, answers):
     answers.update({node: {"last": 0, "receipt": None} for node in range(10)} | {"network": "00" * 32})
     with pytest.raises(TimeoutError, match="another roster"):
         Client(roster, timeout=0).last_number(0)
+
+
+@pytest.mark.parametrize(
+    ("opening", "drip"),
+    [
+        (b"HTTP/1.1 200 OK\r\nx: ", b"x"),
+        (b"", b"HTTP/1.1 100 Continue\r\n\r\n"),
+        (b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n", b"x: y\r\n"),
+    ],
+)
+def test_following_leaves_a_node_whose_answer_never_ends(roster, vectors, answers, opening, drip):
+    drips = iter(range(300))
+
+    def dawdle():
+        with listener.accept()[0] as client, suppress(OSError):
+            client.sendall(opening)
+            for _ in drips:
+                client.sendall(drip)
+                time.sleep(0.05)
+
+    answers.update({node: vectors["pages"][0] for node in range(10)})
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        roster.urls[0] = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        Thread(target=dawdle).start()
+        assert next(Client(roster, node=0, patience=1).follow())[0] == 0
+        assert next(drips, None) is not None, "the client waited until the node gave up"

@@ -2,11 +2,13 @@
 
 import json
 import random
+import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException
+from threading import Timer
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -149,8 +151,8 @@ class Client:
     def _request(self, node: int, path: str, body: object = None) -> Any:
         """The JSON that a node answers, whatever its status: only proofs count."""
         url = urlsplit(self._roster.urls[node])
-        deadline, answer = time.monotonic() + self._patience, bytearray()
-        with closing(HTTPConnection(url.netloc, timeout=self._patience)) as connection:
+        answer = bytearray()
+        with _connected(url.netloc, self._patience) as connection:
             method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
             connection.request(
                 method, url.path.rstrip("/") + path, content, {"Content-Type": "application/json"}
@@ -164,5 +166,26 @@ class Client:
                 while chunk := response.read1(65536):
                     answer += chunk
                     require(len(answer) <= _ANSWER_BYTES_MAX, "the answer is too long")
-                    require(time.monotonic() < deadline, "the answer is too slow")
                 return json.loads(answer)
+
+
+@contextmanager
+def _connected(address: str, seconds: float) -> Iterator[HTTPConnection]:
+    """A connection that is cut after so long. A socket's timeout starts anew with each byte a liar sends."""
+    deadline = time.monotonic() + seconds
+    with closing(HTTPConnection(address, timeout=seconds)) as connection:
+        connection.connect()
+        timer = Timer(deadline - time.monotonic(), _cut, [connection.sock])
+        timer.start()
+        try:
+            yield connection
+        except (HTTPException, Invalid, OSError):
+            require(time.monotonic() < deadline, "the answer is too slow")
+            raise
+        finally:
+            timer.cancel()
+
+
+def _cut(connection: socket.socket) -> None:
+    with suppress(OSError):  # It may have been closed just now.
+        connection.shutdown(socket.SHUT_RDWR)
