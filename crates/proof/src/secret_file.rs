@@ -14,11 +14,14 @@ pub fn read(path: &Path) -> io::Result<[u8; 32]> {
         if file.metadata()?.permissions().mode() & 0o077 != 0 {
             return Err(io::Error::other("other users can get at this secret: run `chmod 600` on it"));
         }
-        let mut text = Vec::new();
-        file.take(1024).read_to_end(&mut text)?;
-        hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| io::Error::other("a secret is 64 hex digits"))
+        parse(file)
     };
     read().map_err(naming(path))
+}
+
+/// Whether there is a file here that holds a seed, whoever may read it.
+pub fn holds_secret(path: &Path) -> bool {
+    path.is_file() && File::open(path).and_then(parse).is_ok()
 }
 
 /// Writes a seed to a new file, and returns the file so that the caller may sync it. It never replaces one.
@@ -32,6 +35,12 @@ pub fn create(path: &Path, seed: &[u8; 32]) -> io::Result<File> {
         Ok(file)
     };
     create().map_err(naming(path))
+}
+
+fn parse(file: File) -> io::Result<[u8; 32]> {
+    let mut text = Vec::new();
+    file.take(1024).read_to_end(&mut text)?;
+    hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| io::Error::other("a secret is 64 hex digits"))
 }
 
 /// The "path" may be the secret itself, pasted where its file's name belongs.

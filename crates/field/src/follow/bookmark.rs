@@ -34,7 +34,7 @@ impl Bookmark {
             read => read.map_err(FollowError::file(path))?,
         };
         let body = bytes.split_first_chunk().filter(|(sum, body)| **sum == checksum(body));
-        let (_, body) = body.ok_or_else(|| unfit("is damaged"))?;
+        let (_, body) = body.ok_or_else(|| unfit("is damaged, or is not a bookmark"))?;
         match borsh::from_slice::<Self>(body).ok() {
             None => Err(unfit("was made by another version")),
             Some(kept) if kept.network != self.network => Err(unfit("belongs to another valley")),

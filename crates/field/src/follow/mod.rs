@@ -110,7 +110,7 @@ pub enum FollowError {
         source: io::Error,
     },
     /// The bookmark cannot be resumed from.
-    #[error("the bookmark {} {why}: remove it, and choose where to start", .path.display())]
+    #[error("{} {why}: give the bookmark a new file, and choose where to start", .path.display())]
     Bookmark {
         /// Its file.
         path: PathBuf,

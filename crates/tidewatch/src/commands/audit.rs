@@ -8,7 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tidewatch_client::audit::{Audit, Pass};
 use tidewatch_client::{Http, SealCache};
-use tidewatch_proof::{Head, NodeId, Roster, Seal};
+use tidewatch_proof::{Head, NodeId, Roster, Seal, redact};
 use tidewatch_store::{FolderDisk, Inspection};
 
 use super::connect::block_on;
@@ -93,8 +93,8 @@ impl Args {
             }
             (Err(flaw), false) => format!("{name}: FAILED: {flaw:#}"),
         };
-        // A node's words are not to steer the terminal.
-        say(line.replace(char::is_control, " "))
+        // A key may have been given for a folder, and a node's words are not to steer the terminal.
+        say(redact::without_secrets_of(name, &line).replace(char::is_control, " "))
     }
 }
 

@@ -139,6 +139,7 @@ fn a_secret_in_place_of_an_argument_is_not_repeated() {
             "keygen sensor --name weir --key @",
             "node --config @",
             "follow @",
+            "audit @",
             "status @",
             "@",
         ] {
@@ -168,4 +169,16 @@ fn the_password_in_an_unusable_address_is_not_repeated() {
     let mut follower = site.spawn(&format!("follow --mqtt mqtt://gate:{PASSWORD}@127.0.0.1:1"));
     follower.wait_for("broker");
     assert!(!follower.lines().concat().contains(PASSWORD));
+}
+
+#[test]
+fn a_key_given_as_a_file_to_write_is_neither_replaced_nor_called_damaged() {
+    let site = Site::laid_out();
+    site.write("short.toml", "name = 'short'\nnodes = 4\nseconds = 1\nload.sensors = 8\n");
+    write_secret(&site, SEED);
+    for words in ["sim short.toml --report", "sim short.toml --html", "drill short.toml --record"] {
+        let output = site.output(&format!("{words} secret"), "");
+        assert!(site.read("secret") == SEED && !output.status.success(), "{words}");
+    }
+    assert!(site.fail("follow --bookmark secret", "").contains("or is not a bookmark"));
 }
