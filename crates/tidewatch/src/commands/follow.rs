@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tidewatch_client::FollowOptions;
 use tidewatch_field::Broker;
 use tidewatch_field::export::Format;
-use tidewatch_field::follow::{self, Mqtt, Plan};
+use tidewatch_field::follow::{self, FollowError, Mqtt, Plan};
 use tidewatch_field::rules::Rules;
 use tidewatch_proof::Roster;
 
@@ -55,7 +55,8 @@ struct Start(Option<u64>);
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let roster = self.connect.roster()?;
-        let print = self.json || self.rules.is_none() && self.mqtt.is_none();
+        let has_other_outputs = self.rules.is_some() || self.mqtt.is_some();
+        let print = self.json || !has_other_outputs;
         let out: Box<dyn Write + Send> = Box::new(BufWriter::new(io::stdout()));
         let plan = Plan {
             options: FollowOptions { from: self.from.0, stale_after: self.stale_after },
@@ -67,7 +68,13 @@ impl Args {
         };
         block_on(async {
             let reader = self.connect.reader(roster, None)?;
-            Ok(follow::run(reader, plan, Arc::new(warn), interrupted()?).await?)
+            match follow::run(reader, plan, Arc::new(warn), interrupted()?).await {
+                // A closed pipe is a clean end only if nothing else ends with it.
+                Err(FollowError::Export(error)) if has_other_outputs => {
+                    bail!("cannot write the entries, so the follower has stopped: {error}")
+                }
+                outcome => Ok(outcome?),
+            }
         })
     }
 }

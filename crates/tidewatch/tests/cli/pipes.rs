@@ -53,6 +53,14 @@ fn no_command_minds_a_closed_pipe() {
     assert!(site.read("report.json").contains("\"passed\": true"));
 }
 
+/// A supervisor that restarts only what has failed would leave the gate with no follower.
+#[test]
+fn a_follower_whose_alerts_end_with_its_pipe_has_failed() {
+    let site = Site::start();
+    site.submit(0, "level=1");
+    assert_eq!(code_unread(&site, "follow --json --rules rules.toml --alerts alerts"), Some(1));
+}
+
 #[test]
 fn output_that_is_lost_to_a_full_disk_is_an_error() {
     let site = Site::laid_out();
