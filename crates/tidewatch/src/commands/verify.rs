@@ -56,6 +56,8 @@ enum Checked {
     Receipts,
     /// With why the log was not read.
     Wording(String),
+    /// All of it follows from its one reading, and the log was not read.
+    Alone,
     Whole,
 }
 
@@ -70,8 +72,8 @@ impl Args {
             self.recheck(&roster, &load_rules(path, &roster)?, &mut inputs)?;
         }
         inputs.iter().try_for_each(|input| input.print(&roster, self.json))?;
-        if inputs.iter().flat_map(|input| &input.alert).any(|(_, checked)| !matches!(checked, Checked::Whole))
-        {
+        let mut alerts = inputs.iter().flat_map(|input| &input.alert);
+        if !alerts.all(|(_, checked)| matches!(checked, Checked::Alone | Checked::Whole)) {
             std::process::exit(EXIT_UNVERIFIED);
         }
         Ok(())
@@ -83,7 +85,7 @@ impl Args {
             let Some((alert, checked)) = alert else { continue };
             let support = recheck::against_receipts(roster, rules, alert);
             match support.with_context(|| format!("{name}: the alert does not follow from these rules"))? {
-                Support::Whole => *checked = Checked::Whole,
+                Support::Whole => *checked = Checked::Alone,
                 Support::Wording if self.offline => *checked = Checked::Wording("--offline was given".into()),
                 Support::Wording => open.push((name, &*alert, checked)),
             }
@@ -158,6 +160,12 @@ impl Input {
                  ceased to hold there, and its description, references and choice of receipts, were not checked. \
                  They need the log, which was not read: {why}",
                 alert.rule
+            ),
+            Checked::Alone => format!(
+                "verified {name}: the rule {} gives this very alert at index {}, unless its alert stood already. \
+                 Earlier and later readings were not looked at.",
+                alert.rule,
+                alert.tipping().index
             ),
             Checked::Whole => format!(
                 "verified {name}: the rule {} gives this very {} at index {}. Later readings were not looked at.",

@@ -81,6 +81,9 @@ fn true_receipts_cannot_be_made_into_a_false_alert_or_all_clear() {
     };
     let (ford, gate) = (0, 3);
     site.run(VERIFY, &forge(ford, &[5], Some(3), &[(0, 2000)]));
+    // The ford was high already, so a follower that had read the log raised nothing here.
+    let again = site.run(VERIFY, &forge(ford, &[4], None, &[(0, 2700)]));
+    assert!(again.contains("unless its alert stood already"), "{again}");
     for (what, forged) in [
         ("two gauges, high at different times", forge(gate, &[2, 0], None, &[(1, 3100), (2, 3200)])),
         ("an all-clear while the ford is high", forge(ford, &[4], Some(3), &[(0, 2000)])),
