@@ -58,7 +58,8 @@ fn at_the_limit_the_oldest_stranger_makes_way_and_a_gauge_keeps_its_connection()
     let mut strangers: Vec<_> = (0..20).map(|_| connect(&rig, "")).collect();
     assert_eq!(rig.get("/livez").status(), 200);
     until_closed(copier);
-    until_closed(strangers.remove(0));
+    // With the gauge, the newest seven would make eight.
+    strangers.drain(..13).for_each(|stranger| drop(until_closed(stranger)));
     (&gauge).write_all(b"GET /livez HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
     assert!(until_closed(gauge).contains("HTTP/1.1 200"));
 }

@@ -34,6 +34,8 @@ fn a_restarted_follower_raises_the_same_alerts_as_one_that_never_stopped() {
     let mut after = site.spawn(resumable);
     assert_eq!(after.indices_up_to(5), [3, 4, 5]);
     after.stop();
+    // The lists below are sorted, so only this shows that an alert comes before its all-clear.
+    steady.wait_for("-1-ford-high:");
     steady.wait_for("All clear");
     steady.stop();
 
