@@ -16,8 +16,10 @@ pub(crate) struct Assembly {
     pub(crate) latest_at: Time,
     /// The shards that came unasked, by their proper route.
     pub(crate) pushed: Bits,
-    /// The shards that this node has passed on.
-    pub(crate) ported: Bits,
+    /// Whether they came straight from the author.
+    pub(crate) is_direct: bool,
+    /// The shards that this node has passed on to other groups.
+    pub(crate) fed: Bits,
     state: State,
 }
 
@@ -36,8 +38,8 @@ impl Assembly {
             first_at: now,
             latest_at: now,
             pushed: Bits::default(),
-
-            ported: Bits::default(),
+            is_direct: false,
+            fed: Bits::default(),
             state: State::Partial(BTreeMap::new()),
         }
     }
@@ -122,6 +124,10 @@ impl Bits {
 
     pub(crate) fn contains(&self, index: u16) -> bool {
         self.0.get(usize::from(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+    }
+
+    pub(crate) fn last(&self) -> Option<u16> {
+        (0..self.0.len() as u16 * 8).rfind(|&index| self.contains(index))
     }
 
     pub(crate) fn count(&self) -> u32 {

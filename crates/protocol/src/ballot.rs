@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{Head, Round};
 
 use crate::Time;
+use crate::aggregation::Aggregation;
 use crate::context::Context;
 use crate::dag::Dag;
-use crate::gather::Gather;
 use crate::order::Known;
 use crate::signing::{Cues, Votes};
 use crate::spread::{Sighting, Spread};
@@ -94,6 +94,9 @@ impl Ballot {
     }
 
     pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
+        if stage == Stage::Echo || choice.is_none() {
+            trace!(cx, "  {stage:?} {}.{} {}", slot.round, slot.lane, choice.is_some());
+        }
         let earlier = self.votes(stage).choices.insert(slot.lane, choice);
         assert!(earlier.is_none(), "a node votes once in each stage of a slot");
         self.vote_record = cx.wal.record(slot.round, &Record::Vote(stage, slot, choice));
@@ -103,7 +106,7 @@ impl Ballot {
     pub(crate) fn consider(
         &mut self,
         cx: &mut Context,
-        (sight, gather): (Sight, &Gather),
+        (sight, gather): (Sight, &Aggregation),
         round: Round,
         findings: &mut Findings,
     ) {
@@ -148,7 +151,7 @@ impl Ballot {
         durable.map(|(_, statement)| statement).collect()
     }
 
-    fn case(&mut self, cx: &mut Context, (sight, gather): (Sight, &Gather), slot: Slot) -> Option<Case> {
+    fn case(&mut self, cx: &mut Context, (sight, gather): (Sight, &Aggregation), slot: Slot) -> Option<Case> {
         let Opening { at, terms } = self.opening.as_ref()?;
         let terms = [
             sight.spread.first_term(sight.dag, slot, terms[usize::from(slot.lane)]),
@@ -188,7 +191,7 @@ impl Ballot {
     fn consider_echo(
         &mut self,
         cx: &mut Context,
-        (Sight { dag, .. }, gather): (Sight, &Gather),
+        (Sight { dag, .. }, gather): (Sight, &Aggregation),
         case: Case,
         findings: &mut Findings,
     ) -> bool {
@@ -213,7 +216,7 @@ impl Ballot {
     }
 
     /// Returns whether the author has failed.
-    fn consider_ready(&mut self, cx: &mut Context, gather: &Gather, case: Case) -> bool {
+    fn consider_ready(&mut self, cx: &mut Context, gather: &Aggregation, case: Case) -> bool {
         let is_split = gather.poll(Stage::Echo, case.slot).is_some_and(|poll| poll.is_split(&cx.charter));
         let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
         let is_given_up = case.is_forsaken || cx.is_due(case.opened_at + patience);

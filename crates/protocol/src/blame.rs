@@ -13,10 +13,10 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{Entry, Round, SensorId};
 
 use crate::Time;
+use crate::aggregation::Aggregation;
 use crate::ballot::Sight;
 use crate::context::Context;
 use crate::dag::Dag;
-use crate::gather::Gather;
 use crate::ledger::{Ledger, Logged, Room};
 use crate::message::Message;
 use crate::pool::Pool;
@@ -74,24 +74,25 @@ impl Blame {
         &mut self,
         cx: &mut Context,
         dag: &Dag,
-        gather: &mut Gather,
+        gather: &mut Aggregation,
         entered: Round,
         (slot, term): (Slot, Term),
     ) {
         let in_office = cx.author_in(dag, Slot { round: entered, ..slot });
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
+            trace!(cx, "complain {}.{} late {:?}", slot.round, slot.lane, cx.timers.late());
             self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
             gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
         }
     }
 
-    /// In a stall, complains of the authors that are out of play without waiting for their slots to fail.
+    /// In a stall, complains of the authors that are inactive without waiting for their slots to fail.
     /// Several dead nodes in a row on the rota then cost a round trip each, and not a timer.
     pub(crate) fn complain_of_absent(
         &mut self,
         cx: &mut Context,
         sight: Sight,
-        gather: &mut Gather,
+        gather: &mut Aggregation,
         entered: Round,
     ) {
         if !cx.timers.is_hasty() {
@@ -99,7 +100,7 @@ impl Blame {
         }
         for slot in sight.dag.slots(entered) {
             let term = sight.dag.term(slot.lane);
-            if !cx.is_in_play(cx.schedule.author(slot, term))
+            if !cx.is_active(cx.schedule.author(slot, term))
                 && sight.spread.sighting(slot, term) == Sighting::Nothing
             {
                 self.complain(cx, sight.dag, gather, entered, (slot, term));
@@ -113,7 +114,7 @@ impl Blame {
     }
 
     /// Withdraws the complaints that have brought no dismissal.
-    pub(crate) fn step(&mut self, cx: &Context, gather: &mut Gather) {
+    pub(crate) fn step(&mut self, cx: &Context, gather: &mut Aggregation) {
         self.standing.retain(|&(lane, term), until| {
             if cx.now >= *until {
                 gather.withdraw(Topic::Dismiss(lane, term));
@@ -179,7 +180,7 @@ impl Blame {
         self.plea_at = cx.now + PLEA_PAUSE;
         let unrest = self.unrest.filter(|&(_, latest)| cx.now < latest + UNREST_FOR);
         self.unrest = Some((unrest.map_or(cx.now, |(first, _)| first), cx.now));
-        let peers: Vec<_> = (0..PLEA_PEERS).map(|_| cx.pick_peer()).collect();
+        let peers = cx.pick_peers(PLEA_PEERS);
         cx.outbox.send_all(peers, &Message::Plea(entry));
     }
 }

@@ -6,27 +6,24 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Charter, NodeId, Round};
 
-use crate::budget::{Budget, Quota, portion};
+use crate::aggregation::Wariness;
 use crate::dag::Dag;
-use crate::headroom::Headroom;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::peers::congestion::Congestion;
+use crate::peers::shares::Shares;
 use crate::schedule::Schedule;
 use crate::timers::Timers;
 use crate::vote::{Certificate, Slot};
 use crate::wal::Wal;
-use crate::wariness::Wariness;
-use crate::{Keys, Rejected, Setup, Time};
+use crate::{Keys, PAYLOAD_BYTES_MAX, Rejected, Setup, Time};
 
-const REPLY_BYTES_PER_S: u32 = 200_000;
-
-/// One peer may have a portion of that, up to this much. It may save up for a second, and a little more.
-const PEER_REPLY_BYTES_PER_S: f64 = 50e3;
-const SPARE_REPLY_BYTES: f64 = 2000.0;
-
-/// The least that a reply takes from a peer's quota, since even a short one may cost a datagram.
+/// The least that a reply takes from a peer's share, since even a short one may cost a datagram.
 const REPLY_BYTES_MIN: usize = 128;
+
+/// The part of the link that short replies to f peers may take.
+const REPLY_LINK_SHARE: f64 = 0.125;
 
 pub(crate) struct Context {
     pub(crate) charter: Charter,
@@ -37,7 +34,8 @@ pub(crate) struct Context {
     pub(crate) schedule: Schedule,
     pub(crate) peers: Peers,
     pub(crate) timers: Timers,
-    pub(crate) headroom: Headroom,
+    pub(crate) congestion: Congestion,
+    pub(crate) shares: Shares,
     pub(crate) wariness: Wariness,
     pub(crate) outbox: Outbox,
     pub(crate) wal: Wal,
@@ -47,8 +45,6 @@ pub(crate) struct Context {
     pub(crate) lossy: bool,
     /// The earliest moment that any part is waiting for.
     pub(crate) wake: Time,
-    replies: Budget,
-    replied: Quota,
 }
 
 impl Context {
@@ -63,15 +59,14 @@ impl Context {
             schedule: Schedule::new(charter),
             peers: Peers::new(charter.nodes, me),
             timers: Timers::new(&charter, now),
-            headroom: Headroom::new(&charter),
+            congestion: Congestion::new(),
+            shares: Shares::new(&charter),
             wariness: Wariness::default(),
-            outbox: Outbox::new(me),
+            outbox: Outbox::new(me, now),
             wal: Wal::default(),
             authors: Vec::new(),
             lossy: true,
             wake: now,
-            replies: Budget::new(charter.nodes, REPLY_BYTES_PER_S),
-            replied: Quota::default(),
         }
     }
 
@@ -99,18 +94,15 @@ impl Context {
         dag.slots(round).map(|slot| self.author_in(dag, slot)).collect()
     }
 
-    pub(crate) fn is_in_play(&self, peer: NodeId) -> bool {
-        self.peers.is_in_play(peer, self.now)
+    pub(crate) fn is_active(&self, peer: NodeId) -> bool {
+        self.peers.is_active(peer, self.now)
     }
 
-    pub(crate) fn is_voting(&self, node: NodeId) -> bool {
-        self.peers.is_voting(node, self.now)
-    }
-
-    /// Whether a peer should relay shards. Authors are spared where there are others, as their links are the fullest.
     pub(crate) fn is_relay(&self, peer: NodeId) -> bool {
-        self.is_voting(peer)
-            && !(self.authors.len() * 4 <= self.charter.nodes && self.authors.contains(&peer))
+        self.is_active(peer)
+            && !(knob!("SPARE_AUTHORS", 0.0) > 0.0
+                && self.authors.len() * 4 <= self.charter.nodes
+                && self.authors.contains(&peer))
     }
 
     /// A peer to ask for something.
@@ -118,28 +110,45 @@ impl Context {
         self.peers.pick(self.now, &mut self.rng)
     }
 
-    /// Answers a peer, within its share of the bytes set aside for answers. Its quota admits all of these
-    /// messages or none, so that a trickle is not spent on the first of them time after time.
-    pub(crate) fn reply_all(
+    /// So many draws of a peer, less those that came twice.
+    pub(crate) fn pick_peers(&mut self, draws: usize) -> Vec<NodeId> {
+        let mut peers = Vec::from_iter((0..draws).map(|_| self.pick_peer()));
+        peers.sort_unstable();
+        peers.dedup();
+        peers
+    }
+
+    /// Whether a peer may have shards or history of about this size. Ask before doing the work of making them.
+    /// While one reply waits for the link, a further large request is probably a repeat.
+    pub(crate) fn admit(&mut self, peer: NodeId, bytes: usize) -> Result<(), Rejected> {
+        if bytes > PAYLOAD_BYTES_MAX && self.outbox.is_replying_to(peer) {
+            return Err(Rejected::OverBudget);
+        }
+        self.shares.admit(peer, bytes, self.congestion.rate(), self.now)
+    }
+
+    /// Queues the shards or history that a peer has been admitted for, and charges it for them and for `work`.
+    pub(crate) fn serve(&mut self, to: NodeId, work: usize, messages: impl Iterator<Item = Message>) {
+        let payloads = Vec::from_iter(messages.map(|message| message.encode()));
+        let bytes = work + payloads.iter().map(Vec::len).sum::<usize>();
+        let place = self.shares.charge(to, bytes, self.congestion.rate(), self.now);
+        self.outbox.reply(to, place, payloads);
+    }
+
+    /// Answers a peer with short messages, all of them or none. They leave at once, ahead of the vertices, so
+    /// they may take only a small part of the link.
+    pub(crate) fn reply(
         &mut self,
         to: NodeId,
         messages: impl IntoIterator<Item = Message>,
     ) -> Result<(), Rejected> {
-        let rate = (f64::from(REPLY_BYTES_PER_S) * portion(&self.charter)).min(PEER_REPLY_BYTES_PER_S);
-        if self.replied.left(to, rate + SPARE_REPLY_BYTES, rate, self.now) <= 0.0 {
-            return Err(Rejected::OverBudget);
-        }
+        let rate = self.congestion.rate();
+        self.shares.admit(to, 0, rate, self.now)?;
         for message in messages {
-            let bytes = borsh::object_length(&message).unwrap_or(usize::MAX);
-            self.replies.spend(to, bytes, self.now)?;
-            self.replied.charge(to, bytes.max(REPLY_BYTES_MIN) as f64);
-            self.outbox.send(to, &message);
+            let bytes = self.outbox.send(to, &message);
+            self.shares.charge(to, bytes.max(REPLY_BYTES_MIN), rate * REPLY_LINK_SHARE, self.now);
         }
         Ok(())
-    }
-
-    pub(crate) fn reply(&mut self, to: NodeId, message: &Message) -> Result<(), Rejected> {
-        self.reply_all(to, [message.clone()])
     }
 
     pub(crate) fn reply_with<'a>(
@@ -147,6 +156,6 @@ impl Context {
         to: NodeId,
         certificates: impl IntoIterator<Item = &'a Certificate>,
     ) -> Result<(), Rejected> {
-        self.reply_all(to, certificates.into_iter().map(|held| Message::Certificate(held.sum().clone())))
+        self.reply(to, certificates.into_iter().map(|held| Message::Certificate(held.sum().clone())))
     }
 }

@@ -39,12 +39,10 @@ const CROWDED_ROUNDS: Round = 4;
 /// Entries offered in one pass.
 const PASS_ENTRIES_MAX: usize = 512;
 
-/// A sensor's offers that may be unanswered at once. The replies clock a long run out at the link's own speed.
-/// On lossy links a third of them wait for a repeat, and must leave room for the next vertex.
-const UNANSWERED_MAX: usize = SENSOR_ENTRIES_MAX;
-
-/// How far a sensor's offers run ahead of the vertices: enough to fill the next four, since a lost offer
-/// may take three rounds to get through.
+/// A sensor's offers run ahead of the vertices by what the log takes of it in this many rounds, within a range. So a
+/// backlog gathers speed for as long as authors have room, and once they do not, it is offered no faster than it is carried.
+const AHEAD_ROUNDS: usize = 8;
+const AHEAD_MIN: usize = 2 * SERVED_ENTRIES;
 const AHEAD_MAX: usize = 4 * SENSOR_ENTRIES_MAX;
 
 /// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next.
@@ -113,7 +111,11 @@ impl Courier {
     ) {
         let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));
         let pause = cx.timers.retry() * 3 / 4;
-        if pool.len() > 0 && !is_stalled && cx.is_due(self.rested_at + pause) {
+        if pool.len() > 0
+            && (!is_stalled || without!("NO_STALLED"))
+            && !cx.outbox.is_offering()
+            && cx.is_due(self.rested_at + pause)
+        {
             sensors = pool.runs().map(|(sensor, _)| sensor).collect();
             let first = cx.rng.random_range(0..sensors.len().max(1));
             sensors.rotate_left(first);
@@ -133,7 +135,8 @@ impl Courier {
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
-                let chain = run.chain_mut(outlook.last(sensor)).take(AHEAD_MAX);
+                let ahead = (AHEAD_ROUNDS * run.per_round()).clamp(AHEAD_MIN, AHEAD_MAX);
+                let chain = run.chain_mut(outlook.last(sensor)).take(ahead);
                 self.offer(cx, &mut pass, ledger.last(sensor), chain);
             }
         }
@@ -148,9 +151,9 @@ impl Courier {
         logged: u64,
         chain: impl Iterator<Item = &'a mut Waiting>,
     ) {
-        let (mut before, mut unanswered) = (None, 0);
+        let mut before = None;
         for held in chain {
-            let may_send = held.offer.is_none() || self.repeats >= 1.0;
+            let may_send = held.offer.is_none() || self.repeats >= 1.0 || without!("NO_RATION");
             let is_due = match before {
                 None => may_send && self.is_due(cx, pass, held),
                 Some(before) => follow(cx, pass.entered, before, held) && may_send,
@@ -165,10 +168,9 @@ impl Courier {
                 pass.parcels.entry(author).or_default().push(held.entry.clone());
                 pass.room -= 1;
             }
-            unanswered += usize::from(held.offer.is_some_and(|offer| offer.taken_for.is_none()));
             let is_placed =
                 held.offer.is_some_and(|offer| pass.authors[usize::from(offer.lane)] == offer.author);
-            if pass.room == 0 || unanswered == UNANSWERED_MAX || !is_placed {
+            if pass.room == 0 || !is_placed {
                 return;
             }
             before = held.offer;
@@ -266,7 +268,7 @@ fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {
     for chunk in entries.chunks(per_datagram) {
         let offer = Message::Offer(chunk.to_vec());
         cx.outbox.send(author, &offer);
-        if cx.lossy && entries.len() <= per_datagram {
+        if !without!("NO_OFFER_COPY") && cx.lossy && entries.len() <= per_datagram {
             cx.outbox.send_copy([author], &offer);
         }
     }

@@ -182,6 +182,8 @@ pub struct Status {
     pub patience: Patience,
     /// The share of pushed shards that arrive.
     pub shard_yield: f64,
+    /// The bytes a second that its link is believed to carry.
+    pub send_rate: f64,
     /// The newest rounds, oldest first.
     pub dag: Vec<RoundStatus>,
 }

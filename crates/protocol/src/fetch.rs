@@ -4,34 +4,32 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
+use rand::Rng;
 use tidewatch_proof::merkle::verify_range;
-use tidewatch_proof::{Charter, Entry, Hash, Head, NodeId, Seal};
+use tidewatch_proof::{Entry, Hash, Head, NodeId, Seal};
 
-use crate::budget::Budget;
 use crate::context::Context;
 use crate::message::{Fragment, Message, Span, encode};
-use crate::ration::Ration;
 use crate::{Log, PIECE_ENTRIES, Rejected, Time};
 
 /// The bytes of a piece in one datagram.
 const FRAGMENT_BYTES: usize = 1144;
 
-/// Pieces asked for and not yet appended, which bounds memory, and those among them that are on the wire.
+/// Pieces asked for and not yet appended, which bounds memory.
 const PIECES_MAX: usize = 128;
-const PIECES_IN_FLIGHT_MAX: usize = 40;
 
-/// The pace of catching up. With the live load it fills a link of 50 Mbit/s.
-const FETCH_BYTES_PER_S: f64 = 5.6e6;
+/// The pieces that are on the wire at least, and at most.
+const WINDOW_MIN: usize = 2;
+const WINDOW_MAX: usize = 64;
 
-/// The most that one node serves to all who are catching up, when its link has the headroom.
-const SERVE_BYTES_PER_S: u32 = 2_500_000;
+/// A first fragment that takes this much longer than two of the quickest has waited in a queue.
+const QUEUE_MAX: Time = Time::from_millis(50);
 
-/// The least charge for a request, since even one fragment costs reading its piece.
-const REQUEST_BYTES_MIN: usize = 4096;
-const REQUEST_ENTRIES_MIN: f64 = 16.0;
+/// The size of an entry with two measurements, for guesses.
+pub(crate) const ENTRY_BYTES_USUAL: u64 = 100;
 
-/// What an asker expects a piece to take of its ration, with the fragments that are lost and sent again.
-const WITH_REPEATS: f64 = 1.3;
+/// What a request is charged beyond its reply, since even one fragment costs reading its piece.
+const READING_COST_BYTES: usize = 4096;
 
 /// A peer that fails a piece is left alone for this long.
 const DROPPED_FOR: Time = Time::from_secs(5);
@@ -39,6 +37,7 @@ const DROPPED_FOR: Time = Time::from_secs(5);
 /// A target that no peer serves for this long gives way to the newest seal.
 const STALE_AFTER: Time = Time::from_secs(2);
 
+#[derive(Default)]
 pub(crate) struct Fetch {
     /// The seal that the log is being fetched up to.
     target: Option<Seal>,
@@ -46,21 +45,27 @@ pub(crate) struct Fetch {
     /// The pieces that follow the log, in order.
     pieces: VecDeque<Piece>,
     mending: Option<Piece>,
-    next_piece_at: Time,
-    entry_bytes: f64,
+    window: Window,
     /// Peers that have served a piece, latest last, and peers that have failed to.
     proven: VecDeque<NodeId>,
     dropped: BTreeMap<NodeId, Time>,
-    serving: Budget,
-    /// What peers have had of this node, and what it has asked of them.
-    served: Ration,
-    asked: Ration,
+}
+
+/// How many pieces may be on the wire, which keeps this node's downlink full and its queue short. As in TCP Vegas,
+/// it grows with each piece that begins to arrive promptly, and shrinks with each that is late.
+struct Window {
+    pieces: usize,
+    quickest: Time,
 }
 
 struct Piece {
     span: Span,
     root: Hash,
     failures: u32,
+    /// What has come so far. It is kept when the piece goes to another peer.
+    fragments: Vec<Option<Vec<u8>>>,
+    /// Whether some of that came from an earlier peer, so that nobody can be blamed if it is false.
+    is_mixed: bool,
     state: State,
 }
 
@@ -72,28 +77,13 @@ enum State {
 
 struct Transfer {
     peer: NodeId,
-    fragments: Vec<Option<Vec<u8>>>,
+    has_answered: bool,
     since: Time,
+    asked_at: Time,
     ask_at: Time,
 }
 
 impl Fetch {
-    pub(crate) fn new(charter: &Charter) -> Self {
-        Self {
-            target: None,
-            progress_at: Time::ZERO,
-            pieces: VecDeque::new(),
-            mending: None,
-            next_piece_at: Time::ZERO,
-            entry_bytes: 100.0,
-            proven: VecDeque::new(),
-            dropped: BTreeMap::new(),
-            serving: Budget::new(charter.nodes, SERVE_BYTES_PER_S),
-            served: Ration::new(charter),
-            asked: Ration::new(charter),
-        }
-    }
-
     pub(crate) fn target(&self) -> Option<Head> {
         self.target.as_ref().map(|seal| seal.head)
     }
@@ -103,9 +93,13 @@ impl Fetch {
         self.target.is_none() || now >= self.progress_at + STALE_AFTER
     }
 
-    /// Fetches the log up to this seal. Pieces already asked for stay good, as the tree only grows.
+    /// Fetches the log up to this seal. Pieces that have begun to arrive stay good, as the tree only grows.
     pub(crate) fn aim(&mut self, seal: Seal, now: Time) {
-        for piece in self.pieces.iter_mut().filter(|piece| !matches!(piece.state, State::Checked(..))) {
+        for piece in self
+            .pieces
+            .iter_mut()
+            .filter(|piece| piece.fragments.is_empty() && !matches!(piece.state, State::Checked(..)))
+        {
             if piece.span.size != seal.head.size {
                 (piece.span.size, piece.root, piece.state) =
                     (seal.head.size, seal.head.root, State::Unassigned);
@@ -140,47 +134,14 @@ impl Fetch {
             log.publish(seal)?;
             return Ok(true);
         }
-        self.plan(cx, log.frontier().size());
+        self.plan(log.frontier().size());
         self.ask(cx);
         Ok(false)
     }
 
-    pub(crate) fn on_fetch(
-        &mut self,
-        cx: &mut Context,
-        log: &mut dyn Log,
-        from: NodeId,
-        (span, wanted): (Span, u128),
-    ) -> Result<(), Rejected> {
-        if span.start >= span.end || span.end > span.size || span.end > piece_end(span.start) {
-            return Err(Rejected::Malformed);
-        }
-        // A piece that was begun may be finished on credit. Otherwise new pieces would take the whole trickle,
-        // each would lose a fragment, and none would ever be complete. A liar can claim that too, for two pieces.
-        let credit = if wanted == u128::MAX { 0.0 } else { 2.0 * PIECE_ENTRIES as f64 };
-        if self.served.left(from, log.frontier().size(), cx.now) + credit <= 0.0 {
-            return Err(Rejected::OverBudget);
-        }
-        self.serving.spend(from, REQUEST_BYTES_MIN, cx.now)?;
-        let Some(piece) = log.piece(span.start..span.end, span.size) else { return Ok(()) };
-        let bytes = encode(&piece);
-        let count = bytes.len().div_ceil(FRAGMENT_BYTES) as u8;
-        let mut sent = 0;
-        for (index, bytes) in
-            (0..).zip(bytes.chunks(FRAGMENT_BYTES)).filter(|(index, _)| wanted >> index & 1 == 1)
-        {
-            sent += bytes.len();
-            cx.outbox.send(from, &Message::Fragment(Fragment { span, index, count, bytes: bytes.to_vec() }));
-        }
-        let entries = (span.end - span.start) as f64 * sent as f64 / bytes.len() as f64;
-        self.served.charge(from, entries.max(REQUEST_ENTRIES_MIN));
-        self.serving.charge(from, cx.headroom.price(sent).saturating_sub(REQUEST_BYTES_MIN));
-        Ok(())
-    }
-
     pub(crate) fn on_fragment(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         from: NodeId,
         fragment: Fragment,
     ) -> Result<(), Rejected> {
@@ -189,13 +150,18 @@ impl Fetch {
         else {
             return Ok(());
         };
+        if let State::Asked(transfer) = &piece.state
+            && !transfer.has_answered
+        {
+            self.window.on_first_fragment(cx.now - transfer.asked_at);
+        }
         piece.add(cx, fragment)?;
         if let State::Checked(entries, _) = &piece.state {
-            self.entry_bytes =
-                entries.iter().map(|entry| entry.bytes().len() as f64).sum::<f64>() / entries.len() as f64;
+            trace!(cx, "piece {:?} from {from} window {}", piece.span, self.window.pieces);
+            cx.shares.add_data(entries.iter().map(|entry| entry.bytes().len() as u64).sum());
             self.proven.retain(|&peer| peer != from);
             self.proven.push_back(from);
-            if self.proven.len() > PIECES_IN_FLIGHT_MAX {
+            if self.proven.len() > WINDOW_MAX {
                 self.proven.pop_front();
             }
         }
@@ -217,20 +183,18 @@ impl Fetch {
         Ok(())
     }
 
-    /// Opens further pieces, at a pace that the link can take.
-    fn plan(&mut self, cx: &mut Context, log_size: u64) {
+    /// Opens further pieces, as far as the window allows.
+    fn plan(&mut self, log_size: u64) {
         let Some(head) = self.target() else { return };
         loop {
             let start = self.pieces.back().map_or(log_size, |piece| piece.span.end);
             let in_flight =
                 self.pieces.iter().filter(|piece| !matches!(piece.state, State::Checked(..))).count();
-            let has_room = self.pieces.len() < PIECES_MAX && in_flight < PIECES_IN_FLIGHT_MAX;
-            if start >= head.size || !has_room || !cx.is_due(self.next_piece_at) {
+            let has_room = self.pieces.len() < PIECES_MAX && in_flight < self.window.pieces;
+            if start >= head.size || !has_room {
                 return;
             }
             let end = piece_end(start).min(head.size);
-            let takes = Time::from_secs_f64((end - start) as f64 * self.entry_bytes / FETCH_BYTES_PER_S);
-            self.next_piece_at = self.next_piece_at.max(cx.now.saturating_sub(2 * takes)) + takes;
             self.pieces.push_back(Piece::new(start, end, head));
         }
     }
@@ -247,31 +211,79 @@ impl Fetch {
                 self.dropped.insert(failed, cx.now + DROPPED_FOR);
             }
             if matches!(piece.state, State::Unassigned) {
-                // An idle proven peer, or else the least busy of a few strangers. A retry takes no
-                // chances, and nor does a first try: the seal's signers are sure to hold its log.
-                // First tries leave the last of each ration to retries.
-                let strangers: Vec<_> = (0..4).map(|_| cx.pick_peer()).collect();
+                // Each peer gives only its share, so first tries go round the seal's signers, who are sure to hold
+                // its log. A retry holds up all that follows, so it goes to a peer that has just served a piece.
+                let strangers = cx.pick_peers(4);
+                let proven = self
+                    .proven
+                    .iter()
+                    .rev()
+                    .filter(|_| piece.failures > 0 && !without!("NO_PROVEN"))
+                    .take(4)
+                    .copied();
                 let load = |peer: &NodeId| busy.iter().filter(|&other| other == peer).count();
-                let has_signed =
-                    |peer: &NodeId| self.target.as_ref().is_some_and(|seal| seal.signers.contains(*peer));
-                let doubt = |peer: &NodeId| match self.proven.contains(peer) {
-                    true => (false, false),
-                    false => (piece.failures > 0, !has_signed(peer)),
+                let is_doubtful = |peer: &NodeId| match piece.failures {
+                    0 => self.target.as_ref().is_none_or(|seal| !seal.signers.contains(*peer)),
+                    _ => !self.proven.contains(peer),
                 };
-                let spared = if piece.failures == 0 { PIECE_ENTRIES as f64 } else { 0.0 };
-                let mut is_spent = |peer: &NodeId| self.asked.left(*peer, piece.span.size, cx.now) <= spared;
-                let candidates = self.proven.iter().copied().chain(strangers);
-                let peer = candidates.min_by_key(|peer| {
-                    (self.dropped.contains_key(peer), is_spent(peer), doubt(peer), load(peer))
-                });
-                let peer = peer.expect("strangers were drawn");
-                self.asked.charge(peer, (piece.span.end - piece.span.start) as f64 * WITH_REPEATS);
+                let candidates = strangers.into_iter().chain(proven);
+                let peer = candidates
+                    .min_by_key(|peer| {
+                        (
+                            self.dropped.contains_key(peer) && !without!("NO_DROPPED"),
+                            is_doubtful(peer),
+                            load(peer),
+                            cx.rng.random::<u8>(),
+                        )
+                    })
+                    .expect("strangers were drawn");
                 busy.push(peer);
-                piece.state =
-                    State::Asked(Transfer { peer, fragments: Vec::new(), since: cx.now, ask_at: cx.now });
+                piece.state = State::Asked(Transfer {
+                    peer,
+                    has_answered: false,
+                    since: cx.now,
+                    asked_at: cx.now,
+                    ask_at: cx.now,
+                });
             }
             piece.ask(cx);
         }
+    }
+}
+
+/// Sends a peer the fragments of a piece whose bits are set, if its share allows.
+pub(crate) fn serve(
+    cx: &mut Context,
+    log: &mut dyn Log,
+    from: NodeId,
+    span: Span,
+    wanted: u128,
+) -> Result<(), Rejected> {
+    if span.start >= span.end || span.end > span.size || span.end > piece_end(span.start) {
+        return Err(Rejected::Malformed);
+    }
+    let whole = ((span.end - span.start) * ENTRY_BYTES_USUAL) as usize;
+    cx.admit(from, whole.saturating_sub(wanted.count_zeros() as usize * FRAGMENT_BYTES))?;
+    let bytes = log.piece(span.start..span.end, span.size).map_or(Vec::new(), |piece| encode(&piece));
+    let count = bytes.len().div_ceil(FRAGMENT_BYTES) as u8;
+    let parts = (0..).zip(bytes.chunks(FRAGMENT_BYTES)).filter(|(index, _)| wanted >> index & 1 == 1);
+    let fragments = parts.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
+    cx.serve(from, READING_COST_BYTES, fragments.map(Message::Fragment));
+    Ok(())
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { pieces: WINDOW_MIN, quickest: Time::MAX }
+    }
+}
+
+impl Window {
+    fn on_first_fragment(&mut self, took: Time) {
+        // So few pieces make little queue, so if they are slow, the path is.
+        self.quickest = if self.pieces == WINDOW_MIN { took } else { self.quickest.min(took) };
+        let is_prompt = took <= self.quickest * 2 + QUEUE_MAX;
+        self.pieces = if is_prompt { WINDOW_MAX.min(self.pieces + 1) } else { self.pieces - 1 };
     }
 }
 
@@ -281,6 +293,8 @@ impl Piece {
             span: Span { start, end, size: head.size },
             root: head.root,
             failures: 0,
+            fragments: Vec::new(),
+            is_mixed: false,
             state: State::Unassigned,
         }
     }
@@ -293,13 +307,25 @@ impl Piece {
     /// peer longer, since the fault may be this node's own link.
     fn expire(&mut self, cx: &mut Context) -> Option<NodeId> {
         let State::Asked(transfer) = &self.state else { return None };
-        let retries = if transfer.fragments.is_empty() { 4 } else { 12 };
+        let retries = if transfer.has_answered { 12 } else { 4 };
         let patience =
             (cx.timers.retry() * retries + Time::from_millis(50)) * (1 + (self.failures / 2).min(8));
         if !cx.peers.is_banned(transfer.peer, cx.now) && !cx.is_due(transfer.since + patience) {
             return None;
         }
         let peer = transfer.peer;
+        trace!(
+            cx,
+            "expire {:?} from {peer} with {}/{}",
+            self.span,
+            self.fragments.iter().flatten().count(),
+            self.fragments.len()
+        );
+        // Once nothing is kept, the piece can move to a newer target, in case nobody serves this one any more.
+        if cx.peers.is_banned(peer, cx.now) || self.is_mixed && !transfer.has_answered && self.failures > 3 {
+            self.fragments.clear();
+        }
+        self.is_mixed = !self.fragments.is_empty();
         (self.failures, self.state) = (self.failures + 1, State::Unassigned);
         Some(peer)
     }
@@ -308,35 +334,42 @@ impl Piece {
         if let State::Asked(transfer) = &mut self.state
             && cx.is_due(transfer.ask_at)
         {
-            let held = transfer.fragments.iter().enumerate().filter(|(_, fragment)| fragment.is_some());
+            let held = self.fragments.iter().enumerate().filter(|(_, fragment)| fragment.is_some());
             let wanted = held.fold(u128::MAX, |wanted, (index, _)| wanted ^ 1 << index);
             cx.outbox.send(transfer.peer, &Message::Fetch(self.span, wanted));
-            transfer.ask_at = cx.after(cx.timers.retry() * 3 / 2);
+            (transfer.asked_at, transfer.ask_at) = (cx.now, cx.after(cx.timers.retry() * 3 / 2));
         }
     }
 
     fn add(&mut self, cx: &Context, fragment: Fragment) -> Result<(), Rejected> {
         let State::Asked(transfer) = &mut self.state else { return Ok(()) };
-        if transfer.fragments.is_empty() && u32::from(fragment.count) <= u128::BITS {
-            transfer.fragments.resize(fragment.count.into(), None);
-        }
-        *transfer.fragments.get_mut(usize::from(fragment.index)).ok_or(Rejected::Forged)? =
-            Some(fragment.bytes);
-        transfer.ask_at = cx.now + cx.timers.retry() / 2;
-        if transfer.fragments.iter().any(Option::is_none) {
-            return Ok(());
-        }
-        let bytes: Vec<u8> =
-            transfer.fragments.iter().flatten().map(Vec::as_slice).collect::<Vec<_>>().concat();
-        let (entries, proof): (Vec<Entry>, Vec<Hash>) =
-            borsh::from_slice(&bytes).map_err(|_| Rejected::Forged)?;
-        let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
-        let Span { start, end, size } = self.span;
-        if leaves.len() as u64 != end - start || !verify_range(start, &leaves, &proof, size, &self.root) {
+        if fragment.index >= fragment.count || u32::from(fragment.count) > u128::BITS {
             return Err(Rejected::Forged);
         }
-        self.state = State::Checked(entries, leaves);
+        if self.fragments.len() != usize::from(fragment.count) {
+            (self.fragments, self.is_mixed) = (vec![None; fragment.count.into()], false);
+        }
+        self.fragments[usize::from(fragment.index)] = Some(fragment.bytes);
+        (transfer.has_answered, transfer.ask_at) = (true, cx.now + cx.timers.retry() / 2);
+        if self.fragments.iter().any(Option::is_none) {
+            return Ok(());
+        }
+        let bytes = Vec::from_iter(std::mem::take(&mut self.fragments).into_iter().flatten()).concat();
+        match self.verify(&bytes) {
+            Some(checked) => self.state = checked,
+            None if self.is_mixed => (self.state, self.is_mixed) = (State::Unassigned, false),
+            None => return Err(Rejected::Forged),
+        }
         Ok(())
+    }
+
+    fn verify(&self, bytes: &[u8]) -> Option<State> {
+        let (entries, proof): (Vec<Entry>, Vec<Hash>) = borsh::from_slice(bytes).ok()?;
+        let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
+        let Span { start, end, size } = self.span;
+        let is_proved =
+            leaves.len() as u64 == end - start && verify_range(start, &leaves, &proof, size, &self.root);
+        is_proved.then_some(State::Checked(entries, leaves))
     }
 }
 

@@ -7,19 +7,23 @@
 //! 2. `author`, [`vertex`]: it is batched into a vertex.
 //! 3. [`coding`], `spread`, `batch`: the vertex reaches everyone as coded shards, and is checked.
 //! 4. `voter`, `ballot`, `signing`: everyone echoes and readies it, or gives it up.
-//! 5. `gather`, `tally`: the votes become certificates.
+//! 5. `aggregation`: the votes become certificates.
 //! 6. `dag`, [`order`]: each node decides alone which vertices are kept.
 //! 7. `ledger`: their entries are put in order, sealed by a last vote, and appended to the log.
 //!
-//! `pace`, `timers`, `poll` and `blame` keep that moving; `probe`, `fetch` and `rejoin` bring a node back to it.
+//! `pace`, `timers` and `blame` keep that moving, and `fetch` and `rejoin` bring a node back to it. `peers` and
+//! `outbox` decide what is sent to whom, and how fast.
 //! The public modules are the wire format, for tools that speak it.
 
+#[macro_use]
+mod trial;
+
+mod aggregation;
 mod assembly;
 mod author;
 mod ballot;
 mod batch;
 mod blame;
-mod budget;
 pub mod coding;
 mod context;
 mod courier;
@@ -27,8 +31,6 @@ mod dag;
 mod engine;
 mod erasure;
 mod fetch;
-mod gather;
-mod headroom;
 mod keys;
 mod lag;
 mod ledger;
@@ -39,24 +41,19 @@ pub mod order;
 mod outbox;
 mod pace;
 mod peers;
-mod poll;
 mod pool;
-mod probe;
-mod ration;
 mod rejoin;
 mod run;
 pub mod schedule;
 mod signing;
 mod spread;
 mod storage;
-mod tally;
 mod timers;
 mod turnout;
 pub mod vertex;
 pub mod vote;
 mod voter;
 mod wal;
-mod wariness;
 
 pub use engine::*;
 pub use keys::*;

@@ -14,9 +14,9 @@ use crate::{PAYLOAD_BYTES_MAX, Rejected};
 /// One message.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// The sender's own vote, for a gatherer.
+    /// The sender's own vote, for an aggregator.
     Vote(Statement, VoteSignature),
-    /// A group's votes, checked by the gatherer that sends them, for a collector.
+    /// A group's votes, verified by the aggregator that sends them.
     Sum(Sum),
     /// A quorum's votes.
     Certificate(Sum),
@@ -32,8 +32,13 @@ pub enum Message {
     Plea(Entry),
     /// A request for certificates that the sender lacks.
     Probe(Probe),
-    /// The reply to the probe with this nonce, which times the round trip.
-    Probed(u64),
+    /// The reply to a probe, which times it.
+    Probed {
+        /// The probe's nonce.
+        nonce: u64,
+        /// When it arrived, in microseconds since any moment that the sender keeps to.
+        clock_us: u64,
+    },
     /// A starting node asks how far the valley has come.
     Hello(Hello),
     /// The reply to a hello.
@@ -44,9 +49,9 @@ pub enum Message {
     Fragment(Fragment),
     /// The sender is live, though no certificate shows it.
     Here,
-    /// A group's votes that their gatherer has not checked, for a collector.
+    /// A group's votes that their aggregator has not verified.
     Draft(Sum),
-    /// A collector's reply to a draft: votes are being forged, so check them for this many milliseconds.
+    /// The reply to a draft: votes are being forged, so check them for this many milliseconds.
     Warning(u32),
     /// A header that the receiver may know a rival of. Two for one slot show that their author lies.
     Header(SignedHeader),
@@ -74,11 +79,11 @@ impl Message {
 /// Where a shard is on its way from the author to everyone.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Hop {
-    /// To a feeder, which passes it to a porter in every group.
+    /// From the author to a relay, which passes it to its group and to the relay of every other.
     Feed,
-    /// To a porter, which passes it to its group.
+    /// From there to a relay, which passes it to its group.
     Port,
-    /// To a member of the porter's group.
+    /// To a member of the relay's group.
     Push,
     /// To a node that asked for it.
     Repair,

@@ -111,12 +111,6 @@ impl Edges {
         self.links.is_none()
     }
 
-    /// The rounds that a vertex in `round` speaks about, newest first.
-    pub(crate) fn rounds(&self, round: Round) -> impl Iterator<Item = Round> + use<> {
-        let oldest = self.links.map_or(0, |(linked, _)| linked);
-        rounds_before(round, self.base).take_while(move |&earlier| earlier >= oldest)
-    }
-
     fn linked(&self, round: Round) -> Lanes {
         self.links.filter(|&(linked, _)| linked == round).map_or(0, |(_, lanes)| lanes)
     }

@@ -1,90 +1,163 @@
-//! The only way out of a node: messages wait here, and leave packed into datagrams.
+//! The only way out of a node. It packs messages into datagrams, and sends them in order of worth, no faster
+//! than the [congestion controller](crate::peers::congestion) allows.
+//!
+//! Votes, certificates and requests are small, and everything else waits for them, so they leave at once. Then
+//! come shards, then offers, then the shards and history that peers have asked for. Each of those leaves only while the link's queue is shorter than
+//! its own limit, so a vote never has more than the longest of these limits before it.
 
-use std::ops::Range;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use borsh::BorshSerialize;
 use tidewatch_proof::NodeId;
 
 use crate::message::Message;
-use crate::{PAYLOAD_BYTES_MAX, Wire};
+use crate::peers::congestion::Congestion;
+use crate::{PAYLOAD_BYTES_MAX, Time, Wire};
+
+/// The longest queue on the link that a shard, an offer and a reply may join.
+const LINK_QUEUE_MAX: [Time; 3] = [Time::from_millis(30), Time::from_millis(15), Time::from_millis(5)];
+
+/// A datagram that has waited this long is dropped. Whoever still needs it has asked again.
+const STALE_AFTER: Time = Time::from_secs(1);
+
+/// The replies that may wait. Beyond that, the peer that has lately had most goes unanswered.
+const REPLIES_MAX: usize = 256;
 
 /// Messages that have not left yet.
 pub(crate) struct Outbox {
     me: NodeId,
-    bytes: Vec<u8>,
-    letters: Vec<Letter>,
+    /// The messages that leave at once, and second copies of some, which are no use in the datagram of the first.
+    urgent: Vec<(NodeId, Arc<[u8]>)>,
+    copies: Vec<(NodeId, Arc<[u8]>)>,
+    shards: VecDeque<Datagram>,
+    offers: VecDeque<Datagram>,
+    /// In the order of their places in the [fair queue](crate::peers::shares).
+    replies: BTreeMap<(Time, NodeId), VecDeque<Datagram>>,
+    /// When the outbox was last flushed, which is as good as the present for telling what is stale.
+    flushed_at: Time,
+    is_backlogged: bool,
 }
 
-struct Letter {
+struct Datagram {
     to: NodeId,
-    bytes: Range<usize>,
-    class: Class,
-}
-
-/// Letters leave in this order, and only those of one class share a datagram.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Class {
-    Urgent,
-    /// A second copy is no use in the datagram of the first.
-    Copy,
-    /// Shards and fragments. Each goes alone, since parity only helps against losses that are apart.
-    Bulk,
+    payload: Arc<[u8]>,
+    queued_at: Time,
 }
 
 impl Outbox {
-    pub(crate) fn new(me: NodeId) -> Self {
-        Self { me, bytes: Vec::new(), letters: Vec::new() }
+    pub(crate) fn new(me: NodeId, now: Time) -> Self {
+        let (urgent, copies, shards, offers, replies) = Default::default();
+        Self { me, urgent, copies, shards, offers, replies, flushed_at: now, is_backlogged: false }
     }
 
-    pub(crate) fn send(&mut self, to: NodeId, message: &Message) {
+    /// Returns the message's length.
+    pub(crate) fn send(&mut self, to: NodeId, message: &Message) -> usize {
         self.send_all([to], message);
+        borsh::object_length(message).expect("counting bytes cannot fail")
     }
 
-    /// Sends to each of these nodes but this one.
+    /// Sends to each of these nodes but this one. Shards go in a datagram each, since parity only helps against
+    /// losses that are apart.
     pub(crate) fn send_all(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
-        let is_bulk = matches!(message, Message::Shard(..) | Message::Fragment(_));
-        self.post(to, message, if is_bulk { Class::Bulk } else { Class::Urgent });
+        let (payload, me) = (encode(message), self.me);
+        let letters = to.into_iter().filter(|&to| to != me).map(|to| (to, payload.clone()));
+        let datagram = |(to, payload)| Datagram { to, payload, queued_at: Time::MAX };
+        match message {
+            Message::Shard(..) => self.shards.extend(letters.map(datagram)),
+            Message::Offer(_) => self.offers.extend(letters.map(datagram)),
+            _ => self.urgent.extend(letters),
+        }
     }
 
     /// Sends a message again, in another datagram.
     pub(crate) fn send_copy(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
-        self.post(to, message, Class::Copy);
+        let payload = encode(message);
+        self.copies.extend(to.into_iter().filter(|&to| to != self.me).map(|to| (to, payload.clone())));
     }
 
-    /// Sends the messages.
-    pub(crate) fn release(&mut self, wire: &mut dyn Wire) {
-        if !self.letters.is_empty() {
-            self.pack(wire);
-            wire.flush();
+    /// Queues the datagrams of one reply at its place.
+    pub(crate) fn reply(&mut self, to: NodeId, place: Time, payloads: Vec<Vec<u8>>) {
+        let datagram = |payload: Vec<u8>| Datagram { to, payload: payload.into(), queued_at: Time::MAX };
+        self.replies.entry((place, to)).or_default().extend(payloads.into_iter().map(datagram));
+        if self.replies.len() > REPLIES_MAX {
+            self.replies.pop_last();
         }
-        self.bytes.clear();
     }
 
-    fn post(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message, class: Class) {
-        let start = self.bytes.len();
-        message.serialize(&mut self.bytes).expect("writing to memory cannot fail");
-        let bytes = start..self.bytes.len();
-        assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a message must fit a datagram");
-        let peers = to.into_iter().filter(|&to| to != self.me);
-        self.letters.extend(peers.map(|to| Letter { to, bytes: bytes.clone(), class }));
+    /// Whether a reply to this peer is waiting for the link. Its next request may only be a repeat of that one.
+    pub(crate) fn is_replying_to(&self, peer: NodeId) -> bool {
+        let is_waiting = |reply: &VecDeque<Datagram>| {
+            reply.front().is_some_and(|first| first.queued_at <= self.flushed_at)
+        };
+        self.replies.iter().any(|(&(_, to), reply)| to == peer && is_waiting(reply))
     }
 
-    /// Puts each peer's messages in as few datagrams as their classes allow. Bulk keeps its order.
-    fn pack(&mut self, wire: &mut dyn Wire) {
-        self.letters.sort_by_key(|letter| (letter.class, (letter.class != Class::Bulk).then_some(letter.to)));
-        let mut payload = Vec::with_capacity(PAYLOAD_BYTES_MAX);
-        for run in self.letters.chunk_by(|a, b| (a.to, a.class) == (b.to, b.class) && a.class != Class::Bulk)
-        {
-            for letter in run {
-                if payload.len() + letter.bytes.len() > PAYLOAD_BYTES_MAX {
-                    wire.send(letter.to, &payload);
-                    payload.clear();
+    /// Whether the last flush left anything waiting for the link.
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+
+    /// How long the shards that wait will keep the link busy.
+    pub(crate) fn shard_backlog(&self, link: &Congestion) -> Time {
+        Time::from_secs_f64(
+            self.shards.iter().map(|shard| shard.payload.len()).sum::<usize>() as f64 / link.rate(),
+        )
+    }
+
+    /// Whether offers are waiting for the link.
+    pub(crate) fn is_offering(&self) -> bool {
+        !self.offers.is_empty()
+    }
+
+    /// Sends all that the link has room for. Returns when it will have room for more, if any is left.
+    pub(crate) fn flush(&mut self, now: Time, link: &mut Congestion, wire: &mut dyn Wire) -> Option<Time> {
+        self.flushed_at = now;
+        for letters in [&mut self.urgent, &mut self.copies] {
+            letters.sort_by_key(|&(to, _)| to);
+            for run in letters.chunk_by(|a, b| a.0 == b.0) {
+                for payload in pack(run.iter().map(|(_, message)| message)) {
+                    link.on_sent(payload.len(), now);
+                    wire.send(run[0].0, &payload);
                 }
-                payload.extend_from_slice(&self.bytes[letter.bytes.clone()]);
             }
-            wire.send(run[0].to, &payload);
-            payload.clear();
+            letters.clear();
         }
-        self.letters.clear();
+        let [shard, offer, reply] = LINK_QUEUE_MAX;
+        let queues = [(&mut self.shards, shard), (&mut self.offers, offer)];
+        let queues = queues.into_iter().chain(self.replies.values_mut().map(|queue| (queue, reply)));
+        let mut next_at = None;
+        for (queue, limit) in queues {
+            queue.iter_mut().rev().take_while(|new| new.queued_at > now).for_each(|new| new.queued_at = now);
+            while queue.pop_front_if(|old| old.queued_at + STALE_AFTER < now).is_some() {}
+            while let Some(Datagram { to, payload, .. }) = queue.pop_front_if(|_| link.clear_at(limit) <= now)
+            {
+                link.on_sent(payload.len(), now);
+                wire.send(to, &payload);
+            }
+            next_at = next_at.or((!queue.is_empty()).then(|| link.clear_at(limit / 2)));
+        }
+        self.replies.retain(|_, queue| !queue.is_empty());
+        self.is_backlogged = next_at.is_some();
+        wire.flush();
+        next_at
     }
+}
+
+/// Puts encoded messages in as few datagrams as their order allows.
+fn pack(messages: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<Vec<u8>> {
+    let mut payloads: Vec<Vec<u8>> = Vec::new();
+    for message in messages {
+        let message = message.as_ref();
+        match payloads.last_mut().filter(|last| last.len() + message.len() <= PAYLOAD_BYTES_MAX) {
+            Some(last) => last.extend_from_slice(message),
+            None => payloads.push(message.to_vec()),
+        }
+    }
+    payloads
+}
+
+fn encode(message: &Message) -> Arc<[u8]> {
+    let bytes = message.encode();
+    assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a message must fit a datagram");
+    bytes.into()
 }

@@ -30,10 +30,6 @@ impl Pace {
         self.entered
     }
 
-    pub(crate) fn closing_took(&self) -> Time {
-        self.closing_took
-    }
-
     /// Notes that a round closed, this long after it was entered.
     pub(crate) fn closed(&mut self, round: Round, took: Time) {
         if round > self.closed {
@@ -56,9 +52,14 @@ impl Pace {
     }
 
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
-    fn period(&self, cx: &Context, dag: &Dag) -> Time {
+    pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
-        let period = cx.timers.pace() * 4 / 5 + self.closing_took.min(cx.timers.silent()) / 4;
+        let pace = cx.timers.pace().max(cx.timers.sealing().mul_f64(knob!("PACE_S", 1.5)));
+        let period = pace * 4 / 5
+            + self
+                .closing_took
+                .min(cx.timers.silent().mul_f64(knob!("PACE_CAP", 2.0)))
+                .mul_f64(knob!("PACE_C", 0.25));
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }

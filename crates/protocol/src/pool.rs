@@ -1,12 +1,12 @@
 //! Entries that wait for the log: those that clients handed to this node, and those offered to it as an author.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{Entry, SensorId};
 
 use crate::dag::Dag;
 use crate::ledger::{Ledger, in_order};
-use crate::run::{Run, Waiting};
+use crate::run::Run;
 use crate::vertex::{SENSOR_ENTRIES_MAX, Vertex};
 use crate::{Refusal, Time};
 
@@ -19,6 +19,9 @@ const FAIR_RUN_ENTRIES: usize = 8;
 
 /// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
 const AHEAD_MAX: u64 = 512;
+
+/// The turns by which a lane favours its own sensors.
+const HEAD_START: usize = 2;
 
 /// How often all entries are looked at, for those that have waited in vain.
 const EXPIRE_EVERY: Time = Time::from_secs(2);
@@ -139,8 +142,8 @@ impl Pool {
         self.len = self.runs.values().map(Run::len).sum();
     }
 
-    /// The entries for a vertex: every sensor's next, starting from `first`, then every sensor's
-    /// second, and so on until the room is used. The sensors that `is_own` names go before all others.
+    /// The entries for a vertex: every sensor's next, starting from `first`, then every sensor's second, and so on
+    /// until the room is used. The sensors that `is_own` names get a start of two turns on the others.
     pub(crate) fn pick(
         &self,
         outlook: &Outlook,
@@ -149,17 +152,21 @@ impl Pool {
     ) -> Vec<Entry> {
         let runs = self.runs.range(first..).chain(self.runs.range(..first));
         let chain_of = |(&sensor, run)| Run::chain(run, outlook.last(sensor)).take(SENSOR_ENTRIES_MAX);
-        let mut picked = Vec::new();
-        for wanted in [true, false] {
-            let mut chains: VecDeque<_> =
-                runs.clone().filter(|(sensor, _)| is_own(**sensor) == wanted).map(chain_of).collect();
-            while let Some(mut chain) = chains.pop_front() {
-                let Some(Waiting { entry, .. }) = chain.next() else { continue };
-                let Some(left) = bytes_left.checked_sub(entry.bytes().len()) else { break };
-                bytes_left = left;
-                picked.push(entry);
-                chains.push_back(chain);
+        let (own, others): (Vec<_>, Vec<_>) = runs.partition(|(sensor, _)| is_own(**sensor));
+        let (mut chains, mut picked) = (Vec::from_iter(own.into_iter().map(chain_of)), Vec::new());
+        for turn in 0.. {
+            if turn == HEAD_START {
+                chains.splice(..0, others.iter().copied().map(chain_of));
+            } else if turn > HEAD_START && chains.is_empty() {
+                break;
             }
+            chains.retain_mut(|chain| {
+                let next =
+                    chain.next().map(|held| &held.entry).filter(|entry| entry.bytes().len() <= bytes_left);
+                next.inspect(|entry| bytes_left -= entry.bytes().len())
+                    .inspect(|&entry| picked.push(entry))
+                    .is_some()
+            });
         }
         in_order(picked.into_iter()).into_iter().cloned().collect()
     }

@@ -154,7 +154,7 @@ impl Rejoin {
         let evidence = evidence.map(|held| Message::Certificate(held.sum().clone()));
         let answer =
             Answer { nonce: hello.nonce, sound: self.is_sound(sealed), sealed, height: entered.max(top) };
-        cx.reply_all(from, evidence.chain([Message::Answer(answer)]))
+        cx.reply(from, evidence.chain([Message::Answer(answer)]))
     }
 
     pub(crate) fn on_answer(&mut self, from: NodeId, answer: Answer) {

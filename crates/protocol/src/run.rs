@@ -19,6 +19,8 @@ pub(crate) struct Run {
     reach: u64,
     /// Whether this node answers for any of them, or lately did.
     has_mine: bool,
+    /// The most entries that a round has logged lately.
+    per_round: usize,
 }
 
 /// An entry's last number, and whether it is a gap.
@@ -49,6 +51,10 @@ pub(crate) struct Offer {
 impl Run {
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    pub(crate) fn per_round(&self) -> usize {
+        self.per_round
     }
 
     pub(crate) fn has_mine(&self) -> bool {
@@ -96,12 +102,14 @@ impl Run {
         }
     }
 
-    /// Drops the entries up to the log's last number.
+    /// Drops the entries up to the log's last number. It is called once for each round.
     pub(crate) fn drop_logged(&mut self, last: u64) {
+        let before = self.entries.len();
         while let Some(logged) = self.entries.first_entry().filter(|first| first.key().0 <= last) {
             logged.remove();
         }
         self.reach = self.reach(last);
+        self.per_round = (before - self.entries.len()).max(self.per_round * 7 / 8);
     }
 
     /// Drops the entries that have waited in vain.

@@ -3,34 +3,26 @@
 //! Nothing here bears on safety. A bad draw costs time.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewatch_proof::{Charter, NodeId, Round};
 
-use crate::vote::{Slot, Stage, Term, Topic};
+use crate::message::encode;
+use crate::vote::{Slot, Stage, Statement, Term, Topic};
 
 /// An author serves this long at most, at the charter's pace.
 const SHIFT_MS: u64 = 120_000;
 
-/// Up to this size an author sends its shards to everyone itself, which saves a hop.
-const DIRECT_NODES_MAX: usize = 8;
+/// One node can hear from this many, or send to them, in less time than a further hop would take. So up to this
+/// size votes are aggregated in one level, and this is also how many nodes a new certificate is sent to.
+pub(crate) const ONE_HOP_NODES_MAX: usize = 128;
 
-/// More shards than this in all go by relays even so. They would overflow a thin link's queue, and the loss
-/// would call for yet more parity. Only in the very smallest valley do relays spare the author nothing.
-const DIRECT_SHARDS_MAX: usize = 64;
-const ALWAYS_DIRECT_NODES_MAX: usize = 4;
-
-/// Up to this size votes are gathered in one level, which saves two hops.
-const ONE_LEVEL_NODES_MAX: usize = 128;
-
-/// Smaller groups would spend more on reaching their porters than they save.
+/// Smaller groups would spend more on reaching their relays than they save.
 const GROUP_NODES_MIN: usize = 24;
 
-/// Each shard starts from this many feeders, so that one dead node does not lose it for everyone.
-const FEEDERS: usize = 2;
-
-/// The most collectors that a topic ever tries.
-const COLLECTORS_MAX: usize = 32;
+/// The collectors in one sample.
+const COLLECTORS: usize = 6;
 
 /// Layouts kept ready. An evicted one is drawn again.
 const LAYOUTS_MAX: usize = 24;
@@ -40,23 +32,33 @@ const LAYOUTS_MAX: usize = 24;
 pub struct Schedule {
     charter: Charter,
     rota: Vec<NodeId>,
+    /// For each lane and term, how far along the rota the lane has moved.
+    moves: Vec<Vec<NodeId>>,
     layouts: BTreeMap<u64, Arc<Layout>>,
 }
 
 impl Schedule {
     /// The schedule of a valley.
     pub fn new(charter: Charter) -> Self {
-        Self { charter, rota: shuffle(&charter, "rota", 0), layouts: BTreeMap::new() }
+        let moves = (0..charter.lanes).map(|lane| {
+            let mut moves = shuffle(&charter, "terms", lane.into());
+            let in_order = charter.nodes / if lane == 0 { 1 } else { usize::from(charter.lanes) };
+            moves.sort_by_key(|step| step.index().min(in_order));
+            moves
+        });
+        Self { charter, rota: shuffle(&charter, "rota", 0), moves: moves.collect(), layouts: BTreeMap::new() }
     }
 
-    /// A slot's author. Lanes stand evenly along one shuffled rota. Each moves a place on at every
-    /// dismissal, so f + 1 of those must reach a correct node, and at the end of every shift.
+    /// A slot's author. Lanes begin evenly spaced along one shuffled rota, and move one place on at the end of
+    /// every shift. Dismissals take a lane through all nodes, so f + 1 of them must reach a correct one: first as
+    /// far as the next lane's start, and then in an order of its own, so that two lanes which meet part again.
     pub fn author(&self, slot: Slot, term: Term) -> NodeId {
         let (nodes, lanes) = (self.rota.len() as u64, u64::from(self.charter.lanes));
         let shift_rounds = (SHIFT_MS / u64::from(self.charter.pace_ms)).max(lanes);
         let lane = u64::from(slot.lane);
         let shift = (slot.round + lane * shift_rounds / lanes) / shift_rounds;
-        self.rota[((lane * nodes / lanes + shift + u64::from(term)) % nodes) as usize]
+        let moved = self.moves[usize::from(slot.lane)][(u64::from(term) % nodes) as usize];
+        self.rota[((lane * nodes / lanes + shift + u64::from(moved.0)) % nodes) as usize]
     }
 
     /// The groups and samples of a round.
@@ -68,19 +70,26 @@ impl Schedule {
         Arc::clone(self.layouts.entry(round).or_insert_with(draw))
     }
 
-    /// The way that a topic's votes take.
-    pub fn route(&mut self, topic: Topic) -> Route {
-        let (layout, turn) = match topic {
-            Topic::Slots(Stage::Echo, round) => (self.layout(round), 0),
-            Topic::Slots(Stage::Ready, round) => (self.layout(round), 1),
-            Topic::Seal(round) => (self.layout(round), 2),
-            Topic::Dismiss(lane, term) => {
-                let draw = u64::from(term) << 8 | u64::from(lane);
-                (Arc::new(Layout::new(shuffle(&self.charter, "dismissal", draw))), 0)
-            }
+    /// The layout that a topic's votes and certificates travel by. A dismissal has no round, so it borrows one.
+    pub fn layout_for(&mut self, topic: Topic) -> Arc<Layout> {
+        self.layout(match topic {
+            Topic::Slots(_, round) | Topic::Seal(round) => round,
+            Topic::Dismiss(lane, term) => u64::from(term) * u64::from(Charter::LANES_MAX) + u64::from(lane),
+        })
+    }
+
+    /// The way that a statement's votes take.
+    pub fn route(&mut self, statement: &Statement) -> Route {
+        let layout = self.layout_for(statement.topic());
+        let turn = match statement.topic() {
+            Topic::Slots(Stage::Echo, _) | Topic::Dismiss(..) => 0,
+            Topic::Slots(Stage::Ready, _) => 1,
+            Topic::Seal(_) => 2,
         };
+        let [a, b, c, d, ..] = *blake3::hash(&encode(statement)).as_bytes();
+        let first_collector = u32::from_le_bytes([a, b, c, d]) as usize % self.charter.nodes;
         let groups = if is_one_level(&self.charter) { 1 } else { layout.groups };
-        Route { layout, groups, turn }
+        Route { layout, groups, turn, first_collector }
     }
 }
 
@@ -102,11 +111,9 @@ impl Layout {
         Self { order, place, groups }
     }
 
-    /// Whether the valley is so small that an author uses no relays for a vertex that needs this many shards.
-    pub fn is_direct(&self, shards: u16) -> bool {
-        let nodes = self.order.len();
-        nodes <= ALWAYS_DIRECT_NODES_MAX
-            || nodes <= DIRECT_NODES_MAX && nodes * usize::from(shards) <= DIRECT_SHARDS_MAX
+    /// All the groups.
+    pub fn groups(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
+        (0..self.groups).map(|number| self.group(number, self.groups))
     }
 
     /// A node's group.
@@ -114,19 +121,28 @@ impl Layout {
         self.group(usize::from(self.place[node.index()]), self.groups)
     }
 
-    /// The groups that get a shard straight from its author. Their porters are its feeders.
-    pub fn feeding(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        self.groups_for(slot, index).take(FEEDERS)
+    /// The peers to which a node forwards each new certificate. They lie at the same offsets in the shuffle for
+    /// all nodes, so every node hears from equally many, which independent samples would not give.
+    pub fn neighbours(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        self.offsets().map(move |offset| self.after(node, offset))
     }
 
-    /// The groups that get a shard from its feeders.
-    pub fn fed(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        self.groups_for(slot, index).skip(FEEDERS)
+    /// The peers that have this node among their neighbours.
+    pub fn upstream(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        self.offsets().map(move |offset| self.after(node, self.order.len() - offset))
     }
 
-    fn groups_for(&self, slot: Slot, index: u16) -> impl Iterator<Item = Group<'_>> {
-        let first = usize::from(index) * FEEDERS + usize::from(slot.lane) * 7;
-        (0..self.groups).map(move |step| self.group(first + step, self.groups))
+    /// One offset from each equal part of the shuffle, which also serves as the source of randomness.
+    fn offsets(&self) -> impl Iterator<Item = usize> + '_ {
+        let peers = self.order.len() - 1;
+        let count = ((sample_size(self.order.len()) as f64 + knob!("FAN_MORE", 0.0)) as usize).min(peers);
+        let bound = move |part: usize| part * peers / count;
+        (0..count)
+            .map(move |part| 1 + bound(part) + self.order[part].index() % (bound(part + 1) - bound(part)))
+    }
+
+    fn after(&self, node: NodeId, offset: usize) -> NodeId {
+        self.order[(usize::from(self.place[node.index()]) + offset) % self.order.len()]
     }
 
     fn group(&self, place: usize, groups: usize) -> Group<'_> {
@@ -152,8 +168,8 @@ impl<'a> Group<'a> {
         self.order.iter().step_by(self.step).copied()
     }
 
-    /// The one that hands a shard to the others: the first that is live, from the shard's own place on.
-    pub fn porter(self, slot: Slot, index: u16, is_live: impl Fn(NodeId) -> bool) -> NodeId {
+    /// The member that hands a shard to the others: the first that is live, from the shard's own place on.
+    pub fn relay(self, slot: Slot, index: u16, is_live: impl Fn(NodeId) -> bool) -> NodeId {
         let first = usize::from(index) + usize::from(slot.lane) * 11;
         let mut candidates = (first..first + self.size()).map(|rank| self.member(rank));
         candidates.find(|&member| is_live(member)).unwrap_or(self.member(first))
@@ -164,41 +180,77 @@ impl<'a> Group<'a> {
     }
 }
 
-/// The way of one topic's votes: to gatherers in the voter's group, then to collectors.
+/// The way of one statement's votes: to aggregators in the voter's group, and from them to collectors.
 #[derive(Debug, Clone)]
 pub struct Route {
     layout: Arc<Layout>,
     groups: usize,
-    /// Which of a round's three topics this is. Each burdens different nodes.
+    /// Which of a round's three topics this is. Each burdens different aggregators.
     turn: usize,
+    /// It comes from the statement's hash, so nobody can attack the collectors before the vertices are known.
+    first_collector: usize,
 }
 
 impl Route {
-    /// The number of groups. With one, the gatherers finish the certificate themselves.
+    /// The number of groups. With one, the aggregators make the certificate themselves.
     pub fn groups(&self) -> usize {
         self.groups
     }
 
     /// The number of a node's group.
-    pub fn group_of(&self, node: NodeId) -> usize {
+    pub fn group_number(&self, node: NodeId) -> usize {
         usize::from(self.layout.place[node.index()]) % self.groups
     }
 
-    /// A whole group, in the order in which its members are called on to gather.
-    pub fn gatherers(&self, group: usize) -> impl ExactSizeIterator<Item = NodeId> + Clone + '_ {
-        let group = self.layout.group(group, self.groups);
-        (0..group.size()).map(move |rank| group.member(self.turn * group.size() / 3 + rank))
+    /// A node's group.
+    pub fn group_of(&self, node: NodeId) -> Group<'_> {
+        self.layout.group(self.group_number(node), self.groups)
     }
 
-    /// The collectors, in the order in which they are called on.
-    pub fn collectors(&self) -> impl ExactSizeIterator<Item = NodeId> + Clone + '_ {
-        self.layout.order.iter().rev().skip(self.turn * COLLECTORS_MAX).take(COLLECTORS_MAX).copied()
+    /// The aggregators of a voter's attempt, counted from 0. Two attempts in three go to the group's first
+    /// sample, where voters meet however often each has tried. The rest go through its other samples in turn.
+    pub fn aggregators(&self, voter: NodeId, attempt: usize) -> impl Iterator<Item = NodeId> + '_ {
+        let group = self.group_of(voter);
+        let others = group.size().div_ceil(self.sample_size()) - 1;
+        self.sample(group, if attempt % 3 < 2 || others == 0 { 0 } else { 1 + attempt / 3 % others })
+    }
+
+    /// The sample that an aggregator belongs to.
+    pub fn fellows(&self, aggregator: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let group = self.group_of(aggregator);
+        let rank = usize::from(self.layout.place[aggregator.index()]) / self.groups;
+        self.sample(group, (rank + group.size() - self.first_rank(group)) % group.size() / self.sample_size())
+    }
+
+    /// The collectors in these samples, counted from 0. The samples go through the whole valley, and round again.
+    pub fn collectors(&self, samples: Range<usize>) -> impl Iterator<Item = NodeId> + '_ {
+        let ranks = samples.start * COLLECTORS..samples.end * COLLECTORS;
+        ranks.map(|rank| self.layout.order[(self.first_collector + rank) % self.layout.order.len()])
+    }
+
+    fn sample<'a>(&self, group: Group<'a>, number: usize) -> impl Iterator<Item = NodeId> + use<'a> {
+        let (size, first) = (self.sample_size(), self.first_rank(group));
+        (number * size..group.size().min((number + 1) * size)).map(move |rank| group.member(first + rank))
+    }
+
+    fn first_rank(&self, group: Group) -> usize {
+        self.turn * group.size() / 3
+    }
+
+    fn sample_size(&self) -> usize {
+        (sample_size(self.layout.order.len()) as f64 + knob!("AGG_MORE", 0.0)) as usize
     }
 }
 
-/// Whether each gatherer hears the whole valley.
+/// The peers that a message goes to at once. With a third of them faulty and a fifth of the datagrams lost, each
+/// fails a little less than half the time, so all of them fail for fewer than one node in every 4n.
+pub fn sample_size(nodes: usize) -> usize {
+    nodes.ilog2() as usize + 2
+}
+
+/// Whether each aggregator hears the whole valley.
 pub(crate) fn is_one_level(charter: &Charter) -> bool {
-    charter.nodes <= ONE_LEVEL_NODES_MAX
+    charter.nodes <= ONE_HOP_NODES_MAX
 }
 
 /// Fisher and Yates, spelled out because every build on every machine must draw the same order.

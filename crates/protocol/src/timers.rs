@@ -10,13 +10,11 @@ use std::collections::VecDeque;
 use tidewatch_proof::{Charter, NodeId};
 
 use crate::Time;
+use crate::peers::probe::PANEL_MAX;
 use crate::schedule::is_one_level;
 
 /// The round trip assumed until one has been measured.
 const FIRST_GUESS: Time = Time::from_millis(60);
-
-/// The median is over the latest round trip to each of this many peers.
-const SAMPLES_MAX: usize = 15;
 
 /// A sample is dropped after this long, or a peer that died in fair weather would speak for ever.
 const SAMPLE_LIFE: Time = Time::from_secs(4);
@@ -147,7 +145,7 @@ impl Timers {
 
     pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time, now: Time) {
         self.samples.retain(|sample| sample.peer != peer && now < sample.at + SAMPLE_LIFE);
-        self.samples.truncate(SAMPLES_MAX - 1);
+        self.samples.truncate(PANEL_MAX - 1);
         self.samples.push_front(Sample { peer, round_trip, at: now });
         let mut sorted: Vec<_> = self.samples.iter().map(|sample| sample.round_trip).collect();
         sorted.sort_unstable();
@@ -190,8 +188,12 @@ impl Timers {
         }
     }
 
+    /// How long seals take from this node's vote, up to a cap.
+    pub(crate) fn sealing(&self) -> Time {
+        self.sealings[0].min(self.sealings[1]).min((self.round_trip + STRAIN_MAX) * SEAL_ROUND_TRIPS)
+    }
+
     fn working_trip(&self) -> Time {
-        let sealing = self.sealings[0].min(self.sealings[1]);
-        (sealing / SEAL_ROUND_TRIPS).clamp(self.round_trip, self.round_trip + STRAIN_MAX)
+        (self.sealing() / SEAL_ROUND_TRIPS).max(self.round_trip)
     }
 }

@@ -7,13 +7,10 @@ use crate::Keys;
 use crate::coding::{Coded, Shape, ShortHash};
 use crate::message::encode;
 use crate::order::Edges;
-use crate::vote::{Digest, ROUND_MAX, Slot, Sum, Term};
+use crate::vote::{Digest, ROUND_MAX, Slot, Term};
 
 /// The most entries of one sensor in a vertex.
 pub const SENSOR_ENTRIES_MAX: usize = 512;
-
-/// The most certificates in a vertex. They only save its checkers from asking for them.
-pub(crate) const EVIDENCE_MAX: usize = 12;
 
 /// What an author signs. Every shard carries it, so a relay can check a shard before it has the rest.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,8 +60,6 @@ pub struct SignedHeader {
 pub struct Body {
     /// The slots that it links and omits.
     pub edges: Edges,
-    /// The certificates behind those edges, the base's seal among them.
-    pub evidence: Vec<Sum>,
     /// The entries, sorted by [`sort_key`].
     pub entries: Vec<Entry>,
 }
@@ -109,10 +104,9 @@ impl Vertex {
 
     /// Whether it keeps the limits that hold whatever its checker knows.
     pub(crate) fn is_well_formed(&self, charter: &Charter) -> bool {
-        let Body { edges, evidence, entries } = &self.body;
+        let Body { edges, entries } = &self.body;
         let round = self.header().slot.round;
         edges.base < round
-            && evidence.len() <= EVIDENCE_MAX
             && (entries.is_empty() || round - edges.base <= unsealed_rounds_max(charter))
             && entries.is_sorted_by(|a, b| sort_key(a) < sort_key(b))
             && entries.chunk_by(|a, b| a.sensor() == b.sensor()).all(|run| run.len() <= SENSOR_ENTRIES_MAX)

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{Head, Round};
 
 use crate::Time;
+use crate::aggregation::Aggregation;
 use crate::ballot::{Ballot, Findings, Opening, Sight};
 use crate::context::Context;
 use crate::dag::Dag;
-use crate::gather::Gather;
 use crate::pace::Pace;
 use crate::vote::{Choice, Lanes, Slot, Stage, Term};
 use crate::wal::Record;
@@ -100,7 +100,7 @@ impl Voter {
         &mut self,
         cx: &mut Context,
         sight: Sight,
-        gather: &mut Gather,
+        gather: &mut Aggregation,
         pace: &mut Pace,
     ) -> Findings {
         let mut findings = Findings::default();

@@ -26,7 +26,7 @@ pub const CHARTER: Charter =
 
 /// A node on strings.
 pub struct Puppet {
-    /// Which node it is: one whose turn as an author comes only after three dismissals.
+    /// Which node it is: one whose turn as an author comes only after three dismissals or more.
     pub me: NodeId,
     /// All that it has sent, and to whom. A script may clear this.
     pub said: Vec<(NodeId, Message)>,
@@ -42,7 +42,7 @@ impl Puppet {
     /// A node that has just started on this disk.
     pub fn start(disk: Disk) -> Self {
         let mut puppet = Self {
-            me: author(slot(1, 1), 3),
+            me: author(slot(1, 0), 6),
             said: Vec::new(),
             now: Time::ZERO,
             disk: Arc::new(Mutex::new(disk)),

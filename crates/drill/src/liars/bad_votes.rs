@@ -1,4 +1,4 @@
-//! `bad-votes`: spoils sums, so that gatherers and collectors have to search them.
+//! `bad-votes`: spoils sums, so that aggregators and collectors have to search them.
 //!
 //! Its signatures are points of the curve, which only a pairing can tell from true ones. Its sums claim
 //! the whole group, so that a collector prefers them. Its certificates claim a quorum for a false
@@ -33,8 +33,8 @@ impl Trick for BadVotes {
                 *signature = kit.sign(&Statement::Dismiss { lane: 0, term: u32::MAX })
             }
             Message::Sum(sum) | Message::Draft(sum) => {
-                let route = kit.schedule.route(sum.statement.topic());
-                sum.signers = Signers::of(nodes, route.gatherers(route.group_of(kit.me)));
+                let route = kit.schedule.route(&sum.statement);
+                sum.signers = Signers::of(nodes, route.group_of(kit.me).members());
             }
             Message::Certificate(sum) => {
                 let statement =

@@ -85,7 +85,7 @@ impl Censor {
         let mut entries = Vec::from(self.dropped.clone());
         entries.sort_by_key(sort_key);
         entries.dedup_by_key(|entry| sort_key(entry));
-        Body { edges: Edges { base: kit.status.sealed_round, links: None }, evidence: Vec::new(), entries }
+        Body { edges: Edges { base: kit.status.sealed_round, links: None }, entries }
     }
 }
 

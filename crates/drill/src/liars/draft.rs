@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rand::seq::IteratorRandom;
 use tidewatch_proof::{Entry, NodeId};
 use tidewatch_protocol::Time;
 use tidewatch_protocol::coding::{self, Coded};
@@ -11,6 +12,9 @@ use tidewatch_protocol::vertex::{Body, Header, Vertex};
 use tidewatch_protocol::vote::{Slot, Term};
 
 use super::Kit;
+
+/// Up to this size a liar sends its shards to everyone itself, which times them best.
+const DIRECT_NODES_MAX: usize = 8;
 
 /// One shard would do, but for loss.
 const COMPLETING_SHARDS: usize = 8;
@@ -51,6 +55,18 @@ impl Draft {
         Self::sign(kit, (self.header().slot, self.header().term), body)
     }
 
+    /// A valid rival. It lacks the last entry, or if there is none, differs in its parity.
+    pub(super) fn rival(&self, kit: &Kit) -> Self {
+        if !self.entries().is_empty() {
+            return self.rewrite(kit, |body| _ = body.entries.pop());
+        }
+        let (header, body) = (self.header(), self.vertex.body.clone());
+        let shard_yield = if header.shape.total > 2 { 1.0 } else { 0.5 };
+        let (vertex, coded) =
+            Vertex::build((header.slot, header.term), body, shard_yield, &kit.charter, &*kit.keys);
+        Self { vertex, coded }
+    }
+
     pub(super) fn header(&self) -> &Header {
         self.vertex.header()
     }
@@ -71,17 +87,16 @@ impl Draft {
     pub(super) fn spread(&self, kit: &mut Kit, at: Time, shards: Range<u16>) {
         let slot = self.header().slot;
         let layout = kit.schedule.layout(slot.round);
-        let is_direct = layout.is_direct(self.header().shape.needed);
         for index in shards {
-            let is_live = |node| kit.status.live.binary_search(&node).is_ok();
-            let mut feeders =
-                Vec::from_iter(layout.feeding(slot, index).map(|group| group.porter(slot, index, is_live)));
-            if is_direct || feeders.contains(&kit.me) {
-                let group = Vec::from_iter(layout.group_of(kit.me).members());
-                self.post(kit, at, Hop::Push, index, &group);
+            let is_relay = |node| node != kit.me && kit.status.live.binary_search(&node).is_ok();
+            let groups = layout.groups().choose_multiple(&mut kit.rng, 2);
+            let relays = Vec::from_iter(groups.iter().map(|group| group.relay(slot, index, is_relay)));
+            match kit.charter.nodes <= DIRECT_NODES_MAX {
+                true => {
+                    self.post(kit, at, Hop::Push, index, &Vec::from_iter(layout.group_of(kit.me).members()))
+                }
+                false => self.post(kit, at, Hop::Feed, index, &relays),
             }
-            feeders.retain(|_| !is_direct);
-            self.post(kit, at, Hop::Feed, index, &feeders);
         }
     }
 

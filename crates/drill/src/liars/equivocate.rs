@@ -1,7 +1,7 @@
 //! `equivocate`: tries to give each side of the valley a log of its own.
 //!
 //! As an author it writes a vertex for each side. As a voter it signs whatever anyone else has signed,
-//! and shows the far side the opposite of its own vote. As a gatherer it counts every version, and
+//! and shows the far side the opposite of its own vote. As an aggregator it counts every version, and
 //! gives a certificate only to those who signed it.
 //!
 //! A side that finished first would tell the other. So correct nodes get its votes a little late, and
@@ -15,7 +15,6 @@ use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Certificate, Statement, Sum};
 
 use super::band::Side;
-use super::kit::GATHERERS;
 use super::lockstep::SEAL_HELD;
 use super::{Draft, Kit, Trick};
 
@@ -52,11 +51,16 @@ impl Trick for Equivocate {
             // A seal that the engine finished would get out early, inside its next vertex.
             return !kit.band.has_sway(&kit.charter);
         }
-        true
+        !matches!(message, Message::Sum(_) | Message::Draft(_)) || !kit.band.has_sway(&kit.charter)
     }
 
     fn say(&mut self, kit: &mut Kit, to: NodeId, mut message: Message) {
         let held = match (&message, kit.band.side(to)) {
+            (Message::Sum(sum) | Message::Draft(sum), Some(_))
+                if kit.schedule.route(&sum.statement).groups() == 1 =>
+            {
+                return;
+            }
             (Message::Certificate(sum), Some(_)) if !sum.signers.contains(to) => return,
             (Message::Vote(statement, _) | Message::Certificate(Sum { statement, .. }), Some(_)) => {
                 hold(kit, statement)
@@ -73,11 +77,7 @@ impl Trick for Equivocate {
 
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
         // Both are valid. They lead to different logs whenever there is an entry to leave out.
-        let other = draft.rewrite(kit, |body| {
-            if body.entries.pop().is_none() {
-                body.evidence.pop();
-            }
-        });
+        let other = draft.rival(kit);
         kit.lied();
         for (side, version) in [draft, other].iter().enumerate() {
             if kit.charter.nodes <= CONFIDE_NODES_MAX {
@@ -138,12 +138,12 @@ impl Tally {
         }
         self.shown.push(side);
         self.votes.insert(kit.me, kit.sign(&self.statement));
-        let (vote, route) = (kit.vote(self.statement.clone()), kit.schedule.route(self.statement.topic()));
-        for gatherer in route.gatherers(route.group_of(kit.me)).take(GATHERERS) {
-            match kit.band.side(gatherer) {
-                None => kit.send(gatherer, &vote),
+        let vote = kit.vote(self.statement.clone());
+        for aggregator in kit.aggregators(&self.statement) {
+            match kit.band.side(aggregator) {
+                None => kit.send(aggregator, &vote),
                 its_side if its_side == side => {
-                    kit.send_at(kit.now + hold(kit, &self.statement), gatherer, &vote)
+                    kit.send_at(kit.now + hold(kit, &self.statement), aggregator, &vote)
                 }
                 Some(_) => {}
             }

@@ -13,9 +13,6 @@ use tidewatch_protocol::{Engine, Keys, PAYLOAD_BYTES_MAX, Setup, Status, Time, W
 
 use super::{Band, Cue};
 
-/// The gatherers that are shown a vote which the engine did not cast.
-pub(super) const GATHERERS: usize = 8;
-
 /// Messages held for later. More are dropped, which a liar may do anyway.
 const HELD_MAX: usize = 8192;
 
@@ -112,6 +109,12 @@ impl Kit {
     pub(super) fn vote(&mut self, statement: Statement) -> Message {
         let signature = self.sign(&statement);
         Message::Vote(statement, signature)
+    }
+
+    /// Where the liar's vote for a statement goes: the first two samples.
+    pub(super) fn aggregators(&mut self, statement: &Statement) -> Vec<NodeId> {
+        let route = self.schedule.route(statement);
+        route.aggregators(self.me, 0).chain(route.aggregators(self.me, 2)).collect()
     }
 
     pub(super) fn send(&mut self, to: NodeId, message: &Message) {

@@ -11,7 +11,6 @@ use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement, Topic};
 use tidewatch_protocol::{Patience, Time};
 
-use super::kit::GATHERERS;
 use super::{Draft, Kit, Trick};
 
 /// The odds that a vertex is aimed at the deadline, and not just before it.
@@ -74,7 +73,7 @@ impl Trick for Late {
             (Message::Shard(_, signed, _), _) => {
                 straddle(kit, signed.header.slot.round, patience.late_ms, to)
             }
-            (Message::Probed(_), _) => kit.now + PROBE_HELD,
+            (Message::Probed { .. }, _) => kit.now + PROBE_HELD,
             (Message::Offer(_) | Message::Plea(_), _) => kit.now + ENTRY_HELD,
             // Its own requests, and its promises to carry entries, go at once.
             (Message::Want(_) | Message::Probe(_) | Message::Hello(_) | Message::Fetch(..), _) => kit.now,
@@ -103,11 +102,10 @@ impl Trick for Late {
         self.kept.retain(|draft| !release(kit, draft) && draft.header().slot.round > kit.status.sealed_round);
         let round = kit.status.round;
         if std::mem::replace(&mut self.passed, round) < round {
-            let route = kit.schedule.route(Topic::Slots(Stage::Ready, round));
             for lane in 0..kit.charter.lanes {
-                let nil =
-                    kit.vote(Statement::Slots { stage: Stage::Ready, round, choices: vec![(lane, None)] });
-                route.gatherers(route.group_of(kit.me)).take(GATHERERS).for_each(|to| kit.send(to, &nil));
+                let nil = Statement::Slots { stage: Stage::Ready, round, choices: vec![(lane, None)] };
+                let (aggregators, vote) = (kit.aggregators(&nil), kit.vote(nil));
+                aggregators.into_iter().for_each(|to| kit.send(to, &vote));
             }
         }
         if self.kept.is_empty() { Time::MAX } else { kit.now + WATCH_EVERY }

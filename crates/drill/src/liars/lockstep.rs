@@ -19,7 +19,7 @@ use super::band::Side;
 const SLOT_HELD: Time = Time::from_millis(500);
 pub(super) const SEAL_HELD: Time = Time::from_secs(10);
 
-const SEAL_SENDS: usize = 4;
+const SEAL_SENDS: usize = 3;
 const TOPICS_MAX: usize = 256;
 
 pub(super) struct Lockstep {
@@ -52,7 +52,12 @@ impl Lockstep {
 
     /// Takes a correct node's message, and returns those that may now be heard.
     pub(super) fn pass(&mut self, now: Time, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
-        let Message::Vote(statement, _) = &message else { return vec![(from, message)] };
+        let statement = match &message {
+            Message::Vote(statement, _) => statement,
+            // A sum would bring in the votes that are being held back.
+            Message::Sum(_) | Message::Draft(_) => return Vec::new(),
+            _ => return vec![(from, message)],
+        };
         let (correct, copies, held) = (self.correct, self.copies, self.held(now, statement.topic()));
         *held.voters.entry((from, 0)).or_default() += 1;
         let vote = (from, message);

@@ -6,12 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_proof::{Entry, NodeId, Round, Signers, VoteSignature};
+use tidewatch_proof::{Entry, NodeId, Round, SensorId};
 use tidewatch_protocol::Refusal;
 use tidewatch_protocol::coding::Shard;
 use tidewatch_protocol::message::{Hop, Message, Want};
-use tidewatch_protocol::vertex::{Body, SignedHeader, Vertex, body_bytes_max};
-use tidewatch_protocol::vote::{Digest, Slot, Stage, Statement, Sum};
+use tidewatch_protocol::vertex::{Body, SENSOR_ENTRIES_MAX, SignedHeader, Vertex, body_bytes_max, sort_key};
+use tidewatch_protocol::vote::{Digest, Slot, Stage, Statement};
 
 use super::{Draft, Kit, Trick};
 
@@ -20,13 +20,6 @@ const SPARE_PERCENT: usize = 4;
 
 /// The share of its shards that a padded vertex is coded to do with.
 const SHARD_YIELD: f64 = 0.72;
-
-/// The true evidence that is kept, so that the padding is still within a vertex's limit.
-const EVIDENCE_KEPT_MAX: usize = 11;
-
-/// The bytes of one choice in the padding, and of all the rest of it at most.
-const CHOICE_BYTES: usize = 34;
-const PADDING_OVERHEAD_BYTES: usize = 700;
 
 /// A relay asks every correct node for so many shards, of the vertex so many rounds back.
 const DRAIN_SHARDS: u16 = 4;
@@ -42,6 +35,8 @@ pub(super) struct Starve {
     relayed: BTreeSet<(Slot, u16)>,
     /// The nodes that get the liars' vertices. It is filled at the first need.
     audience: BTreeSet<NodeId>,
+    /// Entries that it has carried before. Their signatures are valid, so they can pad any later vertex.
+    padding: BTreeMap<(SensorId, u64, bool), Entry>,
     /// The last round in which it has asked for repairs that it does not need.
     drained: Round,
 }
@@ -88,7 +83,8 @@ impl Trick for Starve {
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
         let header = draft.header();
         let place = (header.slot, header.term);
-        let (vertex, coded) = Vertex::build(place, pad(kit, &draft), SHARD_YIELD, &kit.charter, &*kit.keys);
+        let (vertex, coded) =
+            Vertex::build(place, self.pad(kit, &draft), SHARD_YIELD, &kit.charter, &*kit.keys);
         self.padded.insert((header.slot.round, header.digest()), vertex.header().digest());
         if self.padded.len() > REMEMBERED_MAX {
             self.padded.pop_first();
@@ -109,6 +105,24 @@ impl Trick for Starve {
 }
 
 impl Starve {
+    /// Fills a body to the limit with entries that the log has already, and will pass over.
+    fn pad(&mut self, kit: &Kit, draft: &Draft) -> Body {
+        let mut entries =
+            BTreeMap::from_iter(draft.entries().iter().map(|entry| (sort_key(entry), entry.clone())));
+        let mut room = body_bytes_max(&kit.charter) - draft.header().shape.bytes as usize;
+        for (&key, entry) in &self.padding {
+            let of_sensor = entries.range((key.0, 0, false)..=(key.0, u64::MAX, true)).count();
+            if entry.bytes().len() <= room && of_sensor < SENSOR_ENTRIES_MAX && !entries.contains_key(&key) {
+                room -= entry.bytes().len();
+                entries.insert(key, entry.clone());
+            }
+        }
+        if room >= Entry::BYTES_MAX {
+            self.padding.extend(entries.clone());
+        }
+        Body { edges: draft.body().edges, entries: entries.into_values().collect() }
+    }
+
     /// The liars, and correct nodes from all along the valley.
     fn audience(&mut self, kit: &Kit) -> &BTreeSet<NodeId> {
         if self.audience.is_empty() {
@@ -144,18 +158,4 @@ impl Starve {
 
 fn author(kit: &Kit, signed: &SignedHeader) -> NodeId {
     kit.schedule.author(signed.header.slot, signed.header.term)
-}
-
-/// Fills a body with false evidence. No check looks at its length, so it needs no entries and no sensor's key.
-fn pad(kit: &Kit, draft: &Draft) -> Body {
-    let mut body = draft.body().clone();
-    let used = draft.header().shape.bytes as usize + PADDING_OVERHEAD_BYTES;
-    let choices = vec![(0, Some([7; 32])); body_bytes_max(&kit.charter).saturating_sub(used) / CHOICE_BYTES];
-    body.evidence.truncate(EVIDENCE_KEPT_MAX);
-    body.evidence.push(Sum {
-        statement: Statement::Slots { stage: Stage::Echo, round: 1, choices },
-        signers: Signers::new(kit.charter.nodes),
-        signature: VoteSignature([0; 48]),
-    });
-    body
 }

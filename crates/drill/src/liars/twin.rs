@@ -195,5 +195,5 @@ fn only(payload: &[u8], is_wanted: impl Fn(&Message) -> bool) -> Vec<u8> {
 }
 
 fn is_vote(message: &Message) -> bool {
-    matches!(message, Message::Vote(..))
+    matches!(message, Message::Vote(..) | Message::Sum(_) | Message::Draft(_))
 }

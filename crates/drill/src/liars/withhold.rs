@@ -17,7 +17,7 @@ impl Trick for Withhold {
             Message::Vote(Statement::Slots { stage: Stage::Echo, .. }, _)
             | Message::Here
             | Message::Taken(..)
-            | Message::Probed(_)
+            | Message::Probed { .. }
             | Message::Answer(_)
             | Message::Want(_)
             | Message::Probe(_)

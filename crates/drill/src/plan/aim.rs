@@ -1,17 +1,18 @@
 //! Whom an attacker would strike. This is all that the plan knows of the protocol's roles.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Charter, NodeId, Round};
 use tidewatch_protocol::Status;
 use tidewatch_protocol::schedule::Schedule;
-use tidewatch_protocol::vote::{Slot, Stage, Term, Topic};
+use tidewatch_protocol::vote::{Slot, Stage, Statement, Term};
 
 use crate::scenario::Choice;
 
-/// The rounds whose collectors a strike is aimed at: the present one and the next.
+/// The rounds whose aggregators a strike is aimed at: the present one and the next.
 const ROUNDS_AHEAD: Round = 2;
 
 /// What any node tells anyone of where the valley stands. The newer of two is the greater.
@@ -55,8 +56,9 @@ pub(super) fn key_nodes(authors: &[NodeId], sent_bytes: &[u64]) -> Vec<NodeId> {
     [authors, &busiest].concat()
 }
 
-/// Ranks nodes by how soon they will matter: each lane's author and the first collector of each vote in
-/// `rounds`, then those who take over if they fail, and so on. A node may be named more than once.
+/// Ranks nodes by how soon they will matter: each lane's author and the aggregators of each round's echoes, then
+/// those who take over if they fail, and so on. The collectors of a vote are unknown until its statement is, which
+/// for a dismissal is at once. One lane is enough to hold up the log. A node may be named more than once.
 fn next_nodes(charter: Charter, rounds: Range<Round>, terms: &[Term]) -> Vec<NodeId> {
     let mut schedule = Schedule::new(charter);
     let mut successions: Vec<Vec<NodeId>> = Vec::new();
@@ -64,14 +66,20 @@ fn next_nodes(charter: Charter, rounds: Range<Round>, terms: &[Term]) -> Vec<Nod
         let slot = Slot { round: rounds.start, lane };
         successions.push((term..).take(charter.nodes).map(|term| schedule.author(slot, term)).collect());
     }
-    for topic in rounds.flat_map(|round| [Topic::Slots(Stage::Echo, round), Topic::Seal(round)]) {
-        let route = schedule.route(topic);
-        let is_one_level = route.groups() == 1;
-        successions.push(if is_one_level {
-            route.gatherers(0).collect()
-        } else {
-            route.collectors().collect()
-        });
+    if !rounds.is_empty() {
+        let route = schedule.route(&Statement::Dismiss { lane: 0, term: terms[0] });
+        let mut tried = match route.groups() {
+            1 => Vec::from_iter((0..charter.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt))),
+            _ => Vec::from_iter(route.collectors(0..charter.nodes)),
+        };
+        let mut seen = BTreeSet::new();
+        tried.retain(|&node| seen.insert(node));
+        successions.push(tried);
+    }
+    for round in rounds {
+        let route = schedule.route(&Statement::Slots { stage: Stage::Echo, round, choices: Vec::new() });
+        let voters = (0..route.groups() as u16).map(NodeId);
+        successions.push(voters.flat_map(|voter| route.aggregators(voter, 0)).collect());
     }
     let at_place = |place| successions.iter().filter_map(move |nodes: &Vec<_>| nodes.get(place).copied());
     (0..charter.nodes).flat_map(at_place).collect()

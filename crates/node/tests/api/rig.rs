@@ -187,6 +187,7 @@ pub(crate) fn well() -> Status {
         equivocating_sensors: vec![],
         round_trip_ms: 0.0,
         patience: Default::default(),
+        send_rate: 0.0,
         shard_yield: 1.0,
         dag: vec![],
     }

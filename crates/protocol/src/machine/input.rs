@@ -3,13 +3,15 @@
 use tidewatch_proof::{Entry, NodeId};
 
 use super::Machine;
+use crate::aggregation::{self, Check};
 use crate::courier::Courier;
+use crate::fetch;
 use crate::message::Message;
-use crate::tally::Proof;
+use crate::peers::probe;
 use crate::vertex::Vertex;
 use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
 use crate::wal::Record;
-use crate::{Refusal, Rejected, probe};
+use crate::{Refusal, Rejected};
 
 impl Machine {
     pub(super) fn handle(&mut self, from: NodeId, message: Message) -> Result<(), Rejected> {
@@ -19,12 +21,14 @@ impl Machine {
             Message::Vote(statement, signature) => {
                 self.turnout.on_vote(cx, dag, from, &statement, &signature);
                 self.spread.contest(cx, from, &statement);
-                self.gather.on_vote(cx, (dag, horizon), from, (statement, signature))?
+                if self.gather.admits(cx, dag, horizon, from, &statement)? {
+                    self.gather.on_vote(cx, from, statement, signature)?;
+                }
             }
-            Message::Sum(sum) => self.gather.on_sum(cx, (dag, horizon), from, (sum, Proof::Checked))?,
-            Message::Draft(sum) => self.gather.on_sum(cx, (dag, horizon), from, (sum, Proof::Draft))?,
+            Message::Sum(sum) => self.on_sum(from, sum, Check::Verified)?,
+            Message::Draft(sum) => self.on_sum(from, sum, Check::Unverified)?,
             Message::Warning(ms) => cx.wariness.on_warning(ms, cx.now),
-            Message::Certificate(sum) => self.on_certificate(sum)?,
+            Message::Certificate(sum) => self.on_certificate(from, sum)?,
             Message::Shard(hop, signed, shard) => {
                 self.spread.on_shard(cx, (dag, window), from, (hop, signed, shard))?
             }
@@ -42,13 +46,13 @@ impl Machine {
             Message::Taken(round, taken) => Courier::on_taken(&mut self.pool, entered, from, round, &taken),
             Message::Plea(entry) => self.on_plea(entry)?,
             Message::Probe(asked) => probe::answer(&mut self.cx, &self.dag, from, &asked)?,
-            Message::Probed(nonce) => self.prober.on_probed(&mut self.cx, from, nonce),
+            Message::Probed { nonce, clock_us } => self.prober.on_probed(&mut self.cx, from, nonce, clock_us),
             Message::Hello(hello) => self.rejoin.on_hello(&mut self.cx, (&self.dag, entered), from, hello)?,
             Message::Answer(answer) => self.rejoin.on_answer(from, answer),
             Message::Fetch(span, wanted) => {
-                self.fetch.on_fetch(&mut self.cx, &mut *self.storage, from, (span, wanted))?
+                fetch::serve(&mut self.cx, &mut *self.storage, from, span, wanted)?
             }
-            Message::Fragment(fragment) => self.fetch.on_fragment(&self.cx, from, fragment)?,
+            Message::Fragment(fragment) => self.fetch.on_fragment(&mut self.cx, from, fragment)?,
         }
         Ok(())
     }
@@ -77,14 +81,20 @@ impl Machine {
         Ok(())
     }
 
-    /// Takes in a certificate that is news, whoever finished it.
-    pub(super) fn learn(&mut self, certificate: Certificate) {
+    /// Takes in a certificate that is news, from a peer or of this node's own making.
+    pub(super) fn learn(&mut self, from: NodeId, certificate: Certificate) {
         let cx = &mut self.cx;
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.sum().signers, cx.now);
             self.turnout.record(certificate.statement(), &certificate.sum().signers, cx.now);
         }
-        self.gather.announce(cx, &certificate);
+        trace!(
+            cx,
+            "learn {:?} {}",
+            certificate.statement().topic(),
+            if let Statement::Slots { choices, .. } = certificate.statement() { choices.len() } else { 0 }
+        );
+        aggregation::forward(cx, &certificate, from);
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
         let keep_until = match certificate.statement().topic() {
             Topic::Slots(_, round) => round,
@@ -131,14 +141,13 @@ impl Machine {
                 self.spread.condemn(&vertex);
                 continue;
             }
-            // False evidence is no reason to refuse the vertex: others, who had no need to check it, may certify it.
-            _ = vertex.body.evidence.iter().try_for_each(|sum| self.consider(sum.clone()));
             self.keep(vertex);
         }
     }
 
     pub(super) fn keep(&mut self, vertex: Vertex) {
         self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
+        self.cx.shares.add_data(vertex.header().shape.bytes.into());
         self.dag.add_vertex(vertex);
     }
 
@@ -154,7 +163,16 @@ impl Machine {
         !self.cx.keys.check_entries(&entries)
     }
 
-    fn on_certificate(&mut self, sum: Sum) -> Result<(), Rejected> {
+    fn on_sum(&mut self, from: NodeId, sum: Sum, check: Check) -> Result<(), Rejected> {
+        let horizon = self.horizon();
+        if self.gather.admits(&mut self.cx, &self.dag, horizon, from, &sum.statement)? {
+            self.gather.on_sum(&mut self.cx, from, sum, check)?;
+        }
+        Ok(())
+    }
+
+    /// Verifies a certificate only if it would be news, as that costs a pairing.
+    fn on_certificate(&mut self, from: NodeId, sum: Sum) -> Result<(), Rejected> {
         if !sum.fits(&self.cx.charter) {
             return Err(Rejected::Forged);
         }
@@ -163,16 +181,8 @@ impl Machine {
             self.rejoin.disown(&mut self.cx, self.dag.sealed());
             self.voter.close_all();
         }
-        match sum.statement {
-            Statement::Slots { round, .. } if round < *self.window().start() => Ok(()),
-            _ => self.consider(sum),
-        }
-    }
-
-    /// Verifies a sum only if it would be news, as that costs a pairing.
-    fn consider(&mut self, sum: Sum) -> Result<(), Rejected> {
-        if !sum.fits(&self.cx.charter) || self.dag.is_news(&sum.statement) {
-            self.learn(Certificate::verify(sum, &self.cx.charter, &*self.cx.keys)?);
+        if self.dag.is_news(&sum.statement) {
+            self.learn(from, Certificate::verify(sum, &self.cx.charter, &*self.cx.keys)?);
         }
         Ok(())
     }

@@ -11,21 +11,21 @@ use std::ops::RangeInclusive;
 use tidewatch_proof::{Entry, Head, NodeId, Round};
 
 use self::checkpoint::Checkpoints;
+use crate::aggregation::Aggregation;
 use crate::author::Author;
 use crate::batch::Batch;
 use crate::blame::Blame;
 use crate::context::Context;
 use crate::courier::Courier;
 use crate::dag::Dag;
-use crate::fetch::Fetch;
-use crate::gather::Gather;
+use crate::fetch::{ENTRY_BYTES_USUAL, Fetch};
 use crate::lag::Lag;
 use crate::ledger::Ledger;
 use crate::message::Message;
 use crate::order::OVERLAP;
 use crate::pace::Pace;
+use crate::peers::probe::Prober;
 use crate::pool::Pool;
-use crate::probe::Prober;
 use crate::rejoin::{Memory, Rejoin};
 use crate::spread::Spread;
 use crate::turnout::Turnout;
@@ -50,7 +50,7 @@ pub struct Machine {
     pace: Pace,
     lag: Lag,
     voter: Voter,
-    gather: Gather,
+    gather: Aggregation,
     blame: Blame,
 
     rejoin: Rejoin,
@@ -75,8 +75,7 @@ impl Machine {
     ) -> io::Result<Self> {
         let mut cx = Context::new(&setup, now);
         let (mut dag, mut voter) = (Dag::new(setup.charter.lanes), Voter::default());
-        let (mut ledger, mut spread) =
-            (Ledger::new(&setup.charter, &*storage), Spread::new(setup.charter.nodes));
+        let (mut ledger, mut spread) = (Ledger::new(&setup.charter, &*storage), Spread::new());
         let (mut memory, records) = match recovered {
             Recovered::Sound(records) => (Memory::Above(0), records),
             Recovered::Lost => (Memory::Lost, Vec::new()),
@@ -103,17 +102,18 @@ impl Machine {
                 Record::Vertex(_) | Record::Certificate(_) => {}
             }
         }
+        cx.shares.add_data(storage.frontier().size() * ENTRY_BYTES_USUAL);
         Ok(Self {
             rejoin: Rejoin::new(&mut cx, memory, setup.trust_lost_journal, dag.sealed()),
             pace: Pace::new(voter.voted().max(dag.sealed()), now),
-            author: Author::new(setup.charter.nodes),
-            fetch: Fetch::new(&setup.charter),
+            author: Author::default(),
+            fetch: Fetch::default(),
             turnout: Turnout::new(&setup.charter),
             checkpoints: Checkpoints::new(&mut cx, storage.frontier().size(), ledger.applied()),
             pool: Pool::default(),
             courier: Courier::default(),
             batch: Batch::default(),
-            gather: Gather::default(),
+            gather: Aggregation::default(),
             blame: Blame::default(),
             prober: Prober::default(),
             sealed_at: now,

@@ -41,7 +41,8 @@ impl Machine {
                 lapsed_ms: cx.timers.lapsed().as_millis() as u64,
                 grace_ms: cx.timers.grace().as_millis() as u64,
             },
-            shard_yield: self.spread.shard_yield(),
+            shard_yield: self.spread.shard_yield(false),
+            send_rate: cx.congestion.rate(),
             dag: shown.map(round_status).collect(),
         }
     }

@@ -7,14 +7,17 @@ use tidewatch_proof::Round;
 use super::Machine;
 use crate::ballot::Sight;
 use crate::ledger::Room;
-use crate::order::{OVERLAP, View};
+use crate::message::encode;
+use crate::order::OVERLAP;
 use crate::spread::Sighting;
+use crate::vertex::Vertex;
 use crate::vote::{Certificate, Slot, Stage, Statement, Topic};
 use crate::wal::Record;
-use crate::{Phase, Time, Wire, spread};
+use crate::{Time, Wire, author, spread};
 
 /// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
 const KEEP_MS: u32 = 1500;
+const KEEP_ROUNDS_MAX: Round = 16;
 
 /// The newest rounds whose seals are voted for, beside the oldest. One seal covers all before it.
 const SEAL_VOTES_MAX: Round = 4;
@@ -23,7 +26,8 @@ impl Machine {
     pub(super) fn run(&mut self, wire: &mut dyn Wire) -> io::Result<()> {
         self.cx.timers.watch(self.sealed_at, self.cx.now);
         self.cx.wal.poll(&mut *self.storage)?;
-        // Relays and replies leave first: they wait for no signature.
+        self.probe();
+        // Relays, replies and probes leave first: they wait for no signature.
         self.release(wire);
         self.check_vertices();
         let awaited = loop {
@@ -42,7 +46,7 @@ impl Machine {
             }
             for certificate in finished {
                 if self.dag.is_news(certificate.statement()) {
-                    self.learn(certificate);
+                    self.learn(self.cx.me, certificate);
                 }
             }
             self.release(wire);
@@ -54,7 +58,10 @@ impl Machine {
     }
 
     fn release(&mut self, wire: &mut dyn Wire) {
-        self.cx.outbox.release(wire);
+        let cx = &mut self.cx;
+        if let Some(at) = cx.outbox.flush(cx.now, &mut cx.congestion, wire) {
+            cx.wake = cx.wake.min(at);
+        }
     }
 
     /// Orders the rounds that are decided or foreseen, and logs those that are sealed.
@@ -65,6 +72,15 @@ impl Machine {
             // The DAG got there first. Ordering never waits for a fetch, as the next seal may need this node.
             self.fetch.cancel();
             self.cx.wal.record(logged.round, &Record::Kept(logged.round, logged.kept));
+            if self.cx.me.0 == 0 {
+                trace!(
+                    self.cx,
+                    "logged {} kept {:b} size {}",
+                    logged.round,
+                    logged.kept,
+                    self.storage.frontier().size()
+                );
+            }
             if logged.kept != 0 {
                 self.cx.timers.committed(self.cx.now);
             }
@@ -96,6 +112,13 @@ impl Machine {
             && (self.ledger.foreseen() < self.dag.floor() || self.cx.is_due(since + self.cx.timers.late()))
             && let Some(seal) = newest.clone().filter(|seal| seal.head.size >= self.storage.frontier().size())
         {
+            trace!(
+                self.cx,
+                "aim {} {} from {}",
+                seal.head.round,
+                seal.head.size,
+                self.storage.frontier().size()
+            );
             self.fetch.aim(seal, self.cx.now);
         }
         let size = self.storage.frontier().size();
@@ -117,10 +140,8 @@ impl Machine {
     fn enter(&mut self) {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.lag.entered(round, self.cx.now);
+            trace!(self.cx, "enter {round} pool {}", self.pool.len());
             self.cx.authors = self.cx.authors_in(&self.dag, round);
-            if let Some(known) = self.dag.known(round.saturating_sub(OVERLAP)) {
-                self.author.note_closed(known);
-            }
             self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(OVERLAP));
             spread::greet(&mut self.cx, round + 1);
         }
@@ -166,12 +187,22 @@ impl Machine {
         {
             return;
         }
-        let conditions = (self.spread.shard_yield(), self.pace.closing_took());
-        if let Some((vertex, coded)) =
-            self.author.write(cx, (&self.dag, &mut self.pool, &self.ledger), slot, conditions)
-        {
+        let room = author::room(cx, self.pace.period(cx, &self.dag), self.spread.shard_yield(false));
+        if let Some(body) = self.author.write(cx, (&self.dag, &mut self.pool, &self.ledger), slot, room) {
+            let is_direct = spread::is_direct(cx, slot.round, encode(&body).len());
+            let shard_yield = self.spread.shard_yield(is_direct);
+            let (vertex, coded) = Vertex::build((slot, term), body, shard_yield, &cx.charter, &*cx.keys);
             let digest = vertex.header().digest();
-            self.spread.push(cx, &vertex, coded);
+            trace!(
+                cx,
+                "write {}.{} entries {} room {room} {:?} R {:.0}",
+                slot.round,
+                slot.lane,
+                vertex.body.entries.len(),
+                vertex.header().shape,
+                cx.congestion.rate()
+            );
+            self.spread.push(cx, &vertex, coded, is_direct);
             self.keep(vertex);
             self.voter.echo_own(&mut self.cx, slot, Some(digest));
         }
@@ -207,20 +238,28 @@ impl Machine {
     fn ask_around(&mut self, awaited: &[Slot]) {
         let (window, entered) = (self.window(), self.pace.entered());
         let cx = &mut self.cx;
-        let undecided = (self.ledger.decided() + 1).max(*window.start())..=entered;
-        self.spread.repair(cx, (&self.dag, undecided), awaited);
+        // Shards and history would compete for the link, and history takes fewer bytes.
+        let fetched = self.fetch.target().map_or(0, |head| head.round);
+        let undecided = (self.ledger.decided().max(fetched) + 1).max(*window.start())..=entered;
+        self.spread.repair(cx, &self.dag, undecided, awaited);
         self.spread.denounce(cx, &self.dag, entered);
         let is_stalled = cx.now > self.sealed_at + cx.timers.overdue() * 3;
         self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), (entered, is_stalled));
+    }
+
+    /// Probes a peer for certificates. Those of the last sealed rounds may still be needed to justify an edge.
+    fn probe(&mut self) {
+        let (first, last) = self.window().into_inner();
+        let first = first.min(self.dag.sealed().saturating_sub(OVERLAP)).max(self.dag.floor() + 1);
+        let cx = &mut self.cx;
         let is_behind = self.ledger.behind_since().is_some() && !self.ledger.is_adrift();
         let is_stuck = is_behind || cx.is_due(self.sealed_at + cx.timers.pace() + cx.timers.silent());
-        cx.headroom.is_awaited =
-            cx.now > self.sealed_at + cx.timers.late() || self.rejoin.phase() == Phase::Rejoining;
-        self.prober.step(cx, &self.dag, window, is_stuck);
+        self.prober.step(cx, &self.dag, first..=last, is_stuck);
     }
 
     fn prune(&mut self) {
-        let floor = self.dag.sealed().saturating_sub(Round::from(KEEP_MS.div_ceil(self.cx.charter.pace_ms)));
+        let kept = KEEP_ROUNDS_MAX.min(KEEP_MS.div_ceil(self.cx.charter.pace_ms).into());
+        let floor = self.dag.sealed().saturating_sub(kept);
         if floor > self.dag.floor() {
             self.dag.prune(floor);
             self.spread.prune(floor);

@@ -13,23 +13,20 @@ use std::ops::RangeInclusive;
 
 use tidewatch_proof::{NodeId, Round};
 
-pub(crate) use self::relay::greet;
-use self::repair::REPAIR_BYTES_PER_S;
+pub(crate) use self::relay::{FIRST_RELAYS, greet, is_direct};
 use crate::assembly::Assembly;
-use crate::budget::{Budget, Quota};
 use crate::coding::{Coded, Shard, total_for};
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::{Hop, Message};
+use crate::schedule::sample_size;
 use crate::vertex::{SignedHeader, Vertex};
 use crate::vote::{Slot, Stage, Statement, Term};
 use crate::{Rejected, Time};
 
-/// Peers told of an author's two headers. With a third lying and a fifth lost, 98 in 100 nodes hear of it.
-const DENOUNCE_PEERS: usize = 8;
-
-/// The weight that the measured yield keeps at each new round.
-const YIELD_MEMORY: f64 = 0.6;
+/// The yield is measured over about this many shards. One vertex displaces a tenth of what is known at most.
+const YIELD_SHARDS: f64 = 150.0;
+const YIELD_MEMORY_MIN: f64 = 0.9;
 const YIELD_MIN: f64 = 0.3;
 
 /// Below this yield the links count as lossy.
@@ -39,13 +36,18 @@ pub(crate) struct Spread {
     slots: BTreeMap<Slot, Arrival>,
     /// Slots that have had a shard since the last step.
     stirred: Vec<Slot>,
-    repair: Budget,
-    /// The shards that peers have had on request, of any vertex.
-    served: Quota,
-    /// Decaying sums of the shards that arrived and that were pushed, up to round `measured`.
+    /// Pairs of headers that one author signed for one slot, until peers have been told.
+    untold: Vec<[SignedHeader; 2]>,
+    /// Of relayed vertices, and of those that came straight from their authors, up to round `measured`.
+    yields: [Yield; 2],
+    measured: Round,
+}
+
+/// Decaying sums of the shards that arrived and that were pushed.
+#[derive(Clone, Copy)]
+struct Yield {
     arrived: f64,
     pushed: f64,
-    measured: Round,
 }
 
 /// What has come for one slot: a vertex for each term at most, and the certified one.
@@ -54,12 +56,8 @@ struct Arrival {
     assemblies: Vec<Assembly>,
     /// The terms whose authors signed two vertices here.
     equivocated: BTreeSet<Term>,
-    /// The pairs of headers that show it, until peers have been told.
-    untold: Vec<[SignedHeader; 2]>,
     asks: u32,
     asked_at: Time,
-    /// The shards that peers have had on request.
-    served: Quota,
 }
 
 /// What a node has seen of an author in a slot.
@@ -72,27 +70,26 @@ pub(crate) enum Sighting {
 }
 
 impl Spread {
-    pub(crate) fn new(nodes: usize) -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             slots: BTreeMap::new(),
             stirred: Vec::new(),
-            repair: Budget::new(nodes, REPAIR_BYTES_PER_S),
-            served: Quota::default(),
-            arrived: 6.0,
-            pushed: 10.0,
+            untold: Vec::new(),
+            yields: [Yield { arrived: 6.0, pushed: 10.0 }; 2],
             measured: 0,
         }
     }
 
     /// The share of pushed shards that lately reached this node.
-    pub(crate) fn shard_yield(&self) -> f64 {
-        (self.arrived / self.pushed).clamp(YIELD_MIN, 1.0)
+    pub(crate) fn shard_yield(&self, is_direct: bool) -> f64 {
+        let Yield { arrived, pushed } = self.yields[usize::from(is_direct)];
+        (arrived / pushed).clamp(YIELD_MIN, 1.0)
     }
 
     /// Sends this node's own vertex on its way.
-    pub(crate) fn push(&mut self, cx: &mut Context, vertex: &Vertex, coded: Coded) {
+    pub(crate) fn push(&mut self, cx: &mut Context, vertex: &Vertex, coded: Coded, is_direct: bool) {
         let mut assembly = Assembly::whole(vertex, Some(coded), cx.now);
-        relay::launch(cx, &mut assembly);
+        relay::launch(cx, &mut assembly, is_direct);
         self.slots.entry(vertex.header().slot).or_default().assemblies.push(assembly);
     }
 
@@ -119,13 +116,16 @@ impl Spread {
         if !rounds.contains(&slot.round) {
             return Ok(());
         }
-        let shard_yield = self.shard_yield();
-        let Some(assembly) = self.slots.entry(slot).or_default().admit(cx, dag, signed)? else {
+        let shard_yield = self.shard_yield(false);
+        let Some(assembly) = self.slots.entry(slot).or_default().admit(cx, dag, signed, &mut self.untold)?
+        else {
             return Ok(());
         };
         assembly.add(shard, cx.now)?;
         // Only a vertex that can be echoed is worth everyone's bandwidth, and only with the parity that it needs.
-        if dag.was_in_office(&assembly.signed.header) && index < worth_pushing(assembly, shard_yield) {
+        if dag.was_in_office(&assembly.signed.header)
+            && (without!("NO_WORTH") || index < worth_pushing(assembly, shard_yield))
+        {
             relay::pass_on(cx, assembly, index, hop, from);
         }
         if !self.stirred.contains(&slot) {
@@ -145,7 +145,7 @@ impl Spread {
             return Err(Rejected::Malformed);
         }
         if rounds.contains(&slot.round) {
-            self.slots.entry(slot).or_default().admit(cx, dag, signed)?;
+            self.slots.entry(slot).or_default().admit(cx, dag, signed, &mut self.untold)?;
         }
         Ok(())
     }
@@ -153,12 +153,13 @@ impl Spread {
     /// Tells random peers, once, of two headers for one slot. Each does the same. It waits until the round and
     /// the term have begun, since peers drop what is too far ahead, and this node would be alone in its nil.
     pub(crate) fn denounce(&mut self, cx: &mut Context, dag: &Dag, entered: Round) {
-        for (slot, arrival) in self.slots.iter_mut().take_while(|(slot, _)| slot.round <= entered) {
-            for pair in arrival.untold.extract_if(.., |pair| pair[0].header.term <= dag.term(slot.lane)) {
-                let peers: Vec<_> = (0..DENOUNCE_PEERS).map(|_| cx.pick_peer()).collect();
-                for signed in pair {
-                    cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed));
-                }
+        let has_begun = |[SignedHeader { header, .. }, _]: &mut [SignedHeader; 2]| {
+            header.slot.round <= entered && header.term <= dag.term(header.slot.lane)
+        };
+        for pair in self.untold.extract_if(.., has_begun) {
+            let peers = cx.pick_peers(sample_size(cx.charter.nodes));
+            for signed in pair {
+                cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed));
             }
         }
     }
@@ -172,7 +173,7 @@ impl Spread {
                 && let Some(held) = arrival.assemblies.last().filter(|_| arrival.equivocated.is_empty())
                 && choice.is_some_and(|digest| arrival.assemblies.iter().all(|held| held.digest != digest))
             {
-                _ = cx.reply(voter, &Message::Header(held.signed.clone()));
+                _ = cx.reply(voter, [Message::Header(held.signed.clone())]);
             }
         }
     }
@@ -217,22 +218,23 @@ impl Spread {
             return;
         }
         self.measured = round;
-        let held = dag.slots(round).filter_map(|slot| {
-            let (certified, arrival) = (dag.certified(slot)?, self.slots.get(&slot)?);
-            let held = arrival.assemblies.iter().find(|held| held.digest == certified)?;
-            (cx.schedule.author(slot, held.signed.header.term) != cx.me).then_some(held)
-        });
-        let counts = held
-            .map(|held| (f64::from(held.pushed.count()), f64::from(worth_pushing(held, self.shard_yield()))));
-        if let Some((arrived, pushed)) = counts.reduce(|a, b| (a.0 + b.0, a.1 + b.1)) {
-            // A few shards say little, so they displace less of what is known.
-            let memory = YIELD_MEMORY.max(1.0 - pushed / 100.0);
-            (self.arrived, self.pushed) = (self.arrived * memory + arrived, self.pushed * memory + pushed);
-            cx.lossy = self.shard_yield() < YIELD_CLEAN;
+        for slot in dag.slots(round) {
+            let held =
+                dag.certified(slot).and_then(|certified| self.slots.get(&slot)?.find(dag, Some(certified)));
+            // Shards leave in order, so those past the last to arrive may be late, or never sent, rather than lost.
+            let Some((held, last)) = held.and_then(|held| Some((held, held.pushed.last()?))) else {
+                continue;
+            };
+            let Yield { arrived, pushed } = &mut self.yields[usize::from(held.is_direct)];
+            let memory = (-f64::from(last) / YIELD_SHARDS).exp().max(YIELD_MEMORY_MIN);
+            *arrived = *arrived * memory + f64::from(held.pushed.count() - 1);
+            *pushed = *pushed * memory + f64::from(last);
+            cx.lossy = *arrived < *pushed * YIELD_CLEAN;
         }
     }
 
     pub(crate) fn prune(&mut self, floor: Round) {
+        self.untold.retain(|pair| pair[0].header.slot.round > floor);
         while self.slots.first_key_value().is_some_and(|(slot, _)| slot.round <= floor) {
             self.slots.pop_first();
         }
@@ -246,6 +248,7 @@ impl Arrival {
         cx: &mut Context,
         dag: &Dag,
         signed: SignedHeader,
+        untold: &mut Vec<[SignedHeader; 2]>,
     ) -> Result<Option<&mut Assembly>, Rejected> {
         let header = &signed.header;
         if let Some(at) = self.assemblies.iter().position(|held| held.signed.header == *header) {
@@ -264,7 +267,7 @@ impl Arrival {
         }
         if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.term == header.term) {
             if self.equivocated.insert(header.term) {
-                self.untold.push([rival.signed.clone(), signed.clone()]);
+                untold.push([rival.signed.clone(), signed.clone()]);
             }
             if !is_certified {
                 return Ok(None);

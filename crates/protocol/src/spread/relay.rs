@@ -1,76 +1,84 @@
-//! A shard's way: from the author to two feeders, from them to one porter in every group, and from each
-//! porter to its group. Relays pass a shard on as it comes, without waiting for the vertex.
-//!
-//! Only voting nodes are used as relays, and only those in play are sent to: see [`crate::peers`].
+//! A shard's way: from the author to the relays of two groups, from those to the relay of every other group, and
+//! from each relay to its group. Relays pass a shard on as it comes, without waiting for the vertex.
 
+use rand::seq::IteratorRandom;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::assembly::Assembly;
 use crate::context::Context;
 use crate::message::{Hop, Message};
 use crate::schedule::Group;
-use crate::vote::Slot;
+use crate::vertex::Header;
 
-/// Tells this node's group in a coming round that it is live, if certificates no longer do.
+/// Each shard starts from this many relays, so that one faulty node does not lose it for everyone.
+pub(crate) const FIRST_RELAYS: usize = 2;
+
+/// Tells those who send to this node in a coming round that it is live, if certificates no longer do.
 pub(crate) fn greet(cx: &mut Context, round: Round) {
-    if cx.peers.is_fading() {
+    if cx.peers.is_fading() && !without!("NO_GREET") {
         let layout = cx.schedule.layout(round);
-        cx.outbox.send_all(layout.group_of(cx.me).members(), &Message::Here);
+        cx.outbox.send_all(layout.group_of(cx.me).members().chain(layout.upstream(cx.me)), &Message::Here);
     }
 }
 
-/// Starts each shard of this node's own vertex on its way.
-pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly) {
-    let (slot, shape) = (assembly.signed.header.slot, assembly.signed.header.shape);
+/// Whether an author should send a body of this size to everyone itself, which saves a hop in a valley of one group.
+pub(crate) fn is_direct(cx: &mut Context, round: Round, bytes: usize) -> bool {
+    cx.schedule.layout(round).groups().len() == 1 && is_quick(cx, 2 * bytes * cx.peers.active())
+}
+
+/// Starts each shard of this node's own vertex on its way. The author alone knows where, so nobody can attack
+/// the first relays in advance.
+pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool) {
+    let Header { slot, shape, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);
+    // With one group, one lost datagram costs everyone the shard, so it goes twice if the link has room.
+    let is_doubled = layout.groups().len() == 1
+        && !without!("NO_DOUBLE")
+        && cx.lossy
+        && is_quick(cx, usize::from(shape.total) * shape.shard_bytes());
     for index in 0..shape.total {
-        if layout.is_direct(shape.needed) {
-            send(cx, assembly, index, Hop::Push, live_members(cx, layout.group_of(cx.me)));
+        if is_direct {
+            send(cx, assembly, index, Hop::Push, active_members(cx, layout.group_of(cx.me)));
             continue;
         }
-        let feeders = porters(cx, layout.feeding(slot, index), slot, index);
-        // With one feeder, one lost datagram would cost everyone the shard.
-        if cx.lossy && feeders.len() == 1 {
-            send(cx, assembly, index, Hop::Feed, feeders.clone());
-        }
-        send(cx, assembly, index, Hop::Feed, feeders);
-        pass_on(cx, assembly, index, Hop::Feed, cx.me);
+        let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
+        let relays = groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_relay(it)));
+        send(cx, assembly, index, Hop::Feed, Vec::from_iter(relays).repeat(1 + usize::from(is_doubled)));
     }
 }
 
-/// Plays this node's part on a shard's route. It judges for itself what that part is, and plays it
-/// once, so nobody can use it to multiply traffic. But it takes a sender's word that it is voting, since
-/// liars can show each node certificates that lack that node's vote alone.
+/// Plays this node's part on a shard's route. It judges for itself what that part is, and plays it once, so
+/// nobody can use it to multiply traffic.
 pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
-    let (slot, term) = (assembly.signed.header.slot, assembly.signed.header.term);
-    let layout = cx.schedule.layout(slot.round);
-    let group = layout.group_of(cx.me);
-    let is_direct = layout.is_direct(assembly.signed.header.shape.needed);
-    let is_called = hop != Hop::Push && from != cx.me;
-    let is_relay = |member| cx.is_relay(member) || is_called && member == cx.me;
-    let porter = match is_direct {
-        true => cx.schedule.author(slot, term),
-        false => group.porter(slot, index, is_relay),
-    };
-    match hop {
-        Hop::Feed | Hop::Port if porter == cx.me && !is_direct && assembly.ported.insert(index) => {
-            if layout.feeding(slot, index).any(|feeding| feeding.members().any(|member| member == cx.me)) {
-                send(cx, assembly, index, Hop::Port, porters(cx, layout.fed(slot, index), slot, index));
-            }
-            assembly.pushed.insert(index);
-            send(cx, assembly, index, Hop::Push, live_members(cx, group));
-        }
-        Hop::Push if porter == from => _ = assembly.pushed.insert(index),
-        _ => {}
+    let Header { slot, term, .. } = assembly.signed.header;
+    let (layout, author) = (cx.schedule.layout(slot.round), cx.schedule.author(slot, term));
+    let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_relay(it));
+    let relay = relay_of(layout.group_of(cx.me));
+    if hop == Hop::Push && (from == relay || from == author) {
+        assembly.pushed.insert(index);
+        assembly.is_direct |= from == author;
+    }
+    if relay != cx.me || !matches!(hop, Hop::Feed | Hop::Port) {
+        return;
+    }
+    if hop == Hop::Feed && from == author && assembly.fed.insert(index) {
+        let relays = Vec::from_iter(layout.groups().map(relay_of));
+        send(cx, assembly, index, Hop::Port, relays);
+    }
+    if assembly.pushed.insert(index) {
+        let mut members = active_members(cx, layout.group_of(cx.me));
+        members.retain(|&member| member != author);
+        send(cx, assembly, index, Hop::Push, members);
     }
 }
 
-fn porters<'a>(cx: &Context, groups: impl Iterator<Item = Group<'a>>, slot: Slot, index: u16) -> Vec<NodeId> {
-    groups.map(|group| group.porter(slot, index, |member| cx.is_relay(member))).collect()
+/// Whether this node can send so many bytes in less time than a hop takes.
+fn is_quick(cx: &Context, bytes: usize) -> bool {
+    bytes as f64 <= cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() * knob!("QUICK", 0.25)
 }
 
-fn live_members(cx: &Context, group: Group) -> Vec<NodeId> {
-    group.members().filter(|&member| cx.is_in_play(member)).collect()
+fn active_members(cx: &Context, group: Group) -> Vec<NodeId> {
+    group.members().filter(|&member| cx.is_active(member)).collect()
 }
 
 fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<NodeId>) {

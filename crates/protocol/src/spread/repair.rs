@@ -1,7 +1,7 @@
 //! Asking random peers for the shards that did not come, and answering those who ask.
 //!
-//! An answer costs far more than its request, so it comes out of three allowances: the node's budget, the
-//! peer's quota over all vertices, and its quota for this one.
+//! A node asks many peers for a little each. More than a third of all nodes hold a certified vertex and are
+//! correct, so nothing that its author and the other liars do can keep it from a node for more than a few round trips.
 
 use std::ops::RangeInclusive;
 
@@ -10,31 +10,12 @@ use tidewatch_proof::{NodeId, Round};
 
 use super::{Arrival, Spread};
 use crate::assembly::{Assembly, Bits};
-use crate::budget::portion;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::{Hop, Message, Want};
+use crate::schedule::sample_size;
 use crate::vote::{Choice, Slot};
-use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
-
-pub(super) const REPAIR_BYTES_PER_S: u32 = 400_000;
-
-/// A peer may have a vertex once over, and these shards besides. Each second it may have as many more, or
-/// this share of the vertex.
-const SPARE_SHARDS: f64 = 8.0;
-const SPARE_SHARE: f64 = 0.25;
-
-/// Of all the vertices that are held, it may have a portion, and as much again in about the time that they are held.
-const HELD_FOR_S: f64 = 2.0;
-
-/// With few vertices held, the portion is of this many shards, so that repair never stops.
-const HELD_SHARDS_MIN: f64 = 128.0;
-
-/// Peers asked at once for missing shards.
-const REPAIR_PEERS: usize = 3;
-
-/// If every node lacks a vertex, about this many ask its author too.
-const AUTHOR_ASKERS: usize = 10;
+use crate::{Rejected, Time};
 
 /// Slots under repair at once. The oldest go first, since the log waits for them.
 const REPAIR_SLOTS_MAX: usize = 24;
@@ -44,7 +25,8 @@ impl Spread {
     pub(crate) fn repair(
         &mut self,
         cx: &mut Context,
-        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        dag: &Dag,
+        rounds: RangeInclusive<Round>,
         awaited: &[Slot],
     ) {
         let mut repairs = 0;
@@ -63,87 +45,75 @@ impl Spread {
     }
 
     pub(crate) fn on_want(
-        &mut self,
+        &self,
         cx: &mut Context,
         dag: &Dag,
         from: NodeId,
         want: Want,
     ) -> Result<(), Rejected> {
-        self.repair.admit(from, cx.now)?;
-        let its_portion = self.held_shards().max(HELD_SHARDS_MIN) * portion(&cx.charter);
-        let of_all = self.served.left(from, its_portion + SPARE_SHARDS, its_portion / HELD_FOR_S, cx.now);
-        if of_all <= 0.0 {
-            return Err(Rejected::OverBudget);
-        }
-        let Some(arrival) = self.slots.get_mut(&want.slot) else { return Ok(()) };
-        let Some(assembly) = arrival.position(dag, want.digest).map(|at| &arrival.assemblies[at]) else {
+        let Some(assembly) = self.slots.get(&want.slot).and_then(|arrival| arrival.find(dag, want.digest))
+        else {
             return Ok(());
         };
-        let (shape, skip) = (assembly.signed.header.shape, Bits(want.held));
-        let needed = f64::from(shape.needed);
-        let left =
-            arrival.served.left(from, needed + SPARE_SHARDS, SPARE_SHARDS.max(needed * SPARE_SHARE), cx.now);
-        let count = want.count.min(shape.needed).min(left as u16);
+        let (shape, held) = (assembly.signed.header.shape, Bits(want.held));
+        let count = usize::from(want.count.min(shape.needed));
+        cx.admit(from, count * shape.shard_bytes())?;
         // Several peers are asked at once. Each starts somewhere else, so that they seldom overlap.
         let first = cx.rng.random_range(0..shape.total);
-        let lacking = (first..shape.total).chain(0..first).filter(|&index| !skip.contains(index));
-        for shard in lacking.filter_map(|index| assembly.shard(index)).take(count.into()) {
-            self.repair.spend(from, shard.data.len().max(PAYLOAD_BYTES_MAX / 2), cx.now)?;
-            arrival.served.charge(from, 1.0);
-            self.served.charge(from, 1.0);
-            cx.outbox.send(from, &Message::Shard(Hop::Repair, assembly.signed.clone(), shard));
-        }
+        let lacking = (first..shape.total).chain(0..first).filter(|&index| !held.contains(index));
+        let shards = lacking.filter_map(|index| assembly.shard(index)).take(count);
+        cx.serve(from, 0, shards.map(|shard| Message::Shard(Hop::Repair, assembly.signed.clone(), shard)));
         Ok(())
-    }
-
-    /// The shards that it takes to rebuild every vertex here.
-    fn held_shards(&self) -> f64 {
-        let held = self.slots.values().flat_map(|arrival| &arrival.assemblies);
-        held.map(|held| f64::from(held.signed.header.shape.needed)).sum()
     }
 }
 
 impl Arrival {
-    /// Where the assembly with this digest is, or with none given, that of the author in office.
-    fn position(&self, dag: &Dag, digest: Choice) -> Option<usize> {
+    /// The assembly with this digest, or with none given, that of the author in office.
+    pub(super) fn find(&self, dag: &Dag, digest: Choice) -> Option<&Assembly> {
         let is_it =
-            |held: &Assembly| digest.map_or(dag.is_in_office(&held.signed.header), |it| it == held.digest);
-        self.assemblies.iter().position(is_it)
+            |held: &&Assembly| digest.map_or(dag.is_in_office(&held.signed.header), |it| it == held.digest);
+        self.assemblies.iter().find(is_it)
     }
 
-    /// Asks peers for shards once they have stopped coming. Returns whether any are missing.
+    /// Asks peers for shards once the push should be over. Returns whether any are missing.
     fn ask(&mut self, cx: &mut Context, dag: &Dag, slot: Slot, is_expected: bool) -> bool {
         let (retry, certified) = (cx.timers.retry(), dag.certified(slot));
-        let assembly = self.position(dag, certified).map(|at| &self.assemblies[at]);
-        let (quiet_at, missing) = match assembly {
+        let assembly = self.find(dag, certified);
+        let (pushed_at, missing) = match assembly {
             Some(held) => {
                 let Some((missing, _)) = held.shortfall() else { return false };
-                ((held.first_at + retry * 5 / 4).max(held.latest_at + retry / 2), missing)
+                // Shards that keep coming put the request off, but not for long, since a liar can drip them.
+                let quiet_at = (held.latest_at + retry / 2).min(held.first_at + retry * 3);
+                (quiet_at.max(held.first_at + retry.mul_f64(knob!("ASK_AFTER", 1.0))), missing)
             }
-            None if is_expected => (Time::ZERO, 4),
+            None if is_expected => (Time::ZERO, 1),
             None => return false,
         };
-        if cx.is_due(quiet_at.max(self.asked_at + self.pause(cx))) {
-            let held: Bits =
-                assembly.and_then(Assembly::shortfall).into_iter().flat_map(|(_, held)| held).collect();
-            let digest = assembly.map(|held| held.digest).or(certified);
-            let want = Want { slot, digest, count: (missing * 2).div_ceil(3) as u16, held: held.0 };
-            let mut peers: Vec<_> = (0..REPAIR_PEERS).map(|_| cx.pick_peer()).collect();
-            // At worst only the author has the shards.
-            if cx.rng.random_range(0..cx.charter.nodes) < AUTHOR_ASKERS {
-                peers.push(cx.author_in(dag, slot));
-            }
-            peers.sort_unstable();
-            peers.dedup();
-            cx.outbox.send_all(peers, &Message::Want(want));
-            (self.asks, self.asked_at) = (self.asks + 1, cx.now);
-            cx.after(self.pause(cx));
+        let pause = retry * self.asks.div_ceil(4).min(8);
+        if !cx.is_due(if certified.is_some() { Time::ZERO } else { pushed_at }.max(self.asked_at + pause)) {
+            return true;
         }
+        // Under half of the requests succeed among liars, and half as many again if they have starved many nodes.
+        let sample = sample_size(cx.charter.nodes);
+        let shards = missing
+            * if self.asks > 0 && certified.is_some() { 4 } else { knob!("PER", 2.0) as usize }
+            + (sample as f64 * knob!("SPARE", 0.5)) as usize;
+        let peers = cx.pick_peers(shards.min(2 * sample));
+        let held: Bits =
+            assembly.and_then(Assembly::shortfall).into_iter().flat_map(|(_, held)| held).collect();
+        let digest = assembly.map(|held| held.digest).or(certified);
+        let count = shards.div_ceil(peers.len()).min(missing) as u16;
+        trace!(
+            cx,
+            "ask {}.{} n{} missing {missing} first {:?}",
+            slot.round,
+            slot.lane,
+            self.asks,
+            assembly.map(|held| cx.now - held.first_at)
+        );
+        cx.outbox.send_all(peers, &Message::Want(Want { slot, digest, count, held: held.0 }));
+        (self.asks, self.asked_at) = (self.asks + 1, cx.now);
+        cx.after(retry);
         true
-    }
-
-    /// From one request to the next.
-    fn pause(&self, cx: &Context) -> Time {
-        if self.asks == 0 { Time::ZERO } else { cx.timers.retry() * (self.asks / 6).clamp(1, 8) }
     }
 }

@@ -29,6 +29,7 @@ fn an_author_that_once_failed_is_echoed_after_the_nodes_own_term() {
     let mut node = Puppet::serving(JOINED);
     let full_circle = CHARTER.nodes as Term;
     (0..full_circle).for_each(|term| node.certify(Statement::Dismiss { lane: 0, term }));
+    node.wait_ms(50);
     assert!(node.said.iter().any(|(_, message)| matches!(message, Message::Shard(..))));
     node.seal_round(NEXT, &[], &[]);
     let round = NEXT + 1;

@@ -29,7 +29,7 @@ fn a_node_logs_and_answers_while_its_disk_is_busy() {
     node.hear(node.peers()[0], &Message::Probe(probe)).unwrap();
 
     assert_eq!(node.status().log_size, 1);
-    assert!(node.said.iter().any(|(_, message)| *message == Message::Probed(7)));
+    assert!(node.said.iter().any(|(_, message)| matches!(message, Message::Probed { nonce: 7, .. })));
     assert!(!node.said.iter().any(|(_, message)| matches!(message, Message::Vote(..))));
 }
 

@@ -127,9 +127,10 @@ fn history_is_served_from_a_slow_start_though_every_peer_is_within_its_quota() {
     node.seal_round(NEXT, &[], &log);
     let request = Message::Fetch(Span { start: 0, end: 512, size: 512 }, u128::MAX);
     node.peers().into_iter().for_each(|peer| _ = node.hear(peer, &request));
+    node.wait_ms(250);
     let is_first = |message: &Message| matches!(message, Message::Fragment(fragment) if fragment.index == 0);
     let served = node.said.iter().filter(|(_, message)| is_first(message)).count();
-    assert!((1..=2).contains(&served), "{served} of six peers were served at once");
+    assert!((1..=2).contains(&served), "{served} of six peers were served within a quarter of a second");
 }
 
 #[test]

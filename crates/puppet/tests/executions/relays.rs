@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewatch_proof::{Charter, Entry, NodeId, Signers, Valley};
-use tidewatch_protocol::message::{Answer, Hop, Message};
+use tidewatch_protocol::message::{Answer, Hop, Message, Probe};
 use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vertex::Vertex;
 use tidewatch_protocol::vote::{Stage, Statement, Sum, Term};
@@ -101,14 +101,28 @@ impl Relay {
                 &Message::Shard(Hop::Feed, vertex.signed.clone(), shard).encode(),
             )?;
         }
-        Ok(self.step()?.iter().filter(|message| matches!(message, Message::Shard(..))).count())
+        let mut relayed = 0;
+        for _ in 0..2000 {
+            relayed += self.step()?.iter().filter(|message| matches!(message, Message::Shard(..))).count();
+        }
+        Ok(relayed)
     }
 
-    /// What it says in one step.
+    /// What it says in one step. Its probes are answered at once, so that it finds its link fast.
     fn step(&mut self) -> Outcome<Vec<Message>> {
         let mut wire = Vec::new();
         self.node.step(self.now, &mut wire)?;
         self.now += Time::from_millis(1);
-        Ok(wire.iter().flat_map(|(_, payload)| Message::decode_all(payload)).flatten().collect())
+        let mut said = Vec::new();
+        for (to, payload) in wire {
+            for message in Message::decode_all(&payload)? {
+                if let Message::Probe(Probe { nonce, .. }) = message {
+                    let clock_us = self.now.as_micros() as u64;
+                    self.node.receive(self.now, to, &Message::Probed { nonce, clock_us }.encode())?;
+                }
+                said.push(message);
+            }
+        }
+        Ok(said)
     }
 }

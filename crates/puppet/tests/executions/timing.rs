@@ -2,8 +2,7 @@
 
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
-use tidewatch_protocol::schedule::Schedule;
-use tidewatch_protocol::vote::{Stage, Statement, Topic};
+use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{CHARTER, Puppet, head, slot};
 
 use crate::{JOINED, NEXT};
@@ -45,7 +44,7 @@ fn late_replies_to_probes_do_not_lengthen_the_waits() {
             }
         }
         for (_, peer, nonce) in held.iter().filter(|(due, ..)| *due == tick) {
-            node.hear(*peer, &Message::Probed(*nonce)).unwrap();
+            node.hear(*peer, &Message::Probed { nonce: *nonce, clock_us: 0 }).unwrap();
         }
     }
     assert!(node.status().round_trip_ms < 200.0, "{} ms", node.status().round_trip_ms);
@@ -66,16 +65,17 @@ fn a_small_valley_also_times_a_peer_whose_votes_are_left_out() {
     assert!(node.said.iter().any(|(to, message)| *to == left_out && matches!(message, Message::Probe(_))));
 }
 
-/// Its peers may have been shown certificates with its vote, and so count on it as one of their first gatherers.
+/// Liars can show each node certificates that lack its vote alone. Its neighbours count on it all the same.
 #[test]
-fn a_gatherer_that_sees_no_vote_of_its_own_certified_still_hands_certificates_down() {
+fn a_node_that_sees_no_vote_of_its_own_certified_still_forwards_every_certificate() {
     let mut node = Puppet::serving(JOINED);
     for round in NEXT..NEXT + 20 {
         node.commit_round(round, &[]);
         node.said.clear();
         node.certify(Statement::Seal(head(round, &[])));
-        let first = Schedule::new(CHARTER).route(Topic::Seal(round)).gatherers(0).next();
-        let has_told = node.said.iter().any(|(_, message)| matches!(message, Message::Certificate(_)));
-        assert!(has_told || first != Some(node.me), "round {round}");
+        assert!(
+            node.said.iter().any(|(_, message)| matches!(message, Message::Certificate(_))),
+            "round {round}"
+        );
     }
 }

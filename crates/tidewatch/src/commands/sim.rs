@@ -176,7 +176,8 @@ fn trace(headline: &str, scene: &Scene) {
             (fence.map_or(String::new(), |round| format!(", fence {round}")), status.journal_lost);
         let line = format!(
             "  node {node}: {phase:?}, round {round}, sealed {sealed_round}, log {log_size}, {waiting} waiting, \
-             terms {terms:?}, trip {round_trip_ms:.0} ms{fence}{}",
+             terms {terms:?}, trip {round_trip_ms:.0} ms, rate {:.0} kB/s{fence}{}",
+            status.send_rate / 1e3,
             if lost { ", journal lost" } else { "" }
         );
         say(line).ok();

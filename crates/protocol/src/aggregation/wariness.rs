@@ -1,18 +1,19 @@
-//! Whether gatherers check the votes that they pass on.
+//! Whether aggregators verify the sums that they pass on.
 //!
-//! The check of a finished certificate covers every vote in it, so a gatherer's own serves only to find
-//! a forger. It is also the work that multiplies when rounds are slow, and so makes them slower. Until
-//! a sum has failed, gatherers therefore send unchecked *drafts*. The collector that sees one fail turns
-//! *wary*, and warns whoever sends it another, so the whole valley knows within a few rounds.
+//! Verifying a certificate covers every vote in it, so an aggregator's own check serves only to find a forger.
+//! It would nearly double a node's pairings. Until a sum has failed, aggregators therefore send theirs unverified.
+//! The node that sees one fail turns *wary*, and warns whoever sends it another, so the whole valley knows within
+//! a few rounds.
 //!
 //! A liar gains nothing by a false warning but the checks that a forged vote would have caused.
 
+use super::Check;
 use crate::Time;
 use crate::message::Message;
 
 const WARY_FOR: Time = Time::from_secs(600);
 
-/// Drafts are taken again this long before the end, which comes at slightly different moments.
+/// Unverified sums are taken again this long before the end, which comes at slightly different moments.
 const EASING: Time = Time::from_secs(5);
 
 #[derive(Default)]
@@ -35,12 +36,13 @@ impl Wariness {
         Message::Warning(self.until.saturating_sub(now).as_millis() as u32)
     }
 
-    pub(crate) fn sends_drafts(&self, now: Time) -> bool {
-        now >= self.until
+    /// What the sums that this node sends must be.
+    pub(crate) fn check(&self, now: Time) -> Check {
+        if now < self.until || without!("ALWAYS_VERIFY") { Check::Verified } else { Check::Unverified }
     }
 
-    pub(crate) fn takes_drafts(&self, now: Time) -> bool {
-        self.sends_drafts(now + EASING)
+    pub(crate) fn takes_unverified(&self, now: Time) -> bool {
+        now + EASING >= self.until
     }
 }
 
@@ -53,7 +55,7 @@ mod tests {
         let mut nodes = [Wariness::default(), Wariness::default()];
         nodes[0].raise(Time::ZERO);
         let (mut now, mut from) = (Time::ZERO, 0);
-        while !nodes[from].takes_drafts(now) {
+        while !nodes[from].takes_unverified(now) {
             let Message::Warning(ms) = nodes[from].warning(now) else { panic!("not a warning") };
             from = 1 - from;
             nodes[from].on_warning(ms, now + Time::from_millis(20));

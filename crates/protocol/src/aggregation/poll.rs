@@ -1,4 +1,4 @@
-//! What a gatherer can tell from votes that have made no certificate: that none is going to come.
+//! What an aggregator can tell from votes that have made no certificate: that none is going to come.
 //!
 //! No signature is checked here, as links are authenticated and a poll only ever leads to a vote for
 //! nil, which a timer would allow anyway.

@@ -1,0 +1,205 @@
+//! Adding up the votes for one statement, and finding whoever spoiled the sum.
+//!
+//! Two sums can be added only if they have no signer in common. So a tally takes one sum from each group, and
+//! extends that of its own group by the single votes that it lacks. Every part then has one sender who answers for it.
+//!
+//! A pairing costs a millisecond, so parts are verified together. Only a total that fails is searched, by halves,
+//! and the sender of each bad part is banned. An unverified sum is nobody's fault: see [`super::wariness`].
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{NodeId, Signers, VoteSignature};
+
+use crate::context::Context;
+use crate::vote::{Certificate, Statement, Sum};
+
+/// Whether the sender of a sum has verified it, and so answers for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Check {
+    Unverified,
+    Verified,
+}
+
+/// The votes for one statement that have reached this node.
+pub(super) struct Tally {
+    statement: Statement,
+    /// The number of this node's group.
+    group: usize,
+    /// The single votes of that group.
+    votes: BTreeMap<NodeId, VoteSignature>,
+    /// Each aggregator's best sum, this node's included, by group. All are kept, since the largest may be a lie.
+    sums: BTreeMap<(usize, NodeId), Part>,
+    /// Whether anything has come since the tally last fell short of a certificate.
+    has_changed: bool,
+}
+
+/// Some votes, and who handed them in.
+#[derive(Clone)]
+struct Part {
+    from: NodeId,
+    signers: Signers,
+    count: usize,
+    signature: VoteSignature,
+    check: Check,
+}
+
+impl Tally {
+    pub(super) fn new(statement: Statement, group: usize) -> Self {
+        Self { statement, group, votes: BTreeMap::new(), sums: BTreeMap::new(), has_changed: false }
+    }
+
+    /// The single votes that have come here.
+    pub(super) fn votes(&self) -> usize {
+        self.votes.len()
+    }
+
+    /// Takes the vote of a member of this node's group.
+    pub(super) fn add_vote(&mut self, voter: NodeId, signature: VoteSignature) {
+        self.has_changed |= self.votes.insert(voter, signature).is_none();
+    }
+
+    /// Takes a sum whose sender and signers all belong to `group`.
+    pub(super) fn add_sum(&mut self, group: usize, from: NodeId, sum: Sum, check: Check) {
+        let (count, key) = (sum.signers.count(), (group, from));
+        if self.sums.get(&key).is_none_or(|held| (held.check, held.count) < (check, count)) {
+            self.sums
+                .insert(key, Part { from, signers: sum.signers, count, signature: sum.signature, check });
+            self.has_changed = true;
+        }
+    }
+
+    /// The votes that [`Tally::group_sum`] would hold, if all are valid.
+    pub(super) fn group_count(&self, cx: &Context) -> usize {
+        self.base(cx, cx.wariness.check(cx.now)).map_or(self.votes.len(), |base| self.reach(base))
+    }
+
+    /// The largest sum that this node can make of its group's votes. A wary node verifies it.
+    pub(super) fn group_sum(&mut self, cx: &mut Context) -> Option<(Sum, Check)> {
+        let mut check = cx.wariness.check(cx.now);
+        loop {
+            let parts = self.group_parts(cx, check);
+            let sum = match &parts[..] {
+                [] => return None,
+                [own] if own.from == cx.me => {
+                    return Some((own.clone().into_sum(&self.statement), own.check));
+                }
+                _ if check == Check::Unverified => add_up(cx, &parts, check),
+                _ => self.sift(cx, &parts),
+            };
+            match sum {
+                Some(sum) => _ = self.sums.insert((self.group, cx.me), sum),
+                None => check = Check::Verified,
+            }
+        }
+    }
+
+    /// The certificate, if the largest valid sums of the groups are enough for one.
+    pub(super) fn certify(&mut self, cx: &mut Context) -> Option<Certificate> {
+        while std::mem::take(&mut self.has_changed) {
+            let foreign = self.largest_of_other_groups(cx);
+            let own = self.base(cx, Check::Unverified).map_or(self.votes.len(), |base| self.reach(base));
+            if own + foreign.iter().map(|part| part.count).sum::<usize>()
+                < self.statement.signers_needed(&cx.charter)
+            {
+                break;
+            }
+            let mut parts = self.group_parts(cx, Check::Unverified);
+            parts.extend(foreign.into_iter().cloned());
+            let total = add_up(cx, &parts, Check::Unverified).map(|total| total.into_sum(&self.statement));
+            if let Some(Ok(certificate)) = total.map(|sum| Certificate::verify(sum, &cx.charter, &*cx.keys)) {
+                return Some(certificate);
+            }
+            if parts.iter().any(|part| part.check == Check::Unverified) {
+                self.return_unverified(cx);
+                self.has_changed = true;
+            } else {
+                self.sift(cx, &parts);
+                self.has_changed = parts.iter().any(|part| cx.peers.is_banned(part.from, cx.now));
+            }
+        }
+        None
+    }
+
+    /// The sum of this node's group that its single votes extend furthest. Of equals, its own is the cheapest.
+    fn base(&self, cx: &Context, least: Check) -> Option<&Part> {
+        let group =
+            self.sums.range((self.group, NodeId(0))..(self.group + 1, NodeId(0))).map(|(_, part)| part);
+        let usable = group.filter(|part| part.check >= least && !cx.peers.is_banned(part.from, cx.now));
+        usable.max_by_key(|part| (self.reach(part), part.from == cx.me, part.count))
+    }
+
+    fn reach(&self, base: &Part) -> usize {
+        base.count + self.votes.keys().filter(|&&voter| !base.signers.contains(voter)).count()
+    }
+
+    fn group_parts(&self, cx: &Context, least: Check) -> Vec<Part> {
+        let base = self.base(cx, least);
+        let lacking =
+            self.votes.iter().filter(|&(&voter, _)| !base.is_some_and(|base| base.signers.contains(voter)));
+        let singles = lacking.map(|(&from, &signature)| {
+            let signers = Signers::of(cx.charter.nodes, [from]);
+            Part { from, signers, count: 1, signature, check: Check::Verified }
+        });
+        base.cloned().into_iter().chain(singles).collect()
+    }
+
+    fn largest_of_other_groups(&self, cx: &Context) -> Vec<&Part> {
+        let mut largest: Vec<(usize, &Part)> = Vec::new();
+        for (&(group, from), part) in &self.sums {
+            if group == self.group || cx.peers.is_banned(from, cx.now) {
+                continue;
+            }
+            match largest.last_mut().filter(|(last, _)| *last == group) {
+                Some((_, best)) if part.count > best.count => *best = part,
+                Some(_) => {}
+                None => largest.push((group, part)),
+            }
+        }
+        largest.into_iter().map(|(_, part)| part).collect()
+    }
+
+    /// Drops all unverified sums, and has their senders verify them.
+    fn return_unverified(&mut self, cx: &mut Context) {
+        cx.wariness.raise(cx.now);
+        let dropped = self.sums.extract_if(.., |_, part| part.check == Check::Unverified);
+        cx.outbox.send_all(dropped.map(|(_, part)| part.from), &cx.wariness.warning(cx.now));
+        cx.after(crate::Time::ZERO);
+    }
+
+    /// The sum of the valid parts. The senders of the others are banned, and all that they sent is dropped.
+    fn sift(&mut self, cx: &mut Context, parts: &[Part]) -> Option<Part> {
+        let mut valid = Vec::new();
+        search(cx, &self.statement.message(&cx.charter), parts, &mut valid);
+        self.votes.retain(|&voter, _| !cx.peers.is_banned(voter, cx.now));
+        if valid.len() == 1 { valid.pop() } else { add_up(cx, &valid, Check::Verified) }
+    }
+}
+
+impl Part {
+    fn into_sum(self, statement: &Statement) -> Sum {
+        Sum { statement: statement.clone(), signers: self.signers, signature: self.signature }
+    }
+}
+
+/// Adds parts that have no signer in common. `None` if there are none, or one is not a point of the curve.
+fn add_up(cx: &Context, parts: &[Part], check: Check) -> Option<Part> {
+    let mut signers = parts.first()?.signers.clone();
+    parts.iter().for_each(|part| signers.union_with(&part.signers));
+    let signature = cx.keys.sum_votes(&Vec::from_iter(parts.iter().map(|part| part.signature)))?;
+    Some(Part { from: cx.me, count: signers.count(), signers, signature, check })
+}
+
+/// Puts sums of the valid parts in `valid`, and bans the senders of the rest.
+fn search(cx: &mut Context, message: &[u8], parts: &[Part], valid: &mut Vec<Part>) {
+    let sum = add_up(cx, parts, Check::Verified);
+    match (sum.filter(|sum| cx.keys.check_votes(&sum.signers, message, &sum.signature)), parts) {
+        (Some(sum), _) => valid.push(sum),
+        (None, []) => {}
+        (None, [bad]) => cx.peers.ban(bad.from, cx.now),
+        (None, _) => {
+            let (left, right) = parts.split_at(parts.len() / 2);
+            search(cx, message, left, valid);
+            search(cx, message, right, valid);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The congestion controller: how fast this node may send.
+//!
+//! Loss says nothing here, since a fifth of all datagrams may be lost on an idle link. Delay does. When a
+//! [probe](super::probe) arrives, all that was sent before it has left the link, which proves a rate. As in BBR, the
+//! node sends at the highest rate proved, times a *gain*.
+//!
+//! The gain begins at two, so the rate doubles with each round trip for as long as it holds anything back. A queue on
+//! the node's own link shows the link's true rate. The gain then drops below one, and climbs back with each probe that
+//! meets no queue.
+
+use std::collections::VecDeque;
+
+use crate::Time;
+
+/// The rate that a node assumes at its start, and the range of all rates, in bytes a second.
+const RATE_FIRST: f64 = 62.5e3;
+const RATE_MIN: f64 = 16e3;
+const RATE_MAX: f64 = 125e6;
+
+/// The range of the gain, and what each clear probe adds to it.
+const GAIN_MIN: f64 = 0.85;
+const GAIN_MAX: f64 = 2.0;
+const GAIN_STEP: f64 = 0.005;
+
+/// The most that one measured wait raises the proved rate.
+const RAISE_MAX: f64 = 1.1;
+
+/// The IP and UDP headers and the link tag, which take their share of a link too.
+const HEADER_BYTES: usize = 28 + crate::link::OVERHEAD_BYTES;
+
+/// A measurement looks back this far for the start of a queue. No more than this is ever owed to the link, either.
+const HISTORY: Time = Time::from_secs(1);
+
+pub(crate) struct Congestion {
+    estimate: Estimate,
+    /// The estimate before the last queue.
+    earlier: Estimate,
+    /// When all that has been sent will have left the link, at the present rate.
+    idle_at: Time,
+    /// The bytes sent at each recent moment, oldest first.
+    sent: VecDeque<(Time, usize)>,
+}
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    proved: f64,
+    gain: f64,
+}
+
+impl Congestion {
+    pub(crate) fn new() -> Self {
+        let estimate = Estimate { proved: RATE_FIRST, gain: GAIN_MAX };
+        Self { estimate, earlier: estimate, idle_at: Time::ZERO, sent: VecDeque::new() }
+    }
+
+    /// The bytes a second that the node may send.
+    pub(crate) fn rate(&self) -> f64 {
+        if knob!("NO_CC", 0.0) > 0.0 {
+            return 12.5e6;
+        }
+        (self.estimate.proved * self.estimate.gain).clamp(RATE_MIN, RATE_MAX)
+    }
+
+    /// The bytes a second that it can count on.
+    pub(crate) fn capacity(&self) -> f64 {
+        self.rate().min(self.estimate.proved)
+    }
+
+    /// The moment from which the link's queue is no longer than `queue`.
+    pub(crate) fn clear_at(&self, queue: Time) -> Time {
+        self.idle_at.saturating_sub(queue)
+    }
+
+    /// Charges the link with a datagram.
+    pub(crate) fn on_sent(&mut self, payload_bytes: usize, now: Time) {
+        let bytes = payload_bytes + HEADER_BYTES;
+        let takes = Time::from_secs_f64(bytes as f64 / self.rate());
+        self.idle_at = (self.idle_at.max(now) + takes).min(now + HISTORY);
+        match self.sent.back_mut().filter(|(at, _)| *at == now) {
+            Some((_, total)) => *total += bytes,
+            None => self.sent.push_back((now, bytes)),
+        }
+        // A probe that is answered now may have left a while ago.
+        while self.sent.pop_front_if(|(at, _)| *at + 3 * HISTORY < now).is_some() {}
+    }
+
+    /// The least rate that the link can have, if a datagram sent at `at` waited no longer than `wait`.
+    ///
+    /// All that was sent from any earlier moment on had left the link by `at + wait`. For the moment at which
+    /// the queue began that gives the rate exactly, unless the queue overflowed.
+    pub(crate) fn carried(&self, at: Time, wait: Time) -> f64 {
+        let before = self.sent.iter().rev().filter(|&&(sent_at, _)| sent_at < at && sent_at + HISTORY >= at);
+        let (mut bytes, mut carried) = (0, RATE_MIN);
+        for &(sent_at, more) in before {
+            bytes += more;
+            carried = carried.max(bytes as f64 / (at - sent_at + wait).as_secs_f64());
+        }
+        carried
+    }
+
+    /// Notes the reply to a probe sent at `at`. No wait is longer than the round trip, so this proof is certain.
+    pub(crate) fn on_reply(&mut self, at: Time, now: Time) {
+        self.estimate.proved = self.estimate.proved.max(self.carried(at, now - at));
+    }
+
+    /// Notes that a probe sent at `at` seems to have waited no longer than this, which is too short to call a queue.
+    /// One such measurement may be far out, so it proves only a little more than was known.
+    pub(crate) fn on_clear(&mut self, at: Time, wait: Time) {
+        let Estimate { proved, gain } = self.estimate;
+        let proved = self.carried(at, wait).clamp(proved, proved * knob!("RAISE", RAISE_MAX));
+        self.estimate = Estimate { proved, gain: GAIN_MAX.min(gain + knob!("GAIN_STEP", GAIN_STEP)) };
+    }
+
+    /// Notes that probes sent at `at` waited this long in the link's queue. Returns when that will have drained.
+    pub(crate) fn on_queue(&mut self, at: Time, wait: Time, now: Time) -> Time {
+        let estimate =
+            Estimate { proved: self.carried(at, wait).min(self.rate()), gain: knob!("GAIN_MIN", GAIN_MIN) };
+        self.earlier = std::mem::replace(&mut self.estimate, estimate);
+        self.idle_at = self.idle_at.max(now + (wait * 3 / 2).min(HISTORY));
+        self.idle_at
+    }
+
+    /// Takes back the last queue, because the delay was not of this node's making.
+    pub(crate) fn undo(&mut self) {
+        self.estimate = self.earlier;
+    }
+}

@@ -1,0 +1,123 @@
+//! What a node knows of its peers and of its own link. It steers whom to send to, and never what to believe.
+//!
+//! Nothing here judges how well a peer behaves. Traffic passes over a peer only if it has shown no sign of life
+//! at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
+
+pub(crate) mod congestion;
+pub(crate) mod probe;
+pub(crate) mod shares;
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use tidewatch_proof::{NodeId, Signers};
+
+use crate::Time;
+
+/// A peer counts as live for this long after a datagram or a vote of its own.
+const LIVE_FOR: Time = Time::from_secs(3);
+
+/// Traffic is routed around a peer that has been silent for this many certificates, and this long.
+const SILENT_CERTIFICATES: usize = 8;
+const SILENT_FOR: Time = Time::from_millis(600);
+
+/// Links are authenticated and correct nodes verify before they send, so only a liar sends a forgery. Finding
+/// each forger costs every node a few pairings, which the liars can make it spend again once their bans end.
+const BANNED_FOR: Time = Time::from_secs(3600);
+
+/// Draws in search of an active peer. The last one is taken anyway, so that no peer is shut out.
+const DRAWS_MAX: usize = 4;
+
+pub(crate) struct Peers {
+    me: NodeId,
+    heard_at: Vec<Option<Time>>,
+    banned_until: Vec<Time>,
+    /// When the latest certificates came, newest first.
+    certified_at: VecDeque<Time>,
+    /// What a peer did before this no longer counts.
+    stale_before: Option<Time>,
+    active: usize,
+}
+
+impl Peers {
+    pub(crate) fn new(nodes: usize, me: NodeId) -> Self {
+        Self {
+            me,
+            heard_at: vec![None; nodes],
+            banned_until: vec![Time::ZERO; nodes],
+            certified_at: VecDeque::new(),
+            stale_before: None,
+            active: nodes,
+        }
+    }
+
+    pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
+        self.heard_at[peer.index()] = Some(now);
+    }
+
+    /// Takes the signers of a new certificate as signs of life.
+    pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
+        signers.iter().for_each(|peer| self.heard(peer, now));
+        self.certified_at.truncate(SILENT_CERTIFICATES - 1);
+        self.certified_at.push_front(now);
+        self.stale_before = self.cutoff(SILENT_CERTIFICATES, SILENT_FOR);
+        self.active = self.all().filter(|&peer| self.is_active(peer, now)).count();
+    }
+
+    /// How many nodes were active at the last certificate, this one included.
+    pub(crate) fn active(&self) -> usize {
+        self.active
+    }
+
+    /// Whether peers may soon pass this node over, as no recent certificate bears its vote.
+    pub(crate) fn is_fading(&self) -> bool {
+        self.heard_at[self.me.index()] < self.cutoff(SILENT_CERTIFICATES / 2, SILENT_FOR / 2)
+    }
+
+    pub(crate) fn ban(&mut self, peer: NodeId, now: Time) {
+        self.banned_until[peer.index()] = now + BANNED_FOR;
+    }
+
+    pub(crate) fn is_banned(&self, peer: NodeId, now: Time) -> bool {
+        now < self.banned_until[peer.index()]
+    }
+
+    /// Whether to send to a peer, and through it. Silence counts only while certificates come, since without
+    /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
+    pub(crate) fn is_active(&self, peer: NodeId, now: Time) -> bool {
+        peer == self.me
+            || (without!("NO_SKIP") || self.heard_at[peer.index()] >= self.stale_before)
+                && !self.is_banned(peer, now)
+    }
+
+    pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {
+        self.heard_at[peer.index()] >= Some(since)
+    }
+
+    pub(crate) fn is_live(&self, peer: NodeId, now: Time) -> bool {
+        peer == self.me
+            || self.heard_at[peer.index()].is_some_and(|at| now < at + LIVE_FOR) && !self.is_banned(peer, now)
+    }
+
+    /// Whether a peer has been silent for seconds, while the valley went on without it.
+    pub(crate) fn is_gone(&self, peer: NodeId, now: Time) -> bool {
+        !self.is_active(peer, now) && !self.is_live(peer, now)
+    }
+
+    /// Every node, this one included.
+    pub(crate) fn all(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.heard_at.len() as u16).map(NodeId)
+    }
+
+    /// A random peer, most likely an active one.
+    pub(crate) fn pick(&self, now: Time, rng: &mut impl Rng) -> NodeId {
+        let nodes = self.heard_at.len() as u16;
+        let mut draw = || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes);
+        (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_active(peer, now)).unwrap_or_else(draw)
+    }
+
+    /// The moment that is both this many certificates back and this long before the newest, if there is one.
+    fn cutoff(&self, certificates: usize, before: Time) -> Option<Time> {
+        Some(self.certified_at.front()?.saturating_sub(before).min(*self.certified_at.get(certificates - 1)?))
+    }
+}

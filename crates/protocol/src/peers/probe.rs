@@ -1,0 +1,237 @@
+//! Probes do two jobs. They are anti-entropy: a node tells a peer what it knows, and gets the certificates that it
+//! lacks. And their replies measure the round trip, and any queue on the node's own link.
+//!
+//! A reply bears the peer's clock. Clocks differ, but a probe that took longer to arrive than the quickest one to the
+//! same peer has waited somewhere, as in LEDBAT (RFC 6817). So probes go to a small *panel* of peers that changes
+//! slowly. When one has waited, the node *surveys* the whole panel at once. If all of those waited too, the queue is
+//! its own, and the [controller](super::congestion) lets it drain. A second survey then tells whether it was a
+//! queue at all: a delay that remains is the path's.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+
+use rand::Rng;
+use tidewatch_proof::{NodeId, Round};
+
+use crate::context::Context;
+use crate::dag::Dag;
+use crate::message::{Message, Probe};
+use crate::vote::{ROUND_MAX, Statement};
+use crate::{Rejected, Time};
+
+/// The pause between probes when all is well.
+const PAUSE: Time = Time::from_millis(200);
+
+/// Probes sent in haste before a node that is still stuck goes back to the usual pause.
+const HASTY_PROBES_MAX: u32 = 40;
+
+/// The rounds that one probe asks about, and the certificates of slots in one reply.
+const ROUNDS_MAX: Round = 32;
+const CERTIFICATES_MAX: usize = 12;
+
+/// The peers on the panel.
+pub(crate) const PANEL_MAX: usize = 15;
+
+/// A shorter wait than this, plus an eighth of a round trip, may be jitter.
+const QUEUE_MIN: Time = Time::from_millis(50);
+
+/// The least time from one survey to the next.
+const SURVEY_EVERY: Time = Time::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Prober {
+    /// In the order of their turns.
+    panel: VecDeque<Member>,
+    turns: usize,
+    sent_at: Option<Time>,
+    hasty: u32,
+    /// The probes whose replies are still timed, newest first.
+    awaited: VecDeque<(NodeId, u64, Time)>,
+    /// The latest survey, which may be still to come.
+    survey: Survey,
+}
+
+struct Member {
+    peer: NodeId,
+    /// The least that its clock at a probe's arrival has been ahead of this node's at the sending, in microseconds.
+    quickest_us: Option<i64>,
+}
+
+#[derive(Default)]
+struct Survey {
+    at: Time,
+    state: State,
+    /// The rate that it is to test, or `None` if it is to test that the link has drained.
+    suspected: Option<f64>,
+    /// The peers whose probes waited, and the shortest of those waits.
+    delayed: BTreeSet<NodeId>,
+    delay: Time,
+}
+
+#[derive(Default, PartialEq)]
+enum State {
+    Planned,
+    Open,
+    #[default]
+    Closed,
+}
+
+impl Prober {
+    /// Probes a peer about some of `rounds`, more often while the node is stuck or its rate holds it back.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        rounds: RangeInclusive<Round>,
+        is_stuck: bool,
+    ) {
+        // A queue may come and go with each vertex, so a survey waits until a link of the suspected rate would have one.
+        let is_queued = |cx: &Context, rate| cx.congestion.carried(cx.now, queue_min(cx) * 5 / 4) >= rate;
+        if self.survey.state == State::Planned
+            && cx.is_due(self.survey.at)
+            && self
+                .survey
+                .suspected
+                .is_none_or(|rate| is_queued(cx, rate) || cx.now > self.survey.at + SURVEY_EVERY)
+        {
+            (self.survey.at, self.survey.state) = (cx.now, State::Open);
+            for peer in Vec::from_iter(self.panel.iter().map(|member| member.peer)) {
+                let probe = self.probe(cx, dag, peer, None);
+                cx.outbox.send(peer, &probe);
+                cx.outbox.send_copy([peer], &probe);
+            }
+        }
+        let is_hasty =
+            !without!("NO_HASTE") && is_stuck && self.hasty < HASTY_PROBES_MAX || cx.outbox.is_backlogged();
+        let pause = if is_hasty { (cx.timers.retry() / 2).min(PAUSE) } else { PAUSE };
+        if self.sent_at.is_none_or(|at| cx.is_due(at + pause)) {
+            self.hasty = if is_stuck { self.hasty.saturating_add(1) } else { 0 };
+            self.sent_at = Some(cx.after(pause) - pause);
+            let peer = self.next_peer(cx);
+            let probe = self.probe(cx, dag, peer, Some(rounds));
+            cx.outbox.send(peer, &probe);
+        }
+    }
+
+    pub(crate) fn on_probed(&mut self, cx: &mut Context, from: NodeId, nonce: u64, clock_us: u64) {
+        let at = self.awaited.iter().position(|&(peer, sent, _)| (peer, sent) == (from, nonce));
+        let Some((_, _, sent_at)) = at.and_then(|at| self.awaited.remove(at)) else { return };
+        cx.timers.measured(from, cx.now - sent_at, cx.now);
+        cx.congestion.on_reply(sent_at, cx.now);
+        let Some(member) = self.panel.iter_mut().find(|member| member.peer == from) else { return };
+        let lead_us = clock_us.wrapping_sub(sent_at.as_micros() as u64) as i64;
+        // The least creeps up, so that it follows a clock that drifts.
+        let quickest_us = member.quickest_us.map(|quickest| lead_us.min(quickest.saturating_add(200)));
+        member.quickest_us = Some(quickest_us.unwrap_or(lead_us));
+        if let Some(quickest_us) = quickest_us {
+            self.on_wait(cx, from, sent_at, Time::from_micros(lead_us.abs_diff(quickest_us)));
+        }
+    }
+
+    /// Learns from how long a probe waited on its way to a peer.
+    fn on_wait(&mut self, cx: &mut Context, peer: NodeId, sent_at: Time, wait: Time) {
+        let survey = &mut self.survey;
+        let is_clear = wait < queue_min(cx);
+        if sent_at != survey.at {
+            let is_over = survey.state == State::Closed || cx.now > survey.at + wait + cx.timers.retry() * 2;
+            if is_clear {
+                cx.congestion.on_clear(sent_at, wait + queue_min(cx) / 3);
+            } else if sent_at > survey.at && is_over {
+                *survey = Survey::planned(
+                    survey.at.max(cx.now.saturating_sub(SURVEY_EVERY)) + SURVEY_EVERY,
+                    Some(cx.congestion.carried(sent_at, wait)),
+                );
+            }
+        } else if is_clear {
+            survey.state = State::Closed;
+        } else if survey.state == State::Open {
+            survey.delay = survey.delay.min(wait);
+            survey.delayed.insert(peer);
+            let active = self.panel.iter().filter(|member| cx.is_active(member.peer)).count();
+            if 2 * survey.delayed.len() <= active.max(cx.charter.faults().min(2) * 2) {
+                return;
+            }
+            trace!(cx, "QUEUE {:?} {:?} R {:.0}", survey.delay, survey.suspected, cx.congestion.rate());
+            if survey.suspected.is_none() {
+                cx.congestion.undo();
+                self.panel.iter_mut().for_each(|member| member.quickest_us = None);
+                survey.state = State::Closed;
+            } else {
+                *survey = Survey::planned(cx.congestion.on_queue(survey.at, survey.delay, cx.now), None);
+            }
+        }
+    }
+
+    /// The panel takes turns. A stranger joins it after every other lap, or while there is room, and the member that has
+    /// been there longest makes way. So does one that has fallen silent.
+    fn next_peer(&mut self, cx: &mut Context) -> NodeId {
+        self.panel.retain(|member| !cx.peers.is_gone(member.peer, cx.now));
+        self.turns += 1;
+        if self.panel.len() < PANEL_MAX || self.turns.is_multiple_of(2 * PANEL_MAX + 1) {
+            let peer = cx.pick_peer();
+            if self.panel.iter().all(|member| member.peer != peer) {
+                self.panel.truncate(PANEL_MAX - 1);
+                self.panel.push_front(Member { peer, quickest_us: None });
+                return peer;
+            }
+        }
+        self.panel[self.turns % self.panel.len()].peer
+    }
+
+    fn probe(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        peer: NodeId,
+        rounds: Option<RangeInclusive<Round>>,
+    ) -> Message {
+        let nonce = cx.rng.random();
+        let mut probe =
+            Probe { nonce, sealed: dag.sealed(), terms: dag.terms().to_vec(), from: 0, known: Vec::new() };
+        if let Some((first, last)) = rounds.map(RangeInclusive::into_inner) {
+            // In a long stretch, the oldest rounds hold up the log and the newest the next round.
+            let newest = last.saturating_sub(ROUNDS_MAX - 1).max(first);
+            probe.from = [first, newest, cx.rng.random_range(first..=newest)][cx.rng.random_range(0..3)];
+            probe.known =
+                (probe.from..=last).take(ROUNDS_MAX as usize).map(|round| dag.known_in(round)).collect();
+        }
+        self.awaited.truncate(3 * PANEL_MAX);
+        self.awaited.push_front((peer, nonce, cx.now));
+        Message::Probe(probe)
+    }
+}
+
+impl Survey {
+    fn planned(at: Time, suspected: Option<f64>) -> Self {
+        Self { at, state: State::Planned, suspected, delayed: BTreeSet::new(), delay: Time::MAX }
+    }
+}
+
+fn queue_min(cx: &Context) -> Time {
+    QUEUE_MIN + cx.timers.round_trip() / 8
+}
+
+/// Answers a probe with this node's clock, and with what its sender lacks.
+pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -> Result<(), Rejected> {
+    if probe.terms.len() != usize::from(cx.charter.lanes) || probe.from >= ROUND_MAX {
+        return Err(Rejected::Malformed);
+    }
+    cx.reply(from, [Message::Probed { nonce: probe.nonce, clock_us: cx.now.as_micros() as u64 }])?;
+    let seal = dag.seal().filter(|_| dag.sealed() > probe.sealed);
+    let ended = (0..).zip(&probe.terms).filter(|&(lane, &term)| term < dag.term(lane));
+    let dismissals = ended.filter_map(|(lane, _)| dag.dismissal(lane));
+
+    let mut lacking = Vec::new();
+    for (round, mut known) in (probe.from..).zip(probe.known.iter().copied()).take(ROUNDS_MAX as usize) {
+        // The newest first: a ready certificate makes the echo's needless.
+        for held in dag.certificates(round).iter().rev() {
+            if let Statement::Slots { stage, choices, .. } = held.statement()
+                && known.is_news(*stage, choices)
+            {
+                known.add(*stage, choices);
+                lacking.push(held);
+            }
+        }
+    }
+    cx.reply_with(from, seal.into_iter().chain(dismissals).chain(lacking.into_iter().take(CERTIFICATES_MAX)))
+}
