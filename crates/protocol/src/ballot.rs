@@ -94,9 +94,6 @@ impl Ballot {
     }
 
     pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
-        if stage == Stage::Echo || choice.is_none() {
-            trace!(cx, "  {stage:?} {}.{} {}", slot.round, slot.lane, choice.is_some());
-        }
         let earlier = self.votes(stage).choices.insert(slot.lane, choice);
         assert!(earlier.is_none(), "a node votes once in each stage of a slot");
         self.vote_record = cx.wal.record(slot.round, &Record::Vote(stage, slot, choice));

@@ -80,7 +80,6 @@ impl Blame {
     ) {
         let in_office = cx.author_in(dag, Slot { round: entered, ..slot });
         if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
-            trace!(cx, "complain {}.{} late {:?}", slot.round, slot.lane, cx.timers.late());
             self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
             gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
         }

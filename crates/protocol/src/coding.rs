@@ -152,8 +152,7 @@ pub fn decode<'a>(shape: Shape, shards: impl Iterator<Item = &'a Shard>) -> Opti
 /// The shards to push so that nearly every node gets `needed` of them.
 pub(crate) fn total_for(needed: usize, shard_yield: f64) -> usize {
     let missing = 1.0 - shard_yield;
-    let wanted =
-        (needed as f64 + knob!("MARGIN", MARGIN) * (needed as f64 * missing).sqrt() + missing) / shard_yield;
+    let wanted = (needed as f64 + MARGIN * (needed as f64 * missing).sqrt() + missing) / shard_yield;
     (wanted.round() as usize).clamp(needed, total_max(needed))
 }
 

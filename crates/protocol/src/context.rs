@@ -39,8 +39,6 @@ pub(crate) struct Context {
     pub(crate) wariness: Wariness,
     pub(crate) outbox: Outbox,
     pub(crate) wal: Wal,
-    /// Each lane's author in the round last entered.
-    pub(crate) authors: Vec<NodeId>,
     /// Whether enough packets go missing that small, urgent ones are worth sending twice.
     pub(crate) lossy: bool,
     /// The earliest moment that any part is waiting for.
@@ -64,7 +62,6 @@ impl Context {
             wariness: Wariness::default(),
             outbox: Outbox::new(me, now),
             wal: Wal::default(),
-            authors: Vec::new(),
             lossy: true,
             wake: now,
         }
@@ -96,13 +93,6 @@ impl Context {
 
     pub(crate) fn is_active(&self, peer: NodeId) -> bool {
         self.peers.is_active(peer, self.now)
-    }
-
-    pub(crate) fn is_relay(&self, peer: NodeId) -> bool {
-        self.is_active(peer)
-            && !(knob!("SPARE_AUTHORS", 0.0) > 0.0
-                && self.authors.len() * 4 <= self.charter.nodes
-                && self.authors.contains(&peer))
     }
 
     /// A peer to ask for something.

@@ -111,11 +111,7 @@ impl Courier {
     ) {
         let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));
         let pause = cx.timers.retry() * 3 / 4;
-        if pool.len() > 0
-            && (!is_stalled || without!("NO_STALLED"))
-            && !cx.outbox.is_offering()
-            && cx.is_due(self.rested_at + pause)
-        {
+        if pool.len() > 0 && !is_stalled && !cx.outbox.is_offering() && cx.is_due(self.rested_at + pause) {
             sensors = pool.runs().map(|(sensor, _)| sensor).collect();
             let first = cx.rng.random_range(0..sensors.len().max(1));
             sensors.rotate_left(first);
@@ -153,7 +149,7 @@ impl Courier {
     ) {
         let mut before = None;
         for held in chain {
-            let may_send = held.offer.is_none() || self.repeats >= 1.0 || without!("NO_RATION");
+            let may_send = held.offer.is_none() || self.repeats >= 1.0;
             let is_due = match before {
                 None => may_send && self.is_due(cx, pass, held),
                 Some(before) => follow(cx, pass.entered, before, held) && may_send,
@@ -268,7 +264,7 @@ fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {
     for chunk in entries.chunks(per_datagram) {
         let offer = Message::Offer(chunk.to_vec());
         cx.outbox.send(author, &offer);
-        if !without!("NO_OFFER_COPY") && cx.lossy && entries.len() <= per_datagram {
+        if cx.lossy && entries.len() <= per_datagram {
             cx.outbox.send_copy([author], &offer);
         }
     }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use rand::Rng;
+use rand::seq::SliceRandom;
 use tidewatch_proof::merkle::verify_range;
 use tidewatch_proof::{Entry, Hash, Head, NodeId, Seal};
 
@@ -31,6 +31,9 @@ pub(crate) const ENTRY_BYTES_USUAL: u64 = 100;
 /// What a request is charged beyond its reply, since even one fragment costs reading its piece.
 const READING_COST_BYTES: usize = 4096;
 
+/// The random peers, and the proven ones, among which a piece's source is chosen.
+const CANDIDATES: usize = 4;
+
 /// A peer that fails a piece is left alone for this long.
 const DROPPED_FOR: Time = Time::from_secs(5);
 
@@ -46,7 +49,12 @@ pub(crate) struct Fetch {
     pieces: VecDeque<Piece>,
     mending: Option<Piece>,
     window: Window,
-    /// Peers that have served a piece, latest last, and peers that have failed to.
+    sources: Sources,
+}
+
+/// Peers that have served a piece, latest first, and peers that have failed to.
+#[derive(Default)]
+struct Sources {
     proven: VecDeque<NodeId>,
     dropped: BTreeMap<NodeId, Time>,
 }
@@ -157,13 +165,8 @@ impl Fetch {
         }
         piece.add(cx, fragment)?;
         if let State::Checked(entries, _) = &piece.state {
-            trace!(cx, "piece {:?} from {from} window {}", piece.span, self.window.pieces);
             cx.shares.add_data(entries.iter().map(|entry| entry.bytes().len() as u64).sum());
-            self.proven.retain(|&peer| peer != from);
-            self.proven.push_back(from);
-            if self.proven.len() > WINDOW_MAX {
-                self.proven.pop_front();
-            }
+            self.sources.on_served(from);
         }
         Ok(())
     }
@@ -203,40 +206,13 @@ impl Fetch {
         if self.pieces.is_empty() && self.mending.is_none() {
             return;
         }
-        self.dropped.retain(|_, until| cx.now < *until);
         let mut busy: Vec<_> = self.pieces.iter().filter_map(Piece::peer).collect();
         for piece in self.pieces.iter_mut().chain(&mut self.mending) {
             if let Some(failed) = piece.expire(cx) {
-                self.proven.retain(|&peer| peer != failed);
-                self.dropped.insert(failed, cx.now + DROPPED_FOR);
+                self.sources.on_failed(failed, cx.now);
             }
             if matches!(piece.state, State::Unassigned) {
-                // Each peer gives only its share, so first tries go round the seal's signers, who are sure to hold
-                // its log. A retry holds up all that follows, so it goes to a peer that has just served a piece.
-                let strangers = cx.pick_peers(4);
-                let proven = self
-                    .proven
-                    .iter()
-                    .rev()
-                    .filter(|_| piece.failures > 0 && !without!("NO_PROVEN"))
-                    .take(4)
-                    .copied();
-                let load = |peer: &NodeId| busy.iter().filter(|&other| other == peer).count();
-                let is_doubtful = |peer: &NodeId| match piece.failures {
-                    0 => self.target.as_ref().is_none_or(|seal| !seal.signers.contains(*peer)),
-                    _ => !self.proven.contains(peer),
-                };
-                let candidates = strangers.into_iter().chain(proven);
-                let peer = candidates
-                    .min_by_key(|peer| {
-                        (
-                            self.dropped.contains_key(peer) && !without!("NO_DROPPED"),
-                            is_doubtful(peer),
-                            load(peer),
-                            cx.rng.random::<u8>(),
-                        )
-                    })
-                    .expect("strangers were drawn");
+                let peer = self.sources.choose(cx, piece, self.target.as_ref(), &busy);
                 busy.push(peer);
                 piece.state = State::Asked(Transfer {
                     peer,
@@ -270,6 +246,37 @@ pub(crate) fn serve(
     let fragments = parts.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
     cx.serve(from, READING_COST_BYTES, fragments.map(Message::Fragment));
     Ok(())
+}
+
+impl Sources {
+    /// Each peer gives only its share, so first tries go round the seal's signers, who are sure to hold its log.
+    /// A retry holds up all that follows, so it goes to a peer that has just served a piece.
+    fn choose(&self, cx: &mut Context, piece: &Piece, target: Option<&Seal>, busy: &[NodeId]) -> NodeId {
+        let is_retry = piece.failures > 0;
+        let mut candidates = cx.pick_peers(CANDIDATES);
+        candidates.extend(self.proven.iter().filter(|_| is_retry));
+        candidates.shuffle(&mut cx.rng);
+        let is_dropped = |peer| self.dropped.get(&peer).is_some_and(|&until| cx.now < until);
+        let is_trusted = |peer| match is_retry {
+            true => self.proven.contains(&peer),
+            false => target.is_some_and(|seal| seal.signers.contains(peer)),
+        };
+        let load = |peer| busy.iter().filter(|&&other| other == peer).count();
+        let best =
+            candidates.into_iter().min_by_key(|&peer| (is_dropped(peer), !is_trusted(peer), load(peer)));
+        best.expect("peers were drawn")
+    }
+
+    fn on_served(&mut self, peer: NodeId) {
+        self.proven.retain(|&other| other != peer);
+        self.proven.truncate(CANDIDATES - 1);
+        self.proven.push_front(peer);
+    }
+
+    fn on_failed(&mut self, peer: NodeId, now: Time) {
+        self.proven.retain(|&other| other != peer);
+        self.dropped.insert(peer, now + DROPPED_FOR);
+    }
 }
 
 impl Default for Window {
@@ -314,13 +321,6 @@ impl Piece {
             return None;
         }
         let peer = transfer.peer;
-        trace!(
-            cx,
-            "expire {:?} from {peer} with {}/{}",
-            self.span,
-            self.fragments.iter().flatten().count(),
-            self.fragments.len()
-        );
         // Once nothing is kept, the piece can move to a newer target, in case nobody serves this one any more.
         if cx.peers.is_banned(peer, cx.now) || self.is_mixed && !transfer.has_answered && self.failures > 3 {
             self.fragments.clear();

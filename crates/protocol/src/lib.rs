@@ -15,9 +15,6 @@
 //! `outbox` decide what is sent to whom, and how fast.
 //! The public modules are the wire format, for tools that speak it.
 
-#[macro_use]
-mod trial;
-
 mod aggregation;
 mod assembly;
 mod author;

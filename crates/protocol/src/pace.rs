@@ -53,13 +53,10 @@ impl Pace {
 
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
     pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
+        // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
+        let pace = cx.timers.pace().max(cx.timers.sealing() * 3 / 2);
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
-        let pace = cx.timers.pace().max(cx.timers.sealing().mul_f64(knob!("PACE_S", 1.5)));
-        let period = pace * 4 / 5
-            + self
-                .closing_took
-                .min(cx.timers.silent().mul_f64(knob!("PACE_CAP", 2.0)))
-                .mul_f64(knob!("PACE_C", 0.25));
+        let period = pace * 4 / 5 + self.closing_took.min(cx.timers.silent() * 2) / 4;
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }

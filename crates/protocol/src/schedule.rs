@@ -135,7 +135,7 @@ impl Layout {
     /// One offset from each equal part of the shuffle, which also serves as the source of randomness.
     fn offsets(&self) -> impl Iterator<Item = usize> + '_ {
         let peers = self.order.len() - 1;
-        let count = ((sample_size(self.order.len()) as f64 + knob!("FAN_MORE", 0.0)) as usize).min(peers);
+        let count = sample_size(self.order.len()).min(peers);
         let bound = move |part: usize| part * peers / count;
         (0..count)
             .map(move |part| 1 + bound(part) + self.order[part].index() % (bound(part + 1) - bound(part)))
@@ -238,7 +238,7 @@ impl Route {
     }
 
     fn sample_size(&self) -> usize {
-        (sample_size(self.layout.order.len()) as f64 + knob!("AGG_MORE", 0.0)) as usize
+        sample_size(self.layout.order.len())
     }
 }
 

@@ -38,7 +38,7 @@ impl Wariness {
 
     /// What the sums that this node sends must be.
     pub(crate) fn check(&self, now: Time) -> Check {
-        if now < self.until || without!("ALWAYS_VERIFY") { Check::Verified } else { Check::Unverified }
+        if now < self.until { Check::Verified } else { Check::Unverified }
     }
 
     pub(crate) fn takes_unverified(&self, now: Time) -> bool {

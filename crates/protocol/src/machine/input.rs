@@ -88,12 +88,6 @@ impl Machine {
             cx.peers.signed(&certificate.sum().signers, cx.now);
             self.turnout.record(certificate.statement(), &certificate.sum().signers, cx.now);
         }
-        trace!(
-            cx,
-            "learn {:?} {}",
-            certificate.statement().topic(),
-            if let Statement::Slots { choices, .. } = certificate.statement() { choices.len() } else { 0 }
-        );
         aggregation::forward(cx, &certificate, from);
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
         let keep_until = match certificate.statement().topic() {

@@ -72,15 +72,6 @@ impl Machine {
             // The DAG got there first. Ordering never waits for a fetch, as the next seal may need this node.
             self.fetch.cancel();
             self.cx.wal.record(logged.round, &Record::Kept(logged.round, logged.kept));
-            if self.cx.me.0 == 0 {
-                trace!(
-                    self.cx,
-                    "logged {} kept {:b} size {}",
-                    logged.round,
-                    logged.kept,
-                    self.storage.frontier().size()
-                );
-            }
             if logged.kept != 0 {
                 self.cx.timers.committed(self.cx.now);
             }
@@ -112,13 +103,6 @@ impl Machine {
             && (self.ledger.foreseen() < self.dag.floor() || self.cx.is_due(since + self.cx.timers.late()))
             && let Some(seal) = newest.clone().filter(|seal| seal.head.size >= self.storage.frontier().size())
         {
-            trace!(
-                self.cx,
-                "aim {} {} from {}",
-                seal.head.round,
-                seal.head.size,
-                self.storage.frontier().size()
-            );
             self.fetch.aim(seal, self.cx.now);
         }
         let size = self.storage.frontier().size();
@@ -140,8 +124,6 @@ impl Machine {
     fn enter(&mut self) {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.lag.entered(round, self.cx.now);
-            trace!(self.cx, "enter {round} pool {}", self.pool.len());
-            self.cx.authors = self.cx.authors_in(&self.dag, round);
             self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(OVERLAP));
             spread::greet(&mut self.cx, round + 1);
         }
@@ -193,15 +175,6 @@ impl Machine {
             let shard_yield = self.spread.shard_yield(is_direct);
             let (vertex, coded) = Vertex::build((slot, term), body, shard_yield, &cx.charter, &*cx.keys);
             let digest = vertex.header().digest();
-            trace!(
-                cx,
-                "write {}.{} entries {} room {room} {:?} R {:.0}",
-                slot.round,
-                slot.lane,
-                vertex.body.entries.len(),
-                vertex.header().shape,
-                cx.congestion.rate()
-            );
             self.spread.push(cx, &vertex, coded, is_direct);
             self.keep(vertex);
             self.voter.echo_own(&mut self.cx, slot, Some(digest));

@@ -55,9 +55,6 @@ impl Congestion {
 
     /// The bytes a second that the node may send.
     pub(crate) fn rate(&self) -> f64 {
-        if knob!("NO_CC", 0.0) > 0.0 {
-            return 12.5e6;
-        }
         (self.estimate.proved * self.estimate.gain).clamp(RATE_MIN, RATE_MAX)
     }
 
@@ -107,14 +104,13 @@ impl Congestion {
     /// One such measurement may be far out, so it proves only a little more than was known.
     pub(crate) fn on_clear(&mut self, at: Time, wait: Time) {
         let Estimate { proved, gain } = self.estimate;
-        let proved = self.carried(at, wait).clamp(proved, proved * knob!("RAISE", RAISE_MAX));
-        self.estimate = Estimate { proved, gain: GAIN_MAX.min(gain + knob!("GAIN_STEP", GAIN_STEP)) };
+        let proved = self.carried(at, wait).clamp(proved, proved * RAISE_MAX);
+        self.estimate = Estimate { proved, gain: GAIN_MAX.min(gain + GAIN_STEP) };
     }
 
     /// Notes that probes sent at `at` waited this long in the link's queue. Returns when that will have drained.
     pub(crate) fn on_queue(&mut self, at: Time, wait: Time, now: Time) -> Time {
-        let estimate =
-            Estimate { proved: self.carried(at, wait).min(self.rate()), gain: knob!("GAIN_MIN", GAIN_MIN) };
+        let estimate = Estimate { proved: self.carried(at, wait).min(self.rate()), gain: GAIN_MIN };
         self.earlier = std::mem::replace(&mut self.estimate, estimate);
         self.idle_at = self.idle_at.max(now + (wait * 3 / 2).min(HISTORY));
         self.idle_at

@@ -85,9 +85,7 @@ impl Peers {
     /// Whether to send to a peer, and through it. Silence counts only while certificates come, since without
     /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
     pub(crate) fn is_active(&self, peer: NodeId, now: Time) -> bool {
-        peer == self.me
-            || (without!("NO_SKIP") || self.heard_at[peer.index()] >= self.stale_before)
-                && !self.is_banned(peer, now)
+        peer == self.me || self.heard_at[peer.index()] >= self.stale_before && !self.is_banned(peer, now)
     }
 
     pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {

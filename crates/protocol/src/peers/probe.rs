@@ -101,8 +101,7 @@ impl Prober {
                 cx.outbox.send_copy([peer], &probe);
             }
         }
-        let is_hasty =
-            !without!("NO_HASTE") && is_stuck && self.hasty < HASTY_PROBES_MAX || cx.outbox.is_backlogged();
+        let is_hasty = is_stuck && self.hasty < HASTY_PROBES_MAX || cx.outbox.is_backlogged();
         let pause = if is_hasty { (cx.timers.retry() / 2).min(PAUSE) } else { PAUSE };
         if self.sent_at.is_none_or(|at| cx.is_due(at + pause)) {
             self.hasty = if is_stuck { self.hasty.saturating_add(1) } else { 0 };
@@ -151,7 +150,6 @@ impl Prober {
             if 2 * survey.delayed.len() <= active.max(cx.charter.faults().min(2) * 2) {
                 return;
             }
-            trace!(cx, "QUEUE {:?} {:?} R {:.0}", survey.delay, survey.suspected, cx.congestion.rate());
             if survey.suspected.is_none() {
                 cx.congestion.undo();
                 self.panel.iter_mut().for_each(|member| member.quickest_us = None);

@@ -53,8 +53,7 @@ impl Shares {
         (account.had, account.at) = ((account.had - trickle).max(0.0), now);
         let of_data = COPIES * self.data_bytes * self.share - account.had;
         let of_rate = -account.finish_at.saturating_sub(now).as_secs_f64() * rate * self.share;
-        if 2.0 * bytes as f64 <= BURST_BYTES + of_rate.min(if without!("NO_VOLUME") { 0.0 } else { of_data })
-        {
+        if 2.0 * bytes as f64 <= BURST_BYTES + of_rate.min(of_data) {
             Ok(())
         } else {
             Err(Rejected::OverBudget)

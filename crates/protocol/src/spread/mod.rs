@@ -123,9 +123,7 @@ impl Spread {
         };
         assembly.add(shard, cx.now)?;
         // Only a vertex that can be echoed is worth everyone's bandwidth, and only with the parity that it needs.
-        if dag.was_in_office(&assembly.signed.header)
-            && (without!("NO_WORTH") || index < worth_pushing(assembly, shard_yield))
-        {
+        if dag.was_in_office(&assembly.signed.header) && index < worth_pushing(assembly, shard_yield) {
             relay::pass_on(cx, assembly, index, hop, from);
         }
         if !self.stirred.contains(&slot) {

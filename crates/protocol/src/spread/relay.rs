@@ -15,7 +15,7 @@ pub(crate) const FIRST_RELAYS: usize = 2;
 
 /// Tells those who send to this node in a coming round that it is live, if certificates no longer do.
 pub(crate) fn greet(cx: &mut Context, round: Round) {
-    if cx.peers.is_fading() && !without!("NO_GREET") {
+    if cx.peers.is_fading() {
         let layout = cx.schedule.layout(round);
         cx.outbox.send_all(layout.group_of(cx.me).members().chain(layout.upstream(cx.me)), &Message::Here);
     }
@@ -33,7 +33,6 @@ pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool)
     let layout = cx.schedule.layout(slot.round);
     // With one group, one lost datagram costs everyone the shard, so it goes twice if the link has room.
     let is_doubled = layout.groups().len() == 1
-        && !without!("NO_DOUBLE")
         && cx.lossy
         && is_quick(cx, usize::from(shape.total) * shape.shard_bytes());
     for index in 0..shape.total {
@@ -42,7 +41,8 @@ pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool)
             continue;
         }
         let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
-        let relays = groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_relay(it)));
+        let relays =
+            groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_active(it)));
         send(cx, assembly, index, Hop::Feed, Vec::from_iter(relays).repeat(1 + usize::from(is_doubled)));
     }
 }
@@ -52,7 +52,7 @@ pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool)
 pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
     let Header { slot, term, .. } = assembly.signed.header;
     let (layout, author) = (cx.schedule.layout(slot.round), cx.schedule.author(slot, term));
-    let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_relay(it));
+    let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
     if hop == Hop::Push && (from == relay || from == author) {
         assembly.pushed.insert(index);
@@ -72,9 +72,9 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     }
 }
 
-/// Whether this node can send so many bytes in less time than a hop takes.
+/// Whether this node can send so many bytes in half the time that a hop takes.
 fn is_quick(cx: &Context, bytes: usize) -> bool {
-    bytes as f64 <= cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() * knob!("QUICK", 0.25)
+    bytes as f64 <= cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0
 }
 
 fn active_members(cx: &Context, group: Group) -> Vec<NodeId> {

@@ -84,7 +84,7 @@ impl Arrival {
                 let Some((missing, _)) = held.shortfall() else { return false };
                 // Shards that keep coming put the request off, but not for long, since a liar can drip them.
                 let quiet_at = (held.latest_at + retry / 2).min(held.first_at + retry * 3);
-                (quiet_at.max(held.first_at + retry.mul_f64(knob!("ASK_AFTER", 1.0))), missing)
+                (quiet_at.max(held.first_at + retry), missing)
             }
             None if is_expected => (Time::ZERO, 1),
             None => return false,
@@ -95,22 +95,12 @@ impl Arrival {
         }
         // Under half of the requests succeed among liars, and half as many again if they have starved many nodes.
         let sample = sample_size(cx.charter.nodes);
-        let shards = missing
-            * if self.asks > 0 && certified.is_some() { 4 } else { knob!("PER", 2.0) as usize }
-            + (sample as f64 * knob!("SPARE", 0.5)) as usize;
+        let shards = missing * if self.asks > 0 && certified.is_some() { 4 } else { 2 } + sample / 2;
         let peers = cx.pick_peers(shards.min(2 * sample));
         let held: Bits =
             assembly.and_then(Assembly::shortfall).into_iter().flat_map(|(_, held)| held).collect();
         let digest = assembly.map(|held| held.digest).or(certified);
         let count = shards.div_ceil(peers.len()).min(missing) as u16;
-        trace!(
-            cx,
-            "ask {}.{} n{} missing {missing} first {:?}",
-            slot.round,
-            slot.lane,
-            self.asks,
-            assembly.map(|held| cx.now - held.first_at)
-        );
         cx.outbox.send_all(peers, &Message::Want(Want { slot, digest, count, held: held.0 }));
         (self.asks, self.asked_at) = (self.asks + 1, cx.now);
         cx.after(retry);

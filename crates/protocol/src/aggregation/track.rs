@@ -1,0 +1,202 @@
+//! One statement on its way to a certificate: when this node sends its vote, and its group's sum, and to whom.
+
+use tidewatch_proof::{NodeId, VoteSignature};
+
+use super::tally::{Check, Tally};
+use crate::context::Context;
+use crate::message::Message;
+use crate::schedule::Route;
+use crate::vote::{Certificate, Statement, Sum};
+use crate::{Rejected, Time};
+
+/// An aggregator that lacks more than this share of its live group shows its sum to its fellows.
+const MISSING_MAX: f64 = 0.3;
+
+/// This node's part, as a voter, an aggregator and a collector, in certifying one statement.
+pub(super) struct Track {
+    route: Route,
+    tally: Tally,
+    /// This node's own vote, and its attempts to deliver it.
+    pub(super) vote: Option<VoteSignature>,
+    attempts: usize,
+    attempted_at: Time,
+    /// As an aggregator: when the first vote came, and what it has sent on.
+    first_vote_at: Option<Time>,
+    sent: Option<Sent>,
+    /// Whether there may be a better sum to send, and whether one is owed even if there is not.
+    has_news: bool,
+    owes_repeat: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Time,
+    times: u32,
+    count: usize,
+    check: Check,
+    /// The single votes that it held when it last sent its sum to its fellows.
+    shared: usize,
+}
+
+impl Track {
+    pub(super) fn new(cx: &mut Context, statement: &Statement) -> Self {
+        let route = cx.schedule.route(statement);
+        Self {
+            tally: Tally::new(statement.clone(), route.group_number(cx.me)),
+            route,
+            vote: None,
+            attempts: 0,
+            attempted_at: cx.now,
+            first_vote_at: None,
+            sent: None,
+            has_news: false,
+            owes_repeat: false,
+        }
+    }
+
+    /// Sends this node's vote, and goes on repeating it.
+    pub(super) fn cast(&mut self, cx: &mut Context, statement: &Statement, signature: VoteSignature) {
+        (self.vote, self.attempts) = (Some(signature), 0);
+        self.attempt(cx, statement, signature);
+    }
+
+    pub(super) fn on_vote(
+        &mut self,
+        cx: &Context,
+        from: NodeId,
+        signature: VoteSignature,
+    ) -> Result<(), Rejected> {
+        if self.route.group_number(from) != self.route.group_number(cx.me) {
+            return Err(Rejected::Malformed);
+        }
+        self.add_vote(cx.now, from, signature);
+        Ok(())
+    }
+
+    pub(super) fn on_sum(
+        &mut self,
+        cx: &Context,
+        from: NodeId,
+        sum: Sum,
+        check: Check,
+    ) -> Result<(), Rejected> {
+        let group = self.route.group_number(from);
+        let is_of_group = |signer| self.route.group_number(signer) == group;
+        if !sum.signers.fits(cx.charter.nodes) || !sum.signers.iter().all(is_of_group) {
+            return Err(Rejected::Malformed);
+        }
+        // A sum that claims a vote which this node has not cast is nothing to build on.
+        if self.vote.is_some() || !sum.signers.contains(cx.me) {
+            self.has_news |= group == self.route.group_number(cx.me);
+            self.tally.add_sum(group, from, sum, check);
+        }
+        Ok(())
+    }
+
+    /// Sends what is due, and returns the certificate if this node can make it.
+    pub(super) fn step(&mut self, cx: &mut Context, statement: &Statement) -> Option<Certificate> {
+        if let Some(signature) = self.vote
+            && cx.is_due(self.attempted_at + self.patience(cx))
+        {
+            self.attempt(cx, statement, signature);
+        }
+        let certificate = self.tally.certify(cx);
+        if certificate.is_none() && self.is_sum_due(cx) {
+            self.send_sum(cx);
+        }
+        certificate
+    }
+
+    fn add_vote(&mut self, now: Time, voter: NodeId, signature: VoteSignature) {
+        self.tally.add_vote(voter, signature);
+        self.first_vote_at.get_or_insert(now);
+        self.has_news = true;
+    }
+
+    /// As a voter: sends this node's vote to the aggregators of its next attempt. A repeat goes even to those
+    /// that seem dead, since after an outage they all do.
+    fn attempt(&mut self, cx: &mut Context, statement: &Statement, signature: VoteSignature) {
+        let aggregators = self.route.aggregators(cx.me, self.attempts);
+        let aggregators = Vec::from_iter(aggregators.filter(|&peer| self.attempts > 0 || cx.is_active(peer)));
+        let is_one_level = self.route.groups() == 1;
+        if aggregators.contains(&cx.me) {
+            self.add_vote(cx.now, cx.me, signature);
+            // A sum takes so many paths to the collectors that the second attempt is left to look for lost votes.
+            self.owes_repeat = self.sent.is_some() && (self.attempts > 1 || is_one_level);
+        }
+        let vote = Message::Vote(statement.clone(), signature);
+        // An aggregator that must make the certificate alone needs nearly every vote.
+        if is_one_level && cx.lossy {
+            cx.outbox.send_copy(aggregators.iter().copied(), &vote);
+        }
+        cx.outbox.send_all(aggregators, &vote);
+        (self.attempts, self.attempted_at) = (self.attempts + 1, cx.now);
+        cx.after(self.patience(cx));
+    }
+
+    /// How long an attempt gets: a little more than a certificate takes, and after some failures a few times that.
+    fn patience(&self, cx: &Context) -> Time {
+        let usual = if self.route.groups() == 1 { cx.timers.retry() * 2 } else { cx.timers.retry() * 7 / 2 };
+        usual * (self.attempts as u32 / 2).clamp(1, 4)
+    }
+
+    /// As an aggregator: whether to send the group's sum now. The first waits until the group has had time to
+    /// vote, and each later one a little longer than the last, so that stragglers cannot make many.
+    fn is_sum_due(&mut self, cx: &mut Context) -> bool {
+        let Some(first_vote_at) = self.first_vote_at else { return false };
+        if self.owes_repeat || self.sent.is_some_and(|sent| sent.check < cx.wariness.check(cx.now)) {
+            return true;
+        }
+        // Liars could otherwise have every aggregator send sums for statements of their own.
+        let is_backed = self.vote.is_some() || 2 * self.tally.votes() > self.route.group_of(cx.me).size();
+        if !self.has_news || !is_backed {
+            return false;
+        }
+        let (count, retry) = (self.tally.group_count(cx), cx.timers.retry());
+        self.has_news = self.sent.is_none_or(|sent| count > sent.count);
+        match self.sent {
+            None => count >= self.enough(cx) || cx.is_due(first_vote_at + retry * 7 / 10),
+            Some(sent) => self.has_news && cx.is_due(sent.at + retry / 4 * sent.times.min(4)),
+        }
+    }
+
+    fn send_sum(&mut self, cx: &mut Context) {
+        let is_repeat = std::mem::take(&mut self.owes_repeat);
+        self.has_news = false;
+        let Some((sum, check)) = self.tally.group_sum(cx) else { return self.sent = None };
+        let (count, votes, attempt) =
+            (sum.signers.count(), self.tally.votes(), self.attempts.saturating_sub(1));
+        let (times, shared) = self.sent.map_or((0, 0), |sent| (sent.times, sent.shared));
+        // One or two late votes have probably reached a fellow that had all the rest.
+        let is_worth_sharing = (attempt > 0 || self.is_short(cx, count)) && votes > shared + 2;
+        let is_shared = self.route.groups() == 1 || is_repeat || is_worth_sharing;
+        let mut peers = Vec::from_iter(self.route.fellows(cx.me).filter(|_| is_shared));
+        if self.route.groups() > 1 {
+            // Later attempts use a second sample of collectors, and their repeats go through all the others in turn.
+            peers.extend(self.route.collectors(0..1 + usize::from(attempt > 1)));
+            peers.extend(self.route.collectors(2 * attempt..2 * attempt + 2).filter(|_| is_repeat));
+        }
+        peers.retain(|&peer| attempt > 0 || cx.is_active(peer));
+        cx.outbox
+            .send_all(peers, &if check == Check::Verified { Message::Sum(sum) } else { Message::Draft(sum) });
+        let shared = if is_shared { votes } else { shared };
+        self.sent = Some(Sent { at: cx.now, times: times + 1, count, check, shared });
+    }
+
+    /// If every group brought this many votes, they would make a quorum with a little to spare.
+    fn enough(&self, cx: &Context) -> usize {
+        let live = self.live_members(cx);
+        ((live * cx.charter.quorum()).div_ceil(cx.peers.active()) + 1).min(live)
+    }
+
+    /// Whether a sum lacks so many votes that the best of the group's sums may be too small. The fewer nodes the
+    /// valley can spare, the fewer it may lack.
+    fn is_short(&self, cx: &Context, count: usize) -> bool {
+        let spare = 1.0 - cx.charter.quorum() as f64 / cx.peers.active() as f64;
+        (count as f64) < self.live_members(cx) as f64 * (1.0 - MISSING_MAX.min(3.0 * spare))
+    }
+
+    fn live_members(&self, cx: &Context) -> usize {
+        self.route.group_of(cx.me).members().filter(|&member| cx.is_active(member)).count()
+    }
+}
