@@ -100,13 +100,9 @@ impl Author {
 }
 
 /// The size of a vertex for a round of this length. Links are taken to be like the author's own, which carries the
-/// vertex to its first relays, and a relay's part of every lane. So longer rounds are fuller. While earlier
-/// shards still wait for the link, more entries would only hold up the older vertex that the log needs first.
+/// vertex to its first relays, and a relay's part of every lane. So longer rounds are fuller.
 pub(crate) fn room(cx: &Context, period: Time, shard_yield: f64) -> usize {
-    if cx.outbox.shard_backlog(&cx.congestion) > period / 4 {
-        return 0;
-    }
     let cost = CODING_COST / shard_yield * (usize::from(cx.charter.lanes) + FIRST_RELAYS) as f64;
-    let bytes = cx.congestion.capacity() * LINK_SHARE * period.as_secs_f64() / cost;
+    let bytes = cx.congestion.rate() * LINK_SHARE * period.as_secs_f64() / cost;
     (bytes as usize).clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter))
 }

@@ -97,13 +97,6 @@ impl Outbox {
         self.is_backlogged
     }
 
-    /// How long the shards that wait will keep the link busy.
-    pub(crate) fn shard_backlog(&self, link: &Congestion) -> Time {
-        Time::from_secs_f64(
-            self.shards.iter().map(|shard| shard.payload.len()).sum::<usize>() as f64 / link.rate(),
-        )
-    }
-
     /// Whether offers are waiting for the link.
     pub(crate) fn is_offering(&self) -> bool {
         !self.offers.is_empty()

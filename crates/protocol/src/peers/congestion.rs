@@ -58,11 +58,6 @@ impl Congestion {
         (self.estimate.proved * self.estimate.gain).clamp(RATE_MIN, RATE_MAX)
     }
 
-    /// The bytes a second that it can count on.
-    pub(crate) fn capacity(&self) -> f64 {
-        self.rate().min(self.estimate.proved)
-    }
-
     /// The moment from which the link's queue is no longer than `queue`.
     pub(crate) fn clear_at(&self, queue: Time) -> Time {
         self.idle_at.saturating_sub(queue)
