@@ -50,9 +50,10 @@ use crate::{Clock, Limits, Node, heap};
 
 /// Threads for reads that may go to the disk. They start when needed, and stay: see [`heap`].
 const DISK_THREADS_MAX: usize = 2;
-/// One sensor's submissions that may be queued for the protocol's thread. The rest wait on their own connections, so
-/// that a hundred stolen keys cannot fill the queue.
-const SENSOR_QUEUED_MAX: usize = 8;
+/// One sensor's places in the queue for the protocol's thread. A submission takes one for every eight entries, so
+/// a full run takes all. The rest wait on their own connections, so that a hundred stolen keys can make the queue
+/// neither full nor long.
+const SENSOR_PLACES: usize = 8;
 
 /// One copy for all who ask, made when the first does.
 static OPENAPI: LazyLock<String> = LazyLock::new(|| openapi().to_string());
@@ -91,12 +92,7 @@ pub(crate) fn spawn(
         bridge: node.bridge.clone(),
         server: Arc::default(),
         intake: Intake::default(),
-        queue_places: node
-            .roster
-            .sensors()
-            .iter()
-            .map(|_| Arc::new(Semaphore::new(SENSOR_QUEUED_MAX)))
-            .collect(),
+        queue_places: node.roster.sensors().iter().map(|_| Arc::new(Semaphore::new(SENSOR_PLACES))).collect(),
     });
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::client::CLIENT;
 use super::failure::{Failure, RETRY_AFTER_S, with_status};
-use super::{Api, lines};
+use super::{Api, SENSOR_PLACES, lines};
 use crate::bridge::Request;
 
 /// Submit entries, and wait for their receipts
@@ -132,7 +132,9 @@ impl Run {
 
         let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
         if let Some((first, _)) = new.first() {
-            let place = api.queue_places[first.sensor().index()].clone().acquire_owned().await.ok();
+            let places = (new.len() * SENSOR_PLACES).div_ceil(RUN_ENTRIES_MAX) as u32;
+            let place =
+                api.queue_places[first.sensor().index()].clone().acquire_many_owned(places).await.ok();
             let handed = new.iter().map(|(entry, _)| entry.clone()).collect();
             let answers = api.bridge.ask(|reply| Request::Submit(handed, place, reply)).await;
             let answers = answers.unwrap_or_else(|| vec![Err(Refusal::Overloaded); new.len()]);

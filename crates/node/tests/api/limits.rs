@@ -105,3 +105,24 @@ fn one_stolen_key_cannot_fill_the_queue_for_a_busy_protocol() {
     drop(stuck);
     assert!(until_closed(gauge).starts_with("HTTP/1.1 200"));
 }
+
+/// The protocol checks each signature, so a gauge waits for every entry that is queued before its own.
+#[test]
+fn a_stolen_key_gets_no_more_than_one_full_run_ahead_of_a_gauge() {
+    let rig = Rig::serving();
+    let post = |sensor, numbers: std::ops::Range<u64>| {
+        let body = submission(&Vec::from_iter(numbers.map(|number| rig.reading(sensor, number, 0))));
+        let head = format!("connection: close\r\ncontent-length: {}", body.len());
+        connect(&rig, &format!("POST /v1/entries?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}"))
+    };
+    // Each of these takes a turn, and a full run is read in a few.
+    let catch_up = || (0..50).for_each(|_| assert_eq!(rig.get("/v1/log").status(), 200));
+
+    let stuck = rig.script();
+    let _thief: Vec<_> = (0..8).map(|run| (post(0, 64 * run + 1..64 * run + 65), catch_up())).collect();
+    let gauge = post(1, 1..2);
+    catch_up();
+    drop(stuck);
+    let answer = until_closed(gauge);
+    assert!(answer.contains("\"index\":64,"), "{answer}");
+}
