@@ -125,6 +125,15 @@ fn systemd_hears_of_the_start_and_the_watchdog_is_fed_without_a_quorum() {
         systemd.recv(&mut notice).unwrap();
         assert!(notice.starts_with(expected.as_bytes()), "{}", String::from_utf8_lossy(&notice));
     }
+
+    // When systemd is too busy to read, its queue fills up, and the next notice waits. The API must not.
+    let is_taken = || {
+        let sender = UnixDatagram::unbound().unwrap();
+        sender.set_nonblocking(true).unwrap();
+        sender.send_to(b"", site.path("notify")).is_ok()
+    };
+    while is_taken() {}
+    std::thread::sleep(std::time::Duration::from_millis(500));
     site.wait_for_status(0, |status| status.condition == Condition::Asking);
 }
 
