@@ -1,8 +1,11 @@
 //! Values from an MQTT 5 broker, at least once: a message is acknowledged only when it is on disk.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesOrdered;
+use futures_util::{StreamExt, TryFutureExt};
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeReasonCode};
 use rumqttc::{
@@ -56,8 +59,18 @@ async fn receive(
     // This task also drains the queue of requests, so it must never have to wait for room there.
     let (client, mut events) = AsyncClient::builder(options).capacity(usize::from(u16::MAX)).build();
     let mut lost = false;
+    // Messages on their way to the disk. The connection is served meanwhile, or the broker would hang up on a
+    // gauge with a slow disk, and send them all again.
+    let mut storing = FuturesOrdered::new();
     loop {
-        let notice = match events.poll().await {
+        let mut next = pin!(events.poll());
+        let event = loop {
+            tokio::select! {
+                event = &mut next => break event,
+                Some(stored) = storing.next() => client.try_ack(&stored?)?,
+            }
+        };
+        let notice = match event {
             Ok(Event::Incoming(Packet::ConnAck(_))) => {
                 // A retained message is an old value, which would be signed anew at every start.
                 let filter = SubscribeFilterInput::new(&topic, QoS::AtLeastOnce);
@@ -70,8 +83,8 @@ async fn receive(
                 ref codes => return Err(format!("the broker refuses the topic {topic}: {codes:?}").into()),
             },
             Ok(Event::Incoming(Packet::Publish(message))) => {
-                store(&message, &topic, columns, gauge).await?;
-                client.try_ack(&message)?;
+                let on_disk = store(&message, &topic, columns, gauge).await?;
+                storing.push_back(on_disk.map_ok(|()| message));
                 continue;
             }
             Ok(_) => continue,
@@ -80,6 +93,8 @@ async fn receive(
                 continue;
             }
             Err(error) => {
+                // On the next connection, their packet identifiers may come to mean other messages.
+                storing.clear();
                 lost = true;
                 Notice::BrokerLost(error.to_string())
             }
@@ -88,13 +103,13 @@ async fn receive(
     }
 }
 
-/// Returns once the message's values are on disk, or it has been skipped.
+/// Hands a message to the gauge. What it returns is ready once the values are on disk, or have been skipped.
 async fn store(
     message: &Publish,
     topic: &str,
     columns: &Columns,
     gauge: &mpsc::Sender<Delivery>,
-) -> Result<(), Failure> {
+) -> Result<oneshot::Receiver<()>, Failure> {
     let name = String::from_utf8_lossy(&message.topic);
     let place = || format!("a message on {name}");
     let deliveries = if rumqttc::mqttbytes::matches(&name, topic) {
@@ -108,7 +123,7 @@ async fn store(
         gauge.send(delivery).await?;
     }
     gauge.send(Delivery::Acknowledge(stored)).await?;
-    Ok(on_disk.await?)
+    Ok(on_disk)
 }
 
 /// The client's half of a lasting session, which for a subscriber at QoS 1 is always empty. With no
@@ -142,5 +157,49 @@ impl SessionStore for NothingInFlight {
 
     fn clear<'a>(&'a self, _: &'a SessionStoreKey) -> Stored<'a, ()> {
         Box::pin(async { Ok(()) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// If each message waited for its own sync, a slow disk would keep acknowledgements and pings from the broker.
+    /// It would hang up and send the same messages again, and the gauge would sign them again, without end.
+    #[tokio::test]
+    async fn the_connection_is_served_while_messages_wait_for_the_disk() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let broker = listener.local_addr().unwrap().to_string().parse().unwrap();
+        let (finished, acknowledged) = oneshot::channel();
+        std::thread::spawn(move || {
+            let (mut stream, mut bytes, mut heard) = (listener.accept().unwrap().0, [0; 512], Vec::new());
+            assert!(stream.read(&mut bytes).unwrap() > 0);
+            let (connack, publish) = ([0x20, 3, 0, 0, 0], |id| [0x32, 7, 0, 1, b't', 0, id, 0, b'1']);
+            stream.write_all(&[&connack[..], &publish(1), &publish(2)].concat()).unwrap();
+            let has_puback =
+                |heard: &[u8], id| heard.windows(4).any(|it| it[0] == 0x40 && it[2..] == [0, id]);
+            while !has_puback(&heard, 1) {
+                let count = stream.read(&mut bytes).unwrap();
+                assert!(count > 0, "the gauge hung up");
+                heard.extend(&bytes[..count]);
+            }
+            finished.send(has_puback(&heard, 2))
+        });
+        let (gauge, mut deliveries) = mpsc::channel(8);
+        let subscription = Subscription { broker, client_id: "gauge".into(), topic: "t".into() };
+        tokio::spawn(listen(subscription, "level".parse().unwrap(), gauge));
+
+        let mut waiting = Vec::new();
+        while waiting.len() < 2 {
+            let next = tokio::time::timeout(Duration::from_secs(30), deliveries.recv()).await;
+            if let Delivery::Acknowledge(stored) = next.expect("the second waits for the first").unwrap() {
+                waiting.push(stored);
+            }
+        }
+        waiting.remove(0).send(()).unwrap();
+        assert_eq!(acknowledged.await, Ok(false), "only what is on disk is acknowledged");
     }
 }
