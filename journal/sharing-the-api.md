@@ -68,7 +68,7 @@ The attack with few connections has eight, and so at most eight addresses. The o
 - **One run of that earlier version gave over 8 s** in the same case, and 1.0 to 2.5 s in three others. A compiler was running on the same
   cores. We had set it to idle priority, but the kernel shares time between sessions first. We did not repeat this with the final version.
 - **One stolen key could still fill the protocol's queue** while that thread was busy. No benchmark showed it; we found it by reading,
-  and a test then did. A sensor now has eight places there.
+  and a test then did. A sensor now has eight places there, [counted by entries](gate-review.md#what-broke).
 
 ## What is left
 
