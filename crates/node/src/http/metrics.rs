@@ -95,6 +95,7 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     );
     gauge("round_trip_seconds", "The median round trip to peers", protocol.round_trip_ms / 1e3);
     gauge("shard_yield_ratio", "The share of pushed shards that arrive", protocol.shard_yield);
+    gauge("send_rate_bytes_per_second", "The rate at which the node may send", protocol.send_rate);
     gauge("journal_lost", "1 while the node's journal is lost", u8::from(protocol.journal_lost).into());
     gauge("damaged_pieces", "Pieces of the log that wait to be mended", status.disk.damaged_pieces as f64);
     gauge("heap_bytes", "Memory allocated, which `limits.memory_mb` bounds", crate::heap::bytes() as f64);
