@@ -2,6 +2,7 @@
 //! `README.md` beside this crate says what they mean.
 
 mod odds;
+mod overlay;
 mod plain;
 mod tables;
 
@@ -12,6 +13,8 @@ use clap::Parser;
 enum Experiment {
     /// Exact odds that a sample stalls or is captured, for a draw and for a year
     Odds,
+    /// The odds that one attempt fails on Tidewatch's own overlay
+    Overlay,
     /// Simulate the plain design with a quarter of the nodes gone
     Stalls,
     /// Simulate the plain design with a sensor that signs two versions, helped by liars
@@ -23,6 +26,7 @@ enum Experiment {
 fn main() {
     match Experiment::parse() {
         Experiment::Odds => tables::odds(),
+        Experiment::Overlay => tables::overlay(),
         Experiment::Stalls => tables::stalls(),
         Experiment::Forks => tables::forks(),
         Experiment::Storm => tables::storm(),

@@ -25,6 +25,12 @@ impl Sample {
         self.holds_at_least(2 * self.threshold() - self.size, liars)
     }
 
+    /// The odds that a message to the whole sample reaches no correct member, if each copy is lost with odds `loss`.
+    pub(crate) fn is_unreached(self, liars: usize, loss: f64) -> f64 {
+        let holds = |held| self.holds_at_least(held, liars) - self.holds_at_least(held + 1, liars);
+        (0..=self.size).map(|held| holds(held) * loss.powi((self.size - held) as i32)).sum()
+    }
+
     /// The odds that the sample holds `count` or more of `marked` particular nodes.
     pub(crate) fn holds_at_least(self, count: usize, marked: usize) -> f64 {
         let unmarked = self.nodes - marked;

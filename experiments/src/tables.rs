@@ -1,6 +1,7 @@
 //! The cases that each experiment runs, printed as Markdown.
 
 use crate::odds::{Sample, size_needed};
+use crate::overlay::Valley;
 use crate::plain::storm::Weather;
 use crate::plain::{faults, storm};
 
@@ -37,14 +38,23 @@ pub(crate) fn odds() {
         let forks = LIARS.map(|liars| size_needed(NODES, limit, |sample| sample.forks(liars)).to_string());
         println!("| {each} | {stalls} | {} |", forks.join(" | "));
     }
+}
 
+pub(crate) fn overlay() {
     header(
-        "Odds that a sample which only carries votes has no live, correct member",
-        "Sample | 250 gone | 333 gone or lying",
+        "Odds for one attempt, with f liars that pass nothing on: calculated / counted in 100,000 rounds",
+        "Nodes | Loss | A vote reaches no correct aggregator | No collector is correct \
+         | A correct node misses a certificate, counted | The same, if a liar made it",
     );
-    for sample in samples([1, 2, 3, 4, 6, 8, 12, 16, 32]) {
-        let useless = [GONE, NODES / 3].map(|faulty| scientific(sample.holds_at_least(sample.size, faulty)));
-        println!("| {} | {} |", sample.size, useless.join(" | "));
+    for nodes in [4, 40, 200, NODES] {
+        for loss in [0.0, 0.2] {
+            let mut valley = Valley::new(nodes, loss);
+            let counted = valley.count(100_000);
+            let vote = [valley.vote_odds(), counted.vote].map(scientific).join(" / ");
+            let collectors = [valley.collector_odds(), counted.collectors].map(scientific).join(" / ");
+            let spreads = [counted.spread, counted.unseeded_spread].map(scientific).join(" | ");
+            println!("| {nodes} | {:.0}% | {vote} | {collectors} | {spreads} |", 100.0 * loss);
+        }
     }
 }
 
