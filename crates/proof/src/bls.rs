@@ -95,7 +95,7 @@ impl Voters {
         let (Some(key), Ok(signature)) = (self.key_of(signers), Signature::uncompress(&signature.0)) else {
             return false;
         };
-        // Liars can choose keys that cancel. The library refuses their sum, and a gatherer that had checked
+        // Liars can choose keys that cancel. The library refuses their sum, and an aggregator that had checked
         // each vote would be banned for it. No quorum's keys cancel, as some of them are correct nodes'.
         if key == PublicKey::default() {
             return signature == Signature::from(blst_p1_affine::default());
@@ -141,7 +141,7 @@ impl Voters {
 mod tests {
     use super::*;
 
-    /// A gatherer that has checked both votes answers for their sum, so that must hold too.
+    /// An aggregator that has checked both votes answers for their sum, so that must hold too.
     #[test]
     fn two_valid_votes_have_a_valid_sum_though_their_keys_cancel() {
         let minus_one =

@@ -182,7 +182,7 @@ pub struct Status {
     pub patience: Patience,
     /// The share of pushed shards that arrive.
     pub shard_yield: f64,
-    /// The bytes a second that its link is believed to carry.
+    /// The bytes a second that its congestion controller allows it to send.
     pub send_rate: f64,
     /// The newest rounds, oldest first.
     pub dag: Vec<RoundStatus>,

@@ -187,7 +187,7 @@ pub struct Route {
     groups: usize,
     /// Which of a round's three topics this is. Each burdens different aggregators.
     turn: usize,
-    /// It comes from the statement's hash, so nobody can attack the collectors before the vertices are known.
+    /// It comes from the statement's hash, so the collectors of votes for vertices are unknown until those are.
     first_collector: usize,
 }
 

@@ -20,7 +20,7 @@ const FIRST_GUESS: Time = Time::from_millis(60);
 const SAMPLE_LIFE: Time = Time::from_secs(4);
 
 /// A seal takes about this many round trips from a node's vote. A median does not show that a third of the
-/// valley is overworked, but seals do, as they need that third. Past lying gatherers a seal takes three retries,
+/// valley is overworked, but seals do, as they need that third. Past lying aggregators a seal takes a few retries,
 /// so with any fewer here, slow seals would lengthen the retries and those the seals.
 const SEAL_ROUND_TRIPS: u32 = 4;
 

@@ -128,7 +128,7 @@ pub fn body_bytes_max(charter: &Charter) -> usize {
     (1536 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
 }
 
-/// An author whose vertices are slow to spread may shrink them, but not below this.
+/// An author on a thin link allows its vertices less room, but not less than this.
 pub(crate) fn crowded_bytes(charter: &Charter) -> usize {
     (384 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(8 << 10, 48 << 10)
 }

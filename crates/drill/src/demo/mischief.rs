@@ -16,7 +16,7 @@ use crate::scenario::{Act, Effect, Scenario};
 
 /// The liars' acts, in the order in which they begin, and how to tell of each.
 const LIES: [(Act, &str); 3] = [
-    (Act::BadVotes, "sends false votes. Peers that catch it shun it for ten minutes"),
+    (Act::BadVotes, "sends false votes. Peers that catch it shun it for an hour"),
     (Act::Equivocate, "signs two versions of what it writes, and shows each to half of the valley"),
     (Act::Censor, "drops readings that it should carry"),
 ];

@@ -1,6 +1,6 @@
-//! `lurk`: is `late`, but keeps its place on the routes.
+//! `lurk`: is `late`, but keeps up the look of a voter.
 //!
-//! Only voting nodes are asked to relay and to gather. So now and then all lurkers vote for a seal in time.
+//! Now and then all lurkers vote for a seal in time, which would fool any rule that trusts recent voters.
 //! They do so together, which leaves every other certificate to the correct nodes alone.
 
 use tidewatch_proof::{NodeId, Round};
@@ -11,7 +11,7 @@ use tidewatch_protocol::vote::Statement;
 use super::late::Late;
 use super::{Draft, Kit, Trick};
 
-/// One seal in so many gets a prompt vote. A round takes two certificates or more, and a vote counts for eight.
+/// One seal in so many gets a prompt vote.
 const PROMPT_EVERY: Round = 3;
 
 #[derive(Default)]

@@ -2,7 +2,7 @@
 //!
 //! The author pads its vertex to the limit, and its fellows relay it to just enough correct nodes to make a
 //! quorum with the liars. So nobody has ground to complain. The liars then withhold their votes for the seal,
-//! which therefore needs every starved node, and they use up the budgets for the repair that those nodes need.
+//! which therefore needs every starved node, and they compete for the repair that those nodes need.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,7 @@
 //! `withhold`: looks alive, so that peers keep counting on it, and then gives them nothing.
 //!
 //! It answers probes and hellos, promises to carry offers, and echoes. As an author it sends one shard
-//! too few, which makes everyone wait their longest. It relays, gathers, serves and seals nothing.
+//! too few, which makes everyone wait their longest. It relays, aggregates, serves and seals nothing.
 
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::message::Message;

@@ -150,7 +150,7 @@ pub enum Act {
     Flood,
     /// Feeds false, stale or dripping history to nodes that catch up.
     Spoof,
-    /// Is late, but votes in time just often enough to stay on the routes.
+    /// Is late, but votes in time now and then.
     Lurk,
     /// Has large vertices certified that nearly f correct nodes can get only by repair.
     Starve,

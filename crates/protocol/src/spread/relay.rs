@@ -26,8 +26,8 @@ pub(crate) fn is_direct(cx: &mut Context, round: Round, bytes: usize) -> bool {
     cx.schedule.layout(round).groups().len() == 1 && is_quick(cx, 2 * bytes * cx.peers.active())
 }
 
-/// Starts each shard of this node's own vertex on its way. The author alone knows where, so nobody can attack
-/// the first relays in advance.
+/// Starts each shard of this node's own vertex on its way. The author alone knows in which groups, so where there
+/// are more than two, nobody can attack the first relays in advance.
 pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool) {
     let Header { slot, shape, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);

@@ -119,7 +119,7 @@ fn a_seal_vote_after_a_lost_fetch_waits_for_the_vertices_that_replace_it() {
     assert!(node.has_signed(&seal));
 }
 
-/// Each peer's quota grows with the log, so only the slow start keeps a flood of requests off a thin link.
+/// Each peer's share allows a piece, so only the pacing of the outbox keeps a flood of requests off a thin link.
 #[test]
 fn history_is_served_from_a_slow_start_though_every_peer_is_within_its_quota() {
     let mut node = Puppet::serving(JOINED);

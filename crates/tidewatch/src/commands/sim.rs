@@ -56,7 +56,7 @@ pub(crate) struct Args {
     /// FROM..TO, without TO; or one seed, to replay it in full
     #[arg(long, requires = "swarm", default_value = "0..1000", value_parser = seeds, help_heading = "Swarm")]
     seeds: Range<u64>,
-    /// Draw valleys of 129 to 160 nodes, which gather votes in two levels, not of 4 to 40
+    /// Draw valleys of 129 to 160 nodes, which aggregate votes in two levels, not of 4 to 40
     #[arg(long, conflicts_with = "file", help_heading = "Swarm")]
     large: bool,
     /// Start no more seeds after this long

@@ -38,7 +38,7 @@ pub struct Trial {
 pub enum Sizes {
     /// 4 to 40 nodes, mostly few, since a seed is then cheap and a quorum is soon lost.
     Small,
-    /// 129 to 160 nodes: the cheapest that gather their votes in two levels.
+    /// 129 to 160 nodes: the cheapest that aggregate their votes in two levels.
     Large,
 }
 

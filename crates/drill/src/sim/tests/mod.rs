@@ -215,7 +215,7 @@ fn a_greedy_sensor_outruns_all_the_rest() {
     assert!(report.faults["greedy-sensor"] > 50, "{report}");
 }
 
-/// The second size has groups, so that no node gathers the whole valley's votes.
+/// The second size has groups, so that no node aggregates the whole valley's votes.
 #[test]
 fn nodes_that_are_dead_or_mute_are_no_voters_and_the_rest_are() {
     for nodes in [10, 64] {
