@@ -38,9 +38,10 @@ Four more runs, with 32 at once on one or two cores and a compiler beside them, 
 `junk_and_forgeries_are_counted_and_leave_no_mark` allows no warning, and `a_gauge_killed_at_any_moment_never_signs_a_number_twice` allows no notice
 that readings wait. A valley that is starved for 5 s gives both, truly.
 
-Two last runs on one core came after the overlay and the congestion controller were replaced. In both, the tests of flapping keys and of hoarders failed too.
-In the one that we read, runs of 64 readings were not saved within 30 to 90 s. Neither test had failed in the seven earlier runs on one core. The machine was also busier,
-and the flapping test passed three times alone beside eight busy loops, so **the cause is not known**. On four cores with four at once, every test passes.
+**The new overlay and congestion controller fail two more on a starved core.** With 32 tests at once on one core, the tests of flapping keys and of hoarders
+failed in five runs of five: in those that we read, runs of 64 readings were not saved within 30 to 90 s. Three of the five ran beside three runs of the
+earlier protocol with the same mends, which passed both tests each time. (Others failed there, since the newer tests cannot read the older status.) We did not find the
+mechanism. The flapping test passes alone beside eight busy loops, and on four cores with four at once every test passes.
 
 ## What held
 
