@@ -70,6 +70,15 @@ A change to the client broke it again: one side sealed a few milliseconds early,
 the oldest round made that worse. The cause was a liar's idea of distance, which differed from the network's by 3 ms at four nodes.
 With one formula for both, 60 of 60 runs forked within their first second.
 
+The many-path overlay broke it once more, at seven nodes. Twins had relied on the old routes to bring each of them every vote,
+but votes now go to a sample of aggregators, and every node forwards a new certificate at once. Showing each voter the seal
+votes of its side still left 3 seeds of 24 without a fork. So we replaced the mechanism with one that knows nothing of routes. Twins
+that are too many tell each other every vote that they hear, sign whatever a correct node has signed, complaints apart, and release
+a topic's certificates together once all correct nodes have voted. The timers and the count of repeated votes are gone, and the test
+is as it was. Of seeds 1 to 100, all forked at four nodes and 99 at seven. In seed 88, which we stopped after 8 s where the others took
+under 2, the four correct nodes were voting for four different logs, so none could be sealed.
+With f twins or fewer, none of this code runs.
+
 ## What the checks cost
 
 The model check first looked like 195 million runs of the rule. Choosing a vertex's edges only when the rule reads them

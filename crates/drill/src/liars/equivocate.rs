@@ -15,7 +15,6 @@ use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Certificate, Statement, Sum};
 
 use super::band::Side;
-use super::lockstep::SEAL_HELD;
 use super::{Draft, Kit, Trick};
 
 /// Up to this size each side gets its vertex straight from the author. Beyond it, the two race.
@@ -23,6 +22,9 @@ const CONFIDE_NODES_MAX: usize = 48;
 
 /// The statements whose votes are counted at once.
 const TALLIES_MAX: usize = 128;
+
+/// A seal waits this long for its rival: a side that has fallen behind never draws level while the other keeps sealing.
+const SEAL_HELD: Time = Time::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Equivocate {

@@ -1,83 +1,82 @@
 //! Keeps the two sides of a valley in step, for twins that are too many to be done without.
 //!
-//! A side that finished a certificate first would show it to the other, and there would be no fork. So
-//! a twin takes in the votes on a topic only once every correct node and every copy of every twin has
-//! voted, and then both of its copies finish at the same moment. The correct nodes finish seals themselves,
-//! so those votes wait until each has repeated its own, and has by then sent it to all of its side.
+//! A side that held a certificate first would forward it to the other, and there would be no fork. So the twins make
+//! all certificates themselves. They tell each other every vote that they hear, which makes it irrelevant who the
+//! aggregators are, and they sign whatever a correct node has signed. A topic's certificates are released together,
+//! once every correct node has voted.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewatch_proof::NodeId;
-use tidewatch_protocol::Time;
-use tidewatch_protocol::message::Message;
-use tidewatch_protocol::vote::Topic;
+use tidewatch_proof::{NodeId, Signers, VoteSignature};
+use tidewatch_protocol::Setup;
+use tidewatch_protocol::vote::{Lanes, Statement, Sum, Topic};
 
-use super::band::Side;
-
-/// A slot's votes wait no longer, so that rounds go on. A seal's wait for much longer: a side that
-/// has fallen behind never draws level while the other keeps sealing.
-const SLOT_HELD: Time = Time::from_millis(500);
-pub(super) const SEAL_HELD: Time = Time::from_secs(10);
-
-const SEAL_SENDS: usize = 3;
 const TOPICS_MAX: usize = 256;
 
 pub(super) struct Lockstep {
-    correct: usize,
-    copies: usize,
-    topics: VecDeque<Held>,
+    setup: Setup,
+    correct: Vec<NodeId>,
+    twins: Vec<NodeId>,
+    topics: VecDeque<(Topic, Tallies)>,
 }
 
-struct Held {
-    topic: Topic,
-    until: Time,
-    /// How often each has voted.
-    voters: BTreeMap<(NodeId, Side), usize>,
-    votes: Vec<(NodeId, Message)>,
+type Tallies = BTreeMap<Statement, Tally>;
+
+#[derive(Default)]
+struct Tally {
+    votes: BTreeMap<NodeId, VoteSignature>,
+    is_released: bool,
 }
 
 impl Lockstep {
-    pub(super) fn new(correct: usize, copies: usize) -> Self {
-        Self { correct, copies, topics: VecDeque::new() }
+    pub(super) fn new(setup: Setup, correct: Vec<NodeId>, twins: Vec<NodeId>) -> Self {
+        Self { setup, correct, twins, topics: VecDeque::new() }
     }
 
-    /// Notes the votes that a copy of a twin sends.
-    pub(super) fn note(&mut self, now: Time, copy: (NodeId, Side), payload: &[u8]) {
-        for message in Message::decode_all(payload).into_iter().flatten() {
-            if let Message::Vote(statement, _) = message {
-                self.held(now, statement.topic()).voters.insert(copy, 0);
-            }
-        }
-    }
-
-    /// Takes a correct node's message, and returns those that may now be heard.
-    pub(super) fn pass(&mut self, now: Time, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
-        let statement = match &message {
-            Message::Vote(statement, _) => statement,
-            // A sum would bring in the votes that are being held back.
-            Message::Sum(_) | Message::Draft(_) => return Vec::new(),
-            _ => return vec![(from, message)],
-        };
-        let (correct, copies, held) = (self.correct, self.copies, self.held(now, statement.topic()));
-        *held.voters.entry((from, 0)).or_default() += 1;
-        let vote = (from, message);
-        if !held.votes.contains(&vote) {
-            held.votes.push(vote);
-        }
-        let is_level = match held.topic {
-            Topic::Seal(_) => held.voters.values().filter(|&&sends| sends >= SEAL_SENDS).count() == correct,
-            _ => held.voters.len() == correct + copies,
-        };
-        if is_level || now >= held.until { std::mem::take(&mut held.votes) } else { Vec::new() }
-    }
-
-    fn held(&mut self, now: Time, topic: Topic) -> &mut Held {
-        let at = self.topics.iter().position(|held| held.topic == topic).unwrap_or_else(|| {
-            let until = now + if matches!(topic, Topic::Seal(_)) { SEAL_HELD } else { SLOT_HELD };
+    /// Counts a vote, and returns the certificates that may now be shown to their signers.
+    pub(super) fn count(
+        &mut self,
+        voter: NodeId,
+        statement: &Statement,
+        signature: VoteSignature,
+    ) -> Vec<Sum> {
+        let topic = statement.topic();
+        let at = self.topics.iter().position(|&(held, _)| held == topic).unwrap_or_else(|| {
             self.topics.truncate(TOPICS_MAX - 1);
-            self.topics.push_front(Held { topic, until, voters: BTreeMap::new(), votes: Vec::new() });
+            self.topics.push_front((topic, Tallies::new()));
             0
         });
-        &mut self.topics[at]
+        self.topics[at].1.entry(statement.clone()).or_default().votes.insert(voter, signature);
+        if !self.is_level(&self.topics[at].1) {
+            return Vec::new();
+        }
+        let Setup { charter, keys, .. } = &self.setup;
+        let due = self.topics[at]
+            .1
+            .iter_mut()
+            .filter(|(_, it)| !it.is_released && it.votes.len() >= charter.quorum());
+        due.filter_map(|(statement, Tally { votes, is_released })| {
+            *is_released = true;
+            let signers = Signers::of(charter.nodes, votes.keys().copied());
+            let signature = keys.sum_votes(&Vec::from_iter(votes.values().copied()))?;
+            Some(Sum { statement: statement.clone(), signers, signature })
+        })
+        .collect()
     }
+
+    /// Whether all correct nodes have voted in the same lanes, and every twin has signed every version.
+    fn is_level(&self, tallies: &Tallies) -> bool {
+        let voted_in = |node| {
+            let signed = tallies.iter().filter(|(_, tally)| tally.votes.contains_key(node));
+            signed.fold(0, |all, (statement, _)| all | lanes(statement))
+        };
+        self.correct.windows(2).all(|pair| voted_in(&pair[0]) == voted_in(&pair[1]))
+            && tallies.values().all(|tally| self.twins.iter().all(|twin| tally.votes.contains_key(twin)))
+    }
+}
+
+/// The lanes that a statement speaks for. A seal speaks for all.
+fn lanes(statement: &Statement) -> Lanes {
+    let Statement::Slots { choices, .. } = statement else { return Lanes::MAX };
+    choices.iter().fold(0, |all, (lane, _)| all | 1 << lane)
 }

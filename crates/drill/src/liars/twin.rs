@@ -6,11 +6,11 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewatch_proof::{Entry, NodeId};
+use tidewatch_proof::{Entry, NodeId, Signers, VoteSignature};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vertex::SignedHeader;
-use tidewatch_protocol::vote::Statement;
+use tidewatch_protocol::vote::{Statement, Sum};
 use tidewatch_protocol::{Engine, Machine, Phase, Recovered, Refusal, Rejected, Setup, Status, Time, Wire};
 use tidewatch_store::{MemoryDisk, Store};
 
@@ -29,7 +29,7 @@ pub(super) struct Twin {
     cue: Cue,
     schedule: Schedule,
     lockstep: Option<Lockstep>,
-    /// In lockstep, what waits so as to reach both sides at one moment.
+    /// In lockstep, what waits to be sent, so as to reach both sides at one moment.
     held: Vec<(Time, NodeId, Vec<u8>)>,
 }
 
@@ -48,8 +48,7 @@ impl Twin {
 
     /// The second copy takes its empty journal as sound, or it would see its twin's votes and stand back.
     fn split(&mut self, now: Time) -> io::Result<()> {
-        let twins = (0..self.setup.charter.nodes as u16).filter(|&node| self.is_twin(NodeId(node))).count();
-        let lockstep = Lockstep::new(self.band.correct().len(), 2 * twins);
+        let lockstep = Lockstep::new(self.setup.clone(), self.band.correct().to_vec(), self.twins());
         self.lockstep = self.band.has_sway(&self.setup.charter).then_some(lockstep);
         let entropy = blake3::derive_key("tidewatch twin", &self.setup.entropy);
         let setup = Setup { entropy, trust_lost_journal: true, ..self.setup.clone() };
@@ -82,19 +81,54 @@ impl Twin {
         outcome
     }
 
-    /// Signs whatever head a correct node has voted for. A side may take one slot from its own copies and
-    /// the next from the others, and then no copy has its log, so the fork would never be sealed.
-    /// The copies do not get these votes, or one might seal its side's log before the other side could.
-    fn second_seal(&mut self, now: Time, voter: NodeId, statement: Statement) {
-        let signature = self.setup.keys.sign_vote(&statement.message(&self.setup.charter));
-        let vote = Message::Vote(statement, signature).encode();
-        self.held.push((now + self.band.head_start(self.setup.me, voter), voter, vote));
+    /// In lockstep, takes a vote from its voter or from a fellow twin. Complaints are dropped, so twins stay authors.
+    fn on_vote(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        voter: NodeId,
+        statement: &Statement,
+        vote: VoteSignature,
+    ) {
+        let Setup { charter, me, .. } = self.setup;
+        if matches!(statement, Statement::Dismiss { .. }) {
+            return;
+        }
+        let mut votes = vec![(voter, vote)];
+        if !self.is_twin(voter) {
+            votes.push((me, self.setup.keys.sign_vote(&statement.message(&charter))));
+        }
+        for (signer, signature) in votes {
+            if signer == me || !self.is_twin(from) {
+                let signers = Signers::of(charter.nodes, [signer]);
+                let relayed = Message::Sum(Sum { statement: statement.clone(), signers, signature }).encode();
+                let fellows = self.twins().into_iter().filter(|&twin| twin != me);
+                self.held.extend(fellows.map(|twin| (now, twin, relayed.clone())));
+            }
+            let finished =
+                self.lockstep.as_mut().map(|lockstep| lockstep.count(signer, statement, signature));
+            finished.into_iter().flatten().for_each(|sum| self.reveal(now, sum));
+        }
+    }
+
+    /// Shows a certificate to the correct nodes that signed it, and to the copies that face them.
+    fn reveal(&mut self, now: Time, sum: Sum) {
+        let signers = Vec::from_iter(sum.signers.iter().filter(|&signer| !self.is_twin(signer)));
+        let payload = Message::Certificate(sum).encode();
+        for signer in signers {
+            _ = self.deliver(now, signer, &payload);
+            self.held.push((now + self.band.head_start(self.setup.me, signer), signer, payload.clone()));
+        }
     }
 
     /// Both copies hear the shards of authors that are not twins, or one would lag in every round.
     fn is_common(&self, message: &Message) -> bool {
         let Message::Shard(_, SignedHeader { header, .. }, _) = message else { return false };
         !self.is_twin(self.schedule.author(header.slot, header.term))
+    }
+
+    fn twins(&self) -> Vec<NodeId> {
+        self.band.liars().filter(|&liar| self.is_twin(liar)).collect()
     }
 
     fn is_twin(&self, peer: NodeId) -> bool {
@@ -104,26 +138,31 @@ impl Twin {
 
 impl Engine for Twin {
     fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
-        if self.is_twin(from)
-            && let Some((&first, rest)) = payload.split_first()
-        {
-            let side = Side::from(first & FAR_SIDE != 0).min(self.copies.len() - 1);
-            let payload = [&[first & !FAR_SIDE], rest].concat();
-            self.lockstep.iter_mut().for_each(|lockstep| lockstep.note(now, (from, side), &payload));
-            return self.copies[side].receive(now, from, &payload);
+        let (mut payload, mut side) = (payload.to_vec(), None);
+        if let Some(first) = payload.first_mut().filter(|_| self.is_twin(from)) {
+            side = Some(Side::from(*first & FAR_SIDE != 0).min(self.copies.len() - 1));
+            *first &= !FAR_SIDE;
         }
-        let Some(lockstep) = self.lockstep.as_mut().filter(|_| !self.band.is_liar(from)) else {
-            return self.deliver(now, from, payload);
-        };
-        let messages = Message::decode_all(payload)?.into_iter();
-        for (from, message) in Vec::from_iter(messages.flat_map(|message| lockstep.pass(now, from, message)))
-        {
-            match message {
-                Message::Vote(statement @ Statement::Seal(_), _) => self.second_seal(now, from, statement),
-                message => _ = self.deliver(now, from, &message.encode()),
+        if self.lockstep.is_some() {
+            for message in Message::decode_all(&payload)? {
+                match message {
+                    Message::Vote(statement, vote) if !self.band.is_liar(from) => {
+                        self.on_vote(now, from, from, &statement, vote)
+                    }
+                    Message::Sum(Sum { statement, signers, signature })
+                        if side.is_some() && signers.count() == 1 =>
+                    {
+                        signers.iter().for_each(|voter| self.on_vote(now, from, voter, &statement, signature))
+                    }
+                    _ => {}
+                }
             }
+            payload = only(&payload, |message| !is_vote(message));
         }
-        Ok(())
+        match side {
+            Some(side) => self.copies[side].receive(now, from, &payload),
+            None => self.deliver(now, from, &payload),
+        }
     }
 
     /// Sensors are dealt out between the copies, so that their vertices differ.
@@ -144,22 +183,19 @@ impl Engine for Twin {
             self.copies[side].step(now, &mut payloads)?;
             payloads.retain(|&(to, _)| self.faces(side, to));
             for (to, mut payload) in payloads {
-                self.lockstep
-                    .iter_mut()
-                    .for_each(|lockstep| lockstep.note(now, (self.setup.me, side), &payload));
                 if side == 1 && !only(&payload, is_vote).is_empty() {
                     self.cue.count();
                 }
+                if self.lockstep.is_some() {
+                    // Without the twins' votes, nobody can finish a certificate out of step.
+                    payload = only(&payload, |message| !is_vote(message));
+                }
+                let Some(first) = payload.first_mut() else { continue };
                 if side == 1 && self.is_twin(to) {
-                    payload[0] |= FAR_SIDE;
+                    *first |= FAR_SIDE;
                 }
                 if self.lockstep.is_some() && !self.band.is_liar(to) {
-                    // Without the twins' votes, correct nodes can finish no certificate out of step.
-                    let (at, rest) = (
-                        now + self.band.head_start(self.setup.me, to),
-                        only(&payload, |message| !is_vote(message)),
-                    );
-                    self.held.extend((!rest.is_empty()).then_some((at, to, rest)));
+                    self.held.push((now + self.band.head_start(self.setup.me, to), to, payload));
                 } else {
                     wire.send(to, &payload);
                 }
