@@ -336,6 +336,8 @@ impl Piece {
         {
             let held = self.fragments.iter().enumerate().filter(|(_, fragment)| fragment.is_some());
             let wanted = held.fold(u128::MAX, |wanted, (index, _)| wanted ^ 1 << index);
+            // A liar may have given a false count, and left only fragments to ask for that do not exist.
+            let wanted = wanted | u128::from(!transfer.has_answered);
             cx.outbox.send(transfer.peer, &Message::Fetch(self.span, wanted));
             (transfer.asked_at, transfer.ask_at) = (cx.now, cx.after(cx.timers.retry() * 3 / 2));
         }

@@ -146,3 +146,29 @@ fn a_peer_that_has_used_up_its_quota_may_still_finish_a_piece() {
     while !is_served(u128::MAX) {}
     assert!(is_served(1 << 5), "a lost fragment of the last piece was refused");
 }
+
+/// If the liar's fragments passed for all that the piece has, each correct peer would be asked for nothing, and be
+/// given up on in turn.
+#[test]
+fn fragments_that_a_liar_left_behind_do_not_waste_the_next_peers_turn() {
+    let log = [reading(0, 1), reading(0, 2)];
+    let mut node = fetching(&log, NEXT + 1);
+    let newest_request = |node: &Puppet| {
+        node.said.iter().rev().find_map(|(peer, message)| match *message {
+            Message::Fetch(span, wanted) => Some((*peer, span, wanted)),
+            _ => None,
+        })
+    };
+    let (liar, span, _) = newest_request(&node).unwrap();
+    let poison = Fragment { span, index: 0, count: 2, bytes: vec![7] };
+    node.hear(liar, &Message::Fragment(poison)).unwrap();
+    while newest_request(&node).unwrap().0 == liar {
+        node.wait_ms(1);
+    }
+
+    let (peer, span, wanted) = newest_request(&node).unwrap();
+    assert_eq!(wanted & 1, 1, "the piece's only fragment is not asked for");
+    let bytes = borsh::to_vec(&piece(&log, span.start..span.end, span.size).unwrap()).unwrap();
+    node.hear(peer, &Message::Fragment(Fragment { span, index: 0, count: 1, bytes })).unwrap();
+    assert_eq!(node.status().log_size, 2);
+}
