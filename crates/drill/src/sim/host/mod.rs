@@ -60,7 +60,7 @@ pub(super) struct Host {
     segment_bytes: Option<u64>,
     is_paused: bool,
     is_disk_full: bool,
-    /// The writes that the disk had refused before the node's last start.
+    /// The writes that the disk had refused before the node's last start or step.
     old_refusals: u64,
     process: Option<Process>,
     /// How the node is about to die, and when at the latest.
@@ -172,6 +172,8 @@ impl Host {
         if process.has_news() {
             return process.show(self.origin, self.is_read, post);
         }
+        // A step learns of every refusal before it. A node that goes on all the same is not restarted.
+        self.old_refusals = self.disk.counts().refusals;
         let mut line = Line::new(now, &self.meter, &mut self.uplink, &mut self.sent, post);
         if let Err(error) = process.step(&mut line, &mut self.sync) {
             self.fail(now, &error, post);
