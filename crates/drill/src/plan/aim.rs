@@ -1,11 +1,11 @@
 //! Whom an attacker would strike. This is all that the plan knows of the protocol's roles.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{Charter, Head, NodeId, Round};
 use tidewatch_protocol::Status;
 use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vote::{Slot, Stage, Statement, Term};
@@ -56,7 +56,7 @@ pub(super) fn key_nodes(authors: &[NodeId], sent_bytes: &[u64]) -> Vec<NodeId> {
     [authors, &busiest].concat()
 }
 
-/// Ranks nodes by how soon they will matter: each lane's author and the aggregators of each round's echoes, then
+/// Ranks nodes by how soon they will matter: each lane's author and the aggregators of each round's echoes and seal, then
 /// those who take over if they fail, and so on. The collectors of a vote are unknown until its statement is, which
 /// for a dismissal is at once. One lane is enough to hold up the log. A node may be named more than once.
 fn next_nodes(charter: Charter, rounds: Range<Round>, terms: &[Term]) -> Vec<NodeId> {
@@ -77,9 +77,16 @@ fn next_nodes(charter: Charter, rounds: Range<Round>, terms: &[Term]) -> Vec<Nod
         successions.push(tried);
     }
     for round in rounds {
-        let route = schedule.route(&Statement::Slots { stage: Stage::Echo, round, choices: Vec::new() });
-        let voters = (0..route.groups() as u16).map(NodeId);
-        successions.push(voters.flat_map(|voter| route.aggregators(voter, 0)).collect());
+        let echo = Statement::Slots { stage: Stage::Echo, round, choices: Vec::new() };
+        for statement in [echo, Statement::Seal(Head { round, size: 0, root: [0; 32] })] {
+            let route = schedule.route(&statement);
+            let voters = (0..charter.nodes as u16).map(NodeId);
+            let one_of_each_group =
+                BTreeMap::from_iter(voters.map(|voter| (route.group_number(voter), voter)));
+            successions.push(
+                one_of_each_group.into_values().flat_map(|voter| route.aggregators(voter, 0)).collect(),
+            );
+        }
     }
     let at_place = |place| successions.iter().filter_map(move |nodes: &Vec<_>| nodes.get(place).copied());
     (0..charter.nodes).flat_map(at_place).collect()
