@@ -21,21 +21,31 @@ pub(super) struct Mask {
     kit: Kit,
     /// The slots that the engine has written, and whether the trick took each over.
     written: BTreeMap<Slot, bool>,
+    /// The shards of vertices that cannot be rebuilt yet, since the engine paces what it sends.
+    unfinished: BTreeMap<Slot, Vec<(NodeId, Message)>>,
     wake: Time,
 }
 
 impl Mask {
     pub(super) fn new(engine: Box<dyn Engine>, trick: Box<dyn Trick>, kit: Kit) -> Self {
-        Self { engine, trick, kit, written: BTreeMap::new(), wake: Time::MAX }
+        Self { engine, trick, kit, written: BTreeMap::new(), unfinished: BTreeMap::new(), wake: Time::MAX }
     }
 
-    /// Shows the trick each vertex that the engine has just written, rebuilt from its shards.
-    fn show_drafts(&mut self, said: &[(NodeId, Message)]) {
-        for (_, message) in said {
-            if let Some(slot) = self.own_slot(message).filter(|slot| !self.written.contains_key(slot)) {
-                let draft = Draft::rebuild(slot, said.iter().map(|(_, message)| message));
-                let is_taken = draft.is_some_and(|draft| self.trick.take_over(&mut self.kit, draft));
-                self.written.insert(slot, is_taken);
+    /// Shows the trick each vertex that the engine has written, rebuilt from its shards. Those are kept out of
+    /// what is `said` until there are enough.
+    fn show_drafts(&mut self, said: &mut Vec<(NodeId, Message)>) {
+        for (to, message) in std::mem::take(said) {
+            match self.own_slot(&message).filter(|slot| !self.written.contains_key(slot)) {
+                Some(slot) => self.unfinished.entry(slot).or_default().push((to, message)),
+                None => said.push((to, message)),
+            }
+        }
+        for (slot, shards) in std::mem::take(&mut self.unfinished) {
+            if let Some(draft) = Draft::rebuild(slot, shards.iter().map(|(_, message)| message)) {
+                self.written.insert(slot, self.trick.take_over(&mut self.kit, draft));
+                said.extend(shards);
+            } else if slot.round > self.kit.status.sealed_round {
+                self.unfinished.insert(slot, shards);
             }
         }
         while self.written.len() > SLOTS_MAX {
@@ -93,7 +103,7 @@ impl Engine for Mask {
         for (to, payload) in payloads {
             said.extend(Message::decode_all(&payload).into_iter().flatten().map(|message| (to, message)));
         }
-        self.show_drafts(&said);
+        self.show_drafts(&mut said);
         for (to, message) in said {
             if !self.is_hushed(&message) {
                 self.trick.say(&mut self.kit, to, message);
