@@ -42,6 +42,10 @@ impl Draft {
         Some(Self { vertex: Vertex { signed, body: borsh::from_slice(&bytes).ok()? }, coded })
     }
 
+    pub(super) fn new(vertex: Vertex, coded: Coded) -> Self {
+        Self { vertex, coded }
+    }
+
     /// Signs any body for any slot.
     pub(super) fn sign(kit: &Kit, place: (Slot, Term), body: Body) -> Self {
         let (vertex, coded) = Vertex::build(place, body, kit.status.shard_yield, &kit.charter, &*kit.keys);

@@ -12,6 +12,7 @@ mod band;
 mod censor;
 mod draft;
 mod equivocate;
+mod false_clock;
 mod flood;
 mod forge;
 mod kit;
@@ -19,9 +20,11 @@ mod late;
 mod lockstep;
 mod lurk;
 mod mask;
+mod overwork;
 mod silent;
 mod spoof;
 mod starve;
+mod surge;
 #[cfg(test)]
 mod tests;
 mod twin;
@@ -55,6 +58,9 @@ pub fn wrap(engine: Box<dyn Engine>, setup: &Setup, band: &Arc<Band>, cue: &Cue)
         Some(Act::Late) => Box::<late::Late>::default(),
         Some(Act::Lurk) => Box::<lurk::Lurk>::default(),
         Some(Act::Starve) => Box::<starve::Starve>::default(),
+        Some(Act::FalseClock) => Box::new(false_clock::FalseClock),
+        Some(Act::Overwork) => Box::<overwork::Overwork>::default(),
+        Some(Act::Surge) => Box::<surge::Surge>::default(),
         Some(Act::Worst) => Box::<worst::Worst>::default(),
         Some(Act::BadVotes) => Box::<bad_votes::BadVotes>::default(),
         Some(Act::Flood) => Box::<flood::Flood>::default(),

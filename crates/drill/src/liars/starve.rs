@@ -81,10 +81,18 @@ impl Trick for Starve {
     }
 
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
+        self.write(kit, &draft);
+        true
+    }
+}
+
+impl Starve {
+    /// Pads the engine's vertex, and hands it to the fellows that relay it.
+    pub(super) fn write(&mut self, kit: &mut Kit, draft: &Draft) -> Draft {
         let header = draft.header();
         let place = (header.slot, header.term);
         let (vertex, coded) =
-            Vertex::build(place, self.pad(kit, &draft), SHARD_YIELD, &kit.charter, &*kit.keys);
+            Vertex::build(place, self.pad(kit, draft), SHARD_YIELD, &kit.charter, &*kit.keys);
         self.padded.insert((header.slot.round, header.digest()), vertex.header().digest());
         if self.padded.len() > REMEMBERED_MAX {
             self.padded.pop_first();
@@ -100,11 +108,9 @@ impl Trick for Starve {
             }
         }
         kit.lied();
-        true
+        Draft::new(vertex, coded)
     }
-}
 
-impl Starve {
     /// Fills a body to the limit with entries that the log has already, and will pass over.
     fn pad(&mut self, kit: &Kit, draft: &Draft) -> Body {
         let mut entries =

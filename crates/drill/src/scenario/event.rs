@@ -154,6 +154,12 @@ pub enum Act {
     Lurk,
     /// Has large vertices certified that nearly f correct nodes can get only by repair.
     Starve,
+    /// Puts a false clock in its replies to probes.
+    FalseClock,
+    /// Sends its votes to nodes that are not its aggregators, and has them verify their sums.
+    Overwork,
+    /// Asks every node for all the certificates that its share allows, at the same moment as its fellows.
+    Surge,
     /// Follows the most harmful strategy that is known against the present protocol.
     Worst,
 }
@@ -188,6 +194,9 @@ impl Act {
             Self::Spoof => "spoof",
             Self::Lurk => "lurk",
             Self::Starve => "starve",
+            Self::FalseClock => "false-clock",
+            Self::Overwork => "overwork",
+            Self::Surge => "surge",
             Self::Worst => "worst",
         }
     }
