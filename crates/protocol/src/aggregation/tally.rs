@@ -53,6 +53,11 @@ impl Tally {
         self.votes.len()
     }
 
+    /// Whether they include this voter's.
+    pub(super) fn has_vote_of(&self, voter: NodeId) -> bool {
+        self.votes.contains_key(&voter)
+    }
+
     /// Takes the vote of a member of this node's group.
     pub(super) fn add_vote(&mut self, voter: NodeId, signature: VoteSignature) {
         self.has_changed |= self.votes.insert(voter, signature).is_none();

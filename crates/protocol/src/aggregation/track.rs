@@ -147,8 +147,10 @@ impl Track {
         if self.owes_repeat || self.sent.is_some_and(|sent| sent.check < cx.wariness.check(cx.now)) {
             return true;
         }
-        // Liars could otherwise have every aggregator send sums for statements of their own.
-        let is_backed = self.vote.is_some() || 2 * self.tally.votes() > self.route.group_of(cx.me).size();
+        // Its own vote is here only if it is an aggregator for a statement that it agrees with. Liars could
+        // otherwise have any node send sums, and for statements of their own.
+        let is_backed = self.vote.is_some() && self.tally.has_vote_of(cx.me)
+            || 2 * self.tally.votes() > self.route.group_of(cx.me).size();
         if !self.has_news || !is_backed {
             return false;
         }

@@ -1,7 +1,9 @@
 //! Liars that break no rule, and only slow the valley down.
 
+use tidewatch_proof::VoteSignature;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
+use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{CHARTER, Puppet, head, slot};
 
@@ -78,4 +80,26 @@ fn a_node_that_sees_no_vote_of_its_own_certified_still_forwards_every_certificat
             "round {round}"
         );
     }
+}
+
+/// Liars could otherwise make every node verify and send a sum for every statement, and not only the aggregators.
+#[test]
+fn a_vote_does_not_make_an_aggregator_of_a_node_outside_the_sample() {
+    let mut node = Puppet::serving(JOINED);
+    let mut rounds_outside = 0;
+    for round in NEXT..NEXT + 10 {
+        node.commit_round(round, &[]);
+        let seal = Statement::Seal(head(round, &[]));
+        if Schedule::new(CHARTER).route(&seal).aggregators(node.me, 0).all(|it| it != node.me) {
+            rounds_outside += 1;
+            assert!(node.has_signed(&seal));
+            node.said.clear();
+            node.hear(node.peers()[0], &Message::Vote(seal.clone(), VoteSignature([0; 48]))).unwrap();
+            node.wait_ms(100);
+            let is_sum = |message: &Message| matches!(message, Message::Sum(_) | Message::Draft(_));
+            assert!(!node.said.iter().any(|(_, message)| is_sum(message)), "round {round}");
+        }
+        node.certify(seal);
+    }
+    assert_ne!(rounds_outside, 0);
 }
