@@ -24,9 +24,10 @@ use crate::vertex::{SignedHeader, Vertex};
 use crate::vote::{Slot, Stage, Statement, Term};
 use crate::{Rejected, Time};
 
-/// The yield is measured over about this many shards. One vertex displaces a tenth of what is known at most.
+/// The yield is measured over about this many shards. One vertex counts for a tenth of them at most, since its
+/// author chooses how many it has, and how many of them arrive.
 const YIELD_SHARDS: f64 = 150.0;
-const YIELD_MEMORY_MIN: f64 = 0.9;
+const YIELD_SHARDS_EACH_MAX: f64 = YIELD_SHARDS / 10.0;
 const YIELD_MIN: f64 = 0.3;
 
 /// Below this yield the links count as lossy.
@@ -224,9 +225,11 @@ impl Spread {
                 continue;
             };
             let Yield { arrived, pushed } = &mut self.yields[usize::from(held.is_direct)];
-            let memory = (-f64::from(last) / YIELD_SHARDS).exp().max(YIELD_MEMORY_MIN);
-            *arrived = *arrived * memory + f64::from(held.pushed.count() - 1);
-            *pushed = *pushed * memory + f64::from(last);
+            let counted = f64::from(last).min(YIELD_SHARDS_EACH_MAX);
+            let memory = 1.0 - counted / YIELD_SHARDS;
+            *arrived =
+                *arrived * memory + counted * f64::from(held.pushed.count() - 1) / f64::from(last.max(1));
+            *pushed = *pushed * memory + counted;
             cx.lossy = *arrived < *pushed * YIELD_CLEAN;
         }
     }
