@@ -3,6 +3,8 @@
 //! A round's echo needs all its lanes, so the early ones lose nothing by waiting. They go when only one
 //! is still missing. That one then finds no work before it, and the echo is as early as ever.
 
+use tidewatch_proof::Entry;
+
 use crate::Time;
 use crate::context::Context;
 use crate::dag::Dag;
@@ -11,6 +13,28 @@ use crate::vote::Slot;
 
 /// With fewer lanes, waiting saves no more than its wake-ups cost.
 const LANES_MIN: u8 = 4;
+
+/// The sensors whose last verified entry is remembered. Any more share places.
+const VERIFIED_MAX: usize = 4096;
+
+/// Each sensor's last entry in a valid vertex. The entries of a vertex that is given up come again in another, and
+/// verifying them again would add to the overload that sank the first.
+pub(crate) struct Verified(Vec<Option<Entry>>);
+
+impl Verified {
+    pub(crate) fn new() -> Self {
+        Self(vec![None; VERIFIED_MAX])
+    }
+
+    pub(crate) fn insert(&mut self, entry: &Entry) {
+        self.0[entry.sensor().index() % VERIFIED_MAX] = Some(entry.clone());
+    }
+
+    /// Whether this very entry, signature and all, has been verified.
+    pub(crate) fn contains(&self, entry: &Entry) -> bool {
+        self.0[entry.sensor().index() % VERIFIED_MAX].as_ref() == Some(entry)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Batch {
@@ -42,5 +66,27 @@ impl Batch {
             return Vec::new();
         }
         self.vertices.drain(..).filter(|held| held.header().slot.round > dag.floor()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Kind, Measurement, Payload, Reading, SensorId};
+
+    use super::*;
+
+    #[test]
+    fn a_verified_entry_vouches_for_no_other_value_signature_or_sensor() {
+        let entry = |sensor, value, signature| {
+            let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value }];
+            let reading = Reading { sensor: SensorId(sensor), number: 1, time_ms: 0, measurements };
+            Entry::new(&Payload::Reading(reading), [signature; 64]).unwrap()
+        };
+        let mut verified = Verified::new();
+        verified.insert(&entry(0, 0, 0));
+        assert!(verified.contains(&entry(0, 0, 0)));
+        for other in [entry(0, 1, 0), entry(0, 0, 1), entry(VERIFIED_MAX as u32, 0, 0)] {
+            assert!(!verified.contains(&other));
+        }
     }
 }

@@ -135,6 +135,7 @@ impl Machine {
                 self.spread.condemn(&vertex);
                 continue;
             }
+            vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
             self.keep(vertex);
         }
     }
@@ -153,7 +154,10 @@ impl Machine {
 
     fn has_forgery(&self, vertices: &[Vertex]) -> bool {
         let entries = vertices.iter().flat_map(|vertex| &vertex.body.entries);
-        let entries: Vec<_> = entries.filter(|entry| !self.pool.holds(entry)).cloned().collect();
+        let entries: Vec<_> = entries
+            .filter(|entry| !self.verified.contains(entry) && !self.pool.holds(entry))
+            .cloned()
+            .collect();
         !self.cx.keys.check_entries(&entries)
     }
 

@@ -13,7 +13,7 @@ use tidewatch_proof::{Entry, Head, NodeId, Round};
 use self::checkpoint::Checkpoints;
 use crate::aggregation::Aggregation;
 use crate::author::Author;
-use crate::batch::Batch;
+use crate::batch::{Batch, Verified};
 use crate::blame::Blame;
 use crate::context::Context;
 use crate::courier::Courier;
@@ -46,6 +46,7 @@ pub struct Machine {
     author: Author,
     spread: Spread,
     batch: Batch,
+    verified: Verified,
 
     pace: Pace,
     lag: Lag,
@@ -113,6 +114,7 @@ impl Machine {
             pool: Pool::default(),
             courier: Courier::default(),
             batch: Batch::default(),
+            verified: Verified::new(),
             gather: Aggregation::default(),
             blame: Blame::default(),
             prober: Prober::default(),
