@@ -25,6 +25,10 @@ const REPLY_BYTES_MIN: usize = 128;
 /// The part of the link that short replies to f peers may take.
 const REPLY_LINK_SHARE: f64 = 0.125;
 
+/// Certificates are admitted like a reply of this size, which leaves a peer a burst of about 2 kB of them. They
+/// do not wait for the link, so the bursts of f peers together must not fill it for long.
+const CERTIFICATES_RESERVE_BYTES: usize = 72_000;
+
 pub(crate) struct Context {
     pub(crate) charter: Charter,
     pub(crate) me: NodeId,
@@ -132,8 +136,14 @@ impl Context {
         to: NodeId,
         messages: impl IntoIterator<Item = Message>,
     ) -> Result<(), Rejected> {
-        let rate = self.congestion.rate();
-        self.shares.admit(to, 0, rate, self.now)?;
+        let (rate, messages) = (self.congestion.rate(), Vec::from_iter(messages));
+        let has_certificates = messages.iter().any(|message| matches!(message, Message::Certificate(_)));
+        self.shares.admit(
+            to,
+            if has_certificates { CERTIFICATES_RESERVE_BYTES } else { 0 },
+            rate,
+            self.now,
+        )?;
         for message in messages {
             let bytes = self.outbox.send(to, &message);
             self.shares.charge(to, bytes.max(REPLY_BYTES_MIN), rate * REPLY_LINK_SHARE, self.now);
