@@ -9,6 +9,7 @@
 
 mod bad_votes;
 mod band;
+mod burst;
 mod censor;
 mod draft;
 mod equivocate;
@@ -24,7 +25,6 @@ mod overwork;
 mod silent;
 mod spoof;
 mod starve;
-mod surge;
 #[cfg(test)]
 mod tests;
 mod twin;
@@ -60,7 +60,7 @@ pub fn wrap(engine: Box<dyn Engine>, setup: &Setup, band: &Arc<Band>, cue: &Cue)
         Some(Act::Starve) => Box::<starve::Starve>::default(),
         Some(Act::FalseClock) => Box::new(false_clock::FalseClock),
         Some(Act::Overwork) => Box::<overwork::Overwork>::default(),
-        Some(Act::Surge) => Box::<surge::Surge>::default(),
+        Some(Act::Burst) => Box::<burst::Burst>::default(),
         Some(Act::Worst) => Box::<worst::Worst>::default(),
         Some(Act::BadVotes) => Box::<bad_votes::BadVotes>::default(),
         Some(Act::Flood) => Box::<flood::Flood>::default(),

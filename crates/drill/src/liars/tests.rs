@@ -22,7 +22,7 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::Starve,
         Act::FalseClock,
         Act::Overwork,
-        Act::Surge,
+        Act::Burst,
         Act::Worst,
     ])
 }

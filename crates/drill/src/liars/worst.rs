@@ -1,6 +1,6 @@
 //! `worst`: the most harmful strategy that is known against the present protocol.
 //!
-//! Whoever changes the protocol owes a new one. At present it is `starve`, `surge`, `overwork` and `false-clock`
+//! Whoever changes the protocol owes a new one. At present it is `starve`, `burst`, `overwork` and `false-clock`
 //! at once, by liars that also lower the yield which nodes measure, and so raise the parity of every vertex.
 //! They take their own sensors' readings and drop them.
 
@@ -9,16 +9,16 @@ use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{Refusal, Time};
 
+use super::burst::Burst;
 use super::false_clock::FalseClock;
 use super::overwork::Overwork;
 use super::starve::Starve;
-use super::surge::Surge;
 use super::{Draft, Kit, Trick};
 
 #[derive(Default)]
 pub(super) struct Worst {
     starve: Starve,
-    surge: Surge,
+    burst: Burst,
     overwork: Overwork,
 }
 
@@ -50,6 +50,6 @@ impl Trick for Worst {
     }
 
     fn tick(&mut self, kit: &mut Kit) -> Time {
-        self.surge.tick(kit).min(self.overwork.tick(kit))
+        self.burst.tick(kit).min(self.overwork.tick(kit))
     }
 }

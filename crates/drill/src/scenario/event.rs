@@ -159,7 +159,7 @@ pub enum Act {
     /// Sends its votes to nodes that are not its aggregators, and has them verify their sums.
     Overwork,
     /// Asks every node for all the certificates that its share allows, at the same moment as its fellows.
-    Surge,
+    Burst,
     /// Follows the most harmful strategy that is known against the present protocol.
     Worst,
 }
@@ -196,7 +196,7 @@ impl Act {
             Self::Starve => "starve",
             Self::FalseClock => "false-clock",
             Self::Overwork => "overwork",
-            Self::Surge => "surge",
+            Self::Burst => "burst",
             Self::Worst => "worst",
         }
     }

@@ -1,4 +1,4 @@
-//! `surge`: all liars save up their shares of short replies, and spend them on every correct node at one moment.
+//! `burst`: all liars save up their shares of short replies, and spend them on every correct node at one moment.
 //!
 //! One datagram of probes that claim to know nothing draws dozens of certificates, which leave ahead of the shards.
 
@@ -9,21 +9,21 @@ use tidewatch_protocol::{PAYLOAD_BYTES_MAX, Time};
 
 use super::{Kit, Trick};
 
-/// The rounds from one surge to the next.
+/// The rounds from one burst to the next.
 const EVERY_ROUNDS: Round = 8;
 
 /// The rounds that each probe asks about, up to the newest seal.
 const ASKED_ROUNDS: usize = 6;
 
 #[derive(Default)]
-pub(super) struct Surge {
-    surges: Round,
+pub(super) struct Burst {
+    bursts: Round,
 }
 
-impl Trick for Surge {
+impl Trick for Burst {
     fn tick(&mut self, kit: &mut Kit) -> Time {
         let due = kit.status.round / EVERY_ROUNDS;
-        if std::mem::replace(&mut self.surges, due) < due {
+        if std::mem::replace(&mut self.bursts, due) < due {
             let (terms, known) = (vec![0; kit.charter.lanes.into()], vec![Known::default(); ASKED_ROUNDS]);
             let from = (kit.status.sealed_round + 1).saturating_sub(ASKED_ROUNDS as Round);
             let probe = Message::Probe(Probe { nonce: 0, sealed: 0, terms, from, known }).encode();
