@@ -93,4 +93,4 @@ may disagree on who the relay is. With a quarter of 1,000 nodes on slow disks, r
 | Twins wait for three sends of a seal vote | As strict: the test still demands a fork at every seed |
 | Three executions wait for the pacer | As strict. Their upper bounds now hold for longer. Needless parity had no planted bug, and has one now |
 | Every certificate is forwarded | Stricter: it holds in every round, and not only where the node is the first aggregator |
-| Planted bugs aimed at new lines | Each still plants the fault that it names. They were read, and not run |
+| Planted bugs aimed at new lines | Each still plants the fault that it names. All were read. Five were also planted, and caught, as was the new one for parity |
