@@ -1,9 +1,10 @@
 //! The only way out of a node. It packs messages into datagrams, and sends them in order of worth, no faster
 //! than the [congestion controller](crate::peers::congestion) allows.
 //!
-//! Votes, certificates and requests are small, and everything else waits for them, so they leave at once. Then
-//! come shards, then offers, then the shards and history that peers have asked for. Each of those leaves only while the link's queue is shorter than
-//! its own limit, so a vote never has more than the longest of these limits before it.
+//! Votes, certificates and requests are small, and everything else waits for them, so they leave at once, though
+//! they count against the rate. Then come shards, then offers, then replies to peers' requests. Each of those leaves
+//! only while the link's queue is shorter than its own limit, so a vote never has more than the longest of these
+//! limits before it. Replies may go first for a part of the link, or a busy valley would never let a laggard catch up.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,6 +17,12 @@ use crate::{PAYLOAD_BYTES_MAX, Time, Wire};
 
 /// The longest queue on the link that a shard, an offer and a reply may join.
 const LINK_QUEUE_MAX: [Time; 3] = [Time::from_millis(30), Time::from_millis(15), Time::from_millis(5)];
+
+/// The part of the link for which replies go first.
+const REPLY_SHARE: f64 = 1.0 / 3.0;
+
+/// A flush that comes late may send what would have left meanwhile, for this long at most.
+const LATE_MAX: Time = Time::from_millis(500);
 
 /// A datagram that has waited this long is dropped. Whoever still needs it has asked again.
 const STALE_AFTER: Time = Time::from_secs(1);
@@ -35,7 +42,10 @@ pub(crate) struct Outbox {
     replies: BTreeMap<(Time, NodeId), VecDeque<Datagram>>,
     /// When the outbox was last flushed, which is as good as the present for telling what is stale.
     flushed_at: Time,
-    is_backlogged: bool,
+    /// When the link has room for what the last flush left waiting.
+    next_at: Option<Time>,
+    /// From when replies have had less than their part of the link.
+    reply_at: Time,
 }
 
 struct Datagram {
@@ -47,7 +57,7 @@ struct Datagram {
 impl Outbox {
     pub(crate) fn new(me: NodeId, now: Time) -> Self {
         let (urgent, copies, shards, offers, replies) = Default::default();
-        Self { me, urgent, copies, shards, offers, replies, flushed_at: now, is_backlogged: false }
+        Self { me, urgent, copies, shards, offers, replies, flushed_at: now, next_at: None, reply_at: now }
     }
 
     /// Returns the message's length.
@@ -94,7 +104,7 @@ impl Outbox {
 
     /// Whether the last flush left anything waiting for the link.
     pub(crate) fn is_backlogged(&self) -> bool {
-        self.is_backlogged
+        self.next_at.is_some()
     }
 
     /// Whether offers are waiting for the link.
@@ -115,7 +125,18 @@ impl Outbox {
             }
             letters.clear();
         }
-        let [shard, offer, reply] = LINK_QUEUE_MAX;
+        // A process that gets the processor only now and then would otherwise use a sliver of its link.
+        let late = self.next_at.map_or(Time::ZERO, |at| now.saturating_sub(at).min(LATE_MAX));
+        let [shard, offer, reply] = LINK_QUEUE_MAX.map(|limit| limit + late);
+        self.reply_at = self.reply_at.max(now.saturating_sub(shard));
+        for queue in self.replies.values_mut() {
+            while let Some(Datagram { to, payload, .. }) =
+                queue.pop_front_if(|_| self.reply_at.max(link.clear_at(shard)) <= now)
+            {
+                self.reply_at += link.on_sent(payload.len(), now).div_f64(REPLY_SHARE);
+                wire.send(to, &payload);
+            }
+        }
         let queues = [(&mut self.shards, shard), (&mut self.offers, offer)];
         let queues = queues.into_iter().chain(self.replies.values_mut().map(|queue| (queue, reply)));
         let mut next_at = None;
@@ -130,7 +151,7 @@ impl Outbox {
             next_at = next_at.or((!queue.is_empty()).then(|| link.clear_at(limit / 2)));
         }
         self.replies.retain(|_, queue| !queue.is_empty());
-        self.is_backlogged = next_at.is_some();
+        self.next_at = next_at;
         wire.flush();
         next_at
     }
@@ -153,4 +174,43 @@ fn encode(message: &Message) -> Arc<[u8]> {
     let bytes = message.encode();
     assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a message must fit a datagram");
     bytes.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUSY: NodeId = NodeId(1);
+    const LAGGARD: NodeId = NodeId(2);
+
+    impl Wire for [usize; 3] {
+        fn send(&mut self, to: NodeId, payload: &[u8]) {
+            self[to.index()] += payload.len();
+        }
+    }
+
+    /// The parts of the link that two peers get in a second, if there is always more for both.
+    fn parts(flush_every_ms: usize) -> [f64; 2] {
+        let (mut outbox, mut link, mut bytes) =
+            (Outbox::new(NodeId(0), Time::ZERO), Congestion::new(), [0; 3]);
+        let shard = || Datagram { to: BUSY, payload: [0; 1000].into(), queued_at: Time::MAX };
+        outbox.shards.extend(std::iter::repeat_with(shard).take(200));
+        outbox.reply(LAGGARD, Time::ZERO, vec![vec![0; 1000]; 200]);
+        for ms in (0..=1000).step_by(flush_every_ms) {
+            outbox.flush(Time::from_millis(ms), &mut link, &mut bytes);
+        }
+        [BUSY, LAGGARD].map(|peer| bytes[peer.index()] as f64 / link.rate())
+    }
+
+    #[test]
+    fn a_laggard_gets_a_third_of_a_link_that_shards_would_fill() {
+        let [busy, laggard] = parts(1);
+        assert!((0.6..0.7).contains(&busy) && (0.3..0.4).contains(&laggard), "{busy}, {laggard}");
+    }
+
+    #[test]
+    fn a_process_that_seldom_runs_still_fills_its_link() {
+        let used: f64 = parts(250).iter().sum();
+        assert!((0.9..1.3).contains(&used), "{used}");
+    }
 }

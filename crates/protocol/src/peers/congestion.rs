@@ -63,8 +63,8 @@ impl Congestion {
         self.idle_at.saturating_sub(queue)
     }
 
-    /// Charges the link with a datagram.
-    pub(crate) fn on_sent(&mut self, payload_bytes: usize, now: Time) {
+    /// Charges the link with a datagram, and returns the time that it takes there.
+    pub(crate) fn on_sent(&mut self, payload_bytes: usize, now: Time) -> Time {
         let bytes = payload_bytes + HEADER_BYTES;
         let takes = Time::from_secs_f64(bytes as f64 / self.rate());
         self.idle_at = (self.idle_at.max(now) + takes).min(now + HISTORY);
@@ -74,6 +74,7 @@ impl Congestion {
         }
         // A probe that is answered now may have left a while ago.
         while self.sent.pop_front_if(|(at, _)| *at + 3 * HISTORY < now).is_some() {}
+        takes
     }
 
     /// The least rate that the link can have, if a datagram sent at `at` waited no longer than `wait`.
