@@ -37,6 +37,9 @@ impl Author {
         from: NodeId,
         (next, entries): (Round, Vec<Entry>),
     ) -> Result<(), Rejected> {
+        if entries.is_empty() {
+            return Err(Rejected::Malformed);
+        }
         if entries.iter().any(|entry| entry.sensor().index() >= cx.charter.sensors) {
             return Err(Rejected::Forged);
         }
