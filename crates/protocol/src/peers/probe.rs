@@ -3,7 +3,7 @@
 //!
 //! A reply bears the peer's clock. Clocks differ, but a probe that took longer to arrive than the quickest one to the
 //! same peer has waited somewhere, as in LEDBAT (RFC 6817). So probes go to a small *panel* of peers that changes
-//! slowly. When one has waited, the node *surveys* the whole panel at once. If all of those waited too, the queue is
+//! slowly. When one has waited, the node *surveys* the whole panel at once. If most of those waited too, the queue is
 //! its own, and the [controller](super::congestion) lets it drain. A second survey then tells whether it was a
 //! queue at all: a delay that remains is the path's.
 
@@ -31,6 +31,9 @@ const CERTIFICATES_MAX: usize = 12;
 
 /// The peers on the panel.
 pub(crate) const PANEL_MAX: usize = 15;
+
+/// So few peers, or f if that is fewer, can neither show a queue nor rule one out.
+const DOUBTED_MAX: usize = 2;
 
 /// A shorter wait than this, plus an eighth of a round trip, may be jitter.
 const QUEUE_MIN: Time = Time::from_millis(50);
@@ -66,6 +69,8 @@ struct Survey {
     /// The peers whose probes waited, and the shortest of those waits.
     delayed: BTreeSet<NodeId>,
     delay: Time,
+    /// The peers whose probes did not wait.
+    clear: BTreeSet<NodeId>,
 }
 
 #[derive(Default, PartialEq)]
@@ -123,14 +128,16 @@ impl Prober {
         let quickest_us = member.quickest_us.map(|quickest| lead_us.min(quickest.saturating_add(200)));
         member.quickest_us = Some(quickest_us.unwrap_or(lead_us));
         if let Some(quickest_us) = quickest_us {
-            self.on_wait(cx, from, sent_at, Time::from_micros(lead_us.abs_diff(quickest_us)));
+            // Whatever the peer's clock says, the probe cannot have waited longer than the round trip.
+            let wait = Time::from_micros(lead_us.abs_diff(quickest_us)).min(cx.now - sent_at);
+            self.on_wait(cx, from, sent_at, wait);
         }
     }
 
     /// Learns from how long a probe waited on its way to a peer.
     fn on_wait(&mut self, cx: &mut Context, peer: NodeId, sent_at: Time, wait: Time) {
         let survey = &mut self.survey;
-        let is_clear = wait < queue_min(cx);
+        let (is_clear, doubted) = (wait < queue_min(cx), cx.charter.faults().min(DOUBTED_MAX));
         if sent_at != survey.at {
             let is_over = survey.state == State::Closed || cx.now > survey.at + wait + cx.timers.retry() * 2;
             if is_clear {
@@ -142,12 +149,15 @@ impl Prober {
                 );
             }
         } else if is_clear {
-            survey.state = State::Closed;
+            survey.clear.insert(peer);
+            if survey.clear.len() > doubted {
+                survey.state = State::Closed;
+            }
         } else if survey.state == State::Open {
             survey.delay = survey.delay.min(wait);
             survey.delayed.insert(peer);
             let active = self.panel.iter().filter(|member| cx.is_active(member.peer)).count();
-            if 2 * survey.delayed.len() <= active.max(cx.charter.faults().min(2) * 2) {
+            if 2 * survey.delayed.len() <= active.max(2 * doubted) {
                 return;
             }
             if survey.suspected.is_none() {
@@ -201,7 +211,14 @@ impl Prober {
 
 impl Survey {
     fn planned(at: Time, suspected: Option<f64>) -> Self {
-        Self { at, state: State::Planned, suspected, delayed: BTreeSet::new(), delay: Time::MAX }
+        Self {
+            at,
+            state: State::Planned,
+            suspected,
+            delayed: BTreeSet::new(),
+            delay: Time::MAX,
+            clear: BTreeSet::new(),
+        }
     }
 }
 
