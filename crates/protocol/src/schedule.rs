@@ -133,12 +133,13 @@ impl Layout {
     }
 
     /// One offset from each equal part of the shuffle, which also serves as the source of randomness.
+    /// The first is 1, since offsets with a common factor would split the valley into parts.
     fn offsets(&self) -> impl Iterator<Item = usize> + '_ {
         let peers = self.order.len() - 1;
         let count = sample_size(self.order.len()).min(peers);
         let bound = move |part: usize| part * peers / count;
-        (0..count)
-            .map(move |part| 1 + bound(part) + self.order[part].index() % (bound(part + 1) - bound(part)))
+        let draw = move |part: usize| self.order[part].index() % (bound(part + 1) - bound(part));
+        (0..count).map(move |part| if part == 0 { 1 } else { 1 + bound(part) + draw(part) })
     }
 
     fn after(&self, node: NodeId, offset: usize) -> NodeId {
