@@ -118,7 +118,6 @@ pub(crate) fn messages() -> Vec<Message> {
         Message::Sum(sum.clone()),
         Message::Draft(sum),
         Message::Warning(60_000),
-        Message::Here,
         Message::Probed { nonce: 1, clock_us: 1 },
         Message::Answer(Answer { nonce: [1; 16], sound: true, sealed: 3, height: 4 }),
         Message::Vote(echo.clone(), VoteSignature([0; 48])),

@@ -101,17 +101,17 @@ impl Courier {
         }
     }
 
-    /// Offers new entries at once, and now and then reviews all the others, unless the log is stalled.
+    /// Offers new entries at once, and now and then reviews all the others.
     pub(crate) fn step(
         &mut self,
         cx: &mut Context,
         pool: &mut Pool,
         (dag, ledger): (&Dag, &Ledger),
-        (entered, is_stalled): (Round, bool),
+        entered: Round,
     ) {
         let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));
         let pause = cx.timers.retry() * 3 / 4;
-        if pool.len() > 0 && !is_stalled && !cx.outbox.is_offering() && cx.is_due(self.rested_at + pause) {
+        if pool.len() > 0 && !cx.outbox.is_offering() && cx.is_due(self.rested_at + pause) {
             sensors = pool.runs().map(|(sensor, _)| sensor).collect();
             let first = cx.rng.random_range(0..sensors.len().max(1));
             sensors.rotate_left(first);

@@ -47,8 +47,6 @@ pub enum Message {
     Fetch(Span, u128),
     /// Part of a piece of the log.
     Fragment(Fragment),
-    /// The sender is live, though no certificate shows it.
-    Here,
     /// A group's votes that their aggregator has not verified.
     Draft(Sum),
     /// The reply to a draft: votes are being forged, so check them for this many milliseconds.

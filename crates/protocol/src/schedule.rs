@@ -127,11 +127,6 @@ impl Layout {
         self.offsets().map(move |offset| self.after(node, offset))
     }
 
-    /// The peers that have this node among their neighbours.
-    pub fn upstream(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
-        self.offsets().map(move |offset| self.after(node, self.order.len() - offset))
-    }
-
     /// One offset from each equal part of the shuffle, which also serves as the source of randomness.
     /// The first is 1, since offsets with a common factor would split the valley into parts.
     fn offsets(&self) -> impl Iterator<Item = usize> + '_ {

@@ -77,7 +77,7 @@ impl Trick for Late {
             (Message::Offer(_) | Message::Plea(_), _) => kit.now + ENTRY_HELD,
             // Its own requests, and its promises to carry entries, go at once.
             (Message::Want(_) | Message::Probe(_) | Message::Hello(_) | Message::Fetch(..), _) => kit.now,
-            (Message::Taken(..) | Message::Here, _) => kit.now,
+            (Message::Taken(..), _) => kit.now,
             _ => kit.now + Time::from_millis(patience.silent_ms),
         };
         if at > kit.now {

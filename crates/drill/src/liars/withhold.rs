@@ -15,7 +15,6 @@ impl Trick for Withhold {
     fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
         match message {
             Message::Vote(Statement::Slots { stage: Stage::Echo, .. }, _)
-            | Message::Here
             | Message::Taken(..)
             | Message::Probed { .. }
             | Message::Answer(_)

@@ -58,7 +58,7 @@ fn kind(message: &Message) -> &'static str {
         Message::Want(_) => "want",
         Message::Offer(_) | Message::Taken(..) => "offer, taken",
         Message::Plea(_) => "plea",
-        Message::Here | Message::Probe(_) | Message::Probed { .. } => "probe, here",
+        Message::Probe(_) | Message::Probed { .. } => "probe",
         Message::Hello(_) | Message::Answer(_) => "hello, answer",
         Message::Fetch(..) | Message::Fragment(_) => "fetch, fragment",
     }

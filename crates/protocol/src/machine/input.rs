@@ -42,7 +42,7 @@ impl Machine {
                     (entered + 1, entries),
                 )?;
             }
-            Message::Offer(_) | Message::Here => {}
+            Message::Offer(_) => {}
             Message::Taken(round, taken) => Courier::on_taken(&mut self.pool, entered, from, round, &taken),
             Message::Plea(entry) => self.on_plea(entry)?,
             Message::Probe(asked) => probe::answer(&mut self.cx, &self.dag, from, &asked)?,

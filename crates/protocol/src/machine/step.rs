@@ -125,7 +125,6 @@ impl Machine {
         while let Some(round) = self.pace.enter(&mut self.cx, &self.dag) {
             self.lag.entered(round, self.cx.now);
             self.spread.measure(&mut self.cx, &self.dag, round.saturating_sub(OVERLAP));
-            spread::greet(&mut self.cx, round + 1);
         }
         self.lag.logged(self.ledger.applied(), self.cx.now);
         let Some(fence) = self.rejoin.fence() else { return };
@@ -216,18 +215,14 @@ impl Machine {
         let undecided = (self.ledger.decided().max(fetched) + 1).max(*window.start())..=entered;
         self.spread.repair(cx, &self.dag, undecided, awaited);
         self.spread.denounce(cx, &self.dag, entered);
-        let is_stalled = cx.now > self.sealed_at + cx.timers.overdue() * 3;
-        self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), (entered, is_stalled));
+        self.courier.step(cx, &mut self.pool, (&self.dag, &self.ledger), entered);
     }
 
     /// Probes a peer for certificates. Those of the last sealed rounds may still be needed to justify an edge.
     fn probe(&mut self) {
         let (first, last) = self.window().into_inner();
         let first = first.min(self.dag.sealed().saturating_sub(OVERLAP)).max(self.dag.floor() + 1);
-        let cx = &mut self.cx;
-        let is_behind = self.ledger.behind_since().is_some() && !self.ledger.is_adrift();
-        let is_stuck = is_behind || cx.is_due(self.sealed_at + cx.timers.pace() + cx.timers.silent());
-        self.prober.step(cx, &self.dag, first..=last, is_stuck);
+        self.prober.step(&mut self.cx, &self.dag, first..=last);
     }
 
     fn prune(&mut self) {

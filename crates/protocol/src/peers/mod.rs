@@ -60,18 +60,14 @@ impl Peers {
         signers.iter().for_each(|peer| self.heard(peer, now));
         self.certified_at.truncate(SILENT_CERTIFICATES - 1);
         self.certified_at.push_front(now);
-        self.stale_before = self.cutoff(SILENT_CERTIFICATES, SILENT_FOR);
+        self.stale_before =
+            self.certified_at.get(SILENT_CERTIFICATES - 1).map(|&at| at.min(now.saturating_sub(SILENT_FOR)));
         self.active = self.all().filter(|&peer| self.is_active(peer, now)).count();
     }
 
     /// How many nodes were active at the last certificate, this one included.
     pub(crate) fn active(&self) -> usize {
         self.active
-    }
-
-    /// Whether peers may soon pass this node over, as no recent certificate bears its vote.
-    pub(crate) fn is_fading(&self) -> bool {
-        self.heard_at[self.me.index()] < self.cutoff(SILENT_CERTIFICATES / 2, SILENT_FOR / 2)
     }
 
     pub(crate) fn ban(&mut self, peer: NodeId, now: Time) {
@@ -112,10 +108,5 @@ impl Peers {
         let nodes = self.heard_at.len() as u16;
         let mut draw = || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes);
         (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_active(peer, now)).unwrap_or_else(draw)
-    }
-
-    /// The moment that is both this many certificates back and this long before the newest, if there is one.
-    fn cutoff(&self, certificates: usize, before: Time) -> Option<Time> {
-        Some(self.certified_at.front()?.saturating_sub(before).min(*self.certified_at.get(certificates - 1)?))
     }
 }

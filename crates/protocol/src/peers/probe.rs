@@ -22,9 +22,6 @@ use crate::{Rejected, Time};
 /// The pause between probes when all is well.
 const PAUSE: Time = Time::from_millis(200);
 
-/// Probes sent in haste before a node that is still stuck goes back to the usual pause.
-const HASTY_PROBES_MAX: u32 = 40;
-
 /// The rounds that one probe asks about, and the certificates of slots in one reply.
 const ROUNDS_MAX: Round = 32;
 const CERTIFICATES_MAX: usize = 12;
@@ -47,7 +44,6 @@ pub(crate) struct Prober {
     panel: VecDeque<Member>,
     turns: usize,
     sent_at: Option<Time>,
-    hasty: u32,
     /// The probes whose replies are still timed, newest first.
     awaited: VecDeque<(NodeId, u64, Time)>,
     /// The latest survey, which may be still to come.
@@ -82,14 +78,8 @@ enum State {
 }
 
 impl Prober {
-    /// Probes a peer about some of `rounds`, more often while the node is stuck or its rate holds it back.
-    pub(crate) fn step(
-        &mut self,
-        cx: &mut Context,
-        dag: &Dag,
-        rounds: RangeInclusive<Round>,
-        is_stuck: bool,
-    ) {
+    /// Probes a peer about some of `rounds`, more often while the node's rate holds it back.
+    pub(crate) fn step(&mut self, cx: &mut Context, dag: &Dag, rounds: RangeInclusive<Round>) {
         // A queue may come and go with each vertex, so a survey waits until a link of the suspected rate would have one.
         let is_queued = |cx: &Context, rate| cx.congestion.carried(cx.now, queue_min(cx) * 5 / 4) >= rate;
         if self.survey.state == State::Planned
@@ -106,10 +96,8 @@ impl Prober {
                 cx.outbox.send_copy([peer], &probe);
             }
         }
-        let is_hasty = is_stuck && self.hasty < HASTY_PROBES_MAX || cx.outbox.is_backlogged();
-        let pause = if is_hasty { (cx.timers.retry() / 2).min(PAUSE) } else { PAUSE };
+        let pause = if cx.outbox.is_backlogged() { (cx.timers.retry() / 2).min(PAUSE) } else { PAUSE };
         if self.sent_at.is_none_or(|at| cx.is_due(at + pause)) {
-            self.hasty = if is_stuck { self.hasty.saturating_add(1) } else { 0 };
             self.sent_at = Some(cx.after(pause) - pause);
             let peer = self.next_peer(cx);
             let probe = self.probe(cx, dag, peer, Some(rounds));

@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 
 use tidewatch_proof::{NodeId, Round};
 
-pub(crate) use self::relay::{FIRST_RELAYS, greet, is_direct};
+pub(crate) use self::relay::{FIRST_RELAYS, is_direct};
 use crate::assembly::Assembly;
 use crate::coding::{Coded, Shard, total_for};
 use crate::context::Context;

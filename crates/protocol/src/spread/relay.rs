@@ -13,14 +13,6 @@ use crate::vertex::Header;
 /// Each shard starts from this many relays, so that one faulty node does not lose it for everyone.
 pub(crate) const FIRST_RELAYS: usize = 2;
 
-/// Tells those who send to this node in a coming round that it is live, if certificates no longer do.
-pub(crate) fn greet(cx: &mut Context, round: Round) {
-    if cx.peers.is_fading() {
-        let layout = cx.schedule.layout(round);
-        cx.outbox.send_all(layout.group_of(cx.me).members().chain(layout.upstream(cx.me)), &Message::Here);
-    }
-}
-
 /// Whether an author should send a body of this size to everyone itself, which saves a hop in a valley of one group.
 pub(crate) fn is_direct(cx: &mut Context, round: Round, bytes: usize) -> bool {
     cx.schedule.layout(round).groups().len() == 1 && is_quick(cx, 2 * bytes * cx.peers.active())

@@ -61,7 +61,7 @@ fn a_small_valley_also_times_a_peer_whose_votes_are_left_out() {
         if round == NEXT + 10 {
             node.said.clear();
         }
-        node.hear(left_out, &Message::Here).unwrap();
+        node.hear(left_out, &Message::Taken(round, Vec::new())).unwrap();
         node.seal_round(round, &[], &[]);
     }
     assert!(node.said.iter().any(|(to, message)| *to == left_out && matches!(message, Message::Probe(_))));
