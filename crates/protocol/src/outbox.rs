@@ -21,9 +21,6 @@ const LINK_QUEUE_MAX: [Time; 3] = [Time::from_millis(30), Time::from_millis(15),
 /// The part of the link for which replies go first.
 const REPLY_SHARE: f64 = 1.0 / 3.0;
 
-/// A flush that comes late may send what would have left meanwhile, for this long at most.
-const LATE_MAX: Time = Time::from_millis(500);
-
 /// A datagram that has waited this long is dropped. Whoever still needs it has asked again.
 const STALE_AFTER: Time = Time::from_secs(1);
 
@@ -42,8 +39,7 @@ pub(crate) struct Outbox {
     replies: BTreeMap<(Time, NodeId), VecDeque<Datagram>>,
     /// When the outbox was last flushed, which is as good as the present for telling what is stale.
     flushed_at: Time,
-    /// When the link has room for what the last flush left waiting.
-    next_at: Option<Time>,
+    is_backlogged: bool,
     /// From when replies have had less than their part of the link.
     reply_at: Time,
 }
@@ -57,7 +53,17 @@ struct Datagram {
 impl Outbox {
     pub(crate) fn new(me: NodeId, now: Time) -> Self {
         let (urgent, copies, shards, offers, replies) = Default::default();
-        Self { me, urgent, copies, shards, offers, replies, flushed_at: now, next_at: None, reply_at: now }
+        Self {
+            me,
+            urgent,
+            copies,
+            shards,
+            offers,
+            replies,
+            flushed_at: now,
+            is_backlogged: false,
+            reply_at: now,
+        }
     }
 
     /// Returns the message's length.
@@ -104,7 +110,7 @@ impl Outbox {
 
     /// Whether the last flush left anything waiting for the link.
     pub(crate) fn is_backlogged(&self) -> bool {
-        self.next_at.is_some()
+        self.is_backlogged
     }
 
     /// Whether offers are waiting for the link.
@@ -113,7 +119,14 @@ impl Outbox {
     }
 
     /// Sends all that the link has room for. Returns when it will have room for more, if any is left.
-    pub(crate) fn flush(&mut self, now: Time, link: &mut Congestion, wire: &mut dyn Wire) -> Option<Time> {
+    /// A node whose steps come `late` queues that much more, or its link would stand idle between them.
+    pub(crate) fn flush(
+        &mut self,
+        now: Time,
+        late: Time,
+        link: &mut Congestion,
+        wire: &mut dyn Wire,
+    ) -> Option<Time> {
         self.flushed_at = now;
         for letters in [&mut self.urgent, &mut self.copies] {
             letters.sort_by_key(|&(to, _)| to);
@@ -125,8 +138,6 @@ impl Outbox {
             }
             letters.clear();
         }
-        // A process that gets the processor only now and then would otherwise use a sliver of its link.
-        let late = self.next_at.map_or(Time::ZERO, |at| now.saturating_sub(at).min(LATE_MAX));
         let [shard, offer, reply] = LINK_QUEUE_MAX.map(|limit| limit + late);
         self.reply_at = self.reply_at.max(now.saturating_sub(shard));
         for queue in self.replies.values_mut() {
@@ -151,7 +162,7 @@ impl Outbox {
             next_at = next_at.or((!queue.is_empty()).then(|| link.clear_at(limit / 2)));
         }
         self.replies.retain(|_, queue| !queue.is_empty());
-        self.next_at = next_at;
+        self.is_backlogged = next_at.is_some();
         wire.flush();
         next_at
     }
@@ -190,27 +201,27 @@ mod tests {
     }
 
     /// The parts of the link that two peers get in a second, if there is always more for both.
-    fn parts(flush_every_ms: usize) -> [f64; 2] {
+    fn parts(late_ms: u64) -> [f64; 2] {
         let (mut outbox, mut link, mut bytes) =
             (Outbox::new(NodeId(0), Time::ZERO), Congestion::new(), [0; 3]);
         let shard = || Datagram { to: BUSY, payload: [0; 1000].into(), queued_at: Time::MAX };
         outbox.shards.extend(std::iter::repeat_with(shard).take(200));
         outbox.reply(LAGGARD, Time::ZERO, vec![vec![0; 1000]; 200]);
-        for ms in (0..=1000).step_by(flush_every_ms) {
-            outbox.flush(Time::from_millis(ms), &mut link, &mut bytes);
+        for ms in (0..=1000).step_by(1 + late_ms as usize) {
+            outbox.flush(Time::from_millis(ms), Time::from_millis(late_ms), &mut link, &mut bytes);
         }
         [BUSY, LAGGARD].map(|peer| bytes[peer.index()] as f64 / link.rate())
     }
 
     #[test]
     fn a_laggard_gets_a_third_of_a_link_that_shards_would_fill() {
-        let [busy, laggard] = parts(1);
+        let [busy, laggard] = parts(0);
         assert!((0.6..0.7).contains(&busy) && (0.3..0.4).contains(&laggard), "{busy}, {laggard}");
     }
 
     #[test]
     fn a_process_that_seldom_runs_still_fills_its_link() {
-        let used: f64 = parts(250).iter().sum();
+        let used: f64 = parts(249).iter().sum();
         assert!((0.9..1.3).contains(&used), "{used}");
     }
 }

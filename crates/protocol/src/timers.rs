@@ -27,6 +27,9 @@ const SEAL_ROUND_TRIPS: u32 = 4;
 /// The most that slow seals add to the working trip.
 const STRAIN_MAX: Time = Time::from_millis(150);
 
+/// The most lateness of its own that a node allows for. It forgets that much in four times as long.
+const LATENESS_MAX: Time = Time::from_millis(500);
+
 /// The waits for a slot double when rounds keep closing with no commit for this long.
 const BARREN_FOR: Time = Time::from_secs(3);
 const BARREN_ROUNDS_MIN: u32 = 7;
@@ -65,6 +68,7 @@ pub(crate) struct Timers {
     may_hasten: bool,
     haste_left: Time,
     watched_at: Time,
+    lateness: Time,
 }
 
 impl Timers {
@@ -81,6 +85,7 @@ impl Timers {
             may_hasten: is_one_level(charter),
             haste_left: Time::ZERO,
             watched_at: now,
+            lateness: Time::ZERO,
         }
     }
 
@@ -90,6 +95,17 @@ impl Timers {
 
     pub(crate) fn round_trip(&self) -> Time {
         self.round_trip
+    }
+
+    /// How long this node's steps have lately waited for the processor.
+    pub(crate) fn lateness(&self) -> Time {
+        self.lateness
+    }
+
+    /// Notes a step that was due at `due_at`.
+    pub(crate) fn stepped(&mut self, due_at: Time, now: Time) {
+        let faded = self.lateness.saturating_sub(now.saturating_sub(self.watched_at) / 4);
+        self.lateness = now.saturating_sub(due_at).min(LATENESS_MAX).max(faded);
     }
 
     /// Until a request that got no reply is repeated.

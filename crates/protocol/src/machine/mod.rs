@@ -174,6 +174,7 @@ impl Engine for Machine {
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
+        self.cx.timers.stepped(self.cx.wake, now);
         (self.cx.now, self.cx.wake) = (now, Time::MAX);
         self.run(wire)
     }

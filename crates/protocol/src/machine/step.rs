@@ -59,7 +59,7 @@ impl Machine {
 
     fn release(&mut self, wire: &mut dyn Wire) {
         let cx = &mut self.cx;
-        if let Some(at) = cx.outbox.flush(cx.now, &mut cx.congestion, wire) {
+        if let Some(at) = cx.outbox.flush(cx.now, cx.timers.lateness(), &mut cx.congestion, wire) {
             cx.wake = cx.wake.min(at);
         }
     }

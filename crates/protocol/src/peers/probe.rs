@@ -210,8 +210,9 @@ impl Survey {
     }
 }
 
+/// The shortest wait that shows a queue. A probe may wait for the processor too, and sending less is no cure for that.
 fn queue_min(cx: &Context) -> Time {
-    QUEUE_MIN + cx.timers.round_trip() / 8
+    QUEUE_MIN + cx.timers.round_trip() / 8 + cx.timers.lateness() * 2
 }
 
 /// Answers a probe with this node's clock, and with what its sender lacks.
