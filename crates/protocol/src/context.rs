@@ -9,7 +9,7 @@ use tidewatch_proof::{Charter, NodeId, Round};
 use crate::aggregation::Wariness;
 use crate::dag::Dag;
 use crate::message::Message;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Reply};
 use crate::peers::Peers;
 use crate::peers::congestion::Congestion;
 use crate::peers::shares::Shares;
@@ -122,11 +122,17 @@ impl Context {
     }
 
     /// Queues the shards or history that a peer has been admitted for, and charges it for them and for `work`.
-    pub(crate) fn serve(&mut self, to: NodeId, work: usize, messages: impl Iterator<Item = Message>) {
+    pub(crate) fn serve(
+        &mut self,
+        to: NodeId,
+        kind: Reply,
+        work: usize,
+        messages: impl Iterator<Item = Message>,
+    ) {
         let payloads = Vec::from_iter(messages.map(|message| message.encode()));
         let bytes = work + payloads.iter().map(Vec::len).sum::<usize>();
         let place = self.shares.charge(to, bytes, self.congestion.rate(), self.now);
-        self.outbox.reply(to, place, payloads);
+        self.outbox.reply(to, place, kind, payloads);
     }
 
     /// Answers a peer with short messages, all of them or none. They leave at once, ahead of the vertices, so

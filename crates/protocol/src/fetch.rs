@@ -10,6 +10,7 @@ use tidewatch_proof::{Entry, Hash, Head, NodeId, Seal};
 
 use crate::context::Context;
 use crate::message::{Fragment, Message, Span, encode};
+use crate::outbox::Reply;
 use crate::{Log, PIECE_ENTRIES, Rejected, Time};
 
 /// The bytes of a piece in one datagram.
@@ -244,7 +245,7 @@ pub(crate) fn serve(
     let count = bytes.len().div_ceil(FRAGMENT_BYTES) as u8;
     let parts = (0..).zip(bytes.chunks(FRAGMENT_BYTES)).filter(|(index, _)| wanted >> index & 1 == 1);
     let fragments = parts.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
-    cx.serve(from, READING_COST_BYTES, fragments.map(Message::Fragment));
+    cx.serve(from, Reply::History, READING_COST_BYTES, fragments.map(Message::Fragment));
     Ok(())
 }
 

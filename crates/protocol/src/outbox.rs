@@ -4,7 +4,8 @@
 //! Votes, certificates and requests are small, and everything else waits for them, so they leave at once, though
 //! they count against the rate. Then come shards, then offers, then replies to peers' requests. Each of those leaves
 //! only while the link's queue is shorter than its own limit, so a vote never has more than the longest of these
-//! limits before it. Replies may go first for a part of the link, or a busy valley would never let a laggard catch up.
+//! limits before it. History may go first for a part of the link, or a busy valley would never let a laggard catch up.
+//! Repairs may not: they would delay the shards that are being pushed, and so call for more repairs.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,8 +19,8 @@ use crate::{PAYLOAD_BYTES_MAX, Time, Wire};
 /// The longest queue on the link that a shard, an offer and a reply may join.
 const LINK_QUEUE_MAX: [Time; 3] = [Time::from_millis(30), Time::from_millis(15), Time::from_millis(5)];
 
-/// The part of the link for which replies go first.
-const REPLY_SHARE: f64 = 1.0 / 3.0;
+/// The part of the link for which history goes first.
+const HISTORY_SHARE: f64 = 1.0 / 3.0;
 
 /// A datagram that has waited this long is dropped. Whoever still needs it has asked again.
 const STALE_AFTER: Time = Time::from_secs(1);
@@ -36,12 +37,19 @@ pub(crate) struct Outbox {
     shards: VecDeque<Datagram>,
     offers: VecDeque<Datagram>,
     /// In the order of their places in the [fair queue](crate::peers::shares).
-    replies: BTreeMap<(Time, NodeId), VecDeque<Datagram>>,
+    replies: BTreeMap<(Time, NodeId, Reply), VecDeque<Datagram>>,
     /// When the outbox was last flushed, which is as good as the present for telling what is stale.
     flushed_at: Time,
     is_backlogged: bool,
-    /// From when replies have had less than their part of the link.
-    reply_at: Time,
+    /// From when history has had less than its part of the link.
+    history_at: Time,
+}
+
+/// What a peer has asked for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reply {
+    Repair,
+    History,
 }
 
 struct Datagram {
@@ -62,7 +70,7 @@ impl Outbox {
             replies,
             flushed_at: now,
             is_backlogged: false,
-            reply_at: now,
+            history_at: now,
         }
     }
 
@@ -92,9 +100,9 @@ impl Outbox {
     }
 
     /// Queues the datagrams of one reply at its place.
-    pub(crate) fn reply(&mut self, to: NodeId, place: Time, payloads: Vec<Vec<u8>>) {
+    pub(crate) fn reply(&mut self, to: NodeId, place: Time, kind: Reply, payloads: Vec<Vec<u8>>) {
         let datagram = |payload: Vec<u8>| Datagram { to, payload: payload.into(), queued_at: Time::MAX };
-        self.replies.entry((place, to)).or_default().extend(payloads.into_iter().map(datagram));
+        self.replies.entry((place, to, kind)).or_default().extend(payloads.into_iter().map(datagram));
         if self.replies.len() > REPLIES_MAX {
             self.replies.pop_last();
         }
@@ -105,7 +113,7 @@ impl Outbox {
         let is_waiting = |reply: &VecDeque<Datagram>| {
             reply.front().is_some_and(|first| first.queued_at <= self.flushed_at)
         };
-        self.replies.iter().any(|(&(_, to), reply)| to == peer && is_waiting(reply))
+        self.replies.iter().any(|(&(_, to, _), reply)| to == peer && is_waiting(reply))
     }
 
     /// Whether the last flush left anything waiting for the link.
@@ -139,12 +147,12 @@ impl Outbox {
             letters.clear();
         }
         let [shard, offer, reply] = LINK_QUEUE_MAX.map(|limit| limit + late);
-        self.reply_at = self.reply_at.max(now.saturating_sub(shard));
-        for queue in self.replies.values_mut() {
+        self.history_at = self.history_at.max(now.saturating_sub(shard));
+        for (_, queue) in self.replies.iter_mut().filter(|((.., kind), _)| *kind == Reply::History) {
             while let Some(Datagram { to, payload, .. }) =
-                queue.pop_front_if(|_| self.reply_at.max(link.clear_at(shard)) <= now)
+                queue.pop_front_if(|_| self.history_at.max(link.clear_at(shard)) <= now)
             {
-                self.reply_at += link.on_sent(payload.len(), now).div_f64(REPLY_SHARE);
+                self.history_at += link.on_sent(payload.len(), now).div_f64(HISTORY_SHARE);
                 wire.send(to, &payload);
             }
         }
@@ -206,7 +214,7 @@ mod tests {
             (Outbox::new(NodeId(0), Time::ZERO), Congestion::new(), [0; 3]);
         let shard = || Datagram { to: BUSY, payload: [0; 1000].into(), queued_at: Time::MAX };
         outbox.shards.extend(std::iter::repeat_with(shard).take(200));
-        outbox.reply(LAGGARD, Time::ZERO, vec![vec![0; 1000]; 200]);
+        outbox.reply(LAGGARD, Time::ZERO, Reply::History, vec![vec![0; 1000]; 200]);
         for ms in (0..=1000).step_by(1 + late_ms as usize) {
             outbox.flush(Time::from_millis(ms), Time::from_millis(late_ms), &mut link, &mut bytes);
         }

@@ -13,6 +13,7 @@ use crate::assembly::{Assembly, Bits};
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::{Hop, Message, Want};
+use crate::outbox::Reply;
 use crate::schedule::sample_size;
 use crate::vote::{Choice, Slot};
 use crate::{Rejected, Time};
@@ -62,7 +63,12 @@ impl Spread {
         let first = cx.rng.random_range(0..shape.total);
         let lacking = (first..shape.total).chain(0..first).filter(|&index| !held.contains(index));
         let shards = lacking.filter_map(|index| assembly.shard(index)).take(count);
-        cx.serve(from, 0, shards.map(|shard| Message::Shard(Hop::Repair, assembly.signed.clone(), shard)));
+        cx.serve(
+            from,
+            Reply::Repair,
+            0,
+            shards.map(|shard| Message::Shard(Hop::Repair, assembly.signed.clone(), shard)),
+        );
         Ok(())
     }
 }
