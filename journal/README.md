@@ -69,6 +69,7 @@ In the order of their writing: the later ones revise the earlier.
 | [real-drills](real-drills.md) | How are real faults put on 1,000 processes across machines? |
 | [simulator](simulator.md) | How does a run on many threads replay exactly? |
 | [honest-bench](honest-bench.md) | Where was the bench too kind, and why did the simulator pass a drill that real nodes failed? |
+| [full-machines](full-machines.md) | What does the overlay cost on real nodes, and what happens when the processors are full? |
 | [liars](liars.md) | How are liars written so that they try to win? |
 | [swarm-bugs](swarm-bugs.md) | What did random simulated runs find? |
 | [attack-review](attack-review.md) | What did reviewers find by reading as attackers? Which tests were changed, and are they as strict? |
