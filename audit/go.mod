@@ -5,6 +5,7 @@ go 1.26.8
 require (
 	github.com/BurntSushi/toml v1.6.0
 	github.com/consensys/gnark-crypto v0.22.0
+	github.com/hanwen/go-fuse/v2 v2.12.1
 	github.com/hdevalence/ed25519consensus v0.2.0
 )
 

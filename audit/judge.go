@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"slices"
 
 	"tidewatch/audit/check"
 	"tidewatch/audit/record"
@@ -12,7 +13,7 @@ import (
 // judge prints the verdicts on a record, and fails if any is bad.
 type judge struct {
 	untimed, doctor bool
-	complete        bool // a promise that the record does not put to the test is a failure
+	required        []check.Promise // it is a failure if the record does not put one of these to the test
 	passed, failed  int
 }
 
@@ -58,7 +59,7 @@ func (j *judge) verdict(promise check.Promise, verdict *check.Verdict) {
 	word := "untested"
 	if verdict.Cases > 0 {
 		word = j.count(verdict.Broken == 0, "held", "BROKEN")
-	} else if j.complete {
+	} else if slices.Contains(j.required, promise) {
 		j.failed++
 	}
 	fmt.Printf("%-8s %-13s %d cases, %d broken\n", word, promise, verdict.Cases, verdict.Broken)

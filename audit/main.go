@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
+	"tidewatch/audit/check"
 	"tidewatch/audit/clients"
 	"tidewatch/audit/faults"
 	"tidewatch/audit/record"
@@ -40,9 +42,14 @@ func run(flags *flag.FlagSet, arguments []string) error {
 	period := flags.Duration("period", 2*time.Second, "the time between a gauge's readings")
 	hold := flags.Duration("hold", 6*time.Second, "how long each fault lasts")
 	seed := flags.Uint64("seed", 1, "draws the victims and the damage")
+	power := flags.Bool("power", false, "make every kill a power cut, and run the stages that test the syncs; needs /dev/fuse")
 	judge := judgeFlags(flags)
 	flags.Parse(arguments)
-	judge.complete = true
+	unreached := []check.Promise{check.SealSynced, check.EchoSynced}
+	if *power {
+		unreached = []check.Promise{check.StopsClean}
+	}
+	judge.required = slices.DeleteFunc(slices.Clone(check.Promises), func(p check.Promise) bool { return slices.Contains(unreached, p) })
 
 	folder, err := os.MkdirTemp("", "tidewatch-audit-")
 	if err != nil {
@@ -53,6 +60,9 @@ func run(flags *flag.FlagSet, arguments []string) error {
 		valley, err := faults.NewValley(*program, valleyFolder, *nodes, *sensors, *seed, out)
 		if err != nil {
 			return err
+		}
+		if *power {
+			valley.UseVolatileDisks()
 		}
 		load, err := clients.New(valleyFolder, out)
 		if err == nil {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
 	"path"
@@ -47,6 +48,7 @@ func (t *trial) readAnswer(event *record.Event) *answer {
 	if a.Seal != nil {
 		t.expect(Certified, t.certifies(*a.Seal), event, "no quorum signed the seal of round %d", a.Seal.Head.Round)
 	}
+	t.expect(TrueAnswers, a.Network == fmt.Sprintf("%x", t.roster.Network), event, "the answer names the network %q", a.Network)
 	if a.Status == http.StatusServiceUnavailable {
 		t.expect(TrueAnswers, a.RetryAfter != "", event, "a 503 without Retry-After")
 	}
@@ -146,6 +148,10 @@ func (t *trial) readRead(a *answer) {
 		}
 		truthful = a.From == a.parameter("from") && (len(a.Entries) > 0 || a.From >= a.Seal.Head.Size) &&
 			(a.asks("follow") || uint64(len(a.Entries)) <= a.parameter("limit"))
+		if end := a.From + uint64(len(a.Entries)); a.asks("log") {
+			goesOn := end < a.Seal.Head.Size
+			t.expect(TrueAnswers, (a.Next != nil) == goesOn && (!goesOn || *a.Next == end), a.Event, "a page that ends at %d has a false `next`", end)
+		}
 		a.Entries = nil
 	}
 	t.expect(TrueAnswers, truthful, a.Event, "the answer is not to the question")

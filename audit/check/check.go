@@ -39,6 +39,8 @@ const (
 	SaysUnwell  Promise = "says-unwell"
 	SaysLag     Promise = "says-lag"
 	TellsOnce   Promise = "tells-once"
+	SealSynced  Promise = "seal-synced"
+	EchoSynced  Promise = "echo-synced"
 	Timely      Promise = "timely"
 	Resumes     Promise = "resumes"
 )
@@ -47,7 +49,7 @@ const (
 var Promises = []Promise{
 	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, NeedsQuorum, CatchesUp, Fenced,
 	NeverBack, Drains, Idempotent, TrueAnswers, TrueLists, StopsClean, Bounded, GaugeKeeps, FollowsAll, SaysStale,
-	SaysUnwell, SaysLag, TellsOnce, Timely, Resumes,
+	SaysUnwell, SaysLag, TellsOnce, SealSynced, EchoSynced, Timely, Resumes,
 }
 
 // Timed says whether a slow machine alone can break the promise.
@@ -96,7 +98,7 @@ func (c *Checker) Check(events []record.Event) Report {
 	for _, check := range []func(){
 		t.checkDurable, t.checkOneOrder, t.checkOnePayload, t.checkSensorOrder, t.checkNoForgery, t.checkConsistency,
 		t.checkFreshness, t.checkGauges, t.checkOutages, t.checkTimes, t.checkProcesses, t.checkSpool, t.checkExports,
-		t.checkStaleness, t.checkLists, t.checkAsking, t.checkFences, t.checkReadiness, t.checkLines,
+		t.checkStaleness, t.checkLists, t.checkAsking, t.checkFences, t.checkReadiness, t.checkLines, t.checkSyncs,
 	} {
 		check()
 	}

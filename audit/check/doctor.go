@@ -88,6 +88,10 @@ var Lies = []Lie{
 	{TrueAnswers, "a consistency proof has a hash too many", func(d *doctor) {
 		d.last(reads("consistency"), func(a *answer) { a.Proof = append(a.Proof, a.Seal.Head.Root) })
 	}},
+	{TrueAnswers, "a page is silent about the rest of the log", func(d *doctor) {
+		d.first(func(a *answer) bool { return reads("log")(a) && a.Next != nil }, func(a *answer) { a.Next = nil })
+	}},
+	{TrueAnswers, "an answer names no network", func(d *doctor) { d.first(saved, func(a *answer) { a.Network = "" }) }},
 	{TrueLists, "a list has a value that the log lacks", func(d *doctor) {
 		d.last(listing, func(a *answer) { a.Readings[0].Reading.Measurements[0].Value++ })
 	}},
@@ -118,6 +122,8 @@ var Lies = []Lie{
 	{TellsOnce, "an entry waits again after its receipt", func(d *doctor) {
 		d.every(told, func(a *answer) { a.Outcomes[0] = record.Outcome{State: "waiting"} })
 	}},
+	{SealSynced, "one node's syncs end a second later", func(d *doctor) { d.delaySyncs([]int{0}, 1_000_000) }},
+	{EchoSynced, "most nodes' syncs end 50 ms later", func(d *doctor) { d.delaySyncs(d.allBut(0), 50_000) }},
 	{Timely, "every receipt comes 3 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += waitMax }) }},
 	{Resumes, "every receipt comes 5 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += returnMax }) }},
 }
@@ -168,6 +174,14 @@ func (d *doctor) note(note record.Event) {
 	if at >= 0 {
 		note.At = d.events[at].At
 		d.events = slices.Insert(d.events, at, note)
+	}
+}
+
+func (d *doctor) delaySyncs(nodes []int, delay int64) {
+	for i, event := range d.events {
+		if event.Kind == record.Synced && slices.Contains(nodes, event.Node) {
+			d.events[i].Done += delay
+		}
 	}
 }
 

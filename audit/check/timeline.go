@@ -16,23 +16,23 @@ type span struct{ from, to int64 }
 func (s span) holds(at int64) bool { return s.from <= at && at < s.to }
 
 // condition is what the notes say of one node.
-type condition struct{ up, paused, cutOff, emptied, spoiled, trusted bool }
+type condition struct{ up, paused, cutOff, emptied, spoiled, trusted, slow, hung bool }
 
 // mayAnswer is the most generous: where too few may, a node that starts cannot learn how far the log has come.
 func (c condition) mayAnswer() bool { return c.up && !c.paused }
 
 // mayVote is generous: where too few may, no seal can form. An emptied node waits for a quorum of others.
-func (c condition) mayVote() bool { return c.mayAnswer() && !c.emptied }
+func (c condition) mayVote() bool { return c.mayAnswer() && !c.emptied && !c.hung }
 
 // correct is strict: where enough are, progress is promised.
-func (c condition) correct() bool { return c.mayVote() && !c.spoiled && !c.trusted }
+func (c condition) correct() bool { return c.mayVote() && !c.spoiled && !c.trusted && !c.slow }
 
 // spans replays the notes, and gives the times at which a connected quorum of nodes that count is there, or is not.
 func (t *trial) spans(counts func(condition) bool, there bool) (spans []span) {
 	nodes := make([]condition, len(t.roster.Nodes))
 	open := false
 	for _, event := range t.events {
-		if event.Path != "" || event.Kind == record.Export {
+		if event.Path != "" || event.Kind == record.Export || event.Kind == record.Synced {
 			continue
 		}
 		sides := map[bool]int{}
@@ -97,6 +97,8 @@ func (c *condition) follow(note record.Kind, named bool) {
 		c.up, c.paused = note == record.Start, false
 	case record.Pause, record.Resume:
 		c.paused = note == record.Pause
+	case record.Slow, record.Hang, record.Quick:
+		c.slow, c.hung = note == record.Slow, note == record.Hang
 	case record.Empty, record.Spoil, record.Trust, record.Sound:
 		c.emptied, c.spoiled, c.trusted = note == record.Empty, note == record.Spoil, note == record.Trust
 	}

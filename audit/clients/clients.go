@@ -105,6 +105,9 @@ func (c *Clients) Start(period time.Duration) {
 // Saved is how many readings the gauges have been told are saved.
 func (c *Clients) Saved() int64 { return c.saved.Load() }
 
+// Size is the longest log that any node has shown.
+func (c *Clients) Size() uint64 { return c.size.Load() }
+
 // StopWriting ends the signing, and waits for the gauges' backlogs.
 func (c *Clients) StopWriting() { c.writers.stop() }
 
@@ -171,6 +174,7 @@ func (c *Clients) open(ctx context.Context, event record.Event, body []byte) (*h
 
 func (c *Clients) answered(event record.Event, response *http.Response, answer []byte) record.Body {
 	event.Done, event.Status, event.RetryAfter = record.Now(), response.StatusCode, response.Header.Get("Retry-After")
+	event.Network = response.Header.Get("Tidewatch-Network")
 	if event.Answer = answer; !json.Valid(answer) {
 		event.Answer, event.Text = nil, string(answer)
 	}

@@ -89,6 +89,7 @@ func (v *Valley) fill(node int) string {
 }
 
 // timeSyncs notes whenever the disk that the nodes share is slow. That may explain a miss, and never excuses it.
+// The file grows, as a log does, since such a sync also waits for the file system's own journal.
 func (v *Valley) timeSyncs(stop <-chan struct{}) {
 	file, err := os.Create(filepath.Join(v.folder, "probe"))
 	for err == nil {
@@ -97,7 +98,7 @@ func (v *Valley) timeSyncs(stop <-chan struct{}) {
 			err = os.ErrClosed
 		case <-time.After(50 * time.Millisecond):
 			began := record.Now()
-			if _, err = file.WriteAt([]byte{1}, 0); err == nil {
+			if _, err = file.Write([]byte{1}); err == nil {
 				err = file.Sync()
 			}
 			if done := record.Now(); done-began > slowSync.Microseconds() {

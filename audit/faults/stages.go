@@ -21,28 +21,11 @@ func (v *Valley) Run(load *clients.Clients, period, hold time.Duration) error {
 	stop := make(chan struct{})
 	defer close(stop)
 	go v.timeSyncs(stop)
-	for _, stage := range []struct {
-		name string
-		act  func()
-	}{
-		{"calm", r.serve},
-		// This empties most disks, so it comes before the stages whose marks the final logs must show.
-		{"the way out of lost journals", r.wayOut},
-		{"authors killed", r.authorsKilled},
-		{"authors paused", r.authorsPaused},
-		{"authors cut off", func() { r.authorsCut(v.cut) }},
-		{"authors deaf", func() { r.authorsCut(v.deafen) }},
-		{"bare quorum, 20% loss", r.bareQuorum},
-		{"no side has a quorum", r.split},
-		{"blackout, and again in recovery", r.blackout},
-		{"old disks", r.oldDisks},
-		{"empty disks", r.emptyDisks},
-		{"damaged disks", r.damagedDisks},
-		{"full disk", r.fullDisk},
-		{"the ignorant wake first", r.ignorantFirst},
-		{"too many journals lost", r.tooManyLost},
-		{"return to a quiet valley", r.quietReturn},
-	} {
+	stages := r.stages()
+	if v.disks != nil {
+		stages = r.powerStages()
+	}
+	for _, stage := range stages {
 		if v.err != nil {
 			break
 		}
@@ -50,6 +33,9 @@ func (v *Valley) Run(load *clients.Clients, period, hold time.Duration) error {
 		v.record.Note(record.Stage, stage.name)
 		stage.act()
 		r.awaitHealth()
+	}
+	if v.err != nil {
+		fmt.Fprintln(os.Stderr, "the stages are cut short:", v.err)
 	}
 	load.Finish()
 	return v.err
@@ -61,6 +47,34 @@ type run struct {
 	hold   time.Duration
 	faults int // how many nodes may have bad disks
 	spare  int // how many may be absent
+}
+
+type stage struct {
+	name string
+	act  func()
+}
+
+func (r run) stages() []stage {
+	return []stage{
+		{"calm", r.serve},
+		// This empties most disks, so it comes before the stages whose marks the final logs must show.
+		{"the way out of lost journals", r.wayOut},
+		{"authors killed", r.authorsKilled},
+		{"authors paused", r.authorsPaused},
+		{"authors cut off", func() { r.authorsCut(r.cut) }},
+		{"authors deaf", func() { r.authorsCut(r.deafen) }},
+		{"bare quorum, 20% loss", r.bareQuorum},
+		{"no side has a quorum", r.split},
+		{"blackout, and again in recovery", r.blackout},
+		{"old disks", r.oldDisks},
+		{"empty disks", r.emptyDisks},
+		{"damaged disks", r.damagedDisks},
+		{"full disk", r.fullDisk},
+		{"the ignorant wake first", r.ignorantFirst},
+		{"too many journals lost", r.tooManyLost},
+		{"a stranger hoards the API", r.hoarded},
+		{"return to a quiet valley", r.quietReturn},
+	}
 }
 
 func (r run) authorsKilled() {
@@ -226,6 +240,12 @@ func (r run) wayOut() {
 		r.awaitHealth()
 	}
 	r.serveAfterOutage()
+}
+
+func (r run) hoarded() {
+	defer r.load.Hoard()()
+	r.serve()
+	r.serve()
 }
 
 // quietReturn brings nodes back when nobody signs any more, so that no new reading prompts them to catch up.

@@ -20,6 +20,7 @@ import (
 
 	"tidewatch/audit/clients"
 	"tidewatch/audit/record"
+	"tidewatch/audit/volatile"
 )
 
 const firstPort = 7700
@@ -30,6 +31,7 @@ type Valley struct {
 	record          *record.Writer
 	random          *rand.Rand
 	nodes           []*process
+	disks           []*volatile.Disk // none, if the nodes use the machine's own
 	err             error
 }
 
@@ -37,6 +39,7 @@ type process struct {
 	*os.Process
 	killed atomic.Bool
 	ended  chan struct{}
+	mount  *volatile.Mount
 }
 
 // NewValley lays out keys and configs in an empty folder. The last node's data is on a small disk of its own.
@@ -78,6 +81,12 @@ func (v *Valley) start(nodes ...int) {
 		if v.failed(err) {
 			return
 		}
+		var mount *volatile.Mount
+		if v.disks != nil {
+			if mount, err = v.disks[node].Mount(v.path(node, "mounted")); v.failed(err) {
+				return
+			}
+		}
 		command := exec.Command(v.program, "node", "--config", v.path(node, "node.toml"))
 		command.Stdout, command.Stderr = said, said
 		v.record.Note(record.Start, "", node)
@@ -85,7 +94,7 @@ func (v *Valley) start(nodes ...int) {
 		if said.Close(); v.failed(err) {
 			return
 		}
-		started := &process{Process: command.Process, ended: make(chan struct{})}
+		started := &process{Process: command.Process, ended: make(chan struct{}), mount: mount}
 		v.nodes[node] = started
 		go v.watch(node, command, started)
 	}
@@ -104,8 +113,18 @@ func (v *Valley) watch(node int, command *exec.Cmd, p *process) {
 
 var peakMemory = regexp.MustCompile(`VmHWM:\s*(\d+)`)
 
-// kill sends SIGKILL to all the nodes before it waits for any.
+// kill crashes the nodes, and cuts the power to their disks if those are volatile.
 func (v *Valley) kill(nodes ...int) {
+	v.crash(nodes...)
+	for _, node := range nodes {
+		if v.disks != nil {
+			v.failed(v.disks[node].CutPower(v.random))
+		}
+	}
+}
+
+// crash sends SIGKILL to all the nodes before it waits for any.
+func (v *Valley) crash(nodes ...int) {
 	running := slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return v.nodes[node] == nil })
 	for _, node := range running {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", v.nodes[node].Pid))
@@ -117,9 +136,15 @@ func (v *Valley) kill(nodes ...int) {
 	for _, node := range running {
 		v.nodes[node].killed.Store(true)
 		v.nodes[node].Kill()
+		if mount := v.nodes[node].mount; mount != nil {
+			mount.AbandonSyncs()
+		}
 	}
 	for _, node := range running {
 		<-v.nodes[node].ended
+		if mount := v.nodes[node].mount; mount != nil {
+			v.failed(mount.Close())
+		}
 		v.nodes[node] = nil
 	}
 	v.record.Note(record.Kill, "", running...)
@@ -146,7 +171,10 @@ func (v *Valley) signal(signal syscall.Signal, nodes []int) {
 // status is a node's own word. It serves to aim and to pace the faults, and never reaches the verdict.
 func (v *Valley) status(node int) (status struct {
 	Condition string
-	Protocol  struct{ Authors []int }
+	Protocol  struct {
+		Authors     []int
+		JournalLost bool `json:"journal_lost"`
+	}
 }) {
 	client := http.Client{Timeout: 2 * time.Second}
 	if response, err := client.Get(fmt.Sprintf("http://127.0.0.1:%d/v1/status", firstPort+node)); err == nil {

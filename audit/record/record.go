@@ -51,6 +51,9 @@ const (
 	Trust  Kind = "trust"  // Nodes were told to act as if they had never voted
 	Sound  Kind = "sound"  // Nodes have rejoined, or have their true folders back
 	Fill   Kind = "fill"   // the disk of Nodes was filled
+	Slow   Kind = "slow"   // the syncs of Nodes are slow, as Text says
+	Hang   Kind = "hang"   // no sync of Nodes ends
+	Quick  Kind = "quick"  // the syncs of Nodes are as usual again
 	Exit   Kind = "exit"   // Node stopped by itself with Status, and Text is the last that it said
 	Memory Kind = "memory" // Node held at most Kilobytes
 )
@@ -61,6 +64,8 @@ const (
 	Export   Kind = "export"    // the follower printed Answer
 	Notice   Kind = "notice"    // the follower said Text
 	SlowSync Kind = "slow-sync" // the machine's disk took from At to Done for one sync
+	Synced   Kind = "synced"    // the volatile disk of Node took from At to Done to make Bytes durable, in the file Text
+	Unsynced Kind = "unsynced"  // a power cut took writes from Nodes, as Text says
 )
 
 const (
@@ -81,9 +86,11 @@ type Event struct {
 	Sent       []proof.Entry   `json:"sent,omitzero"`
 	Status     int             `json:"status,omitzero"` // 0 if no answer came, and then Text says why
 	RetryAfter string          `json:"retry_after,omitzero"`
+	Network    string          `json:"network,omitzero"` // the header that names the network
 	Answer     json.RawMessage `json:"answer,omitzero"`
 	Line       int             `json:"line,omitzero"` // how many lines of a streamer's answer came before
 	Text       string          `json:"text,omitzero"`
+	Bytes      []byte          `json:"bytes,omitzero"`
 	Kilobytes  int             `json:"kilobytes,omitzero"`
 	Number     uint64          `json:"number,omitzero"`
 	Level      int32           `json:"level,omitzero"`

@@ -1,0 +1,52 @@
+package clients
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"tidewatch/audit/record"
+)
+
+// Hoard has a stranger keep 2,048 requests open at each node, over eight HTTP/2 connections. Each declares a large body
+// and sends one byte. Meanwhile others ask with a parameter that does not exist. It returns the way to stop them.
+func (c *Clients) Hoard() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var hoarders group
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	for node, member := range c.Roster.Nodes {
+		for range 8 {
+			connection := &http.Transport{Protocols: &protocols, DialContext: dialer.DialContext, MaxConnsPerHost: 1}
+			context.AfterFunc(ctx, connection.CloseIdleConnections)
+			for range 256 {
+				hoarders.repeat(time.Second, func() { dawdle(ctx, connection, member.HTTP+submitPath) })
+			}
+		}
+		hoarders.repeat(200*time.Millisecond, func() {
+			c.exchange(record.Event{Kind: record.Garbage, Node: node, Path: "/v1/log?since=1"}, nil, requestTimeout)
+		})
+	}
+	return func() {
+		cancel()
+		hoarders.stop()
+	}
+}
+
+func dawdle(ctx context.Context, connection *http.Transport, address string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rest, never := io.Pipe()
+	context.AfterFunc(ctx, func() { never.Close() })
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, address, io.MultiReader(strings.NewReader("{"), rest))
+	request.ContentLength = 27_000
+	request.Header.Set("Content-Type", "application/json")
+	if response, err := connection.RoundTrip(request); err == nil {
+		cancel()
+		response.Body.Close()
+	}
+}
