@@ -136,3 +136,49 @@ damage was mended. It now follows the calm. It draws no random number, and the o
 **On eight machines,** the timetable, load and limits are those of `6584b86`, with the new client. The list of power cuts and partitions had not been kept, so it was
 written again from the timetable. Each step now waits for the clock, and no delay adds up: every power cut ended within 2 s of its time. The nodes'
 machines had 3 cores and the clients' 4, where all had 8, and the programs were held to 2 as before. The loss ends as the last stage begins; the timetable does not say whether it did before.
+
+## After the syncs left the protocol's thread
+
+**The problem.** Votes now wait for syncs that another thread makes. The audit could not have seen a mistake there: SIGKILL spares the page
+cache, and even a real power cut shows an early vote only if it falls within that sync and then leads to a fork or a loss.
+
+| Option | Why not, or why |
+|---|---|
+| Borrowed machines with real power cuts | Few can repeat it, and it depends on that luck |
+| The drills' tearable disk | It is the project's own code, inside the node |
+| A FUSE disk that records what each sync made durable | Chosen: `audit/run -power`. Every vote in every seal is then a test |
+
+The checker knows no file's format. It looks for eight bytes of each signature and root anywhere in what was synced. Its first version looked in one place
+only, and accused a sound node 1,639 times, because the journal's sector headers had split those bytes. It now accepts either of two places.
+
+Three other promises were new, and cheap to check: a stranger who hoards requests keeps no gauge out, a page's `next` is true, and each answer names its network.
+The hoarder's stage comes last but one and draws no random number. The other stages are as they were.
+
+**The checks can fail.** Beside the doctored records, bugs were planted in real nodes, four to a valley.
+
+| Planted bug | Caught by |
+|---|---|
+| A seal vote does not wait for its sync | `seal-synced`, 2,351 times, and nothing else |
+| A seal vote does not wait for the checkpoint after a fetch | `seal-synced`, 21 times, and nothing else |
+| An echo does not wait for its sync | After a power cut, peers showed the node a vote that it lacked, and the valley stalled. The run was stopped before its verdict |
+
+Two more, a sync that covers later records and no syncs at all, also stalled or were cut short before a verdict. So `echo-synced` has so far failed only on a doctored record.
+In one of those runs the audit itself failed, probably to unmount a disk, and in two its nodes hung once it was killed. It now opens and mounts the FUSE device itself.
+
+**The runs.** Seven nodes and 2,000 readings a second, on six cores of a shared machine. None broke a promise about the log's contents, or about syncs.
+
+| Commit | Run | Load average | Missed |
+|---|---|---|---|
+| `19aba0a` | Plain | 530 falling to 230 | `timely`: a p99 of 8.3 s at a bare quorum and 20% loss |
+| `19aba0a` | `-power` | 230 and falling | `drains` and `timely`: 15,799 readings got no receipt in two minutes |
+| `def1e19`, with the look-ups bounded | `-power` | about 10 | Nothing. The worst stage had a p99 of 1.3 s |
+
+**The first miss is not explained.** Two nodes had been deaf for 6 s, and became needed 0.07 s after they could hear again. No seal came for 7.4 s, and then one covered 122 rounds.
+My first guess was a slow fetch. But in four replays of those two stages the laggards were level within 0.1 s, and the p99 was 1.0 s. Their checkpoint after the fetch
+may have been slow, since the disk was shared. The audit's probe only overwrote one block, and would not have seen that. It now appends.
+
+**The second was a collapse of the API.** I first took it for a log that had stopped, but the log was complete. After the outages, gauges asked for receipts of entries that were
+no longer in memory. Up to 32 such submissions from one address may wait for the disk, each with up to 64 entries. With slow reads, that queue is longer than
+the 1.25 s that these gauges wait, so most of the disk's work went to clients that had left. The gauges asked again 10,000 times a second, and the record grew to 17 GB. It was
+judged without the repeated refusals. A submission now gets the receipts found so far once it has spent 400 ms at a disk for which others wait.
+The run after that change had a much quieter machine, and other commits too, so it does not show that the change was the cure.
