@@ -72,6 +72,13 @@ impl Client {
     }
 }
 
+impl DiskShare {
+    /// Whether some submission from this address waits for its turn at the disk.
+    pub(super) fn has_queue(&self) -> bool {
+        LOOK_UPS_MAX - self.look_ups.available_permits() > DISK_READS_MAX
+    }
+}
+
 impl Default for DiskShare {
     fn default() -> Self {
         Self {

@@ -27,6 +27,10 @@ use super::failure::{Failure, RETRY_AFTER_S, with_status};
 use super::{Api, SENSOR_PLACES, lines};
 use crate::bridge::Request;
 
+/// A submission that has been at a busy disk for this long, queueing included, gets the receipts found so far. Otherwise
+/// slow reads make the queue longer than clients wait, and the disk works only for those that have left.
+const LOOK_UP_TIME_MAX: Duration = Duration::from_millis(400);
+
 /// Submit entries, and wait for their receipts
 ///
 /// Handing in the same entries again is harmless, and gives their receipts however old they are. The status
@@ -184,7 +188,7 @@ impl Run {
             {
                 *standing = Standing::Refused(Reason::Overloaded);
             }
-            answer(&self.api, &self.entries)
+            answer(&self.api, &self.entries, || true)
         });
         for ((_, standing), outcome) in self.entries.iter_mut().zip(&answer.outcomes) {
             if matches!(outcome, Outcome::Saved(_)) {
@@ -196,12 +200,15 @@ impl Run {
 
     /// `None` if too many from this address wait for the disk already.
     async fn answer_from_disk(&self) -> Option<Submitted> {
-        let (permit, entries) =
-            (CLIENT.get().disk.look_ups.clone().try_acquire_owned().ok()?, self.entries.clone());
+        let (disk, began) = (CLIENT.get().disk.clone(), Instant::now());
+        let (permit, entries) = (disk.look_ups.clone().try_acquire_owned().ok()?, self.entries.clone());
         let read = move |api: &Api| {
             // The read goes on even if its client leaves, so the permit goes with the read.
             let _permit = permit;
-            Ok(answer(api, &entries))
+            let mut is_first = true;
+            let may_read =
+                || std::mem::take(&mut is_first) || began.elapsed() < LOOK_UP_TIME_MAX || !disk.has_queue();
+            Ok(answer(api, &entries, may_read))
         };
         self.api.on_disk(read).await.ok()
     }
@@ -242,13 +249,15 @@ fn reason(refusal: Refusal) -> Option<Reason> {
     }
 }
 
-fn answer(api: &Api, entries: &[(Entry, Standing)]) -> Submitted {
+/// `may_read` is asked before each look-up of an entry that may be on disk.
+fn answer(api: &Api, entries: &[(Entry, Standing)], mut may_read: impl FnMut() -> bool) -> Submitted {
     // Taken after the standings were, so it covers every entry that they call logged.
     let seal = api.seal().ok();
     let outcomes = entries.iter().map(|(entry, standing)| match *standing {
         Standing::Waiting => Outcome::Waiting,
         Standing::Told => Outcome::Told,
         Standing::Refused(reason) => Outcome::refused(reason),
+        Standing::LoggedBefore if !may_read() => Outcome::refused(Reason::Overloaded),
         Standing::LoggedBefore | Standing::LoggedSince => {
             // Damage is the same to a client as a node that is not ready: it should ask another.
             let outcome = seal.as_ref().and_then(|seal| look_up(api, entry, seal).ok());
