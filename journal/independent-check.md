@@ -160,10 +160,13 @@ The hoarder's stage comes last but one and draws no random number. The other sta
 |---|---|
 | A seal vote does not wait for its sync | `seal-synced`, 2,351 times, and nothing else |
 | A seal vote does not wait for the checkpoint after a fetch | `seal-synced`, 21 times, and nothing else |
-| An echo does not wait for its sync | After a power cut, peers showed the node a vote that it lacked, and the valley stalled. The run was stopped before its verdict |
+| An echo does not wait for its sync | `echo-synced`, 251 times |
+| A sync is taken to cover later records | Both, 59 and 96 times |
+| Nothing is synced | Both, in nearly every case |
 
-Two more, a sync that covers later records and no syncs at all, also stalled or were cut short before a verdict. So `echo-synced` has so far failed only on a doctored record.
-In one of those runs the audit itself failed, probably to unmount a disk, and in two its nodes hung once it was killed. It now opens and mounts the FUSE device itself.
+With the last three, whole runs stalled after a power cut, and were stopped before their verdict. So their figures are from a run of two stages, the calm and
+the slow disks, which the same program passed with no bug switched on.
+In one of the whole runs the audit itself failed, probably to unmount a disk, and in two its nodes hung once it was killed. It now opens and mounts the FUSE device itself.
 
 **The runs.** Seven nodes and 2,000 readings a second, on six cores of a shared machine. None broke a promise about the log's contents, or about syncs.
 
