@@ -108,7 +108,7 @@ impl Node {
         let store = store.with_runners(syncer("journal")?, syncer("checkpoint")?);
         let log = store.reader();
         let machine = Machine::start(self.setup(), Box::new(store), recovered, self.clock.now());
-        Ok((Box::new(machine.map_err(Error::Disk)?), log))
+        Ok((Box::new(machine.map_err(Error::file(&self.config.data))?), log))
     }
 
     /// A handle that stops this node.

@@ -38,6 +38,16 @@ pub(crate) enum Record {
     Head(Head),
 }
 
+impl Record {
+    /// The journal has checked these bytes against damage, so if they make no record, another version wrote them.
+    pub(crate) fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let advice = "the journal was written by another version of Tidewatch, and this one cannot read it. Start \
+                      that version again. Or move the data folder aside, and the node will rejoin as after a lost \
+                      disk: see \"When a disk fails\" in docs/operating.md before you do that on several nodes";
+        borsh::from_slice(bytes).map_err(|_| io::Error::new(io::ErrorKind::InvalidData, advice))
+    }
+}
+
 /// How many records had been made since the node's start. The default stands for those recalled from the
 /// journal, which are durable.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

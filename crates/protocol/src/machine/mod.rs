@@ -86,7 +86,7 @@ impl Machine {
         }
         dag.prune(ledger.applied());
         for record in records {
-            match borsh::from_slice(&record)? {
+            match Record::decode(&record)? {
                 Record::Vote(stage, slot, choice) => voter.recall(stage, slot, choice),
                 Record::Vertex(vertex) if vertex.header().slot.round > dag.floor() => {
                     spread.recall(&vertex, now);

@@ -1,10 +1,14 @@
 //! Power cuts, lost journals and old disks.
 
-use tidewatch_protocol::Phase;
+use std::sync::Arc;
+
+use tidewatch_proof::{NodeId, Valley};
 use tidewatch_protocol::message::{Message, Probe};
 use tidewatch_protocol::order::{Known, OVERLAP};
 use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_protocol::{Machine, Phase, Recovered, RosterKeys, Setup, Time};
 use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, reading, slot};
+use tidewatch_store::{MemoryDisk, Store};
 
 use crate::{JOINED, NEXT};
 
@@ -165,4 +169,17 @@ fn assert_fenced(node: &mut Puppet) {
         !node.said.iter().any(|(_, message)| matches!(message, Message::Vote(Statement::Slots { .. }, _)))
     );
     assert!(node.status().journal_lost);
+}
+
+/// A record that it cannot read may be a vote, so the node must not start without it.
+#[test]
+fn a_journal_of_another_version_is_refused_in_plain_words() {
+    let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 4, 1).unwrap();
+    let (charter, me) = (roster.charter(), NodeId(0));
+    let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
+    let setup = Setup { charter, me, keys, entropy: [0; 32], trust_lost_journal: false };
+    let store = Box::new(Store::create(MemoryDisk::new(), &charter, me).unwrap());
+    let error =
+        Machine::start(setup, store, Recovered::Sound(vec![vec![u8::MAX]]), Time::ZERO).err().unwrap();
+    assert!(error.to_string().contains("written by another version"), "{error}");
 }
