@@ -84,7 +84,7 @@ against were clean by then, and would have flattered us. Of the seeds below a mi
 **One was a bug, and our own fix had made it.** In seed 10327653, a node spent 10 s behind a link with 90% loss, and used up its
 quota of history on fragments that never came. Then the quorum needed it. The quota's trickle went to whichever whole piece asked
 first, each piece lost a fragment, and the request for that fragment was refused. It fetched 50 entries a second, and nothing was
-sealed for 32 s. A piece that was begun may now be finished on credit: `a_peer_that_has_used_up_its_quota_may_still_finish_a_piece`.
+sealed for 32 s. A piece that was begun may now be finished on credit: `a_peer_that_has_used_up_its_share_may_still_finish_a_piece`.
 The seed passes, with a stall of 18 s, which is still the trickle's pace. The million was not run again after that fix; seeds 0 to
 1,499 give the same tally with it as without.
 

@@ -261,3 +261,26 @@ fn shuffle(charter: &Charter, purpose: &str, draw: u64) -> Vec<NodeId> {
     }
     order
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_forwarded_certificate_can_reach_every_node_in_every_round() {
+        for nodes in 4..=40 {
+            let charter = Charter { network: [1; 32], epoch: 0, nodes, sensors: 1, lanes: 1, pace_ms: 100 };
+            let mut schedule = Schedule::new(charter);
+            for round in 0..200 {
+                let layout = schedule.layout(round);
+                let (mut reached, mut senders) = (BTreeSet::from([NodeId(0)]), vec![NodeId(0)]);
+                while let Some(sender) = senders.pop() {
+                    senders.extend(layout.neighbours(sender).filter(|&node| reached.insert(node)));
+                }
+                assert_eq!(reached.len(), nodes, "round {round}");
+            }
+        }
+    }
+}

@@ -239,3 +239,52 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
     }
     cx.reply_with(from, seal.into_iter().chain(dismissals).chain(lacking.into_iter().take(CERTIFICATES_MAX)))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewatch_proof::Valley;
+
+    use super::*;
+    use crate::{RosterKeys, Setup};
+
+    /// Whether a node of seven lowers its rate after a survey. The step that sent it was `late_ms` late, each reply
+    /// takes `round_trip_ms`, and the peers' clocks show these waits, in this order.
+    fn lowers_its_rate(late_ms: u64, round_trip_ms: u64, waits_ms: [u64; 6]) -> bool {
+        let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 7, 1).unwrap();
+        let charter = roster.charter();
+        let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
+        let setup = Setup { charter, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
+        let mut cx = Context::new(&setup, Time::from_millis(late_ms));
+        cx.timers.stepped(Time::ZERO, cx.now);
+        let (rate, sent_at) = (cx.congestion.rate(), cx.now);
+
+        let panel = (1..7).map(|peer| Member { peer: NodeId(peer), quickest_us: Some(0) }).collect();
+        let survey = Survey::planned(sent_at, Some(0.0));
+        let mut prober = Prober { panel, survey, sent_at: Some(sent_at), ..Prober::default() };
+        prober.step(&mut cx, &Dag::new(charter.lanes), 1..=1);
+        cx.now += Time::from_millis(round_trip_ms);
+        for ((peer, nonce, _), wait_ms) in prober.awaited.clone().into_iter().zip(waits_ms) {
+            prober.on_probed(&mut cx, peer, nonce, (late_ms + wait_ms) * 1000);
+        }
+        cx.congestion.rate() < rate
+    }
+
+    #[test]
+    fn two_false_clocks_cannot_hide_a_queue() {
+        assert!(lowers_its_rate(0, 300, [0, 0, 290, 290, 290, 290]));
+    }
+
+    #[test]
+    fn false_clocks_cannot_feign_a_wait_longer_than_the_round_trip() {
+        assert!(lowers_its_rate(0, 300, [290; 6]));
+        assert!(!lowers_its_rate(0, 10, [290; 6]));
+    }
+
+    #[test]
+    fn a_wait_for_the_processor_is_not_taken_for_a_queue() {
+        assert!(!lowers_its_rate(200, 300, [290; 6]));
+        assert!(lowers_its_rate(200, 900, [890; 6]));
+    }
+}

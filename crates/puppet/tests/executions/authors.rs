@@ -1,6 +1,7 @@
 //! Terms, dismissals, and vertices from those who are not in office.
 
 use tidewatch_proof::VoteSignature;
+use tidewatch_protocol::Rejected;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement, Term};
 use tidewatch_puppet::{CHARTER, Puppet, author, certificate, head, reading, shards, slot};
@@ -102,4 +103,17 @@ fn a_decoy_does_not_stop_the_repair_of_the_real_vertex() {
             .iter()
             .any(|(_, message)| matches!(message, Message::Want(want) if want.digest == Some(digest)))
     );
+}
+
+/// The reply to an offer is charged to no share, so it must be shorter than the offer.
+#[test]
+fn an_empty_offer_gets_no_reply() {
+    let mut node = Puppet::serving(JOINED);
+    let term = (0..).find(|&term| author(slot(NEXT, 0), term) == node.me).unwrap();
+    (0..term).for_each(|term| node.certify(Statement::Dismiss { lane: 0, term }));
+    for (entries, outcome) in [(vec![reading(0, 1)], Ok(())), (Vec::new(), Err(Rejected::Malformed))] {
+        node.said.clear();
+        assert_eq!(node.hear(node.peers()[0], &Message::Offer(entries)), outcome);
+        assert_eq!(node.said.iter().any(|(_, said)| matches!(said, Message::Taken(..))), outcome.is_ok());
+    }
 }

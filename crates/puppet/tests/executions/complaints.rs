@@ -88,7 +88,7 @@ fn each_terms_two_headers_are_passed_on_only_once() {
 
 /// Liars can hand each node its version directly, so that none ever sees both.
 #[test]
-fn a_voter_for_another_vertex_is_shown_the_gatherers_header() {
+fn a_voter_for_another_vertex_is_shown_the_aggregators_header() {
     let mut node = entered();
     let own = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
     let peers = node.peers();

@@ -121,7 +121,7 @@ fn a_seal_vote_after_a_lost_fetch_waits_for_the_vertices_that_replace_it() {
 
 /// Each peer's share allows a piece, so only the pacing of the outbox keeps a flood of requests off a thin link.
 #[test]
-fn history_is_served_from_a_slow_start_though_every_peer_is_within_its_quota() {
+fn history_is_paced_though_every_peer_is_within_its_share() {
     let mut node = Puppet::serving(JOINED);
     let log = Vec::from_iter((1..=512).map(|number| reading(0, number)));
     node.seal_round(NEXT, &[], &log);
@@ -134,7 +134,7 @@ fn history_is_served_from_a_slow_start_though_every_peer_is_within_its_quota() {
 }
 
 #[test]
-fn a_peer_that_has_used_up_its_quota_may_still_finish_a_piece() {
+fn a_peer_that_has_used_up_its_share_may_still_finish_a_piece() {
     let mut node = Puppet::serving(JOINED);
     node.seal_round(NEXT, &[], &Vec::from_iter((1..=512).map(|number| reading(0, number))));
     let (peer, span) = (node.peers()[0], Span { start: 0, end: 512, size: 512 });

@@ -30,6 +30,18 @@ fn a_forgery_in_a_batch_of_two_vertices_costs_only_its_own_lane() {
     assert_eq!([0, 1].map(|lane| node.vote(Stage::Echo, slot(NEXT, lane))), [Some(None), Some(Some(digest))]);
 }
 
+/// A node remembers the entries that it has verified. Neither the true reading nor a first try may vouch for a forgery.
+#[test]
+fn a_forgery_is_echoed_nil_whatever_an_earlier_vertex_held() {
+    let forged = Entry::new(&reading(1, 1).payload(), [1; 64]).unwrap();
+    for earlier in [reading(1, 1), forged.clone()] {
+        let mut node = Puppet::serving(JOINED);
+        node.wait_ms(CHARTER.pace_ms.into());
+        node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[earlier]));
+        assert_eq!(echo_of(&mut node, Puppet::body(NEXT, std::slice::from_ref(&forged))), Some(None));
+    }
+}
+
 /// A node that is not sealed as far would take this vertex as an anchor, and skip a committed slot.
 #[test]
 fn a_false_omission_is_echoed_nil_though_the_checker_has_sealed_the_round() {

@@ -55,7 +55,7 @@ fn one_sensors_backlog_drains_at_a_thousand_readings_a_second_over_lossy_links()
 }
 
 #[test]
-fn a_flooding_liar_cannot_keep_the_budgets_of_its_peers_busy() {
+fn a_flooding_liar_cannot_keep_the_links_of_its_peers_busy() {
     let rest = "
         load = { sensors = 20, period_ms = 200 }
         network = { uplink_mbit = 10 }
