@@ -106,6 +106,29 @@ fn a_wait_that_began_under_a_long_round_trip_shrinks_with_it() {
     assert!(node.said.iter().any(|(_, said)| matches!(said, Message::Want(want) if want.digest.is_some())));
 }
 
+/// The same when the last request itself left under the long round trip.
+#[test]
+fn a_request_made_under_a_long_round_trip_is_repeated_once_it_is_short() {
+    let has_asked = |node: &Puppet| {
+        node.said.iter().any(|(_, said)| matches!(said, Message::Want(want) if want.digest.is_some()))
+    };
+    let mut node = entered();
+    node.wait_ms(3000);
+    answer_probe(&mut node, 5000);
+    node.certify_slot(Stage::Ready, slot(NEXT, 0), Some([7; 32]));
+    let asks_within_a_minute = (0..600).any(|_| {
+        node.wait_ms(100);
+        has_asked(&node)
+    });
+    assert!(asks_within_a_minute && node.status().round_trip_ms == 5000.0);
+    while node.status().round_trip_ms > 100.0 {
+        answer_probe(&mut node, 10);
+    }
+    node.said.clear();
+    node.wait_ms(500);
+    assert!(has_asked(&node));
+}
+
 /// The same for a reading whose offer was lost.
 #[test]
 fn an_offer_made_under_a_long_round_trip_is_repeated_once_it_is_short() {
