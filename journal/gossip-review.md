@@ -94,3 +94,28 @@ may disagree on who the relay is. With a quarter of 1,000 nodes on slow disks, r
 | Three executions wait for the pacer | As strict. Their upper bounds now hold for longer. Needless parity had no planted bug, and has one now |
 | Every certificate is forwarded | Stricter: it holds in every round, and not only where the node is the first aggregator |
 | Planted bugs aimed at new lines | Each still plants the fault that it names. All were read. Five were also planted, and caught, as was the new one for parity |
+
+## A second check
+
+Another reader, who wrote none of it, checked the changes above and those to the protocol up to `d18baf8`.
+
+| Change | Verdict |
+|---|---|
+| Twins that are too many pool their votes | As strict. The test is unchanged, and still demands a fork at each of its seeds. Twins keep in step only if there are more than f, as before, so the attack of f twins is what it was |
+| The strength of f twins | **Modest, and now measured.** With a quorum one short, correct nodes voted for two logs in 5 of 16 runs of 5 s, and in 7 of 12 of 30 s. One of those runs is now a planted bug |
+| A liar's shards wait until its vertex can be rebuilt | Stricter, by reading: no vertex escapes the liar |
+| `next:N` | Restored, by reading: it aims at every group, and at seals again. Echoes and seals now share the N nodes |
+| Only a refusal since the last step restarts a node | Stricter, by reading: the simulator helps a node in fewer cases |
+| Greetings left an execution, two liars and the fuzzer's seeds | As strict. The execution sends another message that does nothing, and its planted bug is caught. The liars only passed greetings on |
+
+**No bug was found in the protocol.** The memory of verified entries compares every byte, and takes only from vertices that
+passed. A node that is passed over might never have got back without greetings, but it does: after 50 of 200 nodes were
+away for 2 s, a node pushed 107 kB/s of shards and repaired 5, against 106 and 4 with no fault. One limit remains: a node that is
+late for its steps overlooks a queue of twice its lateness, up to a second, so whoever can load its processor can hide one.
+
+**Planted bugs.** All 86 were run, and 84 were caught.
+
+- `repair-waits-by-an-old-round-trip` passed its execution. A new one waits until a request has left under the long round trip, and catches it.
+- `swarm-votes-not-recalled` fails 14 of its 29 seeds, but not with the double vote that it is meant to show. An execution shows that.
+
+Seven more were added and caught: the twins', one for the memory of verified entries, and five for mends that had no test.
