@@ -12,6 +12,10 @@ use crate::dag::Dag;
 use crate::order::OVERLAP;
 use crate::vertex::unsealed_rounds_max;
 
+/// Slow seals lengthen the pace no further than this. Liars can slow them, and a vertex has a largest size,
+/// so longer rounds would carry less than the gauges sign.
+const SLOWED_PACE_MAX: Time = Time::from_millis(400);
+
 pub(crate) struct Pace {
     entered: Round,
     entered_at: Time,
@@ -54,7 +58,7 @@ impl Pace {
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
     pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
         // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
-        let pace = cx.timers.pace().max(cx.timers.sealing() * 3 / 2);
+        let pace = cx.timers.pace().max(SLOWED_PACE_MAX.min(cx.timers.sealing() * 3 / 2));
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
         let period = pace * 4 / 5 + self.closing_took.min(cx.timers.silent() * 2) / 4;
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
