@@ -185,3 +185,29 @@ no longer in memory. Up to 32 such submissions from one address may wait for the
 the 1.25 s that these gauges wait, so most of the disk's work went to clients that had left. The gauges asked again 10,000 times a second, and the record grew to 17 GB. It was
 judged without the repeated refusals. A submission now gets the receipts found so far once it has spent 400 ms at a disk for which others wait.
 The run after that change had a much quieter machine, and other commits too, so it does not show that the change was the cure.
+
+## The repeat after the last fixes
+
+Someone who wrote neither the node nor the audit made three runs at `ead4d64`, once each and side by side, at a load average of 4 to 16 on 32 cores.
+None broke a promise about the log's contents, or about syncs. **One missed `timely`.**
+
+| Run | Checks passed | The worst stage's p99 |
+|---|---|---|
+| Plain, on 7 cores | 25 of 25 | 1.3 s, with authors paused. At a bare quorum and 20% loss it was 196 ms, so the 8.3 s did not come back |
+| `-power`, on 7 cores | 25 of 26 | **7.6 s, after the power cuts in a row.** Over the whole run it was 3.7 s |
+| `-power -untimed -doctor`, four nodes on 4 cores | 22 of 22, and 31 of 31 lies caught | Not timed |
+
+The record shows two parts to the miss.
+
+- **No client saw a new seal for 3.4 s,** from 5.6 s after a bare quorum had started. No packet was dropped and no disk was slowed. Then eleven rounds were sealed within 20 ms.
+  From signature to seal, the p99 was 3.9 s. The nodes' messages say nothing, and the cause is not known.
+- **Old receipts still starve,** so the limit of 400 ms was not the cure. After the last outage, seven nodes gave 270 to 1,100 receipts a second to about 19,000 requests
+  a second. A look-up that was cut short gave 1.3 receipts on average. One timed reading waited 44 s, though `drains` held.
+
+**The changes to the audit are as strict.** The disk probe only prints a figure, and excuses nothing. The hoarder's stage changes no other stage's limits, load or random draws.
+
+**A look-up that stops gives no wrong answer.** Its entries are `refused` as `overloaded`, with `retry` true, though they are in the log. They are never called saved, waiting or refused
+for good, and the Rust and Python clients ask again. But the API's document does not give this meaning of `overloaded`, and the change came with no test.
+
+**Not checked, and not listed as such.** `timely` also leaves out the times when every quorum needs a slowed disk, even by 30 ms. `true-answers` takes any `overloaded`, `not_ready` or
+`too_far_ahead` as true if it has `retry`. The README's three minutes for `.ci/quick` have no check.
