@@ -10,11 +10,11 @@ use crate::Time;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::order::OVERLAP;
-use crate::vertex::unsealed_rounds_max;
+use crate::vertex::{body_bytes_max, unsealed_rounds_max};
 
-/// Slow seals lengthen the pace no further than this. Liars can slow them, and a vertex has a largest size,
+/// While rounds are full, slow seals lengthen the pace no further than this. A vertex has a largest size,
 /// so longer rounds would carry less than the gauges sign.
-const SLOWED_PACE_MAX: Time = Time::from_millis(400);
+const FULL_PACE_MAX: Time = Time::from_millis(400);
 
 pub(crate) struct Pace {
     entered: Round,
@@ -58,10 +58,22 @@ impl Pace {
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
     pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
         // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
-        let pace = cx.timers.pace().max(SLOWED_PACE_MAX.min(cx.timers.sealing() * 3 / 2));
+        let slowed = cx.timers.sealing() * 3 / 2;
+        let pace = cx.timers.pace().max(if slowed > FULL_PACE_MAX && is_full(cx, dag) {
+            FULL_PACE_MAX
+        } else {
+            slowed
+        });
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
         let period = pace * 4 / 5 + self.closing_took.min(cx.timers.silent() * 2) / 4;
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }
+}
+
+/// Whether the newest sealed round carried half of the most that a round can.
+fn is_full(cx: &Context, dag: &Dag) -> bool {
+    let vertices = dag.slots(dag.sealed()).filter_map(|slot| dag.likely_vertex(slot));
+    let bytes: usize = vertices.map(|vertex| vertex.header().shape.bytes as usize).sum();
+    2 * bytes >= body_bytes_max(&cx.charter) * usize::from(cx.charter.lanes)
 }
