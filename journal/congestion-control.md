@@ -27,13 +27,35 @@ That stops the one liar of a small valley. In a large one, liars can still keep 
 | The period follows | Result |
 |---|---|
 | The time that a round takes to close | It helped `hamlet`. But liars end rounds by timers, which differ, so nodes fell out of step: the median of `lurking-authors` was 2.2 s against 0.81. |
-| The time from a vote for a seal to the seal | Chosen. No author can stretch it, and all nodes see about the same. |
+| The time from a vote for a seal to the seal | Chosen. All nodes see about the same, though liars can stretch it where every correct vote is needed. |
 
 | A vertex's size follows | Result |
 |---|---|
 | The backlog on the link, down to an empty vertex | Peers took that for censorship and shunned the author. The p99 reached 13.8 s. |
 | The proved rate | An idle link has proved little, so a surge on 20 nodes took 3.0 s, where the old node took 0.45. |
 | The sending rate | Chosen: 0.35 s. |
+
+## How slow may rounds get?
+
+This we found only on 1,000 real nodes. Under `starve` a seal needs every starved node, so rounds slowed to one a second. A vertex has a largest
+size, so they got no fuller: the log took about 1,400 readings a second of 2,000, and the p99 of a minute's run was 25 s. The earlier gossip had 6.5 s.
+**We first blamed the verifying of the liars' padding.** Skipping it did not help.
+
+Each cell is one run of 30 s, p50 / p99 in seconds. A star marks a build without link-time optimisation, which uses about a quarter more CPU.
+
+| Slow seals lengthen the pace | `starve` | `lurking-authors` |
+|---|--:|--:|
+| Freely, as at `7ddf0a3` | 3.6 / 15; 6.3 / 15* | 1.1 / 4.6 |
+| Freely, and logged entries are not verified | 10 / 26* | |
+| Not at all | 3.5 / 8.2* | |
+| Not while rounds are full | 3.3 / 9.2* | |
+| To 400 ms, as at `ead4d64` | 2.8 / 6.9* | 2.3 / 6.8; over 60 s, 6.2 / 22* |
+| **To 400 ms while rounds are full, else freely** | 2.5 / 8.2 | 1.9 / 5.5 |
+| The earlier gossip | 4.1 / 6.5, over 60 s | 1.5 / 3.0 |
+
+Quicker rounds carry more, but under lurking liars they fill the processors. With the plain cap, a starred run of `late-authors` was also very slow; we
+stopped it unjudged, with machines showing a p99 of 10 to 39 s. The last rule is a compromise that meets neither target, and single runs cannot rank its neighbours. Both attacks work because a round
+waits for its authors, so the next change belongs there and not in the pace.
 
 ## Fair shares
 

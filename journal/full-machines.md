@@ -73,3 +73,17 @@ or a rest that follows the thread's own wait for a core, is the next thing to tr
 
 One seed says little in these cases. We first blamed the larger cap for a p99 of 4.4 s in `stolen-keys`, and then saw 4.2 s without it.
 `hamlet` gave 23.0, 3.3, 2.9 and 2.0 s on seeds 1 to 4 at `feefe0b`, and 2.5, 2.2, 8.1 and 2.8 s with the remembered entries.
+
+## Afterwards
+
+We tried both on four machines of 8 cores, for 30 s, with the node of `8a457ce`. The figures are p99s in seconds, with the seed in brackets. Each seed had its own machines.
+
+| Rest between steps | `valley`, 400 nodes | `bare-quorum`, 200 |
+|---|---|---|
+| The earlier gossip | 7.6 (3) | 1.15 (2), 1.29 (3) |
+| A hundredth of the pace, as it is | 8.6 (1) | 2.97 (1), 1.14 (2) |
+| Three hundredths | 7.0 (1), 6.7 (2), 8.0 (3) | 1.20 (2), 2.35 (3) |
+| Twice the thread's wait for a core | 4.1 (1), 7.7 (2) | 1.24 (2) |
+
+Neither is clearly better, so neither was kept. At 400 nodes the earlier gossip does about as badly here. Runs are missing because a drill that starts just as
+another ends on the same port can hear the old one, and stop.
