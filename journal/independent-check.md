@@ -211,3 +211,6 @@ for good, and the Rust and Python clients ask again. But the API's document does
 
 **Not checked, and not listed as such.** `timely` also leaves out the times when every quorum needs a slowed disk, even by 30 ms. `true-answers` takes any `overloaded`, `not_ready` or
 `too_far_ahead` as true if it has `retry`. The README's three minutes for `.ci/quick` have no check.
+
+After the last change to the pace, at `8bf6e88`, the plain run passed 25 of 25 and the run with power cuts 26 of 26, each made once. The worst stages had a p99 of
+1.3 and 1.4 s. Nothing had been mended, so that does not clear the miss above, and the longest wait for an old receipt was 51 s.
