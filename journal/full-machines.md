@@ -49,7 +49,7 @@ We did not try removing the second check of a reading at the node that takes it,
 ## Longer rests: good on a full machine, bad under attack
 
 The protocol's thread rests a hundredth of the pace between steps. We tried a fiftieth of the log's lag, taken as one to three paces.
-These runs are of `a98bf7e` with that change. `valley` at 100 nodes ran for 30 s, alternately with `d59622b`, whose figures come first.
+These runs are of `a98bf7e` with that change, which `352c855` keeps. `valley` at 100 nodes ran for 30 s, alternately with `d59622b`, whose figures come first.
 
 | Case | p50 | p99 | CPU | kB/s |
 |---|--:|--:|--:|--:|
