@@ -186,6 +186,19 @@ fn a_late_reading_is_untimely_unless_excused() {
 }
 
 #[test]
+fn a_stall_or_a_cost_over_its_limit_fails_the_drill() {
+    assert_eq!(Bench::after_one("[expect]\nstall_ms = 399").0.broken(), "timely");
+    for key in ["cpu_ms_per_s", "disk_kb_per_s"] {
+        for (limit, passes) in [(49, false), (50, true)] {
+            let (mut bench, _) = Bench::after_one(&format!("[expect]\n{key} = {limit}"));
+            let usage = Usage { up: ms(1000), cpu: ms(50), disk_bytes: 50_000, ..Usage::default() };
+            bench.checker.usage(NodeId(0), ms(1000), usage);
+            assert_eq!(bench.report().passed, passes, "{key} = {limit}");
+        }
+    }
+}
+
+#[test]
 fn an_excused_reading_must_still_be_saved() {
     let (mut bench, _) = Bench::after_one("[expect]\nexcuse = [[1, 5]]");
     bench.checker.signed(ms(2000), &bench.entry(2, 20));

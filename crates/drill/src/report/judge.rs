@@ -136,9 +136,12 @@ impl<'a> Drill<'a> {
             (timely, "saved_ms.p99", report.saved_ms.p99.into(), expect.p99_ms),
             (timely, "seen_ms.p99", report.seen_ms.p99.into(), expect.p99_ms),
             (timely, "worst_p99_ms", report.worst_p99_ms.into(), expect.worst_p99_ms),
+            (timely, "longest_stall_ms", report.longest_stall_ms.into(), expect.stall_ms),
             (None, "catch_up_s_max", report.catch_up_s_max.unwrap_or(0.0), expect.catch_up_s),
             (None, "node.rss_mb_max", report.node.rss_mb_max, expect.rss_mb),
             (None, "node.sent_kb_per_s", report.node.sent_kb_per_s, expect.sent_kb_per_s),
+            (None, "node.cpu_ms_per_s", report.node.cpu_ms_per_s, expect.cpu_ms_per_s),
+            (None, "node.disk_kb_per_s", report.node.disk_kb_per_s, expect.disk_kb_per_s),
         ];
         for (promise, key, figure, limit) in limits {
             if let Some(limit) = limit.filter(|&limit| figure > limit) {

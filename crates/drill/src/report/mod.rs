@@ -45,7 +45,8 @@ pub struct Report {
     pub seen_ms: Percentiles,
     /// The highest p99, saved or seen, of any 10 s and of any twentieth of the valley.
     pub worst_p99_ms: Millis,
-    /// The longest time outside the excused spans in which readings waited and none was saved.
+    /// The longest time outside the excused spans in which readings waited, and fewer were saved than a tenth
+    /// of those that fell due.
     pub longest_stall_ms: Millis,
     /// The busiest machine's share of its cores in use.
     pub host_cpu_busy: f64,

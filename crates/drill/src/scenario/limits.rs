@@ -21,8 +21,16 @@ impl Scenario {
         validate_weather(&self.network)?;
         self.events.iter().try_for_each(|event| validate_event(event, &self.network))?;
         let expect = &self.expect;
-        let limits =
-            [expect.p99_ms, expect.worst_p99_ms, expect.catch_up_s, expect.rss_mb, expect.sent_kb_per_s];
+        let limits = [
+            expect.p99_ms,
+            expect.worst_p99_ms,
+            expect.catch_up_s,
+            expect.rss_mb,
+            expect.sent_kb_per_s,
+            expect.cpu_ms_per_s,
+            expect.disk_kb_per_s,
+            expect.stall_ms,
+        ];
         limits.into_iter().flatten().try_for_each(|limit| within("an expected limit", limit, 0.0..=1e12))?;
         expect.excuse.iter().try_for_each(|&[from, to]| {
             within("the start of an excuse", from, SECONDS)?;

@@ -114,6 +114,12 @@ pub struct Expect {
     pub rss_mb: Option<f64>,
     /// The mean send rate of the correct nodes.
     pub sent_kb_per_s: Option<f64>,
+    /// Their mean processor time.
+    pub cpu_ms_per_s: Option<f64>,
+    /// Their mean rate of writing to disk.
+    pub disk_kb_per_s: Option<f64>,
+    /// The longest stall.
+    pub stall_ms: Option<f64>,
 }
 
 /// Replacements for keys of the file. The report names those that were used.
