@@ -15,7 +15,7 @@ pub type Millis = u32;
 /// The time of something that never happened, and the length of a wait that never ended.
 pub const NEVER_MS: Millis = Millis::MAX;
 
-const MAGIC: &[u8] = b"tidewatch record 1\n";
+const MAGIC: &[u8] = b"tidewatch record 2\n";
 
 /// One machine's share of a drill.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -127,6 +127,10 @@ pub struct Cost {
     pub sent_bytes: u64,
     /// Datagrams sent to other nodes.
     pub sent_packets: u64,
+    /// Those of the bytes sent that found the uplink's queue full.
+    pub uplink_dropped_bytes: u64,
+    /// Bytes from other nodes that found the downlink's queue full.
+    pub downlink_dropped_bytes: u64,
     /// Bytes written to disk.
     pub disk_bytes: u64,
     /// The most memory that one of them held.
@@ -140,6 +144,9 @@ impl Cost {
         self.cpu_us = self.cpu_us.saturating_add(other.cpu_us);
         self.sent_bytes = self.sent_bytes.saturating_add(other.sent_bytes);
         self.sent_packets = self.sent_packets.saturating_add(other.sent_packets);
+        self.uplink_dropped_bytes = self.uplink_dropped_bytes.saturating_add(other.uplink_dropped_bytes);
+        self.downlink_dropped_bytes =
+            self.downlink_dropped_bytes.saturating_add(other.downlink_dropped_bytes);
         self.disk_bytes = self.disk_bytes.saturating_add(other.disk_bytes);
         self.rss_bytes_max = self.rss_bytes_max.max(other.rss_bytes_max);
     }

@@ -65,6 +65,10 @@ pub struct Usage {
     pub sent_bytes: u64,
     /// Datagrams sent to other nodes.
     pub sent_packets: u64,
+    /// Those of the bytes sent that found the uplink's queue full.
+    pub uplink_dropped_bytes: u64,
+    /// Bytes from other nodes that found the downlink's queue full.
+    pub downlink_dropped_bytes: u64,
     /// Bytes written to disk.
     pub disk_bytes: u64,
     /// The memory that it holds, or held at most.
@@ -214,6 +218,8 @@ impl Checker {
             cpu_us: usage.cpu.as_micros() as u64,
             sent_bytes: usage.sent_bytes,
             sent_packets: usage.sent_packets,
+            uplink_dropped_bytes: usage.uplink_dropped_bytes,
+            downlink_dropped_bytes: usage.downlink_dropped_bytes,
             disk_bytes: usage.disk_bytes,
             ..memory
         };

@@ -38,6 +38,11 @@ impl Band {
         }
     }
 
+    /// Each node's act, if it has one.
+    pub fn acts(&self) -> &[Option<Act>] {
+        &self.acts
+    }
+
     pub(super) fn act(&self, node: NodeId) -> Option<Act> {
         self.acts.get(node.index()).copied().flatten()
     }

@@ -1,7 +1,7 @@
 //! The fate of each datagram: queued, lost, delayed, doubled or damaged.
 //!
-//! The sender decides it alone, from the [`Network`] that all share and an [`Uplink`] of its own. So
-//! real processes need no relay between them.
+//! The sender decides its way across, from the [`Network`] that all share and an [`Uplink`] of its own. The
+//! receiver then queues it in its [`Downlink`]. So real processes need no relay between them.
 
 #[cfg(test)]
 mod tests;
@@ -13,12 +13,12 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::NodeId;
 
 use crate::plan::{Fault, Faults};
-use crate::scenario::{Effect, Scenario, Weather, WeatherChange};
+use crate::scenario::{Act, Effect, Scenario, Weather, WeatherChange};
 
-/// A datagram that would wait longer than this for its sender's uplink is dropped.
+/// A datagram that would wait longer than this for an uplink, or for a downlink, is dropped.
 pub const QUEUE_MAX: Duration = Duration::from_millis(250);
 
-/// The IPv4 and UDP headers, which take their share of an uplink too.
+/// The IPv4 and UDP headers, which take their share of a link too.
 pub const HEADER_BYTES: usize = 28;
 
 /// The state of every link.
@@ -62,6 +62,12 @@ impl Network {
         change.applied_to(&self.usual)
     }
 
+    /// The rate at which a node can receive, or 0 for no cap.
+    fn downlink_mbit(&self, node: NodeId) -> f64 {
+        let own = self.changes[node.index()].applied_to(&self.usual);
+        own.downlink_mbit.unwrap_or(own.uplink_mbit)
+    }
+
     /// Whether nothing passes from one node to another.
     pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
         self.cuts.iter().any(|cut| match (cut.effect, cut.hits(from), cut.hits(to)) {
@@ -102,13 +108,87 @@ pub(crate) fn distance(a: NodeId, b: NodeId, nodes: usize) -> f64 {
     f64::from(a.0.abs_diff(b.0).saturating_sub(1)) / (nodes - 2) as f64
 }
 
+/// A link's queue: first in, first out, and what finds it full is dropped.
+#[derive(Debug, Clone, Default)]
+struct Queue {
+    /// When all that is in it will have left.
+    free_at: Duration,
+    dropped_bytes: u64,
+}
+
+impl Queue {
+    /// When the datagram's last bit leaves, or `None` if the queue is full.
+    fn admit(&mut self, now: Duration, bytes: usize, mbit: f64) -> Option<Duration> {
+        if mbit == 0.0 {
+            return Some(now);
+        }
+        if self.free_at > now + QUEUE_MAX {
+            self.dropped_bytes += bytes as u64;
+            return None;
+        }
+        self.free_at = self.free_at.max(now) + transmission_time(bytes, mbit);
+        Some(self.free_at)
+    }
+}
+
+fn transmission_time(bytes: usize, mbit: f64) -> Duration {
+    let nanoseconds = if mbit == 0.0 { 0.0 } else { (bytes + HEADER_BYTES) as f64 * 8e3 / mbit };
+    Duration::from_nanos(nanoseconds.ceil() as u64)
+}
+
+/// One node's way out of the network.
+///
+/// No protocol can serve a node whose link is jammed. So all that liars send to a correct node is held to
+/// half of its link's rate, and half of its queue.
+#[derive(Debug, Clone)]
+pub struct Downlink {
+    me: NodeId,
+    queue: Queue,
+    /// For each node, whether what it sends counts toward the liars' half.
+    is_held_back: Vec<bool>,
+    /// It only decides which of their datagrams go on to the real queue, and delays none.
+    liars_half: Queue,
+}
+
+impl Downlink {
+    /// An idle downlink, in a valley whose nodes have these acts.
+    pub fn new(me: NodeId, acts: &[Option<Act>]) -> Self {
+        let is_held_back = acts.iter().map(|act| act.is_some() && acts[me.index()].is_none()).collect();
+        Self { me, queue: Queue::default(), is_held_back, liars_half: Queue::default() }
+    }
+
+    /// Takes a datagram that arrives `at`, and says when the node has it, unless it is dropped.
+    pub fn receive(
+        &mut self,
+        network: &Network,
+        at: Duration,
+        from: NodeId,
+        bytes: usize,
+    ) -> Option<Duration> {
+        let mbit = network.downlink_mbit(self.me);
+        if self.is_held_back.get(from.index()) == Some(&true) {
+            self.liars_half.admit(at, bytes, mbit / 2.0)?;
+        }
+        self.queue.admit(at, bytes, mbit)
+    }
+
+    /// The least time that a datagram takes to pass.
+    pub fn least_time(&self, network: &Network, bytes: usize) -> Duration {
+        transmission_time(bytes, network.downlink_mbit(self.me))
+    }
+
+    /// The bytes that found the queue full since this was last asked. What liars sent past their half is not counted.
+    pub fn take_dropped_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.queue.dropped_bytes)
+    }
+}
+
 /// One node's way into the network.
 #[derive(Debug, Clone)]
 pub struct Uplink {
     me: NodeId,
     rng: ChaCha8Rng,
-    /// When all that is queued will have left.
-    free_at: Duration,
+    queue: Queue,
     /// For each peer, whether the last datagram to it was lost.
     lost_last: Vec<Option<bool>>,
 }
@@ -137,7 +217,7 @@ impl Uplink {
     /// An idle uplink. `start_count` gives each life of a node its own luck.
     pub fn new(scenario: &Scenario, me: NodeId, start_count: u64) -> Self {
         let rng = scenario.rng("uplink", start_count << 16 | u64::from(me.0));
-        Self { me, rng, free_at: Duration::ZERO, lost_last: vec![None; scenario.nodes] }
+        Self { me, rng, queue: Queue::default(), lost_last: vec![None; scenario.nodes] }
     }
 
     /// Sends a datagram, and gives its arrivals: none, one or two. One that is lost on the way has
@@ -151,7 +231,7 @@ impl Uplink {
     ) -> impl Iterator<Item = Delivery> + use<> {
         let weather = network.link(self.me, to);
         let mut deliveries = [None; 2];
-        if let Some(left) = self.queue(now, bytes, weather.uplink_mbit)
+        if let Some(left) = self.queue.admit(now, bytes, weather.uplink_mbit)
             && !network.is_cut(self.me, to)
             && !self.loses(to, &weather)
         {
@@ -165,17 +245,9 @@ impl Uplink {
         deliveries.into_iter().flatten()
     }
 
-    /// When the datagram's last bit leaves, or `None` if the queue is full.
-    fn queue(&mut self, now: Duration, bytes: usize, mbit: f64) -> Option<Duration> {
-        if mbit == 0.0 {
-            return Some(now);
-        }
-        if self.free_at > now + QUEUE_MAX {
-            return None;
-        }
-        let nanoseconds = (bytes + HEADER_BYTES) as f64 * 8e3 / mbit;
-        self.free_at = self.free_at.max(now) + Duration::from_nanos(nanoseconds.ceil() as u64);
-        Some(self.free_at)
+    /// The bytes that found the queue full since this was last asked.
+    pub fn take_dropped_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.queue.dropped_bytes)
     }
 
     /// Gilbert's two-state chain. Runs are never shorter than chance alone makes them, so a

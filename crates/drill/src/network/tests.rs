@@ -72,6 +72,38 @@ fn the_uplink_carries_its_rate_and_queues_a_quarter_second() {
         }
     }
     assert_eq!(carried / 100_000, 1025, "10 s at 10 Mbit/s, and a full queue");
+    assert_eq!(uplink.take_dropped_bytes(), (40_000 - carried / 8000) * (1000 - HEADER_BYTES) as u64);
+}
+
+/// The Mbit/s that reach node 0 from each sender, when each offers 32 for 10 s. Nodes 1 and 2 lie.
+fn received_mbit<const N: usize>(weather: &str, events: &str, senders: [u16; N]) -> [u64; N] {
+    let network = valley(weather, events).0;
+    let mut downlink = Downlink::new(NodeId(0), &[None, Some(Act::Flood), Some(Act::Flood), None]);
+    let mut bits = [0; N];
+    for now in (0..40_000).map(|tick| Duration::from_micros(250 * tick)) {
+        for (from, bits) in senders.into_iter().zip(&mut bits) {
+            if let Some(at) = downlink.receive(&network, now, NodeId(from), 1000 - HEADER_BYTES) {
+                assert!(at - now <= QUEUE_MAX + Duration::from_millis(4));
+                *bits += 8000;
+            }
+        }
+    }
+    bits.map(|bits| bits / 10_000_000)
+}
+
+#[test]
+fn the_downlink_carries_its_own_rate_or_else_the_uplinks() {
+    assert_eq!(received_mbit("uplink_mbit=10", "", [3]), [10]);
+    assert_eq!(received_mbit("uplink_mbit=10, downlink_mbit=20", "", [3]), [20]);
+    assert_eq!(received_mbit("uplink_mbit=10, downlink_mbit=0", "", [3]), [32]);
+    assert_eq!(received_mbit("uplink_mbit=10", "{at=0, do='weather', nodes='all', uplink_mbit=2}", [3]), [2]);
+}
+
+#[test]
+fn liars_together_get_half_of_a_correct_nodes_downlink() {
+    assert_eq!(received_mbit("uplink_mbit=20", "", [1]), [10]);
+    let [first, second, correct] = received_mbit("uplink_mbit=64", "", [1, 2, 3]);
+    assert!(first + second <= 32 && correct >= 31, "{first}, {second} and {correct}");
 }
 
 #[test]

@@ -206,13 +206,16 @@ impl<'a> Drill<'a> {
     fn node_cost(&self) -> NodeCost {
         let costs = || self.nodes.values().map(|node| &node.cost);
         let all = sum(costs());
-        let busiest = costs().map(|cost| cost.per_s(cost.sent_bytes)).fold(0.0, f64::max);
+        let most = |bytes: fn(&Cost) -> u64| costs().map(|cost| cost.per_s(bytes(cost))).fold(0.0, f64::max);
         NodeCost {
             cpu_ms_per_s: tenths(all.per_s(all.cpu_us) / 1e3),
             rss_mb_max: tenths(all.rss_bytes_max as f64 / 1e6),
             sent_kb_per_s: tenths(all.per_s(all.sent_bytes) / 1e3),
-            sent_kb_per_s_max: tenths(busiest / 1e3),
+            sent_kb_per_s_max: tenths(most(|cost| cost.sent_bytes) / 1e3),
             sent_packets_per_s: tenths(all.per_s(all.sent_packets)),
+            uplink_dropped_kb_per_s: tenths(all.per_s(all.uplink_dropped_bytes) / 1e3),
+            uplink_dropped_kb_per_s_max: tenths(most(|cost| cost.uplink_dropped_bytes) / 1e3),
+            downlink_dropped_kb_per_s: tenths(all.per_s(all.downlink_dropped_bytes) / 1e3),
             disk_kb_per_s: tenths(all.per_s(all.disk_bytes) / 1e3),
         }
     }

@@ -107,6 +107,15 @@ pub struct NodeCost {
     pub sent_kb_per_s_max: f64,
     /// Datagrams sent to other nodes.
     pub sent_packets_per_s: f64,
+    /// What a node offered to its uplink beyond what that carried. It is part of what the node sent.
+    #[serde(default)]
+    pub uplink_dropped_kb_per_s: f64,
+    /// The same for the node that overfilled its uplink most.
+    #[serde(default)]
+    pub uplink_dropped_kb_per_s_max: f64,
+    /// What came for a node beyond what its downlink carried.
+    #[serde(default)]
+    pub downlink_dropped_kb_per_s: f64,
     /// Bytes written to disk.
     pub disk_kb_per_s: f64,
 }

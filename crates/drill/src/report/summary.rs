@@ -24,6 +24,18 @@ impl Display for Report {
             write!(out, ", catch-up {}", Wait((seconds * 1e3).round() as Millis))?;
         }
         writeln!(out, "\n  a node    {}", self.node)?;
+        let NodeCost {
+            uplink_dropped_kb_per_s: up,
+            uplink_dropped_kb_per_s_max: up_max,
+            downlink_dropped_kb_per_s: down,
+            ..
+        } = self.node;
+        if up_max > 0.0 || down > 0.0 {
+            writeln!(
+                out,
+                "  overflow  its uplink drops {up} kB/s (worst {up_max}), its downlink {down} kB/s"
+            )?;
+        }
         if !self.faults.is_empty() {
             let faults: Vec<_> = self.faults.iter().map(|(name, count)| format!("{name} {count}")).collect();
             writeln!(out, "  faults    {}", faults.join(", "))?;

@@ -139,6 +139,8 @@ impl Beats {
         total.usage.cpu += usage.cpu;
         total.usage.sent_bytes += usage.sent_bytes;
         total.usage.sent_packets += usage.sent_packets;
+        total.usage.uplink_dropped_bytes += usage.uplink_dropped_bytes;
+        total.usage.downlink_dropped_bytes += usage.downlink_dropped_bytes;
         total.usage.disk_bytes += usage.disk_bytes;
         total.usage.rss_bytes = total.usage.rss_bytes.max(usage.rss_bytes);
     }

@@ -20,6 +20,8 @@ pub struct Weather {
     pub corrupt: f64,
     /// The sender's rate, or 0 for no cap.
     pub uplink_mbit: f64,
+    /// The receiver's rate, or 0 for no cap. It is the same as its uplink's if left out.
+    pub downlink_mbit: Option<f64>,
 }
 
 impl Default for Weather {
@@ -32,6 +34,7 @@ impl Default for Weather {
             duplicate: 0.0,
             corrupt: 0.0,
             uplink_mbit: 0.0,
+            downlink_mbit: None,
         }
     }
 }
@@ -47,6 +50,7 @@ pub struct WeatherChange {
     pub duplicate: Option<f64>,
     pub corrupt: Option<f64>,
     pub uplink_mbit: Option<f64>,
+    pub downlink_mbit: Option<f64>,
 }
 
 impl WeatherChange {
@@ -60,6 +64,7 @@ impl WeatherChange {
             duplicate: self.duplicate.unwrap_or(usual.duplicate),
             corrupt: self.corrupt.unwrap_or(usual.corrupt),
             uplink_mbit: self.uplink_mbit.unwrap_or(usual.uplink_mbit),
+            downlink_mbit: self.downlink_mbit.or(usual.downlink_mbit),
         }
     }
 
@@ -74,6 +79,7 @@ impl WeatherChange {
             duplicate: merge(self.duplicate, other.duplicate, f64::max),
             corrupt: merge(self.corrupt, other.corrupt, f64::max),
             uplink_mbit: merge(self.uplink_mbit, other.uplink_mbit, tighter_cap),
+            downlink_mbit: merge(self.downlink_mbit, other.downlink_mbit, tighter_cap),
         }
     }
 }

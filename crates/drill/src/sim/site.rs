@@ -1,7 +1,9 @@
 //! One node and the sensors wired to it: the unit that runs alone within a window.
 
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
+
+use tidewatch_protocol::link::OVERHEAD_BYTES;
 
 use super::desk::Call;
 use super::host::{Host, Input};
@@ -13,11 +15,13 @@ pub(super) struct Site {
     pub(super) sensors: Sensors,
     pub(super) post: Post,
     agenda: BinaryHeap<Letter>,
+    /// The datagrams in the downlink's queue, and when each will be through.
+    queued: VecDeque<(Duration, Input)>,
 }
 
 impl Site {
     pub(super) fn new(host: Host, sensors: Sensors, post: Post) -> Self {
-        Self { host, sensors, post, agenda: BinaryHeap::new() }
+        Self { host, sensors, post, agenda: BinaryHeap::new(), queued: VecDeque::new() }
     }
 
     /// Does all that is due before `end`. Returns the earliest time at which this site, or one that
@@ -29,9 +33,12 @@ impl Site {
             self.post.collect_local(&mut self.agenda);
             let letter_at = self.agenda.peek().map_or(Duration::MAX, |letter| letter.at);
             let signing_at = self.sensors.deadline();
-            let now = letter_at.min(signing_at).min(self.host.deadline());
+            let datagram_at = self.queued.front().map_or(Duration::MAX, |(at, _)| *at);
+            let now = letter_at.min(datagram_at).min(signing_at).min(self.host.deadline());
             if now >= end {
                 return now.min(self.post.earliest);
+            } else if let Some((_, datagram)) = self.queued.pop_front_if(|_| now == datagram_at) {
+                self.host.accept(now, datagram, &mut self.post);
             } else if now == letter_at {
                 self.open_letter();
             } else if now == signing_at {
@@ -46,7 +53,13 @@ impl Site {
         let Some(Letter { at, from, content, .. }) = self.agenda.pop() else { return };
         let post = &mut self.post;
         match content {
-            Content::Datagram(payload) => self.host.accept(at, Input::Datagram(from, payload), post),
+            Content::Datagram(payload) => {
+                let through =
+                    self.host.downlink.receive(&post.network, at, from, payload.len() + OVERHEAD_BYTES);
+                // If the cap has just been lifted, it must still not pass those that are queued.
+                let last = self.queued.back().map_or(at, |(last, _)| *last);
+                self.queued.extend(through.map(|at| (at.max(last), Input::Datagram(from, payload))));
+            }
             Content::Request(sensor, request) => {
                 self.host.accept(at, Input::Call(Call { site: from, sensor, request }), post);
             }

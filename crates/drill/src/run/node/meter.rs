@@ -14,6 +14,8 @@ use crate::check::Usage;
 pub(super) struct Meter {
     pub(super) sent_bytes: AtomicU64,
     pub(super) sent_packets: AtomicU64,
+    pub(super) uplink_dropped_bytes: AtomicU64,
+    pub(super) downlink_dropped_bytes: AtomicU64,
     pub(super) disk_bytes: AtomicU64,
 }
 
@@ -45,6 +47,8 @@ impl Meter {
             cpu: mark.cpu.saturating_sub(last.cpu),
             sent_bytes: self.sent_bytes.swap(0, Relaxed),
             sent_packets: self.sent_packets.swap(0, Relaxed),
+            uplink_dropped_bytes: self.uplink_dropped_bytes.swap(0, Relaxed),
+            downlink_dropped_bytes: self.downlink_dropped_bytes.swap(0, Relaxed),
             disk_bytes: self.disk_bytes.swap(0, Relaxed),
             rss_bytes: if has_peaked { mark.peak_rss_bytes } else { bytes("VmRSS:") },
         }

@@ -29,7 +29,7 @@ use self::meter::{Mark, Meter};
 use self::shim::Shim;
 use crate::check::Usage;
 use crate::liars::{self, Band, Cue};
-use crate::network::{Network, Uplink};
+use crate::network::Network;
 use crate::plan::Faults;
 use crate::scenario::{Act, Effect, Scenario};
 
@@ -91,8 +91,7 @@ pub fn main() -> Result<()> {
     let (clock, cue) = (node.clock.clone(), Cue::default());
     let levers = Levers { me: node.me, network, faults: watch::Sender::default(), clock, cue: cue.clone() };
     levers.pull(&read_line()?);
-    let uplink = Uplink::new(&part.scenario, node.me, part.start_count);
-    let shim = Shim::new(node.bind()?, &part.scenario, shim_network, uplink, meter.clone(), part.machine)?;
+    let shim = Shim::new(node.bind()?, node.me, &part, shim_network, meter.clone())?;
 
     let (inner, faults) = (open_disk(&part.scenario, &node.config.data)?, levers.faults.subscribe());
     let (engine, log) = node.start(Faulty { inner, me: node.me, faults, meter: meter.clone() })?;

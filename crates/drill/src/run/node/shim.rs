@@ -2,10 +2,11 @@
 //!
 //! The sender's [`Uplink`] decides a datagram's fate. If it is to arrive, it leaves at once, with a
 //! stamp that says how long the receiver must hold it. Holding it there keeps the sender's batches
-//! whole, and lets what is in flight outlive a sender that is killed or frozen.
+//! whole, and lets what is in flight outlive a sender that is killed or frozen. Once it has been held, it
+//! waits its turn in the receiver's [`Downlink`].
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
@@ -20,8 +21,9 @@ use tidewatch_proof::NodeId;
 use tidewatch_protocol::Time;
 use tokio::sync::watch;
 
+use super::Part;
 use super::meter::Meter;
-use crate::network::{Network, Uplink};
+use crate::network::{Downlink, Network, Uplink};
 use crate::scenario::{Effect, Scenario};
 
 /// Datagrams that may be in flight toward one node. Any more are dropped.
@@ -35,11 +37,15 @@ pub(super) struct Shim<T> {
     inner: T,
     network: watch::Receiver<Network>,
     uplink: Uplink,
+    downlink: Downlink,
     meter: Arc<Meter>,
+    me: NodeId,
     machine: u16,
     stamped: Vec<u8>,
     held: BinaryHeap<Reverse<Held>>,
     arrivals: u64,
+    /// What is in the downlink's queue, and when each will be through.
+    queued: VecDeque<(Time, Box<[u8]>)>,
     /// By the sender's machine.
     leads: Vec<Option<Lead>>,
     least_delay: Duration,
@@ -53,12 +59,14 @@ pub(super) struct Shim<T> {
 struct Held {
     due: Time,
     arrival: u64,
+    from: NodeId,
     datagram: Box<[u8]>,
 }
 
 /// What goes before each datagram. It is not counted as traffic.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Stamp {
+    from: NodeId,
     machine: u16,
     /// On that machine's steady clock.
     sent_us: i64,
@@ -74,26 +82,28 @@ struct Lead {
 }
 
 impl<T: Transport> Shim<T> {
-    /// `machine` is this one's place among `machines`.
     pub(super) fn new(
         inner: T,
-        scenario: &Scenario,
+        me: NodeId,
+        part: &Part,
         network: watch::Receiver<Network>,
-        uplink: Uplink,
         meter: Arc<Meter>,
-        (machine, machines): (usize, usize),
     ) -> io::Result<Self> {
+        let (machine, machines) = part.machine;
         Ok(Self {
             inner,
             network,
-            uplink,
+            uplink: Uplink::new(&part.scenario, me, part.start_count),
+            downlink: Downlink::new(me, &part.acts),
             meter,
+            me,
             machine: machine as u16,
+            queued: VecDeque::new(),
             stamped: Vec::new(),
             held: BinaryHeap::new(),
             arrivals: 0,
             leads: vec![None; machines],
-            least_delay: least_delay(scenario),
+            least_delay: least_delay(&part.scenario),
             last_read: Time::ZERO,
             silence: eventfd(0, EventfdFlags::CLOEXEC)?,
         })
@@ -107,7 +117,7 @@ impl<T: Transport> Transport for Shim<T> {
         let deliveries = self.uplink.send(&self.network.borrow(), now, to, datagram.len());
         for delivery in deliveries {
             let hold_us = u32::try_from((delivery.at - now).as_micros()).unwrap_or(u32::MAX);
-            let stamp = Stamp { machine: self.machine, sent_us: machine_time_us(), hold_us };
+            let stamp = Stamp { from: self.me, machine: self.machine, sent_us: machine_time_us(), hold_us };
             self.stamped.clear();
             stamp.serialize(&mut self.stamped).expect("a vector takes any write");
             let start = self.stamped.len();
@@ -118,6 +128,7 @@ impl<T: Transport> Transport for Shim<T> {
     }
 
     fn flush(&mut self, now: Time) {
+        self.meter.uplink_dropped_bytes.fetch_add(self.uplink.take_dropped_bytes(), Relaxed);
         self.inner.flush(now);
     }
 
@@ -131,19 +142,36 @@ impl<T: Transport> Transport for Shim<T> {
             let wait_us = sent_us.saturating_add(stamp.hold_us.into()).saturating_sub(now_us);
             if self.held.len() < HELD_MAX {
                 self.arrivals += 1;
-                let due = now + Duration::from_micros(wait_us.max(0) as u64);
-                self.held.push(Reverse(Held { due, arrival: self.arrivals, datagram: datagram.into() }));
+                // What came while the node was busy or frozen passed the downlink then, and not all at once now.
+                let wait = Duration::from_micros(wait_us.unsigned_abs());
+                let due = if wait_us < 0 { now.saturating_sub(wait) } else { now + wait };
+                self.held.push(Reverse(Held {
+                    due,
+                    arrival: self.arrivals,
+                    from: stamp.from,
+                    datagram: datagram.into(),
+                }));
             }
         });
-        while self.deadline().is_some_and(|due| due <= now)
-            && let Some(Reverse(Held { datagram, .. })) = self.held.pop()
+        let network = self.network.borrow();
+        while self.held.peek().is_some_and(|Reverse(held)| held.due <= now)
+            && let Some(Reverse(Held { due, from, datagram, .. })) = self.held.pop()
         {
+            let through = self.downlink.receive(&network, due, from, datagram.len());
+            self.queued.extend(through.map(|at| (at, datagram)));
+        }
+        drop(network);
+        self.meter.downlink_dropped_bytes.fetch_add(self.downlink.take_dropped_bytes(), Relaxed);
+        while let Some((_, datagram)) = self.queued.pop_front_if(|(at, _)| *at <= now) {
             deliver(&datagram);
         }
     }
 
     fn deadline(&self) -> Option<Time> {
-        self.held.peek().map(|Reverse(held)| held.due)
+        let through = |Reverse(held): &Reverse<Held>| {
+            held.due + self.downlink.least_time(&self.network.borrow(), held.datagram.len())
+        };
+        self.queued.front().map(|(at, _)| *at).or_else(|| self.held.peek().map(through))
     }
 
     /// A datagram that arrives now cannot fall due before one that is nearly so. Waking for it too

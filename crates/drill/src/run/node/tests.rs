@@ -28,9 +28,15 @@ fn shims(scenario: &Scenario, meter: &Arc<Meter>) -> [Shim<Udp>; 2] {
     let mut sockets = (0..20).find_map(|_| bind_both()).unwrap().into_iter();
     [0, 1].map(|index| {
         let udp = sockets.next().unwrap();
-        let (network, uplink) =
-            (watch::channel(Network::new(scenario)).1, Uplink::new(scenario, NodeId(index as u16), 0));
-        Shim::new(udp, scenario, network, uplink, meter.clone(), (index, 2)).unwrap()
+        let part = Part {
+            scenario: scenario.clone(),
+            config: PathBuf::new(),
+            machine: (index, 2),
+            start_count: 0,
+            acts: vec![None; 4],
+        };
+        let network = watch::channel(Network::new(scenario)).1;
+        Shim::new(udp, NodeId(index as u16), &part, network, meter.clone()).unwrap()
     })
 }
 
@@ -75,9 +81,16 @@ fn the_shim_loses_as_told_and_delivers_nothing_early() {
 #[test]
 fn the_shim_caps_the_rate_and_drops_what_its_queue_cannot_hold() {
     // Each datagram takes 2 ms of the uplink.
-    let arrivals = carry("uplink_mbit=4, delay_ms=[0, 0], jitter_ms=0", 500);
+    let arrivals = carry("uplink_mbit=4, downlink_mbit=0, delay_ms=[0, 0], jitter_ms=0", 500);
     assert_eq!(arrivals.len(), 126, "one on the wire, and 250 ms of queue");
     assert!(arrivals.iter().all(|&(number, at)| at >= Duration::from_millis(2) * u32::from(number + 1)));
+}
+
+#[test]
+fn the_shim_hands_over_no_faster_than_the_downlink_carries() {
+    let arrivals = carry("downlink_mbit=4, delay_ms=[0, 0], jitter_ms=0", 100);
+    assert_eq!(arrivals.len(), 100);
+    assert!(arrivals.iter().zip(1..).all(|(&(_, at), count)| at >= Duration::from_millis(2) * count));
 }
 
 #[test]

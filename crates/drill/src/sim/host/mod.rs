@@ -23,7 +23,7 @@ use super::post::{Evidence, Post};
 use super::{Options, Traffic};
 use crate::check::Usage;
 use crate::liars::{self, Band, Cue};
-use crate::network::Uplink;
+use crate::network::{Downlink, Uplink};
 use crate::plan::{Faults, Liar};
 use crate::scenario::{Effect, Scenario};
 
@@ -52,6 +52,7 @@ pub(super) struct Host {
     origin: Duration,
     meter: Arc<Meter>,
     uplink: Uplink,
+    pub(super) downlink: Downlink,
     rng: ChaCha8Rng,
     sync: SyncTime,
     segment_bytes: Option<u64>,
@@ -82,6 +83,7 @@ impl Host {
             disk,
             liar,
             cue: Cue::default(),
+            downlink: Downlink::new(me, band.acts()),
             band,
             is_read: false,
             me,
@@ -260,6 +262,8 @@ impl Host {
             cpu: totals.1 - cpu,
             sent_bytes: bytes,
             sent_packets: packets,
+            uplink_dropped_bytes: self.uplink.take_dropped_bytes(),
+            downlink_dropped_bytes: self.downlink.take_dropped_bytes(),
             disk_bytes: totals.2.saturating_sub(disk_bytes),
             rss_bytes: 0,
         };

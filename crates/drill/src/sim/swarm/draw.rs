@@ -126,6 +126,7 @@ impl Dice {
             duplicate: self.pick([0.0, 0.0, 0.1]),
             corrupt: self.pick([0.0, 0.0, 0.01]),
             uplink_mbit: self.pick([0.0, 10.0, 50.0]),
+            downlink_mbit: None,
         }
     }
 
@@ -215,6 +216,7 @@ impl Dice {
                 duplicate: self.pick([None, Some(0.5)]),
                 corrupt: None,
                 uplink_mbit: self.pick([None, None, Some(0.2)]),
+                downlink_mbit: None,
             }),
             13 => Effect::Surge { factor: self.pick([3.0, 6.0]) },
             14 => Effect::Hold,
