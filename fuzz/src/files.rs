@@ -30,7 +30,7 @@ pub(crate) fn roster_seeds() -> Vec<Vec<u8>> {
 pub(crate) fn settings(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(bytes);
     let scenario = Scenario::parse(&text, &Overrides::default()).inspect(|scenario| {
-        let mut plan = Plan::new(scenario, &[]);
+        let mut plan = Plan::new(scenario, None);
         (0..16).for_each(|_| _ = plan.advance(&[]));
     });
     let rules = Rules::from_toml(&text, &TRUTH.valley.roster).inspect(|rules| {

@@ -34,7 +34,7 @@ fn load(scenario: &Scenario, here: Range<usize>) -> Load {
 
 /// Runs a load as the simulator does: on a clock that is never late.
 fn run(scenario: &Scenario, here: Range<usize>) -> Vec<Submission> {
-    let (mut load, mut plan) = (load(scenario, here), Plan::new(scenario, &[]));
+    let (mut load, mut plan) = (load(scenario, here), Plan::new(scenario, None));
     let mut submissions = Vec::new();
     while let Some(now) = load.deadline().into_iter().chain(plan.next_at()).min() {
         while plan.next_at() == Some(now) {
@@ -88,7 +88,7 @@ fn a_timetable_hands_in_the_same_however_late_it_is_polled() {
         ["spread", "aligned"].into_iter().flat_map(|phase| [0, 700, 60_000].map(|ms| (phase, ms)))
     {
         let scenario = scenario(&format!("phase = '{phase}'{TURNS}"));
-        let mut forecast = Forecast::new(Plan::new(&scenario, &[]));
+        let mut forecast = Forecast::new(Plan::new(&scenario, None));
         let mut timetable = Timetable::new(load(&scenario, 0..4));
         let (mut submissions, mut choices) = (Vec::new(), 0);
         loop {

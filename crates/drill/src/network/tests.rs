@@ -9,7 +9,7 @@ fn valley(weather: &str, events: &str) -> (Network, Uplink) {
     let text =
         format!("name='x'\nnodes=100\nseconds=9\nload.sensors=1\nnetwork={{{weather}}}\nevent=[{events}]");
     let scenario = Scenario::parse(&text, &Overrides::default()).unwrap();
-    let (mut plan, mut network) = (Plan::new(&scenario, &[]), Network::new(&scenario));
+    let (mut plan, mut network) = (Plan::new(&scenario, None), Network::new(&scenario));
     while plan.next_at() == Some(Duration::ZERO) {
         plan.advance(&[]);
     }

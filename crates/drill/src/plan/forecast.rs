@@ -47,7 +47,7 @@ impl Forecast {
     }
 
     fn run_ahead(&mut self) {
-        while self.plan.next_at().is_some() && !self.plan.needs_key_nodes() {
+        while self.plan.next_at().is_some() && self.plan.next_aim().is_none() {
             self.step(&[]);
         }
     }

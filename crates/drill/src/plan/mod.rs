@@ -1,22 +1,21 @@
 //! Who lies, and whom each fault hits. The same scenario and the same key nodes give the same plan,
 //! which is how several machines inject one set of faults with none in charge.
 
+mod aim;
 mod faults;
 mod forecast;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Charter, NodeId};
-use tidewatch_protocol::schedule::Schedule;
-use tidewatch_protocol::vote::Slot;
 
 use crate::scenario::{Act, Choice, Effect, Scenario};
+pub use aim::PublicState;
 pub use faults::{Fault, Faults};
 pub use forecast::{Forecast, Turn};
 
@@ -70,8 +69,8 @@ enum Stage {
 }
 
 impl Plan {
-    /// Deals out the liars. Those chosen by `key:N` are the `first_authors`, then others at random.
-    pub fn new(scenario: &Scenario, first_authors: &[NodeId]) -> Self {
+    /// Deals out the liars. Without the valley's charter, even those of `key:N` and `next:N` are drawn at random.
+    pub fn new(scenario: &Scenario, charter: Option<Charter>) -> Self {
         let firings = firings(scenario);
         let mut plan = Self {
             scenario: scenario.clone(),
@@ -82,7 +81,8 @@ impl Plan {
         };
         for (index, group) in scenario.liars.iter().enumerate() {
             let from = Duration::from_secs_f64(group.from);
-            let nodes = plan.choose(group.nodes, first_authors, "liars", index);
+            let ranking = charter.map_or(Vec::new(), |charter| aim::first_ranking(group.nodes, charter));
+            let nodes = plan.choose(group.nodes, &ranking, "liars", index);
             for (node, &act) in nodes.into_iter().zip(group.act.iter().cycle()) {
                 plan.liars[node.index()] = Some(Liar { act, from });
             }
@@ -110,11 +110,10 @@ impl Plan {
         self.agenda.front().map(|&(at, ..)| at)
     }
 
-    /// Whether the next step chooses among the [`key_nodes`].
-    pub fn needs_key_nodes(&self) -> bool {
-        self.agenda.front().is_some_and(|&(_, stage, id)| {
-            stage == Stage::Begin && matches!(self.firings[id].choice, Choice::Key(_))
-        })
+    /// The next step's choice, if that needs a [ranking](PublicState::ranking) of the key nodes.
+    pub fn next_aim(&self) -> Option<Choice> {
+        let &(_, stage, id) = self.agenda.front()?;
+        Some(self.firings[id].choice).filter(|choice| stage == Stage::Begin && choice.is_aimed())
     }
 
     /// Takes the next step, whatever the time.
@@ -152,7 +151,7 @@ impl Plan {
             return order[stretch].to_vec();
         }
         order.shuffle(&mut self.scenario.rng(purpose, index as u64));
-        if matches!(choice, Choice::Key(_)) {
+        if choice.is_aimed() {
             order.sort_by_cached_key(|node| {
                 key_nodes.iter().position(|key| key == node).unwrap_or(usize::MAX)
             });
@@ -162,21 +161,6 @@ impl Plan {
         order.truncate(choice.count(nodes, spare));
         order
     }
-}
-
-/// The authors of a valley's first round.
-pub fn first_authors(charter: Charter) -> Vec<NodeId> {
-    let schedule = Schedule::new(charter);
-    (0..charter.lanes).map(|lane| schedule.author(Slot { round: 1, lane }, 0)).collect()
-}
-
-/// Ranks nodes by how much their loss would hurt: the authors, then the rest by the bytes that each
-/// sent in the last second.
-pub fn key_nodes(authors: &[NodeId], sent_bytes: &[u64]) -> Vec<NodeId> {
-    let mut busiest: Vec<_> = (0..sent_bytes.len() as u16).map(NodeId).collect();
-    busiest.sort_by_key(|node| Reverse(sent_bytes[node.index()]));
-    busiest.retain(|node| !authors.contains(node));
-    [authors, &busiest].concat()
 }
 
 fn firings(scenario: &Scenario) -> Vec<Firing> {

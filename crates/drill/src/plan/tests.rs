@@ -1,10 +1,13 @@
+use tidewatch_protocol::schedule::Schedule;
+use tidewatch_protocol::vote::Slot;
+
 use super::*;
 use crate::scenario::Overrides;
 
 /// A plan for 31 nodes and 20 s, with lists of liars and events as inline TOML.
 fn plan(liars: &str, events: &str) -> Plan {
     let text = format!("name='x'\nnodes=31\nseconds=20\nliars=[{liars}]\nevent=[{events}]\nload.sensors=31");
-    Plan::new(&Scenario::parse(&text, &Overrides::default()).unwrap(), &[])
+    Plan::new(&Scenario::parse(&text, &Overrides::default()).unwrap(), None)
 }
 
 fn begin(plan: &mut Plan, key_nodes: &[NodeId]) -> Fault {
@@ -33,12 +36,24 @@ fn draws_spare_liars_and_the_absent_and_stop_at_f() {
 #[test]
 fn key_nodes_are_the_authors_that_are_up_then_the_busiest() {
     let mut plan = plan("", "{at=1, do='kill', nodes='reach:0-0.1'}, {at=2, do='pause', nodes='key:3'}");
-    assert!(!plan.needs_key_nodes());
+    assert!(plan.next_aim().is_none());
     begin(&mut plan, &[]);
-    assert!(plan.needs_key_nodes());
+    assert_eq!(plan.next_aim(), Some(Choice::Key(3)));
     let sent: Vec<u64> = (0..31).collect();
-    let ranking = key_nodes(&[NodeId(9), NodeId(2)], &sent);
+    let ranking = aim::key_nodes(&[NodeId(9), NodeId(2)], &sent);
     assert_eq!(begin(&mut plan, &ranking).nodes, [9, 29, 30].map(NodeId));
+}
+
+#[test]
+fn liars_placed_by_next_hold_every_lane_for_its_first_terms() {
+    let text = "name='x'\nnodes=100\nseconds=20\nload.sensors=1\nliars=[{nodes='next:30', act=['late']}]";
+    let charter = Charter { network: [1; 32], epoch: 0, nodes: 100, sensors: 1, lanes: 5, pace_ms: 100 };
+    let plan = Plan::new(&Scenario::parse(text, &Overrides::default()).unwrap(), Some(charter));
+    let schedule = Schedule::new(charter);
+    for (lane, term) in (0..5).flat_map(|lane| (0..7).map(move |term| (lane, term))) {
+        let author = schedule.author(Slot { round: 1, lane }, term);
+        assert_eq!(plan.liars()[author.index()].is_some(), term < 6, "lane {lane}, term {term}");
+    }
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl<'a> Drill<'a> {
         if let Some(other) = self.records.iter().find(|record| record.drill != drill) {
             self.violations.add(None, format!("a record is of {}, not of {drill}", other.drill));
         }
-        let plan = Plan::new(self.scenario, &[]);
+        let plan = Plan::new(self.scenario, None);
         let correct = plan.liars().iter().filter(|liar| liar.is_none()).count();
         let recorded: usize = self.records.iter().map(|record| record.nodes.len()).sum();
         if (recorded, self.nodes.len()) != (correct, correct) {

@@ -41,7 +41,7 @@ use self::sensors::{Cues, Sensors};
 use self::witness::Witness;
 use crate::check::{self, Checker};
 use crate::load::{Load, Sign};
-use crate::plan::{Faults, Plan, first_authors};
+use crate::plan::{Faults, Plan};
 use crate::record::Record;
 use crate::scenario::Scenario;
 
@@ -93,7 +93,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
         None => Machines::alone(scenario.nodes)?,
     };
     let valley = machines.valley(scenario)?;
-    let plan = Plan::new(scenario, &first_authors(valley.roster.charter()));
+    let plan = Plan::new(scenario, Some(valley.roster.charter()));
     let mut stage = Stage::set(scenario, options, &machines, &valley, &plan)?;
     stage.boot()?;
     let start = stage.await_start(options.start)?;

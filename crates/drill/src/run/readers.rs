@@ -5,15 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use serde::{Deserialize, Serialize};
 use tidewatch_client::api::{PAGE_ENTRIES_MAX, Page, path};
 use tidewatch_client::{Http, SealCache};
 use tidewatch_node::NodeStatus;
-use tidewatch_proof::{NodeId, Round};
+use tidewatch_proof::{Charter, NodeId};
 use tokio::time::{sleep, timeout};
 
 use super::witness::Witness;
 use crate::check::Promise;
+use crate::plan::PublicState;
 
 /// How often a node that keeps up is asked for its seal.
 const POLL_LEVEL: Duration = Duration::from_secs(1);
@@ -33,13 +33,6 @@ pub(super) struct Readers {
     witness: Witness,
     /// The largest log that any node here has shown.
     size: Arc<AtomicU64>,
-}
-
-/// Who writes the vertices, by one node's status.
-#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Authors {
-    round: Round,
-    pub(super) authors: Vec<NodeId>,
 }
 
 impl Readers {
@@ -96,10 +89,14 @@ impl Readers {
         next
     }
 
-    pub(super) async fn authors(&self, node: NodeId) -> Option<Authors> {
+    pub(super) fn charter(&self) -> Charter {
+        self.seals.roster().charter()
+    }
+
+    pub(super) async fn public_state(&self, node: NodeId) -> Option<PublicState> {
         let status =
             timeout(STATUS_PATIENCE, self.http.get::<NodeStatus>(node, path::STATUS)).await.ok()?.ok()?;
-        Some(Authors { round: status.protocol.round, authors: status.protocol.authors })
+        Some(status.protocol.into())
     }
 
     /// Hands a page to the checker, and returns the size of its seal.

@@ -17,6 +17,8 @@ pub enum Choice {
     UpToF,
     /// `"key:5"`: the authors, then the busiest senders.
     Key(usize),
+    /// `"next:100"`: those that an attacker who reads all public state expects to matter soonest.
+    Next(usize),
     /// `"all"`, liars included.
     All,
     /// `"reach:0.2-0.45"`: a stretch of the valley, liars included.
@@ -37,10 +39,15 @@ impl Choice {
         }
     }
 
+    /// Whether it takes nodes by their roles, and not at random.
+    pub fn is_aimed(self) -> bool {
+        matches!(self, Self::Key(_) | Self::Next(_))
+    }
+
     /// How many nodes it asks for, when `spare` more could fail without passing f.
     pub fn count(self, nodes: usize, spare: usize) -> usize {
         match self {
-            Self::Count(count) | Self::Key(count) => count,
+            Self::Count(count) | Self::Key(count) | Self::Next(count) => count,
             Self::Percent(percent) => (percent * nodes as f64 / 100.0 + ROUNDING_SLACK) as usize,
             Self::UpToF => spare,
             Self::All | Self::Reach(..) => self.stretch(nodes).map_or(0, |stretch| stretch.len()),
@@ -53,6 +60,7 @@ impl Choice {
         }
         match text.split_once(':') {
             Some(("key", count)) => count.parse().ok().map(Self::Key),
+            Some(("next", count)) => count.parse().ok().map(Self::Next),
             Some(("reach", stretch)) => {
                 let (from, to) = stretch.split_once('-')?;
                 let (from, to) = (from.parse().ok()?, to.parse().ok()?);
@@ -72,6 +80,7 @@ impl fmt::Display for Choice {
             Self::Percent(percent) => write!(out, "{percent}%"),
             Self::UpToF => write!(out, "f"),
             Self::Key(count) => write!(out, "key:{count}"),
+            Self::Next(count) => write!(out, "next:{count}"),
             Self::All => write!(out, "all"),
             Self::Reach(from, to) => write!(out, "reach:{from}-{to}"),
         }
@@ -88,7 +97,7 @@ impl TryFrom<toml::Value> for Choice {
             _ => None,
         };
         choice.ok_or_else(|| {
-            format!(r#"{value} names no nodes: use a count, "25%", "f", "key:5", "all" or "reach:0.2-0.45""#)
+            format!(r#"{value} names no nodes: use a count, "25%", "f", "key:5", "next:100", "all" or "reach:0.2-0.45""#)
         })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Charter, NodeId};
 use tidewatch_store::MemoryDisk;
 
 use super::cores::Cores;
@@ -21,9 +21,9 @@ use crate::check::{self, Checker, Promise};
 use crate::liars::Band;
 use crate::load::Load;
 use crate::network::Network;
-use crate::plan::{self, Fault, Plan, Step};
+use crate::plan::{Fault, Plan, PublicState, Step};
 use crate::report;
-use crate::scenario::{Effect, Scenario};
+use crate::scenario::{Choice, Effect, Scenario};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -42,6 +42,7 @@ pub(super) struct World {
     /// All that was due before this time has been done.
     pub(super) now: Duration,
     scenario: Scenario,
+    charter: Charter,
     options: Options,
     plan: Plan,
     network: Network,
@@ -70,12 +71,7 @@ impl World {
         } else {
             Signatures::stand_in(scenario)
         };
-        Self::with(
-            scenario,
-            options,
-            Plan::new(scenario, &plan::first_authors(signatures.charter)),
-            signatures,
-        )
+        Self::with(scenario, options, Plan::new(scenario, Some(signatures.charter)), signatures)
     }
 
     pub(super) fn with(
@@ -111,6 +107,7 @@ impl World {
             checker: Checker::new(scenario, verifier, &correct, &watched),
             now: Duration::ZERO,
             scenario: scenario.clone(),
+            charter,
             options: options.clone(),
             plan,
             network: Network::clone(&network),
@@ -273,7 +270,7 @@ impl World {
     }
 
     fn take_step(&mut self) {
-        let key_nodes = if self.plan.needs_key_nodes() { self.key_nodes() } else { Vec::new() };
+        let key_nodes = self.plan.next_aim().map_or(Vec::new(), |choice| self.key_nodes(choice));
         let fault = match self.plan.advance(&key_nodes) {
             None => return,
             Some(Step::Snapshot { id }) => {
@@ -316,10 +313,14 @@ impl World {
         }
     }
 
-    /// The authors are those that the correct node with the longest log believes in.
-    fn key_nodes(&self) -> Vec<NodeId> {
+    /// The attacker asks the correct node with the longest log where the valley stands.
+    fn key_nodes(&self, choice: Choice) -> Vec<NodeId> {
         let correct = self.sites.iter().map(|site| &site.host).filter(|host| host.liar.is_none());
         let status = correct.max_by_key(|host| host.log_size()).and_then(|host| host.status(self.now));
-        plan::key_nodes(&status.map(|status| status.authors).unwrap_or_default(), &self.sent_last_second)
+        status.map(PublicState::from).unwrap_or_default().ranking(
+            choice,
+            self.charter,
+            &self.sent_last_second,
+        )
     }
 }

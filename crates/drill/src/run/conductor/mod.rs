@@ -12,11 +12,11 @@ use tidewatch_proof::NodeId;
 
 use super::Stage;
 use super::host::CoreTime;
-use super::readers::{Authors, Readers};
+use super::readers::Readers;
 use super::sensors::Cues;
 use super::witness::Witness;
-use crate::plan::{self, Fault, Plan, Step};
-use crate::scenario::Scenario;
+use crate::plan::{Fault, Plan, PublicState, Step};
+use crate::scenario::{Choice, Scenario};
 
 /// How often costs are collected and progress is shown.
 const TICK: Duration = Duration::from_secs(1);
@@ -40,7 +40,7 @@ pub(super) struct Conductor {
 /// A machine's note on whose loss would hurt most.
 #[derive(Serialize, Deserialize)]
 struct KeyNote {
-    authors: Authors,
+    state: PublicState,
     send_rates: BTreeMap<NodeId, u64>,
 }
 
@@ -77,8 +77,8 @@ impl Conductor {
             let due = self.plan.next_at().unwrap_or(self.load_end);
             self.wait_until(due)?;
             let mut key_nodes = Vec::new();
-            if self.plan.needs_key_nodes() {
-                key_nodes = self.key_nodes()?;
+            if let Some(choice) = self.plan.next_aim() {
+                key_nodes = self.key_nodes(choice)?;
                 cues.forecast.send_modify(|forecast| forecast.choose(&key_nodes));
             }
             let Some(step) = self.plan.advance(&key_nodes) else { break };
@@ -175,16 +175,16 @@ impl Conductor {
     }
 
     /// Every machine ranks the nodes from the same notes, so all choose the same ones.
-    fn key_nodes(&mut self) -> Result<Vec<NodeId>> {
+    fn key_nodes(&mut self, choice: Choice) -> Result<Vec<NodeId>> {
         let present = self.stage.correct.iter().filter(|&&node| !self.plan.faults().is_absent(node));
-        let asked = join_all(present.take(NODES_ASKED_MAX).map(|&node| self.readers.authors(node)));
-        let authors = self.stage.runtime.block_on(asked).into_iter().flatten().max().unwrap_or_default();
-        let notes = self.stage.bulletin.exchange(KeyNote { authors, send_rates: self.send_rates.clone() })?;
+        let asked = join_all(present.take(NODES_ASKED_MAX).map(|&node| self.readers.public_state(node)));
+        let state = self.stage.runtime.block_on(asked).into_iter().flatten().max().unwrap_or_default();
+        let notes = self.stage.bulletin.exchange(KeyNote { state, send_rates: self.send_rates.clone() })?;
         let rate =
             |node| notes.iter().find_map(|note| note.send_rates.get(&node)).copied().unwrap_or_default();
         let rates: Vec<_> = crate::run::fleet::ids(0..self.nodes).map(rate).collect();
-        let newest = notes.iter().map(|note| &note.authors).max();
-        Ok(plan::key_nodes(newest.map_or(&[], |newest| &newest.authors), &rates))
+        let newest = notes.into_iter().map(|note| note.state).max().unwrap_or_default();
+        Ok(newest.ranking(choice, self.readers.charter(), &rates))
     }
 
     fn here<'a>(&'a self, fault: &'a Fault) -> impl Iterator<Item = NodeId> + 'a {

@@ -97,7 +97,7 @@ fn the_shim_hands_over_no_faster_than_the_downlink_carries() {
 fn the_disk_is_full_and_slow_for_as_long_as_told() {
     let events =
         "event=[{at=0, do='disk-full', nodes='all', for=1}, {at=0, do='slow-disk', nodes='all', sync_ms=30}]";
-    let (mut plan, faults) = (Plan::new(&scenario(events), &[]), watch::Sender::default());
+    let (mut plan, faults) = (Plan::new(&scenario(events), None), watch::Sender::default());
     let mut step = || plan.advance(&[]).map(|_| faults.send_replace(plan.faults().clone()));
     let (inner, meter): (Arc<dyn Disk>, Arc<Meter>) = (Arc::new(MemoryDisk::new()), Arc::default());
     let disk = Faulty { inner, me: NodeId(0), faults: faults.subscribe(), meter: meter.clone() };
