@@ -51,6 +51,10 @@ impl Band {
         self.act(node).is_some()
     }
 
+    pub(super) fn liars(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.acts.len() as u16).map(NodeId).filter(|&node| self.is_liar(node))
+    }
+
     pub(super) fn correct(&self) -> &[NodeId] {
         &self.correct
     }

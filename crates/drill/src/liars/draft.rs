@@ -55,6 +55,10 @@ impl Draft {
         self.vertex.header()
     }
 
+    pub(super) fn body(&self) -> &Body {
+        &self.vertex.body
+    }
+
     pub(super) fn entries(&self) -> &[Entry] {
         &self.vertex.body.entries
     }

@@ -21,10 +21,12 @@ mod lurk;
 mod mask;
 mod silent;
 mod spoof;
+mod starve;
 #[cfg(test)]
 mod tests;
 mod twin;
 mod withhold;
+mod worst;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -52,6 +54,8 @@ pub fn wrap(engine: Box<dyn Engine>, setup: &Setup, band: &Arc<Band>, cue: &Cue)
         Some(Act::Withhold) => Box::new(withhold::Withhold),
         Some(Act::Late) => Box::<late::Late>::default(),
         Some(Act::Lurk) => Box::<lurk::Lurk>::default(),
+        Some(Act::Starve) => Box::<starve::Starve>::default(),
+        Some(Act::Worst) => Box::<worst::Worst>::default(),
         Some(Act::BadVotes) => Box::<bad_votes::BadVotes>::default(),
         Some(Act::Flood) => Box::<flood::Flood>::default(),
         Some(Act::Spoof) => Box::<spoof::Spoof>::default(),

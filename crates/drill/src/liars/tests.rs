@@ -17,7 +17,7 @@ fn simulate(scenario: &Scenario, real_signatures: bool) -> Report {
 }
 
 fn every_act() -> impl Iterator<Item = Act> {
-    Act::KINDS.into_iter().chain([Act::Lurk])
+    Act::KINDS.into_iter().chain([Act::Lurk, Act::Starve, Act::Worst])
 }
 
 /// A node returns late enough to fetch history, which gives `spoof` its occasion.

@@ -152,10 +152,14 @@ pub enum Act {
     Spoof,
     /// Is late, but votes in time just often enough to stay on the routes.
     Lurk,
+    /// Has large vertices certified that nearly f correct nodes can get only by repair.
+    Starve,
+    /// Follows the most harmful strategy that is known against the present protocol.
+    Worst,
 }
 
 impl Act {
-    /// The acts that are dealt out in a mix. [`Self::Lurk`] is only a variety of one of them.
+    /// The acts that are dealt out in a mix. The others work only if all liars take part.
     pub const KINDS: [Self; 10] = [
         Self::Silent,
         Self::Equivocate,
@@ -183,6 +187,8 @@ impl Act {
             Self::Flood => "flood",
             Self::Spoof => "spoof",
             Self::Lurk => "lurk",
+            Self::Starve => "starve",
+            Self::Worst => "worst",
         }
     }
 }
