@@ -1,6 +1,7 @@
 //! What the sensors sign, and when. The load is open: a reading falls due whether or not the last
 //! one is saved, so a slow valley cannot hide its slowness by being asked less.
 
+mod greedy;
 #[cfg(test)]
 mod tests;
 mod timetable;
@@ -13,10 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::index;
+use rand::seq::{IteratorRandom, index};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Entry, Kind, Measurement, NodeId, Payload, Reading, SensorId};
 
+pub use self::greedy::Greedy;
 pub use self::timetable::{Next, Timetable};
 use self::tricks::Tamperer;
 use crate::plan::Faults;
@@ -51,6 +53,7 @@ pub enum Submission {
 /// The sensors of some stretch of the valley. Each behaves the same however the valley is divided.
 pub struct Load {
     sensors: Vec<Sensor>,
+    greedy: Vec<Greedy>,
     /// When each sensor, by its place in `sensors`, signs next.
     agenda: BinaryHeap<Reverse<(Duration, usize)>>,
     ready: VecDeque<(Duration, Submission)>,
@@ -86,7 +89,9 @@ impl Load {
         let mut lying =
             index::sample(&mut scenario.rng("lying sensors", 0), load.sensors, load.lying_sensors).into_vec();
         lying.sort_unstable();
-        let (mut sensors, mut agenda) = (Vec::new(), BinaryHeap::new());
+        let others = (0..load.sensors).filter(|id| lying.binary_search(id).is_err());
+        let stolen = others.choose_multiple(&mut scenario.rng("greedy sensors", 0), load.greedy_sensors);
+        let (mut sensors, mut greedy, mut agenda) = (Vec::new(), Vec::new(), BinaryHeap::new());
         for id in (0..load.sensors).filter(|&id| here.contains(&scenario.home(id))) {
             let mut rng = scenario.rng("sensor", id as u64);
             let heat = load.hot.filter(|_| (hot_from..hot_from + hot).contains(&id));
@@ -95,18 +100,28 @@ impl Load {
                 Phase::Spread => period.mul_f64(rng.random()),
                 Phase::Aligned => Duration::ZERO,
             };
-            agenda.push(Reverse((first, sensors.len())));
             let values = (0..load.values).map(|_| rng.random_range(500..3000)).collect();
             let (home, sign) = (NodeId(scenario.home(id) as u16), sign.clone());
+            let gauge = Gauge { id: SensorId(id as u32), home, number: 0, values, epoch_ms, rng, sign };
+            if stolen.contains(&id) {
+                greedy.push(Greedy::new(gauge, scenario.duration()));
+                continue;
+            }
+            agenda.push(Reverse((first, sensors.len())));
             sensors.push(Sensor {
-                gauge: Gauge { id: SensorId(id as u32), home, number: 0, values, epoch_ms, rng, sign },
+                gauge,
                 tamperer: lying.binary_search(&id).is_ok().then(|| Tamperer::new(scenario)),
                 period,
                 surge: 1.0,
                 backlog: None,
             });
         }
-        Self { sensors, agenda, ready: VecDeque::new(), end: scenario.duration() }
+        Self { sensors, greedy, agenda, ready: VecDeque::new(), end: scenario.duration() }
+    }
+
+    /// Hands over the greedy sensors, which follow their nodes' answers and no timetable.
+    pub fn take_greedy(&mut self) -> Vec<Greedy> {
+        std::mem::take(&mut self.greedy)
     }
 
     /// When to poll next. `None` once the load has ended, unless a backlog is released later.

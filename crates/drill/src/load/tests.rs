@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use tidewatch_client::api::{Outcome, Reason, Submitted};
 use tidewatch_proof::Valley;
 
 use super::*;
@@ -123,4 +124,29 @@ fn lying_sensors_equivocate_forge_and_replay() {
     let numbers: BTreeSet<_> = signed.iter().map(|lie| (lie.sensor(), lie.number())).collect();
     assert!(!forged.is_empty());
     assert!(numbers.len() < payloads.len() && payloads.len() < signed.len());
+}
+
+#[test]
+fn a_greedy_sensor_hands_in_again_what_its_node_has_lost() {
+    let mut greedy = load(&scenario("greedy_sensors = 1"), 0..4).take_greedy().pop().unwrap();
+    let mut held: Vec<Entry> = Vec::new();
+    let mut taken = 0;
+    for count in 0..40 {
+        if count == 10 {
+            held.truncate(100);
+        }
+        let now = greedy.deadline().unwrap();
+        let request = greedy.poll(now).unwrap();
+        let outcome = |entry: Entry| {
+            match held.get(entry.number() as usize - 1) {
+                Some(first) => assert_eq!(*first, entry),
+                None if entry.number() == held.len() as u64 + 1 => held.push(entry),
+                None => return Outcome::refused(Reason::TooFarAhead),
+            }
+            Outcome::Waiting
+        };
+        let answer = Submitted::new(request.entries.into_iter().map(outcome).collect(), None);
+        taken += greedy.answered(now, request.id, Some(&answer));
+    }
+    assert!(taken == held.len() as u64 && taken > 1000, "{taken} taken, {} held", held.len());
 }

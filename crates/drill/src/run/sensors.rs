@@ -13,10 +13,10 @@ use tidewatch_client::{
 };
 use tidewatch_proof::{Entry, NodeId, SensorId};
 use tokio::sync::watch;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::witness::Witness;
-use crate::load::{Load, Next, Submission, Timetable};
+use crate::load::{Greedy, Load, Next, Submission, Timetable};
 use crate::network::Network;
 use crate::plan::{Forecast, Plan};
 use crate::scenario::Scenario;
@@ -68,7 +68,10 @@ impl Sensors {
     }
 
     /// Hands in the load as it falls due, and returns once all is handed in.
-    pub(super) async fn run(mut self, load: Load, mut forecasts: watch::Receiver<Forecast>) {
+    pub(super) async fn run(mut self, mut load: Load, mut forecasts: watch::Receiver<Forecast>) {
+        for greedy in load.take_greedy() {
+            tokio::spawn(flood(greedy, self.http.clone(), self.witness.clone()));
+        }
         let (mut timetable, mut forecast) = (Timetable::new(load), forecasts.borrow_and_update().clone());
         loop {
             match timetable.next(&forecast) {
@@ -113,7 +116,7 @@ impl Sensors {
         let request = Request { id: RequestId(0), to, entries: vec![entry], wait: LIE_WAIT };
         let mut answers = self.http.submit(request);
         let (seals, witness) = (self.seals.clone(), self.witness.clone());
-        tokio::spawn(tokio::time::timeout(2 * LIE_WAIT, async move {
+        tokio::spawn(timeout(2 * LIE_WAIT, async move {
             while let Some(Submitted { mut outcomes, seal, .. }) = answers.next().await {
                 if let (
                     Some(Outcome::Saved(logged) | Outcome::Refused { logged: Some(logged), .. }),
@@ -125,6 +128,19 @@ impl Sensors {
                 }
             }
         }));
+    }
+}
+
+/// Runs a greedy sensor to the load's end.
+async fn flood(mut greedy: Greedy, http: Http, witness: Witness) {
+    while let Some(due) = greedy.deadline() {
+        sleep_until(witness.instant(due).into()).await;
+        let Some(request) = greedy.poll(witness.now()) else { continue };
+        let (id, answers) = (request.id, http.submit(request));
+        // The answer is read to its end, since a stream that is dropped early has to be reset.
+        let Ok(lines) = timeout(Greedy::PATIENCE, answers.collect::<Vec<_>>()).await else { continue };
+        let taken = greedy.answered(witness.now(), id, lines.first());
+        witness.tell(move |checker, _| checker.fault("greedy-sensor", taken));
     }
 }
 

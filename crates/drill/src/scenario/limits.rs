@@ -44,6 +44,11 @@ impl Scenario {
         within("period_ms", load.period_ms as f64, PERIOD_MS)?;
         within("values", load.values as f64, 1.0..=16.0)?;
         within("lying_sensors", load.lying_sensors as f64, 0.0..=load.sensors as f64)?;
+        within(
+            "greedy_sensors",
+            load.greedy_sensors as f64,
+            0.0..=(load.sensors - load.lying_sensors) as f64,
+        )?;
         load.hot.map_or(Ok(()), |hot| {
             within("hot.sensors", hot.sensors as f64, 0.0..=load.sensors as f64)?;
             within("hot.period_ms", hot.period_ms as f64, PERIOD_MS)

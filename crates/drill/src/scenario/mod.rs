@@ -59,7 +59,7 @@ pub struct Scenario {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Load {
-    /// How many are spread along the valley, hot and lying ones included.
+    /// How many are spread along the valley, hot, lying and greedy ones included.
     pub sensors: usize,
     /// The time between two readings of one sensor.
     #[serde(default = "default::<_, 2000>")]
@@ -75,6 +75,9 @@ pub struct Load {
     /// How many have been tampered with.
     #[serde(default)]
     pub lying_sensors: usize,
+    /// How many others have had their keys stolen, and sign valid readings as fast as a node takes them.
+    #[serde(default)]
+    pub greedy_sensors: usize,
 }
 
 /// Where in the period each sensor signs.

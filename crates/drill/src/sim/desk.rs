@@ -58,7 +58,7 @@ impl Desk {
             call.request.entries.iter().map(submit).map(|refusal| refusal.map(Outcome::refused)).collect();
         let (logged, expires) = (call.logged(log), now + call.request.wait);
         let mut waiter = Waiter { call, standing, logged, expires, lag: Some(engine.lag(now)) };
-        if waiter.answer(now, log, post) {
+        if waiter.answer(now, log, post) && now < expires {
             self.0.push(waiter);
         }
     }

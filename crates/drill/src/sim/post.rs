@@ -47,6 +47,8 @@ pub(super) struct Reply {
 pub(super) enum Evidence {
     Signed(Duration, Entry),
     Lied,
+    /// A node took so many new readings from a greedy sensor.
+    Greedy(u64),
     Saved(Duration, Receipt),
     Refused(Entry, String),
     Sealed(Duration, Seal),

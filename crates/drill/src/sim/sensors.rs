@@ -9,7 +9,7 @@ use tidewatch_client::{Action, Request, RequestId, Submitter, UNSAVED_MAX, Verif
 use tidewatch_proof::{Charter, Entry, SensorId};
 
 use super::post::{Content, Evidence, Post, Reply};
-use crate::load::{Load, Submission};
+use crate::load::{Greedy, Load, Submission};
 use crate::plan::Faults;
 
 /// How long a lying sensor listens for receipts.
@@ -23,6 +23,7 @@ pub(super) struct Sensors {
     seed: u64,
     verifier: Arc<dyn Verifier>,
     honest: BTreeMap<SensorId, Sensor>,
+    greedy: Vec<Greedy>,
 }
 
 struct Sensor {
@@ -38,18 +39,19 @@ const LIE: RequestId = RequestId(u64::MAX);
 
 impl Sensors {
     pub(super) fn new(
-        load: Load,
+        mut load: Load,
         origin: Duration,
         charter: Charter,
         seed: u64,
         verifier: Arc<dyn Verifier>,
     ) -> Self {
-        Self { load, origin, charter, seed, verifier, honest: BTreeMap::new() }
+        Self { greedy: load.take_greedy(), load, origin, charter, seed, verifier, honest: BTreeMap::new() }
     }
 
     /// When the next reading is due.
     pub(super) fn deadline(&self) -> Duration {
-        self.load.deadline().map_or(Duration::MAX, |due| self.origin + due)
+        let dues = self.greedy.iter().filter_map(Greedy::deadline).chain(self.load.deadline());
+        dues.min().map_or(Duration::MAX, |due| self.origin + due)
     }
 
     pub(super) fn set_faults(&mut self, now: Duration, faults: &Faults) {
@@ -75,9 +77,18 @@ impl Sensors {
             }
         }
         loaded.into_iter().for_each(|sensor| self.wake(now, sensor, post));
+        for greedy in &mut self.greedy {
+            if let Some(request) = greedy.poll(now - self.origin) {
+                post.send_for_client(now, request.to, Content::Request(greedy.sensor(), request.into()));
+            }
+        }
     }
 
     pub(super) fn hear(&mut self, now: Duration, id: SensorId, reply: Reply, post: &mut Post) {
+        if let Some(greedy) = self.greedy.iter_mut().find(|greedy| greedy.sensor() == id && reply.id != LIE) {
+            let taken = greedy.answered(now - self.origin, reply.id, reply.line.as_ref());
+            return post.evidence.push(Evidence::Greedy(taken));
+        }
         let Some(sensor) = self.honest.get_mut(&id).filter(|_| reply.id != LIE) else {
             return self.keep_receipts(now, reply, post);
         };

@@ -191,6 +191,7 @@ impl World {
                 match evidence {
                     Evidence::Signed(due, entry) => checker.signed(due, &entry),
                     Evidence::Lied => checker.fault("lying-sensor", 1),
+                    Evidence::Greedy(taken) => checker.fault("greedy-sensor", taken),
                     Evidence::Saved(at, receipt) => checker.receipt(at, &receipt),
                     Evidence::Refused(entry, why) => checker.refused(&entry, &why),
                     Evidence::Sealed(..) | Evidence::Accused(..) if host.liar.is_some() => {}

@@ -194,3 +194,12 @@ fn forged_votes_in_drafts_are_found_though_every_correct_vote_is_needed() {
     let report = simulate(&scenario(130, 6, rest), &Options::default()).report;
     assert!(report.passed && report.faults["bad-votes"] > 0, "{report}");
 }
+
+#[test]
+fn a_greedy_sensor_outruns_all_the_rest() {
+    let text = "name = 't'\nnodes = 4\nseconds = 2\nload = { sensors = 8, greedy_sensors = 1 }";
+    let scenario = Scenario::parse(text, &Overrides::default()).unwrap();
+    let report = run(&scenario, &Options::default(), &mut |_| {}).unwrap().report;
+    assert!(report.passed && report.readings.signed == 7, "{report}");
+    assert!(report.faults["greedy-sensor"] > 50, "{report}");
+}
