@@ -3,7 +3,7 @@
 use std::fs;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
-use std::ops::Range;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
 
@@ -11,9 +11,12 @@ use tidewatch_proof::{NodeId, NodeSecret, Roster, SensorId, SensorSecret, Valley
 
 use crate::{Config, Error, HTTP_DEFAULT, Result, install};
 
-/// Below the ports that the kernel hands out, so that no outgoing connection takes one while a node is down.
 /// Browsers refuse port 10080 and many below it, and a node serves a page.
-const PORTS: Range<u16> = 10_081..32_000;
+const PORTS: RangeInclusive<u16> = 10_081..=u16::MAX;
+
+/// Where Linux says which ports it gives to outgoing connections, and what to assume on other systems.
+const EPHEMERAL_PORTS_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+const EPHEMERAL_PORTS_DEFAULT: RangeInclusive<u16> = 32_768..=u16::MAX;
 
 /// Where a valley's files are.
 #[derive(Debug, Clone)]
@@ -101,9 +104,8 @@ pub fn free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
     // the last one ended, and each process starts at random.
     static LAST: Mutex<Option<u16>> = Mutex::new(None);
     let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
-    let start = last.map_or_else(|| rand::random_range(PORTS), |last| last + 1);
-    let addresses: Vec<_> = (start..PORTS.end)
-        .chain(PORTS.start..start)
+    let ephemeral = fs::read_to_string(EPHEMERAL_PORTS_FILE).ok().and_then(|text| parse_ports(&text));
+    let addresses: Vec<_> = ports_to_try(ephemeral.unwrap_or(EPHEMERAL_PORTS_DEFAULT), *last)
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
         .filter(|address| UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok())
         .take(count)
@@ -113,4 +115,34 @@ pub fn free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
     }
     *last = addresses.last().map(SocketAddr::port);
     Ok(addresses)
+}
+
+/// An outgoing connection may take an ephemeral port while its node is down, so those are the last resort.
+fn ports_to_try(ephemeral: RangeInclusive<u16>, last: Option<u16>) -> impl Iterator<Item = u16> {
+    let (risky, safe): (Vec<_>, Vec<_>) = PORTS.partition(|port| ephemeral.contains(port));
+    [safe, risky].into_iter().flat_map(move |mut ports| {
+        let after = |last| ports.partition_point(|&port| port <= last);
+        let start = last.map_or_else(|| rand::random_range(0..=ports.len()), after);
+        ports.rotate_left(start);
+        ports
+    })
+}
+
+fn parse_ports(text: &str) -> Option<RangeInclusive<u16>> {
+    let (first, last) = text.trim().split_once(char::is_whitespace)?;
+    Some(first.parse().ok()?..=last.trim().parse().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ephemeral_ports_are_tried_only_after_all_others() {
+        let ephemeral = parse_ports("16384\t60999\n").unwrap();
+        let ports: Vec<_> = ports_to_try(ephemeral.clone(), Some(16_382)).collect();
+        assert_eq!(ports[..2], [16_383, 61_000]);
+        assert!(ports.is_sorted_by_key(|port| ephemeral.contains(port)));
+        assert_eq!(ports_to_try(1024..=65_535, None).count(), PORTS.count());
+    }
 }
