@@ -113,11 +113,18 @@ impl Waiter {
 }
 
 impl Call {
-    /// Sends a line of the answer, or just its end.
+    /// Sends a line of the answer, and then its end if nothing is left waiting. As in a real drill each makes
+    /// the trip by itself, so a sensor may see an answer end without the line that had its receipt.
     pub(super) fn reply(&self, now: Duration, line: Option<Submitted>, post: &mut Post) {
         let is_last = !line.as_ref().is_some_and(Submitted::is_waiting);
-        let reply = Box::new(Reply { id: self.request.id, line, is_last });
-        post.send_for_client(now, self.site, Content::Reply(self.sensor, reply));
+        let mut send = |at, line| {
+            let reply = Box::new(Reply { id: self.request.id, line });
+            post.send_for_client(at, self.site, Content::Reply(self.sensor, reply))
+        };
+        let arrival = line.and_then(|line| send(now, Some(line)));
+        if is_last {
+            send(arrival.unwrap_or(now), None);
+        }
     }
 
     fn logged(&self, log: &Reader) -> usize {

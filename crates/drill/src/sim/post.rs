@@ -36,11 +36,10 @@ pub(super) enum Content {
     Wake(SensorId),
 }
 
-/// A line of a node's answer, the answer's end, or both.
+/// A line of a node's answer, or without one the answer's end.
 pub(super) struct Reply {
     pub(super) id: RequestId,
     pub(super) line: Option<Submitted>,
-    pub(super) is_last: bool,
 }
 
 /// What a client or a reader saw at a site, or what showed on its node's wire.
@@ -110,11 +109,16 @@ impl Post {
         self.mailboxes[to.index()].lock().push(Letter { at, ..letter });
     }
 
-    /// Sends a request or a reply between a sensor's site and a node's, unless it is lost.
-    pub(super) fn send_for_client(&mut self, now: Duration, to: NodeId, content: Content) {
-        if let Some(trip) = self.network.client_trip(self.me, to, &mut self.rng) {
-            self.send(now, to, now + trip, content);
-        }
+    /// Sends a request or a reply between a sensor's site and a node's. Returns when it arrives, unless it is lost.
+    pub(super) fn send_for_client(
+        &mut self,
+        now: Duration,
+        to: NodeId,
+        content: Content,
+    ) -> Option<Duration> {
+        let at = now + self.network.client_trip(self.me, to, &mut self.rng)?;
+        self.send(now, to, at, content);
+        Some(if to == self.me { at } else { at.max(now + self.lookahead) })
     }
 
     /// Hands over what other sites have sent.

@@ -92,11 +92,9 @@ impl Sensors {
         let Some(sensor) = self.honest.get_mut(&id).filter(|_| reply.id != LIE) else {
             return self.keep_receipts(now, reply, post);
         };
-        if let Some(line) = reply.line {
-            sensor.submitter.answered(now, reply.id, line, &*self.verifier);
-        }
-        if reply.is_last {
-            sensor.submitter.ended(now, reply.id);
+        match reply.line {
+            Some(line) => sensor.submitter.answered(now, reply.id, line, &*self.verifier),
+            None => sensor.submitter.ended(now, reply.id),
         }
         self.wake(now, id, post);
     }
@@ -110,7 +108,7 @@ impl Sensors {
         while let Some(action) = submitter.poll(now) {
             match action {
                 Action::Send(request) => {
-                    post.send_for_client(now, request.to, Content::Request(id, request.into()))
+                    post.send_for_client(now, request.to, Content::Request(id, request.into()));
                 }
                 Action::Cancel(_) => {}
                 Action::Settled { result: Ok(receipt), .. } => {
