@@ -50,8 +50,6 @@ pub(crate) struct Driver {
     log: Reader,
     bridge: Arc<Bridge>,
     diary: Diary,
-    /// The least time from one wake-up to the next.
-    wake_gap: Duration,
     announced_round: Round,
 }
 
@@ -88,7 +86,6 @@ impl Driver {
             log,
             bridge: node.bridge.clone(),
             diary: Diary::new(charter, node.clock.now()),
-            wake_gap: wake_gap(&charter),
             announced_round: 0,
         }
     }
@@ -157,13 +154,14 @@ impl Driver {
         let (transport, Bridge { bell, disk_bell, .. }) = (&self.network.transport, &*self.bridge);
         let mut watched = [disk_bell.as_fd(), bell.as_fd(), transport.socket()]
             .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        let gap = wake_gap(&self.charter, self.engine.lag(woken));
         // After a datagram more are likely to follow, and the thread is not woken for each. Only the disk
         // may cut that rest short, since votes wait for it.
-        let (due, sources) = match received && !self.wake_gap.is_zero() {
+        let (due, sources) = match received && !gap.is_zero() {
             true => (Time::ZERO, 1),
             false => (self.engine.deadline().min(transport.deadline().unwrap_or(Time::MAX)), watched.len()),
         };
-        let wait = due.max(woken + self.wake_gap).saturating_sub(self.network.clock.now()).min(WAIT_MAX);
+        let wait = due.max(woken + gap).saturating_sub(self.network.clock.now()).min(WAIT_MAX);
         let wait = Timespec::try_from(wait).map_err(io::Error::other)?;
         match poll(&mut watched[..sources], Some(&wait)) {
             Ok(_) | Err(Errno::INTR) => {}
@@ -218,9 +216,13 @@ impl Wire for Network {
 }
 
 /// The least time from one wake-up of the protocol's thread to the next, in which input piles up.
-pub fn wake_gap(charter: &Charter) -> Duration {
+///
+/// It grows with the log's `lag`. A slow round hardly notices a few more milliseconds, and if it is slow because the
+/// processor is full, fewer wake-ups make room.
+pub fn wake_gap(charter: &Charter, lag: Duration) -> Duration {
     if charter.nodes < WAKE_GAP_NODES_MIN {
         return Duration::ZERO;
     }
-    Duration::from_millis(charter.pace_ms.into()) / 100
+    let pace = Duration::from_millis(charter.pace_ms.into());
+    lag.clamp(pace, 3 * pace) / 50
 }

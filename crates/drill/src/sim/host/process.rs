@@ -38,6 +38,7 @@ pub(super) struct Process {
     due: Duration,
     rested_at: Duration,
     held_until: Duration,
+    charter: Charter,
     wake_gap: Duration,
     scrub_at: Duration,
     /// What it had decided after its last step.
@@ -67,7 +68,8 @@ impl Process {
             due: now,
             rested_at: now,
             held_until: now,
-            wake_gap: tidewatch_node::wake_gap(charter).max(STEP_GAP_MIN),
+            charter: *charter,
+            wake_gap: STEP_GAP_MIN,
             scrub_at: now,
             decided: Vec::new(),
             answered: None,
@@ -145,6 +147,7 @@ impl Process {
             }
         }
         stepped?;
+        self.wake_gap = tidewatch_node::wake_gap(&self.charter, self.engine.lag(woken)).max(STEP_GAP_MIN);
         (self.free_at, self.rested_at, self.due) =
             (line.now(), woken + self.wake_gap, self.engine.deadline());
         let decided = self.engine.decided();
