@@ -186,26 +186,30 @@ fn a_reader_on_another_thread_sees_only_whole_seals() {
 fn a_selection_is_of_the_size_that_it_names_though_seals_keep_coming() {
     let (_disk, mut store) = sealed_store(1);
     let (reader, end) = (store.reader(), 601);
+    let look = || (reader.latest_of_all().unwrap(), reader.recent(SensorId(0), u64::MAX, 2).unwrap());
     let read = || {
-        let mut seen =
-            vec![(reader.latest_of_all().unwrap(), reader.recent(SensorId(0), u64::MAX, 2).unwrap())];
+        let mut seen = vec![look()];
         while seen.last().is_some_and(|(all, _)| all.size < end) {
-            seen.push((reader.latest_of_all().unwrap(), reader.recent(SensorId(0), u64::MAX, 2).unwrap()));
+            seen.push(look());
             seen.dedup();
         }
         seen
     };
     let seen = std::thread::scope(|scope| {
         let reading = scope.spawn(read);
+        // The other thread sees only some of the states, so this one looks at each.
+        let mut each = Vec::new();
         while store.frontier().size() < end {
             append(&mut store, 3).and_then(|()| publish(&mut store)).unwrap();
+            each.push(look());
         }
-        reading.join().unwrap()
+        [reading.join().unwrap(), each].concat()
     });
     for (all, recent) in seen {
         let latest = (0..SENSORS).filter_map(|sensor| HISTORY.of_sensor(SensorId(sensor), all.size).pop());
         assert_eq!(all.entries, Vec::from_iter(latest));
         let own = HISTORY.of_sensor(SensorId(0), recent.size);
-        assert_eq!(recent.entries, own[own.len().saturating_sub(2)..]);
+        let first = (0..own.len()).rev().filter(|&at| !own[at].1.is_gap()).nth(1).unwrap_or(0);
+        assert_eq!(recent.entries, own[first..]);
     }
 }
