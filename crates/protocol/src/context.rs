@@ -151,7 +151,8 @@ impl Context {
             self.now,
         )?;
         for message in messages {
-            let bytes = self.outbox.send(to, &message);
+            self.outbox.send(to, &message);
+            let bytes = borsh::object_length(&message).expect("counting bytes cannot fail");
             self.shares.charge(to, bytes.max(REPLY_BYTES_MIN), rate * REPLY_LINK_SHARE, self.now);
         }
         Ok(())

@@ -74,10 +74,8 @@ impl Outbox {
         }
     }
 
-    /// Returns the message's length.
-    pub(crate) fn send(&mut self, to: NodeId, message: &Message) -> usize {
+    pub(crate) fn send(&mut self, to: NodeId, message: &Message) {
         self.send_all([to], message);
-        borsh::object_length(message).expect("counting bytes cannot fail")
     }
 
     /// Sends to each of these nodes but this one. Shards go in a datagram each, since parity only helps against
