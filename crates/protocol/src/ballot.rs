@@ -39,6 +39,8 @@ pub(crate) struct Ballot {
     /// Set when the node becomes free to cast new votes here. Its timers run from then.
     pub(crate) opening: Option<Opening>,
     pub(crate) is_closed: bool,
+    /// Whether it has seen an echo certificate here, and so has measured how long the quorum took.
+    is_timed: bool,
     /// The lanes whose authors it has blamed for this round.
     blamed: Lanes,
     /// When it found each orphan.
@@ -97,6 +99,17 @@ impl Ballot {
         let earlier = self.votes(stage).choices.insert(slot.lane, choice);
         assert!(earlier.is_none(), "a node votes once in each stage of a slot");
         self.vote_record = cx.wal.record(slot.round, &Record::Vote(stage, slot, choice));
+    }
+
+    /// Tells the timers how long after this node's echoes the round's first echo certificate came.
+    pub(crate) fn time_quorum(&mut self, cx: &mut Context, known: Known) {
+        if self.is_timed || known.certified | known.empty == 0 {
+            return;
+        }
+        self.is_timed = true;
+        if let Some(echoed_at) = self.echo.complete_at() {
+            cx.timers.voted(cx.now - echoed_at);
+        }
     }
 
     /// Casts whichever votes can be decided now, and finds the authors that have failed.

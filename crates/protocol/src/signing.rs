@@ -44,6 +44,11 @@ impl Votes {
         self.outrun_at
     }
 
+    /// When the last of them was decided.
+    pub(crate) fn complete_at(&self) -> Option<Time> {
+        self.complete_at
+    }
+
     /// The sets of votes that should be signed now.
     pub(crate) fn sign(&mut self, cx: &mut Context, cues: Cues) -> Vec<Vec<(Lane, Choice)>> {
         // An empty slot needs no ready. Leaving it out keeps the statement alike at all nodes.

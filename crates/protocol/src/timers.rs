@@ -27,6 +27,9 @@ const SEAL_ROUND_TRIPS: u32 = 4;
 /// The most that slow seals add to the working trip.
 const STRAIN_MAX: Time = Time::from_millis(150);
 
+/// The slowest quorum that a node waits for without doubling its waits.
+const VOTING_MAX: Time = Time::from_secs(4);
+
 /// The most lateness of its own that a node allows for. It forgets that much in four times as long.
 const LATENESS_MAX: Time = Time::from_millis(500);
 
@@ -60,6 +63,8 @@ pub(crate) struct Timers {
     round_trip: Time,
     /// How long the last two seals took. One alone may have spanned an outage.
     sealings: [Time; 2],
+    /// How long a quorum lately took to echo what this node did. That includes its syncs.
+    voting: Time,
     doublings: u32,
     doubled_at: Time,
     barren_since: Time,
@@ -78,6 +83,7 @@ impl Timers {
             samples: VecDeque::new(),
             round_trip: FIRST_GUESS,
             sealings: [Time::ZERO; 2],
+            voting: Time::ZERO,
             doublings: 0,
             doubled_at: now,
             barren_since: now,
@@ -133,9 +139,9 @@ impl Timers {
         self.late() + self.retry() * 12 * (1 << self.doublings)
     }
 
-    /// Until it gives up on any slot.
+    /// Until it gives up on any slot. Probes do not show how slow the quorum's disks are, but its votes do.
     pub(crate) fn lapsed(&self) -> Time {
-        self.overdue() + self.retry() * 10 * (1 << self.doublings)
+        (self.overdue() + self.retry() * 10 * (1 << self.doublings)).max(self.late() + self.voting * 3)
     }
 
     /// Until it signs each lane's vote alone. Once nothing commits that comes early, or a far node would
@@ -168,6 +174,11 @@ impl Timers {
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
         self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
+    }
+
+    /// Notes how long after this node's echoes of a round their first certificate came.
+    pub(crate) fn voted(&mut self, took: Time) {
+        self.voting = took.min(VOTING_MAX).max(self.voting * 3 / 4);
     }
 
     /// Notes how long after this node's vote a seal came.

@@ -114,6 +114,7 @@ impl Voter {
                 pace.closed(round, cx.now - opening.at);
                 cx.timers.closed(cx.now);
             }
+            ballot.time_quorum(cx, known);
             ballot.consider(cx, (sight, gather), round, &mut findings);
             for statement in ballot.sign(cx, sight, round) {
                 gather.cast(cx, sight.dag, statement);

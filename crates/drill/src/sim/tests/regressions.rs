@@ -118,3 +118,15 @@ fn a_long_backlog_leaves_a_node_that_holds_it_to_a_trickle() {
     let report = simulate(&scenario(8, 10, rest), &Options::default()).report;
     assert!(report.passed && report.saved_ms.max < 25_000, "{report}");
 }
+
+/// Probes show a quick network, so timers that followed them alone gave up on each slot just before its certificate came.
+#[test]
+fn slots_are_not_given_up_while_the_quorums_votes_wait_for_slow_disks() {
+    let rest = "
+        load = { sensors = 200 }
+        network = { delay_ms = [1, 1], jitter_ms = 0 }
+        event = [{ at = 1, do = 'kill', nodes = 'f' }, { at = 3, do = 'slow-disk', nodes = 'all', sync_ms = 250 }]
+        expect = { p99_ms = 2500 }";
+    let report = simulate(&scenario(7, 12, rest), &Options::default()).report;
+    assert!(report.passed, "{report}");
+}
