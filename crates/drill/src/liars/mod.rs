@@ -58,6 +58,7 @@ pub fn wrap(engine: Box<dyn Engine>, setup: &Setup, band: &Arc<Band>, cue: &Cue)
         Some(Act::Late) => Box::<late::Late>::default(),
         Some(Act::Lurk) => Box::<lurk::Lurk>::default(),
         Some(Act::Starve) => Box::<starve::Starve>::default(),
+        Some(Act::Padding) => Box::new(starve::Starve::padding()),
         Some(Act::FalseClock) => Box::new(false_clock::FalseClock),
         Some(Act::Overwork) => Box::<overwork::Overwork>::default(),
         Some(Act::Burst) => Box::<burst::Burst>::default(),

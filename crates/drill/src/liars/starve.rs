@@ -3,6 +3,9 @@
 //! The author pads its vertex to the limit, and its fellows relay it to just enough correct nodes to make a
 //! quorum with the liars. So nobody has ground to complain. The liars then withhold their votes for the seal,
 //! which therefore needs every starved node, and they compete for the repair that those nodes need.
+//!
+//! `padding` does the same with a smaller vertex that holds no new reading at all. The vertex is on time and looks
+//! crowded, so its author has an excuse for every reading that it leaves out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +24,13 @@ const SPARE_PERCENT: usize = 4;
 /// The share of its shards that a padded vertex is coded to do with.
 const SHARD_YIELD: f64 = 0.72;
 
+/// `padding` carries nothing new once it knows so many old entries, and pads its vertex to so many bytes.
+const PADDING_ENTRIES_MIN: usize = 200;
+const PADDING_BYTES: usize = 24_000;
+
+/// `padding` picks relays so many fellows apart. Neighbours share a machine in a drill, and would overload it.
+const PADDING_RELAY_STRIDE: usize = 47;
+
 /// A relay asks every correct node for so many shards, of the vertex so many rounds back.
 const DRAIN_SHARDS: u16 = 4;
 const DRAIN_ROUNDS_BACK: Round = 3;
@@ -30,6 +40,8 @@ const REMEMBERED_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Starve {
+    /// Whether the act is `padding`.
+    omits_readings: bool,
     /// The digest of each padded vertex, by the round and digest of the engine's original.
     padded: BTreeMap<(Round, Digest), Digest>,
     relayed: BTreeSet<(Slot, u16)>,
@@ -87,6 +99,10 @@ impl Trick for Starve {
 }
 
 impl Starve {
+    pub(super) fn padding() -> Self {
+        Self { omits_readings: true, ..Self::default() }
+    }
+
     /// Pads the engine's vertex, and hands it to the fellows that relay it.
     pub(super) fn write(&mut self, kit: &mut Kit, draft: &Draft) -> Draft {
         let header = draft.header();
@@ -99,10 +115,11 @@ impl Starve {
         }
         let fellows = Vec::from_iter(kit.band.liars().filter(|&liar| liar != kit.me));
         let first = header.slot.round as usize * 5 + usize::from(header.slot.lane) * 7;
+        let stride = if self.omits_readings { PADDING_RELAY_STRIDE } else { 1 };
         let shards = (0..vertex.header().shape.total).filter_map(|index| coded.shard(index));
         // Each goes twice, since a shard that misses its relay is lost to everyone.
         for shard in shards.clone().chain(shards) {
-            match fellows.get((first + usize::from(shard.index)) % fellows.len().max(1)) {
+            match fellows.get((first + usize::from(shard.index) * stride) % fellows.len().max(1)) {
                 Some(&relay) => kit.send(relay, &Message::Shard(Hop::Feed, vertex.signed.clone(), shard)),
                 None => self.relay(kit, &vertex.signed, &shard),
             }
@@ -115,8 +132,17 @@ impl Starve {
     fn pad(&mut self, kit: &Kit, draft: &Draft) -> Body {
         let mut entries =
             BTreeMap::from_iter(draft.entries().iter().map(|entry| (sort_key(entry), entry.clone())));
-        let mut room = body_bytes_max(&kit.charter) - draft.header().shape.bytes as usize;
-        for (&key, entry) in &self.padding {
+        let (mut limit, mut used) = (body_bytes_max(&kit.charter), draft.header().shape.bytes as usize);
+        let mut omitted = BTreeMap::new();
+        if self.omits_readings {
+            limit = limit.min(PADDING_BYTES);
+            if self.padding.len() > PADDING_ENTRIES_MIN {
+                omitted = std::mem::take(&mut entries);
+                used -= omitted.values().map(|entry| entry.bytes().len()).sum::<usize>();
+            }
+        }
+        let mut room = limit.saturating_sub(used);
+        for (&key, entry) in self.padding.iter().filter(|(key, _)| !omitted.contains_key(key)) {
             let of_sensor = entries.range((key.0, 0, false)..=(key.0, u64::MAX, true)).count();
             if entry.bytes().len() <= room && of_sensor < SENSOR_ENTRIES_MAX && !entries.contains_key(&key) {
                 room -= entry.bytes().len();

@@ -20,6 +20,7 @@ fn every_act() -> impl Iterator<Item = Act> {
     Act::KINDS.into_iter().chain([
         Act::Lurk,
         Act::Starve,
+        Act::Padding,
         Act::FalseClock,
         Act::Overwork,
         Act::Burst,

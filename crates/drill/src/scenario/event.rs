@@ -154,6 +154,8 @@ pub enum Act {
     Lurk,
     /// Has large vertices certified that nearly f correct nodes can get only by repair.
     Starve,
+    /// Starves too, with vertices that hold only entries which the log has already.
+    Padding,
     /// Puts a false clock in its replies to probes.
     FalseClock,
     /// Sends its votes to nodes that are not its aggregators, and has them verify their sums.
@@ -194,6 +196,7 @@ impl Act {
             Self::Spoof => "spoof",
             Self::Lurk => "lurk",
             Self::Starve => "starve",
+            Self::Padding => "padding",
             Self::FalseClock => "false-clock",
             Self::Overwork => "overwork",
             Self::Burst => "burst",
