@@ -16,6 +16,8 @@ const PAUSE: Time = Time::from_secs(4);
 
 pub(super) struct Checkpoints {
     due_at: Time,
+    /// When the log was last level with the newest seal.
+    level_at: Time,
     running: Option<Running>,
     last: Reach,
     /// The fetches that have reached their seal since the node's start.
@@ -41,10 +43,11 @@ impl Checkpoints {
     /// Takes the log that the node started with as checkpointed.
     pub(super) fn new(cx: &mut Context, log_size: u64, floor: Round) -> Self {
         let due_at = cx.now + PAUSE.mul_f64(cx.rng.random());
-        Self { due_at, running: None, last: Reach { log_size, floor, fetches: 0 }, fetches: 0 }
+        let last = Reach { log_size, floor, fetches: 0 };
+        Self { due_at, level_at: cx.now, running: None, last, fetches: 0 }
     }
 
-    /// Notes that a fetch has reached its seal, which makes a checkpoint due at once.
+    /// Notes that a fetch has reached its seal, which makes a checkpoint due.
     pub(super) fn note_fetch(&mut self) {
         self.fetches += 1;
     }
@@ -54,15 +57,24 @@ impl Checkpoints {
     pub(super) fn cover_fetches(&self) -> bool {
         self.last.fetches == self.fetches
     }
+
+    /// Whether the next checkpoint should begin. A log that has just fallen behind puts it off, by one pause at most:
+    /// begun now, it would not cover the coming fetch, and the one that seal votes wait for would queue behind it.
+    fn is_due(&mut self, is_level: bool, now: Time) -> bool {
+        if is_level {
+            self.level_at = now;
+        }
+        let is_put_off = !is_level && now < self.level_at + PAUSE;
+        self.running.is_none() && !is_put_off && (now >= self.due_at || !self.cover_fetches())
+    }
 }
 
 impl Machine {
     /// Ends the checkpoint that is under way if the disk has, and begins the next if that is due.
     pub(super) fn checkpoint(&mut self) -> io::Result<()> {
         self.end_checkpoint()?;
-        let (reach, checkpoints) = (self.reach(), &self.checkpoints);
-        let is_due = self.cx.now >= checkpoints.due_at || !checkpoints.cover_fetches();
-        if checkpoints.running.is_some() || !is_due || reach == checkpoints.last {
+        let (reach, is_level) = (self.reach(), self.ledger.behind_since().is_none());
+        if !self.checkpoints.is_due(is_level, self.cx.now) || reach == self.checkpoints.last {
             return Ok(());
         }
         let sealed = self.dag.sealed();

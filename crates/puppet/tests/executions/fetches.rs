@@ -20,10 +20,10 @@ fn fetching(log: &[Entry], sealed: Round) -> Puppet {
     node
 }
 
-/// Answers the newest request for the log's first piece.
-fn serve_first_piece(node: &mut Puppet, log: &[Entry]) {
+/// Answers the newest request for the piece that begins at `start`.
+fn serve_piece(node: &mut Puppet, log: &[Entry], start: u64) {
     let asked = node.said.iter().rev().find_map(|(peer, message)| match message {
-        Message::Fetch(span, _) if span.start == 0 => Some((*peer, *span)),
+        Message::Fetch(span, _) if span.start == start => Some((*peer, *span)),
         _ => None,
     });
     let (peer, span) = asked.expect("the node has asked");
@@ -44,7 +44,7 @@ fn a_piece_that_comes_after_the_dag_has_won_is_dropped() {
     let mut node = fetching(&log, NEXT + 1);
     node.commit_round(NEXT + 1, &log[1..]);
     assert_eq!(node.status().log_size, 2);
-    serve_first_piece(&mut node, &log);
+    serve_piece(&mut node, &log, 0);
     node.seal_round(NEXT + 2, &log, &[reading(0, 3)]);
     assert_eq!(node.status().log_size, 3);
 }
@@ -56,7 +56,7 @@ fn a_tail_is_dropped_once_a_piece_is_in_the_log() {
     let mut log = Vec::from_iter((1..=share + 1).map(|number| reading(0, number)));
     log.extend((1..4).flat_map(|sensor| (1..=share).map(move |number| reading(sensor, number))));
     let mut node = fetching(&log, NEXT + 1);
-    serve_first_piece(&mut node, &log);
+    serve_piece(&mut node, &log, 0);
     node.commit_round(NEXT + 1, &log[1..]);
     assert_eq!(node.status().log_size, PIECE_ENTRIES);
     let rest = |message: &Message| matches!(message, Message::Fetch(span, _) if span.start == PIECE_ENTRIES);
@@ -85,7 +85,7 @@ fn fetched_and_not_checkpointed(log: &[Entry]) -> Puppet {
     while !node.said.iter().any(|(_, message)| matches!(message, Message::Fetch(..))) {
         node.wait_ms(1);
     }
-    serve_first_piece(&mut node, log);
+    serve_piece(&mut node, log, 0);
     node.commit_round(NEXT + 1, &[]);
     node
 }
@@ -99,6 +99,26 @@ fn a_seal_vote_after_a_fetch_waits_for_the_checkpoint() {
     node.disk().checkpoints_left = None;
     node.wait_ms(1);
     assert!(node.has_signed(&seal));
+}
+
+/// An overdue checkpoint would begin with the first piece, and the one that covers the fetch would queue behind it.
+#[test]
+fn a_seal_vote_after_a_fetch_waits_for_one_checkpoint_only() {
+    let log = Vec::from_iter((1..=PIECE_ENTRIES + 1).map(|number| reading(0, number)));
+    let mut node = Puppet::serving(JOINED);
+    node.wait_ms(10_000);
+    node.disk().checkpoints_left = Some(0);
+    node.certify(Statement::Seal(head(NEXT, &log)));
+    while !node.said.iter().any(|(_, message)| matches!(message, Message::Fetch(..))) {
+        node.wait_ms(1);
+    }
+    serve_piece(&mut node, &log, 0);
+    serve_piece(&mut node, &log, PIECE_ENTRIES);
+    node.commit_round(NEXT + 1, &[]);
+
+    node.disk().checkpoints_left = Some(1);
+    node.wait_ms(1);
+    assert!(node.has_signed(&Statement::Seal(head(NEXT + 1, &log))));
 }
 
 /// Had the vote been journalled before the checkpoint, the next life would send it with no sync at all.
