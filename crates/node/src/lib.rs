@@ -3,7 +3,7 @@
 //! The protocol has one thread to itself (`driver`), and HTTP has another (`http`). They meet in two
 //! places only. Entries go to the protocol over the `bridge`; receipts and all else that clients learn
 //! are read from the store's sealed log. So no client can be told more than a quorum has signed.
-//! Two more threads wait for the disk (`syncer`): one for the journal, and one for the log.
+//! Three more threads wait for the disk (`syncer`): for the journal, for its next segment, and for the log.
 
 mod bridge;
 mod clock;

@@ -105,7 +105,7 @@ impl Node {
         let (store, recovered) =
             Store::open(disk, &self.roster.charter(), self.me).map_err(Error::file(&self.config.data))?;
         let syncer = |name| Syncer::spawn(name, self.bridge.disk_bell.clone()).map_err(Error::System);
-        let store = store.with_runners(syncer("journal")?, syncer("checkpoint")?);
+        let store = store.with_runners(syncer("journal")?, syncer("checkpoint")?, syncer("segment")?);
         let log = store.reader();
         let machine = Machine::start(self.setup(), Box::new(store), recovered, self.clock.now());
         Ok((Box::new(machine.map_err(Error::file(&self.config.data))?), log))

@@ -14,8 +14,10 @@ use crate::error::OpenError;
 use crate::files::{File, Files};
 use crate::job::Operations;
 
-/// The version of all the store's file formats.
-const FORMAT: u16 = 1;
+/// The version of all the store's file formats. Since 2, the journal's head may list a segment that is only ready.
+const FORMAT: u16 = 2;
+/// The oldest version whose files mean the same in this one.
+const FORMAT_MIN: u16 = 1;
 const LENGTH_BYTES: usize = 4;
 
 /// Whose folder this is.
@@ -142,7 +144,7 @@ fn read_copy<T: BorshDeserialize>(
         return Ok(None);
     };
     let format = u16::deserialize(&mut body)?;
-    if format != FORMAT {
+    if !(FORMAT_MIN..=FORMAT).contains(&format) {
         return Err(OpenError::OtherFormat { found: format });
     }
     let (owner, version) = <(Owner, u64)>::deserialize(&mut body)?;
@@ -150,4 +152,26 @@ fn read_copy<T: BorshDeserialize>(
         return Err(OpenError::OtherNetwork);
     }
     Ok(borsh::from_slice(body).ok().map(|value| Stored { owner, value, version }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    /// A program that guessed at a newer journal could miss votes in it, and cast them again.
+    #[test]
+    fn an_older_format_is_read_and_a_newer_one_is_refused() {
+        let owner = Owner { network: [7; 32], node: NodeId(3) };
+        let read = |format: u16| {
+            let file = Files::new(MemoryDisk::new()).create("value.a").unwrap();
+            let body = borsh::to_vec(&(format, owner, 1u64, 42u8)).unwrap();
+            let mut bytes = (body.len() as u32).to_le_bytes().to_vec();
+            Salt::new(b"value").wrap(&body, &mut bytes);
+            file.write(0, &bytes).unwrap();
+            read_copy::<u8>(&file, "value", &owner.network).map(|copy| copy.unwrap().value)
+        };
+        assert_eq!(read(1).unwrap(), 42);
+        assert!(matches!(read(3), Err(OpenError::OtherFormat { found: 3 })));
+    }
 }

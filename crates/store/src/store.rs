@@ -26,6 +26,7 @@ pub struct Store {
     log: Writer,
     syncs: Worker,
     checkpoints: Worker,
+    segments: Worker,
     failed: bool,
 }
 
@@ -61,11 +62,12 @@ impl Store {
         )
     }
 
-    /// Hands the journal's syncs and the log's checkpoints to these runners, so that neither the caller nor
-    /// the other waits for them. Without runners, each is done by the call that begins it.
-    pub fn with_runners(mut self, syncs: impl Runner + 'static, checkpoints: impl Runner + 'static) -> Self {
+    /// Hands the journal's syncs, the log's checkpoints and the making of segments to these runners, so that neither
+    /// the caller nor the others wait for them. Without runners, each is done by the call that begins it.
+    pub fn with_runners<R: Runner + 'static>(mut self, syncs: R, checkpoints: R, segments: R) -> Self {
         self.syncs.runner = Some(Box::new(syncs));
         self.checkpoints.runner = Some(Box::new(checkpoints));
+        self.segments.runner = Some(Box::new(segments));
         self
     }
 
@@ -94,8 +96,8 @@ impl Store {
         let (journal, recovered) = Segments::open(files, owner, geometry.segment_bytes, log.version())?;
         // A log that had no checkpoint gets one only now that the journal has noted any loss.
         log.checkpoint()?.run()?;
-        let (syncs, checkpoints) = Default::default();
-        Ok((Self { journal, log, syncs, checkpoints, failed: false }, recovered))
+        let (syncs, checkpoints, segments) = Default::default();
+        Ok((Self { journal, log, syncs, checkpoints, segments, failed: false }, recovered))
     }
 
     fn write<T>(&mut self, write: impl FnOnce(&mut Self) -> io::Result<T>) -> io::Result<T> {
@@ -112,7 +114,14 @@ impl Journal for Store {
     }
 
     fn begin_sync(&mut self) -> io::Result<()> {
-        self.write(|store| store.syncs.start(|| store.journal.sync()))
+        self.write(|store| {
+            // The head that lists the next segment must speak only of batches that are durable.
+            assert!(store.syncs.is_idle(), "a sync was begun before the last had ended");
+            if store.segments.poll()? && store.journal.wants_segment() {
+                store.segments.start(|| store.journal.prepare())?;
+            }
+            store.syncs.start(|| store.journal.sync(store.segments.is_idle()))
+        })
     }
 
     fn poll_sync(&mut self) -> io::Result<bool> {

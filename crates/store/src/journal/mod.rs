@@ -3,6 +3,9 @@
 //! A sync is one write and one `fdatasync` of blocks that the file already has, so the file system
 //! has nothing of its own to commit. The head lists the live segments, which is how a missing one is
 //! noticed. A segment is listed before it is written, and unlisted before it is written over.
+//!
+//! That takes two to four syncs, which no vote may wait for. So the next segment is made *ready* by a job of
+//! its own, while batches go on. If the present one fills before that job has ended, it grows.
 
 mod batch;
 mod mark;
@@ -24,6 +27,8 @@ use crate::register::{Owner, Register};
 pub(crate) const HEAD: &str = "journal.head";
 /// Pruned segments kept for reuse. Any more are removed.
 const SPARE_SEGMENTS_MAX: usize = 4;
+/// Stands for the first batch of a segment that is ready. That will be whichever follows the segment before.
+const READY: BatchNumber = 0;
 
 #[derive(Debug)]
 pub(crate) struct Segments {
@@ -54,6 +59,7 @@ struct Head {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 struct Segment {
     slot: u32,
+    /// The least size of its file.
     bytes: u64,
     first: BatchNumber,
     /// One past its last batch; `None` while it is being written.
@@ -120,8 +126,21 @@ impl Segments {
         self.pending.push(round, record)
     }
 
-    /// Lists what makes the records so far durable.
-    pub(crate) fn sync(&mut self) -> io::Result<Operations> {
+    /// Whether it is time to [`Segments::prepare`] the next segment.
+    pub(crate) fn wants_segment(&self) -> bool {
+        let is_half_full = |tip: &Tip| 2 * (tip.offset + self.pending.encoded_bytes()) > self.segment_bytes;
+        self.tip.as_ref().is_some_and(is_half_full) && !self.has_ready()
+    }
+
+    /// Lists what makes the next segment ready. No sync may be under way, though the next may run beside this.
+    pub(crate) fn prepare(&mut self) -> io::Result<Operations> {
+        let mut job = Operations::new(&self.files);
+        self.add_segment(READY, &mut job)?;
+        Ok(job)
+    }
+
+    /// Lists what makes the records so far durable. `is_prepared` says that no job of `prepare` is under way.
+    pub(crate) fn sync(&mut self, is_prepared: bool) -> io::Result<Operations> {
         let mut job = Operations::new(&self.files);
         let batch = std::mem::take(&mut self.pending);
         let bytes = batch.encoded_bytes();
@@ -129,17 +148,23 @@ impl Segments {
             return Ok(job);
         }
         let next = self.next_batch();
-        let size = self.head.segments.last().map_or(0, |segment| segment.bytes);
-        let Tip { file, offset, .. } = match self.tip.take() {
-            Some(tip) if tip.offset + bytes <= size => tip,
-            _ => self.roll(next, bytes.max(self.segment_bytes), &mut job)?,
+        let (file, offset) = match (self.tip.take(), &mut self.head.segments[..]) {
+            (Some(tip), [.., full, ready])
+                if is_prepared && ready.is_ready() && tip.offset + bytes > full.bytes =>
+            {
+                (full.end, ready.first) = (Some(next), next);
+                (self.files.create(&ready.name())?, 0)
+            }
+            (Some(tip), _) => (tip.file, tip.offset),
+            (None, _) => (self.add_segment(next, &mut job)?, 0),
         };
         job.write(&file, offset, batch.encode(next, offset));
         job.sync(&file);
         self.mark.set(next, &mut job);
         self.tip = Some(Tip { file, offset: offset + bytes, next: next + 1 });
-        if let Some(segment) = self.head.segments.last_mut() {
+        if let Some(segment) = self.head.segments.iter_mut().rfind(|segment| !segment.is_ready()) {
             segment.highest_round = segment.highest_round.max(Some(batch.highest_round));
+            segment.bytes = segment.bytes.max(offset + bytes);
         }
         if self.head.lost {
             self.declare_sound(&mut job)?;
@@ -147,7 +172,7 @@ impl Segments {
         Ok(job)
     }
 
-    /// Costs nothing now: pruned segments are let go when the next one is needed.
+    /// Costs nothing now: pruned segments are let go when the next one is prepared.
     pub(crate) fn prune(&mut self, round: Round, checkpoint: u64) {
         self.pruned = self.pruned.max(Some(round));
         self.pruned_at_checkpoint = checkpoint;
@@ -157,22 +182,23 @@ impl Segments {
         self.tip.as_ref().map_or(1, |tip| tip.next)
     }
 
-    /// Closes the last segment, lets go of the pruned ones, and opens one for batch `next`.
-    fn roll(&mut self, next: BatchNumber, bytes: u64, job: &mut Operations) -> io::Result<Tip> {
-        if let Some(last) = self.head.segments.last_mut() {
-            last.end = Some(next);
-        }
-        let pruned = self.pruned;
-        let freed: Vec<_> =
-            self.head.segments.extract_if(.., |segment| segment.highest_round <= pruned).collect();
+    fn has_ready(&self) -> bool {
+        self.head.segments.last().is_some_and(Segment::is_ready)
+    }
+
+    /// Lets go of the pruned segments, and lists a new one.
+    fn add_segment(&mut self, first: BatchNumber, job: &mut Operations) -> io::Result<File> {
+        let (pruned, bytes) = (self.pruned, self.segment_bytes);
+        let is_free = |segment: &mut Segment| segment.end.is_some() && segment.highest_round <= pruned;
+        let freed: Vec<_> = self.head.segments.extract_if(.., is_free).collect();
         let reusable = freed.iter().filter(|segment| segment.bytes == self.segment_bytes);
         self.spares.extend(reusable.map(|segment| segment.slot));
 
-        let (slot, file) = match self.spares.pop_if(|_| bytes == self.segment_bytes) {
+        let (slot, file) = match self.spares.pop() {
             Some(slot) => (slot, self.files.create(&slot_name(slot))?),
             None => self.blank_slot(bytes, &freed, job)?,
         };
-        self.head.segments.push(Segment { slot, bytes, first: next, end: None, highest_round: None });
+        self.head.segments.push(Segment { slot, bytes, first, end: None, highest_round: None });
         self.head.checkpoint = self.head.checkpoint.max(self.pruned_at_checkpoint);
         self.write_head(job)?;
 
@@ -181,7 +207,7 @@ impl Segments {
         for slot in odd_sized.map(|segment| segment.slot).chain(surplus) {
             job.remove(slot_name(slot));
         }
-        Ok(Tip { file, offset: 0, next })
+        Ok(file)
     }
 
     /// Makes a segment of zeros, at its full size so that a cut can be noticed. Slots just `freed`
@@ -209,6 +235,10 @@ impl Segments {
 }
 
 impl Segment {
+    fn is_ready(&self) -> bool {
+        self.first == READY
+    }
+
     fn name(&self) -> String {
         slot_name(self.slot)
     }

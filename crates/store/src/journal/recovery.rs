@@ -2,6 +2,9 @@
 //!
 //! Only the very last batch may be incomplete, and only if nothing shows that it was synced: no
 //! later segment, no sector of a later batch, and no mark. Anything else is a loss.
+//!
+//! The head may be a step behind the batches: its last two segments can both be open, the second listed as only
+//! ready. If that one holds a whole batch, the journal had moved on to it.
 
 use std::io;
 
@@ -9,7 +12,7 @@ use tidewatch_proof::Round;
 
 use super::batch::{self, BatchNumber, SECTOR_BYTES, Sector};
 use super::{Segment, Tip};
-use crate::files::Files;
+use crate::files::{File, Files};
 
 /// A journal that was found whole.
 #[derive(Debug, Default)]
@@ -24,41 +27,59 @@ pub(super) fn replay(
     segments: &mut [Segment],
     marked: BatchNumber,
 ) -> io::Result<Option<Replay>> {
-    let mut replay = Replay::default();
-    if segments.is_empty() && marked > 0 {
-        return Ok(None);
-    }
-    for segment in segments {
-        let Some(file) = files.open(&segment.name())? else { return Ok(None) };
-        if segment.end.is_none() {
-            file.settle()?;
-        }
-        let Some(bytes) = file.read(0, segment.bytes as usize) else { return Ok(None) };
+    let (mut replay, mut torn_tails) = (Replay::default(), Vec::new());
+    let mut next = 1;
+    for at in 0..segments.len() {
+        let (earlier, later) = segments.split_at_mut(at);
+        let segment = &mut later[0];
+        let Some((file, bytes)) = read(files, segment)? else { return Ok(None) };
         let sectors = batch::sectors(&bytes);
         let mut rest = sectors.as_slice();
-        let mut next = segment.first;
+        let first = if segment.is_ready() { next } else { segment.first };
+        next = first;
         while let Some(records) = batch::take(&mut rest, next) {
             let highest: Option<Round> = records.iter().map(|(round, _)| *round).max();
             segment.highest_round = segment.highest_round.max(highest);
             replay.records.extend(records.into_iter().map(|(_, record)| record));
             next += 1;
         }
-        let synced = segment.end.map_or(marked, |end| end - 1);
-        if next <= synced || rest.iter().flatten().any(|sector| sector.batch > next) {
+        let is_cut_short = segment.end.is_some_and(|end| next < end);
+        if is_cut_short || rest.iter().flatten().any(|sector| sector.batch > next) {
             return Ok(None);
         }
-        if segment.end.is_none() {
-            let offset = bytes.len() - rest.len() * SECTOR_BYTES;
-            let torn_bytes = torn_sectors(rest, &bytes[offset..], next) * SECTOR_BYTES;
-            if torn_bytes > 0 {
-                // The torn batch's number will be used again, and two halves must not make a whole.
-                file.write(offset as u64, &vec![0; torn_bytes])?;
-                file.sync()?;
-            }
+        if segment.end.is_some() {
+            continue;
+        }
+        if let Some(full) = earlier.last_mut().filter(|_| segment.is_ready() && next > first) {
+            (full.end, segment.first) = (Some(first), first);
+        }
+        let offset = bytes.len() - rest.len() * SECTOR_BYTES;
+        torn_tails.push((file.clone(), offset, torn_sectors(rest, &bytes[offset..], next) * SECTOR_BYTES));
+        if !segment.is_ready() {
             replay.tip = Some(Tip { file, offset: offset as u64, next });
         }
     }
+    if next <= marked {
+        return Ok(None);
+    }
+    // The torn batch's number will be used again, and two halves must not make a whole.
+    for (file, offset, bytes) in torn_tails.into_iter().filter(|&(.., bytes)| bytes > 0) {
+        file.write(offset as u64, &vec![0; bytes])?;
+        file.sync()?;
+    }
     Ok(Some(replay))
+}
+
+/// A segment's file and all its sectors. `None` if it is missing, or shorter than the head says.
+fn read(files: &Files, segment: &mut Segment) -> io::Result<Option<(File, Vec<u8>)>> {
+    let Some(file) = files.open(&segment.name())? else { return Ok(None) };
+    if segment.end.is_none() {
+        file.settle()?;
+        // It may have grown since it was listed.
+        let size = file.size()?;
+        segment.bytes = segment.bytes.max(size - size % SECTOR_BYTES as u64);
+    }
+    Ok(file.read(0, segment.bytes as usize).map(|bytes| (file, bytes)))
 }
 
 /// How many sectors of the tail reach to the last that is neither blank nor from an earlier use.

@@ -87,7 +87,8 @@ fn a_cut_or_missing_segment_is_a_loss_even_without_the_mark() {
     tear_mark(&disk);
     model.check_journal(&open(&disk.snapshot()).unwrap().1);
     let segments = files(&disk, "journal-");
-    assert_eq!(segments.len(), 3);
+    // Three are written, and the fourth is ready.
+    assert_eq!(segments.len(), 4);
     for (name, size) in segments {
         let (cut, missing) = (disk.snapshot(), disk.snapshot());
         cut.truncate(&name, size - 1);

@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_protocol::{Journal, Log};
+use tidewatch_protocol::{Journal, Log, Recovered};
 
 use super::model::{Model, Step, check_log, create, open, short_run};
 use crate::{Job, MemoryDisk, Store};
@@ -24,16 +24,16 @@ impl Crank {
     }
 }
 
-/// A new store, and the runners of its syncs and of its checkpoints.
-fn cranked(disk: &MemoryDisk) -> (Store, [Crank; 2]) {
-    let ((syncs, first), (checkpoints, second)) = (channel(), channel());
-    let store = create(disk).unwrap().with_runners(syncs, checkpoints);
-    (store, [first, second].map(|queue| Crank { queue, job: None }))
+/// A new store, and the runners of its syncs, its checkpoints and its segments.
+fn cranked(disk: &MemoryDisk) -> (Store, [Crank; 3]) {
+    let [(syncs, first), (checkpoints, second), (segments, third)] = [(); 3].map(|()| channel());
+    let store = create(disk).unwrap().with_runners(syncs, checkpoints, segments);
+    (store, [first, second, third].map(|queue| Crank { queue, job: None }))
 }
 
 #[test]
 fn a_power_cut_amid_a_sync_a_checkpoint_and_new_writes_loses_nothing() {
-    for seed in 0..6 {
+    for seed in 0..12 {
         let (disk, mut model) = (MemoryDisk::new(), Model::default());
         let (mut store, mut cranks) = cranked(&disk);
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -58,7 +58,7 @@ fn a_power_cut_amid_a_sync_a_checkpoint_and_new_writes_loses_nothing() {
                 steps.next();
                 continue;
             }
-            cranks[usize::from(random.random_bool(0.3))].turn();
+            cranks[[0, 0, 0, 1, 2][random.random_range(0..5)]].turn();
             let (disk, mut model) = (disk.snapshot(), model.clone());
             model.poll(&mut store).unwrap();
             disk.power_cut(random.random());
@@ -73,7 +73,7 @@ fn a_power_cut_amid_a_sync_a_checkpoint_and_new_writes_loses_nothing() {
 fn a_job_that_fails_or_is_dropped_stops_the_store() {
     for is_dropped in [false, true] {
         let disk = MemoryDisk::new();
-        let (mut store, [mut syncs, _checkpoints]) = cranked(&disk);
+        let (mut store, [mut syncs, _checkpoints, _segments]) = cranked(&disk);
         store.record(1, b"vote").and_then(|()| store.begin_sync()).unwrap();
         syncs.turn();
         assert!(!store.poll_sync().unwrap());
@@ -86,5 +86,28 @@ fn a_job_that_fails_or_is_dropped_stops_the_store() {
         }
         assert!(store.poll_sync().is_err());
         assert!(store.poll_sync().is_err() && store.begin_checkpoint().is_err(), "a failed store went on");
+    }
+}
+
+/// Every vote waits for a batch, so a batch must not wait for the syncs that a new segment takes.
+#[test]
+fn a_batch_takes_one_sync_however_long_the_next_segment_takes() {
+    let disk = MemoryDisk::new();
+    let (mut store, [mut syncs, _checkpoints, mut segments]) = cranked(&disk);
+    let mut records = Vec::new();
+    for batch in 0..200 {
+        records.push(vec![batch; 700]);
+        store.record(1, &records[usize::from(batch)]).and_then(|()| store.begin_sync()).unwrap();
+        let before = disk.counts().syncs;
+        while !store.poll_sync().unwrap() {
+            syncs.turn();
+        }
+        assert!(batch == 0 || disk.counts().syncs == before + 1, "batch {batch}");
+        if batch % 7 == 0 {
+            segments.turn();
+        }
+        let disk = disk.snapshot();
+        disk.power_cut(batch.into());
+        assert_eq!(open(&disk).unwrap().1, Recovered::Sound(records.clone()));
     }
 }

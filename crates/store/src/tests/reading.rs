@@ -141,7 +141,8 @@ fn a_pruned_journal_stays_small_and_a_sync_is_one_sync() {
     }
     let segments = disk.files().iter().filter(|(name, _)| name.starts_with("journal-")).count();
     assert_eq!(segments, 4);
-    let rolls = 2000u64.div_ceil(GEOMETRY.segment_bytes / 512) as usize;
+    // One more is ready than is written.
+    let rolls = 2000u64.div_ceil(GEOMETRY.segment_bytes / 512) as usize + 1;
     assert_eq!(syncs.iter().filter(|&&syncs| syncs != 1).count(), rolls);
 }
 

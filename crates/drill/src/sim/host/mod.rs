@@ -293,13 +293,14 @@ impl Host {
             None => Store::open(self.disk.clone(), &self.charter, self.me)?,
         };
         let ((journal, syncs), (checkpointer, checkpoints)) = (Syncer::new(), Syncer::new());
-        let store = store.with_runners(syncs, checkpoints);
+        let (preparer, segments) = Syncer::new();
+        let store = store.with_runners(syncs, checkpoints, segments);
         let log = store.reader();
         let (charter, me, keys) = (self.charter, self.me, self.meter.clone());
         let setup = Setup { charter, me, keys, entropy: self.rng.random(), trust_lost_journal: false };
         let engine = Box::new(Machine::start(setup.clone(), Box::new(store), recovered, now)?);
         let engine = liars::wrap(engine, &setup, &self.band, &self.cue);
-        Ok(Process::new(engine, log, [journal, checkpointer], &charter, now))
+        Ok(Process::new(engine, log, [journal, checkpointer, preparer], &charter, now))
     }
 
     /// A disk error stops the node. That is wrong only if nothing was wrong with the disk.

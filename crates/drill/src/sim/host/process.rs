@@ -31,7 +31,7 @@ pub(super) struct Process {
     pub(super) read: u64,
     desk: Desk,
     inputs: Vec<Input>,
-    syncers: [Syncer; 2],
+    syncers: [Syncer; 3],
     /// When one of them ended a job that the engine has not heard of. That cuts its rest short.
     synced_at: Duration,
     /// When it has something to do, and the earliest that it may step again.
@@ -51,7 +51,7 @@ impl Process {
     pub(super) fn new(
         engine: Box<dyn Engine>,
         log: Reader,
-        syncers: [Syncer; 2],
+        syncers: [Syncer; 3],
         charter: &Charter,
         now: Duration,
     ) -> Self {
