@@ -47,7 +47,7 @@ impl Band {
         self.acts.get(node.index()).copied().flatten()
     }
 
-    pub(super) fn is_liar(&self, node: NodeId) -> bool {
+    pub(crate) fn is_liar(&self, node: NodeId) -> bool {
         self.act(node).is_some()
     }
 

@@ -171,6 +171,7 @@ impl<'a> Drill<'a> {
             readings: Readings { signed, saved, per_s: tenths(saved as f64 / seconds) },
             saved_ms: saved_waits.percentiles(),
             seen_ms: seen_waits.percentiles(),
+            breakdown: None,
             worst_p99_ms: saved_waits.worst_p99().max(seen_waits.worst_p99()),
             longest_stall_ms: self.timeline.longest_stall(&self.excused),
             host_cpu_busy: self.records.iter().map(|record| record.host_cpu_busy).fold(0.0, f64::max),

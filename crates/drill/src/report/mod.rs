@@ -1,5 +1,6 @@
 //! The verdict on a drill, drawn from the records of all its machines.
 
+mod breakdown;
 mod html;
 mod judge;
 mod spans;
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::breakdown::{Breakdown, Cause};
 pub use self::judge::judge;
 pub(crate) use self::waits::percentile;
 use crate::record::Millis;
@@ -43,6 +45,9 @@ pub struct Report {
     pub saved_ms: Percentiles,
     /// From a reading's due time until a watched node serves it, outside the excused spans.
     pub seen_ms: Percentiles,
+    /// Where the waits of `saved_ms` went, if a simulation traced them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub breakdown: Option<Breakdown>,
     /// The highest p99, saved or seen, of any 10 s and of any twentieth of the valley.
     pub worst_p99_ms: Millis,
     /// The longest time outside the excused spans in which readings waited, and fewer were saved than a tenth

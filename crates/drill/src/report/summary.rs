@@ -19,6 +19,9 @@ impl Display for Report {
         writeln!(out, "  readings  {saved} of {signed} saved, {per_s} a second")?;
         writeln!(out, "  saved     {}", self.saved_ms)?;
         writeln!(out, "  seen      {}", self.seen_ms)?;
+        if let Some(breakdown) = &self.breakdown {
+            writeln!(out, "{breakdown}")?;
+        }
         write!(out, "  worst     p99 {}, stall {}", Wait(self.worst_p99_ms), Wait(self.longest_stall_ms))?;
         if let Some(seconds) = self.catch_up_s_max {
             write!(out, ", catch-up {}", Wait((seconds * 1e3).round() as Millis))?;

@@ -8,6 +8,7 @@ use tidewatch_proof::{Entry, NodeId, SensorId};
 use tidewatch_protocol::{Engine, Phase, Refusal};
 use tidewatch_store::Reader;
 
+use super::breakdown::Event;
 use super::post::{Content, Post, Reply};
 
 /// A request, and whom to answer.
@@ -54,8 +55,12 @@ impl Desk {
             Err(Refusal::Overloaded) => Some(Reason::Overloaded),
             Err(Refusal::NotReady) => Some(Reason::NotReady),
         };
-        let standing =
+        let standing: Vec<_> =
             call.request.entries.iter().map(submit).map(|refusal| refusal.map(Outcome::refused)).collect();
+        for (entry, _) in call.request.entries.iter().zip(&standing).filter(|(_, refusal)| refusal.is_none())
+        {
+            post.trace(now, Some(Event::Accepted(entry.sensor(), entry.number())));
+        }
         let (logged, expires) = (call.logged(log), now + call.request.wait);
         let mut waiter = Waiter { call, standing, logged, expires, lag: Some(engine.lag(now)) };
         if waiter.answer(now, log, post) && now < expires {

@@ -9,6 +9,7 @@
 //! A step takes time: the node is busy for what its signatures and datagrams would cost on a real core.
 //! What it sends leaves when it would have, and input piles up meanwhile. Syncs take their time beside that.
 
+mod breakdown;
 mod cores;
 mod desk;
 mod heads;
@@ -57,6 +58,8 @@ pub struct Options {
     /// Keep the last faults in force after the load until all is saved. Fail if that takes this long,
     /// or if nothing is saved for half as long.
     pub freeze: Option<Duration>,
+    /// Trace the messages, so that the report can split the readings' waits by cause. It changes nothing in the run.
+    pub breakdown: bool,
 }
 
 impl Default for Options {
@@ -70,6 +73,7 @@ impl Default for Options {
             segment_bytes: None,
             warm_up: Duration::from_secs(6),
             freeze: None,
+            breakdown: false,
         }
     }
 }

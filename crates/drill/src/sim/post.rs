@@ -10,7 +10,10 @@ use tidewatch_client::api::Submitted;
 use tidewatch_client::{Request, RequestId};
 use tidewatch_proof::{Entry, Head, NodeId, Receipt, Round, Seal, SensorId};
 use tidewatch_protocol::Rejected;
+use tidewatch_protocol::message::Message;
 
+use super::breakdown::Event;
+use crate::liars::Band;
 use crate::network::Network;
 use crate::scenario::{Effect, Scenario};
 
@@ -62,6 +65,8 @@ pub(super) enum Evidence {
     Doubted(Round),
     /// The node took this peer for a liar.
     Accused(NodeId, Rejected),
+    /// Something happened that bears on how long readings wait.
+    Traced(Duration, Event),
 }
 
 /// Each site's letters that it has not collected yet.
@@ -72,6 +77,8 @@ pub(super) struct Post {
     pub(super) me: NodeId,
     pub(super) network: Arc<Network>,
     pub(super) evidence: Vec<Evidence>,
+    /// Who lies, if this is a correct node's site in a run that is traced.
+    pub(super) tracing: Option<Arc<Band>>,
     /// The earliest arrival of all that was posted since this was last reset.
     pub(super) earliest: Duration,
     mailboxes: Mailboxes,
@@ -88,6 +95,7 @@ impl Post {
             me,
             network,
             evidence: Vec::new(),
+            tracing: None,
             earliest: Duration::MAX,
             mailboxes,
             lookahead: lookahead(scenario),
@@ -119,6 +127,21 @@ impl Post {
         let at = now + self.network.client_trip(self.me, to, &mut self.rng)?;
         self.send(now, to, at, content);
         Some(if to == self.me { at } else { at.max(now + self.lookahead) })
+    }
+
+    /// Notes an event for the breakdown of waits.
+    pub(super) fn trace(&mut self, now: Duration, event: Option<Event>) {
+        if self.tracing.is_some() {
+            self.evidence.extend(event.map(|event| Evidence::Traced(now, event)));
+        }
+    }
+
+    /// Notes the events in a payload that the node has accepted.
+    pub(super) fn trace_received(&mut self, now: Duration, from: NodeId, payload: &[u8]) {
+        let Some(is_from_liar) = self.tracing.as_ref().map(|band| band.is_liar(from)) else { return };
+        for message in Message::decode_all(payload).into_iter().flatten() {
+            self.trace(now, Event::received(message, is_from_liar));
+        }
     }
 
     /// Hands over what other sites have sent.

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use tidewatch_proof::{Charter, NodeId};
 use tidewatch_store::MemoryDisk;
 
+use super::breakdown::Trace;
 use super::cores::Cores;
 use super::heads::Heads;
 use super::host::Host;
@@ -61,6 +62,7 @@ pub(super) struct World {
     unsaved: (usize, Duration),
     sent_last_second: Vec<u64>,
     traffic: Traffic,
+    trace: Option<Trace>,
 }
 
 impl World {
@@ -91,6 +93,7 @@ impl World {
         let mut sites = Vec::with_capacity(scenario.nodes);
         for (node, keys) in everyone().zip(keys) {
             let mut post = Post::new(scenario, node, network.clone(), mailboxes.clone());
+            post.tracing = (options.breakdown && !is_liar(node)).then(|| band.clone());
             let mut host =
                 Host::new(scenario, options, charter, node, keys, plan.liars()[node.index()], band.clone())?;
             host.is_read =
@@ -122,6 +125,7 @@ impl World {
             unsaved: (0, Duration::ZERO),
             sent_last_second: vec![0; scenario.nodes],
             traffic: Traffic::default(),
+            trace: options.breakdown.then(Trace::default),
         })
     }
 
@@ -167,6 +171,11 @@ impl World {
         }
         let mut report = report::judge(&self.scenario, &[self.checker.finish()]);
         report.kind = "sim".into();
+        let is_excused = |signed: Duration| {
+            let second = (signed - self.options.warm_up).as_secs_f64();
+            report.excuse.iter().any(|&[from, to]| (from..to).contains(&second))
+        };
+        report.breakdown = self.trace.and_then(|trace| trace.breakdown(&self.charter, is_excused));
         if !self.options.real_signatures {
             report
                 .notes
@@ -188,6 +197,9 @@ impl World {
         let checker = &mut self.checker;
         for Site { host, post, .. } in self.sites.iter_mut().filter(|site| !site.post.evidence.is_empty()) {
             for evidence in post.evidence.drain(..) {
+                if let Some(trace) = &mut self.trace {
+                    trace.hear(post.me, self.options.warm_up, &evidence, host.liar.is_some());
+                }
                 match evidence {
                     Evidence::Signed(due, entry) => checker.signed(due, &entry),
                     Evidence::Lied => checker.fault("lying-sensor", 1),
@@ -207,6 +219,7 @@ impl World {
                         checker.sealed(post.me, at, &seal);
                     }
                     Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
+                    Evidence::Traced(..) => {}
                     Evidence::Misbehaved(how) => checker.failure(format!("node {} {how}", post.me)),
                 }
             }

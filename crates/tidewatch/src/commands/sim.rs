@@ -88,6 +88,7 @@ impl Args {
             sync: Duration::from_secs_f64(self.sync_ms / 1e3),
             cpu_factor: self.cpu_factor,
             sharing: self.machines.map(|machines| Sharing { machines, cores: self.cores }),
+            breakdown: true,
             ..Options::default()
         };
         self.play(&scenario, &options)

@@ -129,7 +129,7 @@ impl Process {
             line.meter.charge_datagram();
             match input {
                 Input::Datagram(from, payload) => match self.engine.receive(woken, from, &payload) {
-                    Ok(()) | Err(Rejected::OverBudget) => {}
+                    Ok(()) | Err(Rejected::OverBudget) => line.post.trace_received(woken, from, &payload),
                     Err(why) => line.post.evidence.push(Evidence::Accused(from, why)),
                 },
                 Input::Call(call) => self.desk.take(woken, call, &mut *self.engine, &self.log, line.post),

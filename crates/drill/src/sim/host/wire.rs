@@ -11,6 +11,7 @@ use tidewatch_protocol::message::Message;
 use super::conduct::Conduct;
 use crate::network::Uplink;
 use crate::sim::Traffic;
+use crate::sim::breakdown::Event;
 use crate::sim::meter::Meter;
 use crate::sim::post::{Content, Post};
 
@@ -67,6 +68,7 @@ impl Wire for Line<'_> {
             self.sent.traffic.count(&message, before - rest.len());
             let evidence = self.sent.conduct.as_mut().and_then(|conduct| conduct.watch(&message));
             self.post.evidence.extend(evidence);
+            self.post.trace(self.now(), Event::sent(message));
         }
         self.queue.push((to, payload.into()));
     }

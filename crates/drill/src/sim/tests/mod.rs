@@ -1,3 +1,4 @@
+mod breakdown;
 mod regressions;
 
 use std::num::NonZero;
