@@ -17,6 +17,7 @@ and [its cure](complaints.md).
 | [lanes-and-samples](lanes-and-samples.md) | How many lanes, how many levels of gathering, and how do vertices spread? |
 | [sealing-on-foresight](sealing-on-foresight.md) | Can a round do with two certificates, not three? |
 | [overlay](overlay.md) | How does gossip get past liars without judging anyone, and which old rules could go? |
+| [slots-or-lottery](slots-or-lottery.md) | Would a secret lottery in every round beat standing authors, and where does the wait go under liars? |
 | [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
 
 ## Waiting, and giving up

@@ -54,8 +54,11 @@ Each cell is one run of 30 s, p50 / p99 in seconds. A star marks a build without
 | The earlier gossip | 4.1 / 6.5, over 60 s | 1.5 / 3.0 |
 
 Quicker rounds carry more, but under lurking liars they fill the processors. With the plain cap, a starred run of `late-authors` was also very slow; we
-stopped it unjudged, with machines showing a p99 of 10 to 39 s. The last rule is a compromise that meets neither target, and single runs cannot rank its neighbours. Both attacks work because a round
-waits for its authors, so the next change belongs there and not in the pace.
+stopped it unjudged, with machines showing a p99 of 10 to 39 s. The last rule is a compromise that meets neither target, and single runs cannot rank its neighbours.
+
+**We then blamed both attacks on rounds that wait for their authors, and that was wrong too.** [Measured](slots-or-lottery.md#our-diagnosis-of-the-slots-was-wrong), that wait is
+0.1 s of `starve`'s 2.4 s. Spreading and repair are half of it, and on twice the cores the unchanged node nearly keeps the promise. Only the tail of
+`lurking-authors` belongs to the authors: it is the price of dismissing them.
 
 ## Fair shares
 
