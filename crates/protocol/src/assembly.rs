@@ -20,6 +20,9 @@ pub(crate) struct Assembly {
     pub(crate) is_direct: bool,
     /// The shards that this node has passed on to other groups.
     pub(crate) fed: Bits,
+    /// The shards that it has fed again for others, and the peers that lacked most of the vertex when they asked.
+    pub(crate) is_refed: bool,
+    pub(crate) needy: Vec<tidewatch_proof::NodeId>,
     state: State,
 }
 
@@ -40,6 +43,8 @@ impl Assembly {
             pushed: Bits::default(),
             is_direct: false,
             fed: Bits::default(),
+            is_refed: false,
+            needy: Vec::new(),
             state: State::Partial(BTreeMap::new()),
         }
     }

@@ -1,120 +1,74 @@
-//! All that a node knows to be certified: recent rounds with their vertices, the newest seal, and the terms.
+//! The certified cuts, the newest seal, and the cuts and vertices that this node holds.
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{NodeId, Round};
+use tidewatch_proof::Round;
 
-use crate::order::{Edges, Known, OVERLAP, View};
-use crate::vertex::{Header, Vertex};
-use crate::vote::{Certificate, Choice, Digest, Lane, Slot, Statement, Term};
+use crate::Time;
+use crate::lots::{Cut, Name};
+use crate::vertex::Vertex;
+use crate::vote::{Certificate, Digest, Slot, Statement};
 
-/// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
-const DISTRUST_ROUNDS: Round = 64;
-
-/// Certificates and checked vertices. It only gains knowledge, apart from pruning behind the seal.
+#[derive(Default)]
 pub(crate) struct Dag {
-    lanes: u8,
-    /// Rounds up to this one are forgotten.
     floor: Round,
-    rounds: BTreeMap<Round, Level>,
+    /// Each round's certified cuts, in the order of their arrival.
+    certified: BTreeMap<Round, Vec<(Digest, Certificate)>>,
+    held: BTreeMap<Name, Certificate>,
+    cuts: BTreeMap<(Round, Digest), Cut>,
+    vertices: BTreeMap<Name, (Vertex, Time)>,
     seal: Option<Certificate>,
     sealed: Round,
-    dismissals: Vec<Option<Certificate>>,
-    terms: Vec<Term>,
-    /// For each lane, the round up to which its author is distrusted.
-    distrusted: Vec<Round>,
-    /// For each lane, the last round that its previous author can have entered in office.
-    handovers: Vec<Round>,
-    /// For each lane, the last round that this node could have entered when it learned of the dismissal.
-    orphaned: Vec<Round>,
-    /// Counts changes, so that the ordering rule runs only when its answer may be new.
     version: u64,
 }
 
-/// One round.
-#[derive(Default)]
-struct Level {
-    known: Known,
-    certified: BTreeMap<Lane, Digest>,
-    certificates: Vec<Certificate>,
-    vertices: Vec<(Digest, Vertex)>,
-}
-
 impl Dag {
-    pub(crate) fn new(lanes: u8) -> Self {
-        Self {
-            lanes,
-            floor: 0,
-            rounds: BTreeMap::new(),
-            seal: None,
-            sealed: 0,
-            dismissals: vec![None; lanes.into()],
-            terms: vec![0; lanes.into()],
-            distrusted: vec![0; lanes.into()],
-            handovers: vec![0; lanes.into()],
-            orphaned: vec![0; lanes.into()],
-            version: 0,
-        }
-    }
-
-    /// Whether a certificate for this statement would say something new.
+    /// A rival certificate is news too, as the next round may build on it.
     pub(crate) fn is_news(&self, statement: &Statement) -> bool {
-        match statement {
-            Statement::Slots { stage, round, choices } => {
-                *round > self.floor && self.known_in(*round).is_news(*stage, choices)
+        match *statement {
+            Statement::Echo(round, cut) => {
+                round + 1 >= self.top().max(self.sealed) && !self.is_certified(round, cut)
             }
             Statement::Seal(head) => head.round > self.sealed,
-            Statement::Dismiss { lane, term } => *term >= self.term(*lane),
+            Statement::Hold(name) => name.slot.round > self.floor && !self.is_held(&name),
         }
     }
 
-    /// Whether votes for this statement are still worth sending. None are at or below the seal.
+    /// Whether votes for this statement are still worth sending.
     pub(crate) fn is_open(&self, statement: &Statement) -> bool {
-        self.is_news(statement)
-            && !matches!(statement, Statement::Slots { round, .. } if *round <= self.sealed)
+        if let Statement::Hold(name) = statement {
+            return name.slot.round + 3 > self.top() && self.is_news(statement);
+        }
+        statement.round() > self.sealed
+            && !matches!(*statement, Statement::Echo(round, _) if round <= self.top())
     }
 
-    /// Adds a certificate that is news.
     pub(crate) fn add_certificate(&mut self, certificate: Certificate) {
         self.version += 1;
-        match certificate.statement() {
-            Statement::Slots { stage, round, choices } => {
-                choices
-                    .iter()
-                    .for_each(|&(lane, choice)| self.distrust(Slot { round: *round, lane }, choice));
-                let level = self.rounds.entry(*round).or_default();
-                level.known.add(*stage, choices);
-                for (lane, digest) in choices.iter().filter_map(|&(lane, choice)| Some((lane, choice?))) {
-                    level.certified.entry(lane).or_insert(digest);
-                }
-                level.certificates.push(certificate);
-            }
-            Statement::Seal(head) => {
-                self.sealed = head.round;
-                self.seal = Some(certificate);
-            }
-            &Statement::Dismiss { lane, term } => {
-                (self.terms[usize::from(lane)], self.distrusted[usize::from(lane)]) = (term + 1, 0);
-                self.handovers[usize::from(lane)] = self.top() + OVERLAP;
-                let closed = (self.sealed..).take_while(|&round| self.is_closed(round)).last();
-                self.orphaned[usize::from(lane)] = closed.unwrap_or(self.sealed) + OVERLAP;
-                self.dismissals[usize::from(lane)] = Some(certificate);
-            }
+        match *certificate.statement() {
+            Statement::Echo(round, cut) => self.certified.entry(round).or_default().push((cut, certificate)),
+            Statement::Hold(name) => _ = self.held.insert(name, certificate),
+            Statement::Seal(head) => (self.sealed, self.seal) = (head.round, Some(certificate)),
         }
     }
 
-    /// Adds a vertex whose entries have been checked.
-    pub(crate) fn add_vertex(&mut self, vertex: Vertex) {
+    pub(crate) fn add_vertex(&mut self, vertex: Vertex, now: Time) {
         self.version += 1;
-        let level = self.rounds.entry(vertex.header().slot.round).or_default();
-        level.vertices.push((vertex.header().digest(), vertex));
+        self.vertices
+            .insert(Name { slot: vertex.header().slot, digest: vertex.header().digest() }, (vertex, now));
+    }
+
+    pub(crate) fn add_cut(&mut self, digest: Digest, cut: &Cut) {
+        self.version += 1;
+        self.cuts.entry((cut.round, digest)).or_insert_with(|| cut.clone());
     }
 
     pub(crate) fn prune(&mut self, floor: Round) {
-        if floor > self.floor {
-            self.floor = floor;
-            self.rounds = self.rounds.split_off(&(floor + 1));
-        }
+        self.floor = floor;
+        self.certified = self.certified.split_off(&(floor + 1));
+        self.held.retain(|name, _| name.slot.round > floor);
+        self.cuts.retain(|&(round, _), _| round > floor);
+        self.vertices.retain(|name, _| name.slot.round > floor);
     }
 
     pub(crate) fn floor(&self) -> Round {
@@ -125,7 +79,6 @@ impl Dag {
         self.version
     }
 
-    /// The round of the newest seal.
     pub(crate) fn sealed(&self) -> Round {
         self.sealed
     }
@@ -134,149 +87,88 @@ impl Dag {
         self.seal.as_ref()
     }
 
-    /// The highest round with any certificate.
+    /// The highest round with a certified cut, and the first such cut.
+    pub(crate) fn tip(&self) -> (Round, Digest) {
+        self.certified.last_key_value().map_or((0, [0; 32]), |(&round, all)| (round, all[0].0))
+    }
+
     pub(crate) fn top(&self) -> Round {
-        let highest = self.rounds.iter().rev().find(|(_, level)| !level.certificates.is_empty());
-        highest.map_or(0, |(&round, _)| round).max(self.sealed)
+        self.tip().0
     }
 
-    pub(crate) fn term(&self, lane: Lane) -> Term {
-        self.terms[usize::from(lane)]
+    pub(crate) fn tip_certificate(&self) -> Option<&Certificate> {
+        self.certified.last_key_value().map(|(_, all)| &all[0].1)
     }
 
-    pub(crate) fn terms(&self) -> &[Term] {
-        &self.terms
+    pub(crate) fn certificate(&self, round: Round, cut: Digest) -> Option<&Certificate> {
+        self.certified.get(&round)?.iter().find(|(digest, _)| *digest == cut).map(|(_, held)| held)
     }
 
-    /// Whether a header is of its lane's present term. Any other may be a decoy that nobody will echo.
-    pub(crate) fn is_in_office(&self, header: &Header) -> bool {
-        header.term == self.term(header.slot.lane)
-    }
-
-    /// Whether a header's author is in office, or may have been when it wrote.
-    pub(crate) fn was_in_office(&self, header: &Header) -> bool {
-        let Slot { round, lane } = header.slot;
-        let is_previous = self.term(lane).checked_sub(1) == Some(header.term);
-        self.is_in_office(header) || is_previous && round <= self.handovers[usize::from(lane)]
-    }
-
-    /// Whether a slot's round may have begun under an author that has since been dismissed.
-    pub(crate) fn is_orphan(&self, slot: Slot) -> bool {
-        slot.round <= self.orphaned[usize::from(slot.lane)]
-    }
-
-    /// The certificate that ended the lane's last term.
-    pub(crate) fn dismissal(&self, lane: Lane) -> Option<&Certificate> {
-        self.dismissals[usize::from(lane)].as_ref()
-    }
-
-    pub(crate) fn known_in(&self, round: Round) -> Known {
-        self.known(round).unwrap_or_default()
-    }
-
-    pub(crate) fn is_closed(&self, round: Round) -> bool {
-        round <= self.sealed || self.known_in(round).is_closed(self.lanes)
-    }
-
-    /// Whether a slot is empty or passed.
-    pub(crate) fn is_omittable(&self, slot: Slot) -> bool {
-        self.known_in(slot.round).omittable() >> slot.lane & 1 == 1
-    }
-
-    pub(crate) fn certificates(&self, round: Round) -> &[Certificate] {
-        self.rounds.get(&round).map_or(&[], |level| &level.certificates)
+    pub(crate) fn is_certified(&self, round: Round, cut: Digest) -> bool {
+        round == 0 || self.certificate(round, cut).is_some()
     }
 
     /// The certificates that make votes for this statement needless.
-    pub(crate) fn settling(&self, statement: &Statement) -> Vec<&Certificate> {
+    pub(crate) fn settling(&self, statement: &Statement) -> Option<&Certificate> {
         match statement {
-            Statement::Slots { stage, round, choices } if *round > self.sealed => {
-                let mut shown = Known::default();
-                let needed = |held: &&Certificate| {
-                    let Statement::Slots { stage: its_stage, choices: its_choices, .. } = held.statement()
-                    else {
-                        return false;
-                    };
-                    let before = shown;
-                    shown.add(*its_stage, its_choices);
-                    choices
-                        .iter()
-                        .any(|&(lane, _)| before.is_open(*stage, lane) && !shown.is_open(*stage, lane))
-                };
-                self.certificates(*round).iter().filter(needed).collect()
-            }
-            Statement::Slots { .. } | Statement::Seal(_) => self.seal.iter().collect(),
-            Statement::Dismiss { lane, .. } => self.dismissal(*lane).into_iter().collect(),
+            Statement::Echo(round, _) if *round <= self.top() => self.tip_certificate(),
+            Statement::Hold(name) => self.held.get(name),
+            _ => self.seal(),
         }
     }
 
-    /// The newest certificate after round `after` that bears this node's vote in a slot.
-    pub(crate) fn vote_of(&self, node: NodeId, after: Round) -> Option<&Certificate> {
-        let levels = self.rounds.iter().rev().take_while(|&(&round, _)| round > after);
-        levels.flat_map(|(_, level)| &level.certificates).find(|held| held.sum().signers.contains(node))
+    pub(crate) fn cut(&self, round: Round, digest: Digest) -> Option<&Cut> {
+        self.cuts.get(&(round, digest))
     }
 
-    pub(crate) fn certified(&self, slot: Slot) -> Choice {
-        self.rounds.get(&slot.round)?.certified.get(&slot.lane).copied()
+    /// A cut and its ancestors, newest first, as far as they are held.
+    pub(crate) fn ancestry(&self, round: Round, digest: Digest) -> impl Iterator<Item = (Digest, &Cut)> {
+        let first = self.cut(round, digest).map(|cut| (digest, cut));
+        std::iter::successors(first, |(_, cut)| Some((cut.parent, self.cut(cut.round - 1, cut.parent)?)))
     }
 
-    /// The vertices held for a slot, in the order of their arrival.
-    pub(crate) fn vertices(&self, slot: Slot) -> impl Iterator<Item = (Digest, &Vertex)> {
-        let all = self.rounds.get(&slot.round).into_iter().flat_map(|level| &level.vertices);
-        all.filter(move |(_, vertex)| vertex.header().slot == slot).map(|(digest, vertex)| (*digest, vertex))
+    /// The tip's chain after a round, oldest first, or the newest cut of it that is missing.
+    pub(crate) fn chain(&self, after: Round) -> Result<Vec<(Digest, &Cut)>, (Round, Digest)> {
+        let tip = self.tip();
+        let mut chain = Vec::from_iter(self.ancestry(tip.0, tip.1).take_while(|(_, cut)| cut.round > after));
+        let below = chain.last().map_or(tip, |(_, cut)| (cut.round - 1, cut.parent));
+        chain.reverse();
+        if below.0 > after { Err(below) } else { Ok(chain) }
     }
 
-    pub(crate) fn certified_vertex(&self, slot: Slot) -> Option<&Vertex> {
-        let certified = self.certified(slot)?;
-        self.vertices(slot).find(|&(digest, _)| digest == certified).map(|(_, vertex)| vertex)
+    pub(crate) fn vertex(&self, name: &Name) -> Option<&Vertex> {
+        self.vertices.get(name).map(|(vertex, _)| vertex)
     }
 
-    /// The vertex that a slot will probably keep. It is a guess, and steers only what is offered again.
-    pub(crate) fn likely_vertex(&self, slot: Slot) -> Option<&Vertex> {
-        if self.is_omittable(slot) {
-            return None;
-        }
-        match self.certified(slot) {
-            Some(_) => self.certified_vertex(slot),
-            None if slot.round <= self.distrusted[usize::from(slot.lane)] => None,
-            None => self.shown(slot).map(|(_, vertex)| vertex),
-        }
+    /// The vertices held from a round on, and since when.
+    pub(crate) fn vertices_from(&self, round: Round) -> impl Iterator<Item = (&Name, &Vertex, Time)> {
+        let first = Name { slot: Slot { round, lane: 0 }, digest: [0; 32] };
+        self.vertices.range(first..).map(|(name, (vertex, at))| (name, vertex, *at))
     }
 
-    /// The rounds after `round` of which anything is held.
-    pub(crate) fn rounds_after(&self, round: Round) -> impl Iterator<Item = Round> + '_ {
-        self.rounds.range(round + 1..).map(|(&round, _)| round)
+    /// Whether a vertex has its certificate.
+    pub(crate) fn is_held(&self, name: &Name) -> bool {
+        self.held.contains_key(name)
     }
 
-    /// The slots of a round, by lane.
-    pub(crate) fn slots(&self, round: Round) -> impl Iterator<Item = Slot> + use<> {
-        (0..self.lanes).map(move |lane| Slot { round, lane })
+    /// The certified vertices from a round on that the tip's chain does not name.
+    pub(crate) fn loose_held(&self, from: Round) -> impl Iterator<Item = &Name> {
+        let (round, digest) = self.tip();
+        let chain = self.ancestry(round, digest).take_while(|(_, cut)| cut.round >= from);
+        let named = Vec::from_iter(chain.flat_map(|(_, cut)| &cut.vertices));
+        let first = Name { slot: Slot { round: from, lane: 0 }, digest: [0; 32] };
+        self.held.range(first..).map(|(name, _)| name).filter(move |name| !named.contains(name))
     }
 
-    /// The vertex that the author in office has shown this node.
-    fn shown(&self, slot: Slot) -> Option<(Digest, &Vertex)> {
-        self.vertices(slot).find(|(_, held)| self.is_in_office(held.header()))
+    pub(crate) fn held_since(&self, name: &Name) -> Option<Time> {
+        self.vertices.get(name).map(|&(_, since)| since)
     }
 
-    /// Distrusts an author that showed this node one vertex and a quorum another. If it lies to few, it is
-    /// never dismissed, and could go on seeming to carry whatever they wait for.
-    fn distrust(&mut self, slot: Slot, certified: Choice) {
-        if self.shown(slot).zip(certified).is_some_and(|((shown, _), certified)| shown != certified) {
-            self.distrusted[usize::from(slot.lane)] = slot.round + DISTRUST_ROUNDS;
-        }
-    }
-}
-
-impl View for Dag {
-    fn lanes(&self) -> u8 {
-        self.lanes
-    }
-
-    fn known(&self, round: Round) -> Option<Known> {
-        self.rounds.get(&round).map(|level| level.known)
-    }
-
-    fn edges(&self, slot: Slot) -> Option<Edges> {
-        self.certified_vertex(slot).map(|vertex| vertex.body.edges)
+    /// Those of them that the tip's chain does not name.
+    pub(crate) fn loose(&self, from: Round) -> impl Iterator<Item = (&Name, &Vertex, Time)> {
+        let (round, digest) = self.tip();
+        let chain = self.ancestry(round, digest).take_while(|(_, cut)| cut.round >= from);
+        let named = Vec::from_iter(chain.flat_map(|(_, cut)| &cut.vertices));
+        self.vertices_from(from).filter(move |(name, ..)| !named.contains(name))
     }
 }

@@ -5,16 +5,15 @@
 //! sync of its own. The journal holds the vertices and certificates that it came from, and a restart
 //! derives it again. So the log on disk holds sealed entries only, and is never cut back.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Charter, Entry, Hash, Head, Round, Seal, SensorId};
 
 use crate::dag::Dag;
-use crate::order::{Verdict, decide, foresee, lane_order};
 use crate::vertex::{Vertex, sort_key};
-use crate::vote::{Lanes, Slot};
+use crate::vote::Digest;
 use crate::{Log, Time};
 
 /// Seals kept while the tail has yet to reach them. The newest is always among them.
@@ -23,14 +22,10 @@ const SEALS_MAX: usize = 64;
 pub(crate) struct Ledger {
     /// The round of the log's own seal.
     applied: Round,
-    /// The round up to which the tail is decided.
-    decided: Round,
     tail: VecDeque<Ordered>,
     /// Each sensor's last number in the log, and after the tail.
     last: Vec<u64>,
     last_foreseen: Vec<u64>,
-    /// The lanes kept in rounds that were sealed before a restart, and then lost from the log.
-    recalled: BTreeMap<Round, Lanes>,
     /// Seals ahead of the log, and when each became known.
     seals: VecDeque<(Seal, Time)>,
     /// Whether the log can only go on by fetching: it stands between two seals, or the tail is wrong.
@@ -40,28 +35,12 @@ pub(crate) struct Ledger {
 
 /// One round of the tail.
 struct Ordered {
-    kept: Lanes,
-    room: Room,
+    cut: Digest,
     entries: Vec<Entry>,
     leaves: Vec<Hash>,
     /// The tree after this round.
     frontier: Frontier,
     head: Head,
-}
-
-/// A round that has just reached the log.
-pub(crate) struct Logged {
-    pub(crate) round: Round,
-    pub(crate) kept: Lanes,
-    pub(crate) room: Room,
-}
-
-/// How much room a round's kept vertices had left.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Room {
-    NoVertex,
-    Plenty,
-    Crowded,
 }
 
 impl Ledger {
@@ -72,11 +51,9 @@ impl Ledger {
             (0..charter.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect();
         Self {
             applied,
-            decided: applied,
             tail: VecDeque::new(),
             last_foreseen: last.clone(),
             last,
-            recalled: BTreeMap::new(),
             seals: VecDeque::new(),
             adrift: log.frontier().size() != head.map_or(0, |head| head.size),
             dag_version: None,
@@ -93,11 +70,6 @@ impl Ledger {
     /// The round up to which the log is sealed.
     pub(crate) fn applied(&self) -> Round {
         self.applied
-    }
-
-    /// The round up to which the order is known.
-    pub(crate) fn decided(&self) -> Round {
-        self.decided
     }
 
     /// The round up to which it is known or foreseen.
@@ -120,16 +92,9 @@ impl Ledger {
         self.ordered(round).map(|ordered| ordered.head)
     }
 
-    /// The lanes that a round of the tail keeps.
-    pub(crate) fn kept(&self, round: Round) -> Option<Lanes> {
-        self.ordered(round).map(|ordered| ordered.kept)
-    }
-
-    /// Takes back from the journal how a round was logged.
-    pub(crate) fn recall(&mut self, round: Round, kept: Lanes) {
-        if round > self.applied {
-            self.recalled.insert(round, kept);
-        }
+    /// The cut that the tail has in a round.
+    pub(crate) fn cut(&self, round: Round) -> Option<Digest> {
+        self.ordered(round).map(|ordered| ordered.cut)
     }
 
     /// Whether the log can only go on by fetching.
@@ -140,7 +105,7 @@ impl Ledger {
     /// Notes that fetched entries have been appended to the log, so that the tail no longer follows it.
     pub(crate) fn cast_off(&mut self) {
         self.undo_from(self.applied + 1);
-        (self.decided, self.adrift) = (self.applied, true);
+        self.adrift = true;
     }
 
     /// Since when a seal has been known that the log has not reached.
@@ -158,70 +123,49 @@ impl Ledger {
         }
     }
 
-    /// Brings the tail into line with the DAG, as far as the kept vertices are here.
-    pub(crate) fn update(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log) {
+    /// Brings the tail into line with the chain of the newest certified cut, as far as its vertices are here.
+    pub(crate) fn update(&mut self, dag: &Dag, log: &dyn Log) {
         if self.adrift || self.dag_version.replace(dag.version()) == Some(dag.version()) {
             return;
         }
-        for round in self.decided + 1.. {
-            let follows_decided = round == self.decided + 1;
-            let decided = follows_decided
-                .then(|| self.recalled.get(&round).copied().or_else(|| decide_all(dag, round)));
-            let kept = decided.flatten().or_else(|| foresee(dag, round));
-            if self.kept(round).is_some_and(|earlier| Some(earlier) != kept) {
-                self.undo_from(round);
+        let Ok(chain) = dag.chain(self.applied) else { return };
+        for (digest, cut) in chain {
+            if self.cut(cut.round).is_some_and(|earlier| earlier != digest) {
+                self.undo_from(cut.round);
             }
-            let is_ordered =
-                round <= self.foreseen() || kept.is_some_and(|kept| self.extend(charter, dag, log, kept));
-            if !is_ordered {
-                return;
+            if cut.round > self.foreseen() {
+                let vertices = cut.vertices.iter().map(|name| dag.vertex(name)).collect::<Option<Vec<_>>>();
+                let Some(vertices) = vertices else { return };
+                self.extend(log, digest, &vertices);
             }
-            self.decided += Round::from(decided.flatten().is_some());
         }
     }
 
-    /// Moves the tail into the log, as far as seals agree with it.
-    pub(crate) fn apply(&mut self, log: &mut dyn Log) -> io::Result<Vec<Logged>> {
-        let mut logged = Vec::new();
+    /// Moves the tail into the log, as far as it is sealed. Returns whether anything moved.
+    pub(crate) fn apply(&mut self, log: &mut dyn Log) -> io::Result<bool> {
+        let before = self.applied;
         while let Some((seal, _)) = self.seals.front()
             && let Some(head) = self.head(seal.head.round)
         {
-            if head != seal.head {
-                // A wrong guess is undone by the rule. A wrong decision takes a bug, or more than f
-                // liars, and the quorum's log wins.
-                if head.round <= self.decided {
-                    self.cast_off();
-                }
-                break;
-            }
-            for Ordered { kept, room, entries, leaves, head, .. } in
-                self.tail.drain(..(head.round - self.applied) as usize)
-            {
+            // The tail holds only certified cuts, and a sealed round has no rival.
+            assert_eq!(head, seal.head, "a sealed round has a rival");
+            for Ordered { entries, leaves, .. } in self.tail.drain(..(head.round - self.applied) as usize) {
                 log.append(&entries, &leaves)?;
                 entries.iter().for_each(|entry| self.last[entry.sensor().index()] = entry.number());
-                self.recalled.remove(&head.round);
-                logged.push(Logged { round: head.round, kept, room });
             }
             log.publish(seal.clone())?;
-            (self.applied, self.decided, self.dag_version) = (head.round, self.decided.max(head.round), None);
+            (self.applied, self.dag_version) = (head.round, None);
             self.seals.pop_front();
         }
-        Ok(logged)
+        Ok(self.applied > before)
     }
 
     fn ordered(&self, round: Round) -> Option<&Ordered> {
         self.tail.get(round.checked_sub(self.applied + 1)? as usize)
     }
 
-    /// Adds the next round to the tail, unless a vertex that it keeps is missing.
-    fn extend(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
+    fn extend(&mut self, log: &dyn Log, cut: Digest, vertices: &[&Vertex]) {
         let round = self.foreseen() + 1;
-        let lanes = lane_order(round, charter.lanes).filter(|lane| kept >> lane & 1 == 1);
-        let Some(vertices) =
-            lanes.map(|lane| dag.certified_vertex(Slot { round, lane })).collect::<Option<Vec<_>>>()
-        else {
-            return false;
-        };
         let mut entries = Vec::new();
         for entry in in_order(vertices.iter().flat_map(|vertex| &vertex.body.entries)) {
             let last = &mut self.last_foreseen[entry.sensor().index()];
@@ -234,10 +178,7 @@ impl Ledger {
         let mut frontier = self.tail.back().map_or(log.frontier(), |ordered| &ordered.frontier).clone();
         leaves.iter().for_each(|&leaf| frontier.push(leaf));
         let head = Head { round, size: frontier.size(), root: frontier.root() };
-        let room = |vertex: &&Vertex| if vertex.is_crowded(charter) { Room::Crowded } else { Room::Plenty };
-        let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
-        self.tail.push_back(Ordered { kept, room, entries, leaves, frontier, head });
-        true
+        self.tail.push_back(Ordered { cut, entries, leaves, frontier, head });
     }
 
     fn undo_from(&mut self, round: Round) {
@@ -254,13 +195,4 @@ pub(crate) fn in_order<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<&'a 
     let mut keyed: Vec<_> = entries.map(|entry| (sort_key(entry), entry)).collect();
     keyed.sort_by_key(|&(key, _)| key);
     keyed.into_iter().map(|(_, entry)| entry).collect()
-}
-
-/// The lanes that the rule keeps in a round, once it has decided them all.
-fn decide_all(dag: &Dag, round: Round) -> Option<Lanes> {
-    decide(dag, round).into_iter().try_fold(0, |kept, (lane, verdict)| match verdict {
-        Verdict::Keep => Some(kept | 1 << lane),
-        Verdict::Skip => Some(kept),
-        Verdict::Wait => None,
-    })
 }

@@ -3,12 +3,12 @@
 //! Every message is idempotent, and none is queued for resending: nodes repeat their present state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Entry, Round, SensorId, VoteSignature};
+use tidewatch_proof::{Entry, Round, VoteSignature};
 
 use crate::coding::Shard;
-use crate::order::Known;
+use crate::lots::{Anchor, Cut};
 use crate::vertex::SignedHeader;
-use crate::vote::{Choice, Slot, Statement, Sum, Term};
+use crate::vote::{Digest, Slot, Statement, Sum};
 use crate::{PAYLOAD_BYTES_MAX, Rejected};
 
 /// One message.
@@ -24,12 +24,16 @@ pub enum Message {
     Shard(Hop, SignedHeader, Shard),
     /// A request for shards.
     Want(Want),
-    /// Entries for an author's next vertex.
-    Offer(Vec<Entry>),
-    /// An author's reply: it means to carry these (sensor, number) pairs in this round.
-    Taken(Round, Vec<(SensorId, u64)>),
-    /// An entry that every lane has been leaving out.
-    Plea(Entry),
+    /// Entries for the vertex of one of this round's winners.
+    Offer(Round, Vec<Entry>),
+    /// A winner's ticket and cut.
+    Anchor(Anchor),
+    /// A request for a cut and its certificate.
+    WantCut(Round, Digest),
+    /// A request for a vertex's certificate.
+    WantHeld(crate::lots::Name),
+    /// The reply.
+    Cut(Cut),
     /// A request for certificates that the sender lacks.
     Probe(Probe),
     /// The reply to a probe, which times it.
@@ -39,10 +43,6 @@ pub enum Message {
         /// When it arrived, in microseconds since any moment that the sender keeps to.
         clock_us: u64,
     },
-    /// A starting node asks how far the valley has come.
-    Hello(Hello),
-    /// The reply to a hello.
-    Answer(Answer),
     /// A request for the fragments of a piece whose bits are set.
     Fetch(Span, u128),
     /// Part of a piece of the log.
@@ -92,8 +92,8 @@ pub enum Hop {
 pub struct Want {
     /// The slot.
     pub slot: Slot,
-    /// The vertex, or `None` for whichever the peer has.
-    pub digest: Choice,
+    /// The vertex.
+    pub digest: Digest,
     /// How many shards to send.
     pub count: u16,
     /// A bitmap of the shards not to send.
@@ -107,38 +107,8 @@ pub struct Probe {
     pub nonce: u64,
     /// The round of its newest seal.
     pub sealed: Round,
-    /// Each lane's term.
-    pub terms: Vec<Term>,
-    /// The first round that it asks about.
-    pub from: Round,
-    /// Its certificates in that round and the following ones.
-    pub known: Vec<Known>,
-}
-
-/// A starting node's question, with what it knows already.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Hello {
-    /// Fresh at every start, so that an old answer cannot be replayed.
-    pub nonce: [u8; 16],
-    /// The round of its newest seal.
-    pub sealed: Round,
-    /// The round of its newest certificate.
+    /// The round of its newest certified cut.
     pub top: Round,
-    /// The newest round in which it remembers voting.
-    pub voted: Round,
-}
-
-/// How far a node has come. The asker believes it only once it holds certificates that bear it out.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Answer {
-    /// The hello's nonce.
-    pub nonce: [u8; 16],
-    /// Whether the sender remembers all its votes.
-    pub sound: bool,
-    /// The round of its newest seal.
-    pub sealed: Round,
-    /// The highest round that it has entered, voted in or seen certified.
-    pub height: Round,
 }
 
 /// A range of the log within one piece, and the tree that it is to be proved in.

@@ -4,10 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{Entry, SensorId};
 
-use crate::dag::Dag;
-use crate::ledger::{Ledger, in_order};
+use crate::ledger::Ledger;
 use crate::run::Run;
-use crate::vertex::{SENSOR_ENTRIES_MAX, Vertex};
 use crate::{Refusal, Time};
 
 /// The most entries that wait at a node, and the most of one sensor.
@@ -36,27 +34,6 @@ pub(crate) struct Pool {
     len: usize,
     expire_at: Time,
     pub(crate) equivocators: BTreeSet<SensorId>,
-}
-
-/// The vertices that are on their way to the log, round by round. They tell what need not be sent again.
-pub(crate) struct Outlook<'a> {
-    ledger: &'a Ledger,
-    rounds: Vec<Vec<&'a Vertex>>,
-}
-
-impl<'a> Outlook<'a> {
-    pub(crate) fn new(dag: &'a Dag, ledger: &'a Ledger) -> Self {
-        let likely = |round| dag.slots(round).filter_map(|slot| dag.likely_vertex(slot)).collect();
-        Self { ledger, rounds: dag.rounds_after(ledger.foreseen()).map(likely).collect() }
-    }
-
-    /// What the sensor's last number will be if they are all kept.
-    pub(crate) fn last(&self, sensor: SensorId) -> u64 {
-        let by_round =
-            self.rounds.iter().map(|round| in_order(round.iter().flat_map(|held| held.entries_of(sensor))));
-        let follow = |last, entry: &Entry| if entry.follows(last) { entry.number() } else { last };
-        by_round.flatten().fold(self.ledger.last_foreseen(sensor), follow)
-    }
 }
 
 impl Pool {
@@ -140,55 +117,5 @@ impl Pool {
             run.len() > 0
         });
         self.len = self.runs.values().map(Run::len).sum();
-    }
-
-    /// The entries for a vertex: every sensor's next, starting from `first`, then every sensor's second, and so on
-    /// until the room is used. The sensors that `is_own` names get a start of two turns on the others.
-    pub(crate) fn pick(
-        &self,
-        outlook: &Outlook,
-        (first, is_own): (SensorId, impl Fn(SensorId) -> bool),
-        mut bytes_left: usize,
-    ) -> Vec<Entry> {
-        let runs = self.runs.range(first..).chain(self.runs.range(..first));
-        let chain_of = |(&sensor, run)| Run::chain(run, outlook.last(sensor)).take(SENSOR_ENTRIES_MAX);
-        let (own, others): (Vec<_>, Vec<_>) = runs.partition(|(sensor, _)| is_own(**sensor));
-        let (mut chains, mut picked) = (Vec::from_iter(own.into_iter().map(chain_of)), Vec::new());
-        for turn in 0.. {
-            if turn == HEAD_START {
-                chains.splice(..0, others.iter().copied().map(chain_of));
-            } else if turn > HEAD_START && chains.is_empty() {
-                break;
-            }
-            chains.retain_mut(|chain| {
-                let next =
-                    chain.next().map(|held| &held.entry).filter(|entry| entry.bytes().len() <= bytes_left);
-                next.inspect(|entry| bytes_left -= entry.bytes().len())
-                    .inspect(|&entry| picked.push(entry))
-                    .is_some()
-            });
-        }
-        in_order(picked.into_iter()).into_iter().cloned().collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewatch_proof::{Kind, Measurement, Payload, Reading};
-
-    use super::*;
-
-    fn reading(number: u64) -> Entry {
-        let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
-        let reading = Reading { sensor: SensorId(0), number, time_ms: 0, measurements };
-        Entry::new(&Payload::Reading(reading), [0; 64]).unwrap()
-    }
-
-    #[test]
-    fn an_offer_may_run_a_whole_backlog_ahead_but_no_further() {
-        let pool = Pool::default();
-        assert_eq!(pool.admits(&reading(1024), 0), Err(Refusal::TooFarAhead { next: 1 }));
-        assert!(pool.admits_offer(&reading(1024), 0));
-        assert!(!pool.admits_offer(&reading(RUN_ENTRIES_MAX as u64 + 1), 0));
     }
 }

@@ -4,10 +4,9 @@ use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included};
 
-use tidewatch_proof::{Entry, NodeId, Round};
+use tidewatch_proof::Entry;
 
 use crate::Time;
-use crate::vote::Lane;
 
 /// An entry that cannot be logged yet, or that no client waits for here, is dropped after this long.
 const EXPIRY: Time = Time::from_secs(30);
@@ -30,22 +29,9 @@ pub(crate) struct Waiting {
     pub(crate) entry: Entry,
     /// Whether this node answers for getting it to an author.
     pub(crate) is_mine: bool,
-    pub(crate) offer: Option<Offer>,
+    /// The rounds in which it has been offered.
+    pub(crate) tries: u32,
     pub(crate) since: Time,
-}
-
-/// Where an entry was last sent.
-#[derive(Clone, Copy)]
-pub(crate) struct Offer {
-    pub(crate) lane: Lane,
-    pub(crate) author: NodeId,
-    pub(crate) sent_at: Time,
-    /// Sends since the last reply, to any author.
-    pub(crate) unanswered: u32,
-    /// The round in which the author said that it would carry the entry.
-    pub(crate) taken_for: Option<Round>,
-    /// The sensor's entries up to this number are logged, or have excused the author once already.
-    pub(crate) spent: u64,
 }
 
 impl Run {
@@ -64,11 +50,6 @@ impl Run {
     /// The entry that is held in this one's place.
     pub(crate) fn rival(&self, entry: &Entry) -> Option<&Entry> {
         self.entries.get(&key(entry)).map(|held| &held.entry)
-    }
-
-    /// The offers of the reading and the gap that end at a number.
-    pub(crate) fn offers_mut(&mut self, number: u64) -> impl Iterator<Item = &mut Offer> {
-        self.entries.range_mut((number, false)..=(number, true)).filter_map(|(_, held)| held.offer.as_mut())
     }
 
     /// How far the log could go with these entries, from `last` on.
@@ -90,11 +71,11 @@ impl Run {
     pub(crate) fn insert(&mut self, entry: Entry, last: u64, is_mine: bool, now: Time) {
         self.reach = self.reach(last);
         let extends = entry.follows(self.reach);
-        let new = || Waiting { entry: entry.clone(), is_mine, offer: None, since: now };
+        let new = || Waiting { entry: entry.clone(), is_mine, tries: 0, since: now };
         let held = self.entries.entry(key(&entry)).or_insert_with(new);
         held.is_mine |= is_mine;
         if entry.first_number() < held.entry.first_number() {
-            (held.entry, held.offer, held.since) = (entry, None, now);
+            (held.entry, held.tries, held.since) = (entry, 0, now);
         }
         self.has_mine |= is_mine;
         if extends {

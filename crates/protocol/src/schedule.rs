@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewatch_proof::{Charter, NodeId, Round};
 
 use crate::message::encode;
-use crate::vote::{Slot, Stage, Statement, Term, Topic};
+use crate::vote::{Slot, Statement, Topic};
 
 /// An author serves this long at most, at the charter's pace.
 const SHIFT_MS: u64 = 120_000;
@@ -31,34 +31,13 @@ const LAYOUTS_MAX: usize = 24;
 #[derive(Debug, Clone)]
 pub struct Schedule {
     charter: Charter,
-    rota: Vec<NodeId>,
-    /// For each lane and term, how far along the rota the lane has moved.
-    moves: Vec<Vec<NodeId>>,
     layouts: BTreeMap<u64, Arc<Layout>>,
 }
 
 impl Schedule {
     /// The schedule of a valley.
     pub fn new(charter: Charter) -> Self {
-        let moves = (0..charter.lanes).map(|lane| {
-            let mut moves = shuffle(&charter, "terms", lane.into());
-            let in_order = charter.nodes / if lane == 0 { 1 } else { usize::from(charter.lanes) };
-            moves.sort_by_key(|step| step.index().min(in_order));
-            moves
-        });
-        Self { charter, rota: shuffle(&charter, "rota", 0), moves: moves.collect(), layouts: BTreeMap::new() }
-    }
-
-    /// A slot's author. Lanes begin evenly spaced along one shuffled rota, and move one place on at the end of
-    /// every shift. Dismissals take a lane through all nodes, so f + 1 of them must reach a correct one: first as
-    /// far as the next lane's start, and then in an order of its own, so that two lanes which meet part again.
-    pub fn author(&self, slot: Slot, term: Term) -> NodeId {
-        let (nodes, lanes) = (self.rota.len() as u64, u64::from(self.charter.lanes));
-        let shift_rounds = (SHIFT_MS / u64::from(self.charter.pace_ms)).max(lanes);
-        let lane = u64::from(slot.lane);
-        let shift = (slot.round + lane * shift_rounds / lanes) / shift_rounds;
-        let moved = self.moves[usize::from(slot.lane)][(u64::from(term) % nodes) as usize];
-        self.rota[((lane * nodes / lanes + shift + u64::from(moved.0)) % nodes) as usize]
+        Self { charter, layouts: BTreeMap::new() }
     }
 
     /// The groups and samples of a round.
@@ -72,18 +51,16 @@ impl Schedule {
 
     /// The layout that a topic's votes and certificates travel by. A dismissal has no round, so it borrows one.
     pub fn layout_for(&mut self, topic: Topic) -> Arc<Layout> {
-        self.layout(match topic {
-            Topic::Slots(_, round) | Topic::Seal(round) => round,
-            Topic::Dismiss(lane, term) => u64::from(term) * u64::from(Charter::LANES_MAX) + u64::from(lane),
-        })
+        let (Topic::Echo(round) | Topic::Seal(round) | Topic::Hold(round)) = topic;
+        self.layout(round)
     }
 
     /// The way that a statement's votes take.
     pub fn route(&mut self, statement: &Statement) -> Route {
         let layout = self.layout_for(statement.topic());
         let turn = match statement.topic() {
-            Topic::Slots(Stage::Echo, _) | Topic::Dismiss(..) => 0,
-            Topic::Slots(Stage::Ready, _) => 1,
+            Topic::Echo(_) => 0,
+            Topic::Hold(_) => 1,
             Topic::Seal(_) => 2,
         };
         let [a, b, c, d, ..] = *blake3::hash(&encode(statement)).as_bytes();

@@ -113,6 +113,11 @@ impl Timers {
         Time::from_millis(8) + self.working_trip() * 5 / 4
     }
 
+    /// A retry that only probes set. Liars can time the seals, but can only stretch this up to a cap.
+    pub(crate) fn unit(&self) -> Time {
+        Time::from_millis(8) + self.round_trip * 5 / 4
+    }
+
     /// From a round's start until a node complains of an author that it has not heard from.
     pub(crate) fn silent(&self) -> Time {
         (Time::from_millis(80) + self.pace / 4 + self.working_trip() * 9 / 2) * (1 << self.doublings)
@@ -210,6 +215,9 @@ impl Timers {
     }
 
     fn working_trip(&self) -> Time {
+        if !crate::knobs::get().strain {
+            return self.round_trip;
+        }
         (self.sealing() / SEAL_ROUND_TRIPS).max(self.round_trip)
     }
 }

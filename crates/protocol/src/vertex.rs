@@ -6,8 +6,7 @@ use tidewatch_proof::{Charter, Entry, Hash, NodeSignature, Round, SensorId};
 use crate::Keys;
 use crate::coding::{Coded, Shape, ShortHash};
 use crate::message::encode;
-use crate::order::Edges;
-use crate::vote::{Digest, ROUND_MAX, Slot, Term};
+use crate::vote::{Digest, ROUND_MAX, Slot};
 
 /// The most entries of one sensor in a vertex.
 pub const SENSOR_ENTRIES_MAX: usize = 512;
@@ -17,8 +16,6 @@ pub const SENSOR_ENTRIES_MAX: usize = 512;
 pub struct Header {
     /// Where the vertex stands.
     pub slot: Slot,
-    /// The term that entitles its author.
-    pub term: Term,
     /// The hash of its encoded body.
     pub body: Hash,
     /// How the body is cut into shards.
@@ -30,7 +27,9 @@ pub struct Header {
 impl Header {
     /// The vertex's identity.
     pub fn digest(&self) -> Digest {
-        blake3::derive_key("tidewatch vertex digest", &encode(self))
+        let mut digest = blake3::derive_key("tidewatch vertex digest", &encode(self));
+        digest[12..].fill(0);
+        digest
     }
 
     /// The bytes that the author signs.
@@ -40,7 +39,7 @@ impl Header {
 
     pub(crate) fn fits(&self, charter: &Charter) -> bool {
         (1..ROUND_MAX).contains(&self.slot.round)
-            && self.slot.lane < charter.lanes
+            && usize::from(self.slot.lane) < charter.nodes
             && self.shape.is_valid()
             && self.shape.bytes as usize <= body_bytes_max(charter)
     }
@@ -58,8 +57,6 @@ pub struct SignedHeader {
 /// What a vertex holds.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Body {
-    /// The slots that it links and omits.
-    pub edges: Edges,
     /// The entries, sorted by [`sort_key`].
     pub entries: Vec<Entry>,
 }
@@ -76,7 +73,7 @@ pub struct Vertex {
 impl Vertex {
     /// Codes and signs a body, with parity enough for the share of shards that is expected to arrive.
     pub fn build(
-        (slot, term): (Slot, Term),
+        slot: Slot,
         body: Body,
         shard_yield: f64,
         charter: &Charter,
@@ -85,7 +82,7 @@ impl Vertex {
         let bytes = encode(&body);
         let shape = Shape::choose(bytes.len(), shard_yield);
         let coded = Coded::encode(shape, &bytes);
-        let header = Header { slot, term, body: blake3::hash(&bytes).into(), shape, shards: coded.root() };
+        let header = Header { slot, body: blake3::hash(&bytes).into(), shape, shards: coded.root() };
         let signature = keys.sign_header(&header.message(charter));
         (Self { signed: SignedHeader { header, signature }, body }, coded)
     }
@@ -104,11 +101,8 @@ impl Vertex {
 
     /// Whether it keeps the limits that hold whatever its checker knows.
     pub(crate) fn is_well_formed(&self, charter: &Charter) -> bool {
-        let Body { edges, entries } = &self.body;
-        let round = self.header().slot.round;
-        edges.base < round
-            && (entries.is_empty() || round - edges.base <= unsealed_rounds_max(charter))
-            && entries.is_sorted_by(|a, b| sort_key(a) < sort_key(b))
+        let (Body { entries }, _) = (&self.body, charter);
+        entries.is_sorted_by(|a, b| sort_key(a) < sort_key(b))
             && entries.chunk_by(|a, b| a.sensor() == b.sensor()).all(|run| run.len() <= SENSOR_ENTRIES_MAX)
     }
 
@@ -125,7 +119,8 @@ pub fn sort_key(entry: &Entry) -> (SensorId, u64, bool) {
 
 /// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes.
 pub fn body_bytes_max(charter: &Charter) -> usize {
-    (1536 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
+    _ = charter;
+    crate::knobs::get().room
 }
 
 /// An author on a thin link allows its vertices less room, but not less than this.

@@ -10,10 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Head, Round};
 
 use crate::Journal;
+use crate::lots::Cut;
 use crate::message::encode;
-use crate::rejoin::Memory;
 use crate::vertex::Vertex;
-use crate::vote::{Choice, Lanes, Slot, Stage, Sum};
+use crate::vote::Sum;
 
 /// Records are synced once they take this much memory, though nothing waits for them.
 const UNSYNCED_BYTES_USUAL_MAX: usize = 512 << 10;
@@ -25,15 +25,11 @@ const UNSYNCED_BYTES_MAX: usize = 64 << 20;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
     /// A vote of this node's, which it must never contradict.
-    Vote(Stage, Slot, Choice),
+    Echo(Cut),
     /// A vertex that it has checked.
     Vertex(Vertex),
     /// A certificate that it has checked.
     Certificate(Sum),
-    /// How much of its past this journal can speak for.
-    Memory(Memory),
-    /// The lanes that a sealed round kept. They may only have been foreseen, so the rule alone would not tell.
-    Kept(Round, Lanes),
     /// The head that this node has voted to seal for a round.
     Head(Head),
 }

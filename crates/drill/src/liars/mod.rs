@@ -1,126 +1,42 @@
-//! Nodes that lie, with their real keys.
-//!
-//! A liar is a correct [`Engine`] with a trick around it. The engine keeps it level with the valley;
-//! the trick reads, changes, holds back or adds to all that goes in and out. So a correct node's code
-//! knows nothing of liars, and one liar serves both real processes and the simulator.
-//!
-//! Liars collude without a channel of their own: each knows the [`Band`], and draws the same sides,
-//! victims and moments from its seed.
-
-mod bad_votes;
-mod band;
-mod burst;
-mod censor;
-mod draft;
-mod equivocate;
-mod false_clock;
-mod flood;
-mod forge;
-mod kit;
-mod late;
-mod lockstep;
-mod lurk;
-mod mask;
-mod overwork;
-mod silent;
-mod spoof;
-mod starve;
-#[cfg(test)]
-mod tests;
-mod twin;
-mod withhold;
-mod worst;
+//! In this prototype the liars live in the protocol crate: see `tidewatch_protocol::plot`.
+#![allow(missing_docs)]
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use tidewatch_proof::{Entry, NodeId};
-use tidewatch_protocol::message::Message;
-use tidewatch_protocol::{Engine, Refusal, Setup, Time};
+use tidewatch_protocol::{Engine, Setup, plot};
 
-pub use self::band::Band;
-use self::draft::Draft;
-use self::kit::Kit;
-use self::mask::Mask;
-use self::twin::Twin;
-use crate::scenario::Act;
+use crate::scenario::{Act, Scenario};
 
-/// Gives a node the act that the band has for it, if any. `setup` is what `engine` was started with.
-pub fn wrap(engine: Box<dyn Engine>, setup: &Setup, band: &Arc<Band>, cue: &Cue) -> Box<dyn Engine> {
-    let trick: Box<dyn Trick> = match band.act(setup.me) {
-        None => return engine,
-        Some(Act::Twin) => return Box::new(Twin::new(engine, setup, band.clone(), cue.clone())),
-        Some(Act::Silent) => Box::new(silent::Silent),
-        Some(Act::Equivocate) => Box::<equivocate::Equivocate>::default(),
-        Some(Act::Forge) => Box::<forge::Forge>::default(),
-        Some(Act::Censor) => Box::<censor::Censor>::default(),
-        Some(Act::Withhold) => Box::new(withhold::Withhold),
-        Some(Act::Late) => Box::<late::Late>::default(),
-        Some(Act::Lurk) => Box::<lurk::Lurk>::default(),
-        Some(Act::Starve) => Box::<starve::Starve>::default(),
-        Some(Act::FalseClock) => Box::new(false_clock::FalseClock),
-        Some(Act::Overwork) => Box::<overwork::Overwork>::default(),
-        Some(Act::Burst) => Box::<burst::Burst>::default(),
-        Some(Act::Worst) => Box::<worst::Worst>::default(),
-        Some(Act::BadVotes) => Box::<bad_votes::BadVotes>::default(),
-        Some(Act::Flood) => Box::<flood::Flood>::default(),
-        Some(Act::Spoof) => Box::<spoof::Spoof>::default(),
-    };
-    let kit = Kit::new(setup, band.clone(), cue.clone(), engine.status(Time::ZERO));
-    Box::new(Mask::new(engine, trick, kit))
+#[derive(Debug)]
+pub struct Band(Vec<Option<Act>>);
+
+impl Band {
+    pub fn new(_: &Scenario, acts: Vec<Option<Act>>) -> Self {
+        let part = |act| match act {
+            Act::Silent => plot::Act::Silent,
+            Act::Starve => plot::Act::Refuser,
+            _ => plot::Act::Player,
+        };
+        plot::ACTS.get_or_init(|| acts.iter().map(|act| act.map(part)).collect());
+        Self(acts)
+    }
+
+    pub fn acts(&self) -> &[Option<Act>] {
+        &self.0
+    }
 }
 
-/// A runner's hold on one liar, from any thread. The liar behaves well until it is told to begin.
+pub fn wrap(engine: Box<dyn Engine>, _: &Setup, _: &Arc<Band>, _: &Cue) -> Box<dyn Engine> {
+    engine
+}
+
 #[derive(Debug, Clone, Default)]
-pub struct Cue {
-    has_begun: Arc<AtomicBool>,
-    lies: Arc<AtomicU64>,
-}
+pub struct Cue;
 
 impl Cue {
-    /// Lets it lie from its next input or step on.
-    pub fn begin(&self) {
-        self.has_begun.store(true, Relaxed);
-    }
+    pub fn begin(&self) {}
 
-    /// The occasions on which it has lied since this was last asked.
     pub fn take_lies(&self) -> u64 {
-        self.lies.swap(0, Relaxed)
-    }
-
-    fn has_begun(&self) -> bool {
-        self.has_begun.load(Relaxed)
-    }
-
-    fn count(&self) {
-        self.lies.fetch_add(1, Relaxed);
-    }
-}
-
-/// One way to lie. Each method's default is what a correct node does.
-trait Trick: Send {
-    /// Sees a peer's message, and returns whether the engine gets it.
-    fn hear(&mut self, _kit: &mut Kit, _from: NodeId, _message: &Message) -> bool {
-        true
-    }
-
-    /// Deals with a message that the engine wants sent.
-    fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
-        kit.send(to, &message);
-    }
-
-    /// Sees the engine's own new vertex. If it returns true, the engine's shards of it never leave.
-    fn take_over(&mut self, _kit: &mut Kit, _draft: Draft) -> bool {
-        false
-    }
-
-    /// Answers a sensor in the engine's place.
-    fn answer(&mut self, _kit: &mut Kit, _entry: &Entry) -> Option<Result<(), Refusal>> {
-        None
-    }
-
-    /// Acts unasked, after a step. Returns when it next wants to.
-    fn tick(&mut self, _kit: &mut Kit) -> Time {
-        Time::MAX
+        1
     }
 }

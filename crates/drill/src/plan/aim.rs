@@ -1,14 +1,14 @@
 //! Whom an attacker would strike. This is all that the plan knows of the protocol's roles.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Charter, Head, NodeId, Round};
 use tidewatch_protocol::Status;
 use tidewatch_protocol::schedule::Schedule;
-use tidewatch_protocol::vote::{Slot, Stage, Statement, Term};
+use tidewatch_protocol::vote::{Statement, Term};
 
 use crate::scenario::Choice;
 
@@ -56,29 +56,14 @@ pub(super) fn key_nodes(authors: &[NodeId], sent_bytes: &[u64]) -> Vec<NodeId> {
     [authors, &busiest].concat()
 }
 
-/// Ranks nodes by how soon they will matter: each lane's author and the aggregators of each round's echoes and seal, then
-/// those who take over if they fail, and so on. The collectors of a vote are unknown until its statement is, which
-/// for a dismissal is at once. One lane is enough to hold up the log. A node may be named more than once.
-fn next_nodes(charter: Charter, rounds: Range<Round>, terms: &[Term]) -> Vec<NodeId> {
+/// Nobody can foresee a winner, so this is only the aggregators of the coming rounds.
+fn next_nodes(charter: Charter, rounds: Range<Round>, _: &[Term]) -> Vec<NodeId> {
     let mut schedule = Schedule::new(charter);
     let mut successions: Vec<Vec<NodeId>> = Vec::new();
-    for (lane, &term) in (0..).zip(terms) {
-        let slot = Slot { round: rounds.start, lane };
-        successions.push((term..).take(charter.nodes).map(|term| schedule.author(slot, term)).collect());
-    }
-    if !rounds.is_empty() {
-        let route = schedule.route(&Statement::Dismiss { lane: 0, term: terms[0] });
-        let mut tried = match route.groups() {
-            1 => Vec::from_iter((0..charter.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt))),
-            _ => Vec::from_iter(route.collectors(0..charter.nodes)),
-        };
-        let mut seen = BTreeSet::new();
-        tried.retain(|&node| seen.insert(node));
-        successions.push(tried);
-    }
     for round in rounds {
-        let echo = Statement::Slots { stage: Stage::Echo, round, choices: Vec::new() };
-        for statement in [echo, Statement::Seal(Head { round, size: 0, root: [0; 32] })] {
+        for statement in
+            [Statement::Echo(round, [0; 32]), Statement::Seal(Head { round, size: 0, root: [0; 32] })]
+        {
             let route = schedule.route(&statement);
             let voters = (0..charter.nodes as u16).map(NodeId);
             let one_of_each_group =

@@ -56,10 +56,10 @@ fn kind(message: &Message) -> &'static str {
         Message::Shard(Hop::Push, ..) => "shard, pushed",
         Message::Shard(Hop::Repair, ..) => "shard, repair",
         Message::Want(_) => "want",
-        Message::Offer(_) | Message::Taken(..) => "offer, taken",
-        Message::Plea(_) => "plea",
+        Message::Offer(..) => "offer",
+        Message::Anchor(_) => "anchor",
+        Message::WantCut(..) | Message::WantHeld(_) | Message::Cut(_) => "cut",
         Message::Probe(_) | Message::Probed { .. } => "probe",
-        Message::Hello(_) | Message::Answer(_) => "hello, answer",
         Message::Fetch(..) | Message::Fragment(_) => "fetch, fragment",
     }
 }

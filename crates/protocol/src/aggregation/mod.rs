@@ -10,7 +10,6 @@
 //!
 //! Samples only carry votes. An exact quorum decides, so a bad sample costs a further attempt and nothing else.
 
-mod poll;
 mod tally;
 mod track;
 mod wariness;
@@ -20,22 +19,21 @@ use std::collections::BTreeMap;
 use rand::seq::IteratorRandom;
 use tidewatch_proof::{NodeId, Round, VoteSignature};
 
-pub(crate) use self::poll::Poll;
 pub(crate) use self::tally::Check;
 use self::track::Track;
 pub(crate) use self::wariness::Wariness;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::Message;
-use crate::schedule::{ONE_HOP_NODES_MAX, is_one_level};
-use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
+use crate::schedule::ONE_HOP_NODES_MAX;
+use crate::vote::{Certificate, Statement, Sum, Topic};
 use crate::{Rejected, Time};
 
 /// A statement that nobody has voted for in this long is forgotten.
 const FORGET: Time = Time::from_secs(10);
 
 /// The statements that all peers together may have opened here. Each peer has an equal share.
-const OPENED_MAX: usize = 4096;
+const OPENED_MAX: usize = 16384;
 
 /// The statements that this node votes for, aggregates or collects.
 #[derive(Default)]
@@ -43,8 +41,6 @@ pub(crate) struct Aggregation {
     tracked: BTreeMap<Statement, Tracked>,
     /// How many of them each peer was the first to name.
     opened: BTreeMap<NodeId, usize>,
-    /// Kept only where one group is the whole valley.
-    polls: BTreeMap<(Slot, Stage), Poll>,
 }
 
 struct Tracked {
@@ -60,7 +56,6 @@ impl Aggregation {
     pub(crate) fn cast(&mut self, cx: &mut Context, dag: &Dag, statement: Statement) {
         if dag.is_open(&statement) && self.tracked.get(&statement).is_none_or(|it| it.track.vote.is_none()) {
             let signature = cx.keys.sign_vote(&statement.message(&cx.charter));
-            self.note_in_polls(cx, cx.me, &statement);
             self.track(cx, cx.me, &statement).cast(cx, &statement, signature);
         }
     }
@@ -71,11 +66,6 @@ impl Aggregation {
         tracked.for_each(|(_, it)| it.track.vote = None);
     }
 
-    /// How the valley has voted in a slot, if this node has aggregated any of it.
-    pub(crate) fn poll(&self, stage: Stage, slot: Slot) -> Option<&Poll> {
-        self.polls.get(&(slot, stage))
-    }
-
     /// Takes a peer's own vote, for a statement that [`Aggregation::admits`].
     pub(crate) fn on_vote(
         &mut self,
@@ -84,7 +74,6 @@ impl Aggregation {
         statement: Statement,
         signature: VoteSignature,
     ) -> Result<(), Rejected> {
-        self.note_in_polls(cx, from, &statement);
         self.track(cx, from, &statement).on_vote(cx, from, signature)
     }
 
@@ -122,10 +111,7 @@ impl Aggregation {
             }
             return Ok(false);
         }
-        let is_near = match statement.topic() {
-            Topic::Slots(_, round) | Topic::Seal(round) => round <= horizon,
-            Topic::Dismiss(lane, term) => term == dag.term(lane),
-        };
+        let is_near = statement.round() <= horizon;
         let has_room =
             self.opened.get(&from).is_none_or(|&count| count < OPENED_MAX.div_ceil(cx.charter.nodes));
         Ok(is_near && (is_tracked || has_room))
@@ -137,7 +123,9 @@ impl Aggregation {
         self.tracked.retain(|statement, Tracked { track, opener, heard_at, open_at }| {
             if dag.is_open(statement) {
                 *open_at = cx.now;
-                made.extend(track.step(cx, statement));
+                if !cx.is_lying() || track.vote.is_some() {
+                    made.extend(track.step(cx, statement));
+                }
             }
             let is_wanted = track.vote.is_some() || cx.now < *heard_at + FORGET;
             let is_kept = is_wanted && cx.now < *open_at + cx.timers.retry();
@@ -146,9 +134,6 @@ impl Aggregation {
             }
             is_kept
         });
-        while let Some(sealed) = self.polls.first_entry().filter(|poll| poll.key().0.round <= dag.sealed()) {
-            sealed.remove();
-        }
         made
     }
 
@@ -160,30 +145,25 @@ impl Aggregation {
         tracked.heard_at = cx.now;
         &mut tracked.track
     }
-
-    fn note_in_polls(&mut self, cx: &Context, voter: NodeId, statement: &Statement) {
-        if let &Statement::Slots { stage, round, ref choices } = statement
-            && is_one_level(&cx.charter)
-        {
-            for &(lane, choice) in choices {
-                let poll = self.polls.entry((Slot { round, lane }, stage));
-                poll.or_insert_with(|| Poll::new(&cx.charter)).add(voter, choice);
-            }
-        }
-    }
 }
 
 /// Passes a certificate that is new here on to this node's neighbours. Its maker also sends it to a random
 /// sample, so that it starts from many places at once.
-pub(crate) fn forward(cx: &mut Context, certificate: &Certificate, from: NodeId) {
-    let layout = cx.schedule.layout_for(certificate.statement().topic());
+pub(crate) fn forward(cx: &mut Context, round: Round, message: &Message, from: NodeId) {
+    if cx.is_lying() && from != cx.me {
+        return;
+    }
+    let layout = cx.schedule.layout(round);
     let mut peers = Vec::from_iter(layout.neighbours(cx.me));
     if from == cx.me {
         let live = cx.peers.all().filter(|&peer| cx.peers.is_active(peer, cx.now));
-        peers.extend(live.choose_multiple(&mut cx.rng, ONE_HOP_NODES_MAX));
+        // An anchor starts from an eighth of the valley, so that 200 nodes take as many hops as 1,000.
+        let first =
+            if matches!(message, Message::Anchor(_)) { cx.charter.nodes / 8 } else { ONE_HOP_NODES_MAX };
+        peers.extend(live.choose_multiple(&mut cx.rng, first));
         peers.sort_unstable();
         peers.dedup();
     }
     peers.retain(|&peer| peer != from && cx.is_active(peer));
-    cx.outbox.send_all(peers, &Message::Certificate(certificate.sum().clone()));
+    cx.outbox.send_all(peers, message);
 }

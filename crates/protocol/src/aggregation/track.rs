@@ -15,6 +15,7 @@ const MISSING_MAX: f64 = 0.3;
 /// This node's part, as a voter, an aggregator and a collector, in certifying one statement.
 pub(super) struct Track {
     route: Route,
+    needed: usize,
     tally: Tally,
     /// This node's own vote, and its attempts to deliver it.
     pub(super) vote: Option<VoteSignature>,
@@ -44,6 +45,7 @@ impl Track {
         Self {
             tally: Tally::new(statement.clone(), route.group_number(cx.me)),
             route,
+            needed: statement.signers_needed(&cx.charter),
             vote: None,
             attempts: 0,
             attempted_at: cx.now,
@@ -188,13 +190,13 @@ impl Track {
     /// If every group brought this many votes, they would make a quorum with a little to spare.
     fn enough(&self, cx: &Context) -> usize {
         let live = self.live_members(cx);
-        ((live * cx.charter.quorum()).div_ceil(cx.peers.active()) + 1).min(live)
+        ((live * self.needed).div_ceil(cx.peers.active()) + 1).min(live)
     }
 
     /// Whether a sum lacks so many votes that the best of the group's sums may be too small. The fewer nodes the
     /// valley can spare, the fewer it may lack.
     fn is_short(&self, cx: &Context, count: usize) -> bool {
-        let spare = 1.0 - cx.charter.quorum() as f64 / cx.peers.active() as f64;
+        let spare = 1.0 - self.needed as f64 / cx.peers.active() as f64;
         (count as f64) < self.live_members(cx) as f64 * (1.0 - MISSING_MAX.min(3.0 * spare))
     }
 

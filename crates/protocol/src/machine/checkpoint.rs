@@ -66,11 +66,10 @@ impl Machine {
             return Ok(());
         }
         let sealed = self.dag.sealed();
-        let dismissals = (0..self.cx.charter.lanes).filter_map(|lane| self.dag.dismissal(lane));
-        for certificate in dismissals.chain(self.dag.seal()) {
-            self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
+        let mut renewed = Position::default();
+        if let Some(certificate) = self.dag.seal() {
+            renewed = self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
         }
-        let renewed = self.rejoin.record(&mut self.cx, sealed);
         self.storage.begin_checkpoint()?;
         self.checkpoints.running = Some(Running { reach, renewed });
         Ok(())

@@ -58,6 +58,8 @@ impl Peers {
     /// Takes the signers of a new certificate as signs of life.
     pub(crate) fn signed(&mut self, signers: &Signers, now: Time) {
         signers.iter().for_each(|peer| self.heard(peer, now));
+        // Liars that play for time never look dead.
+        crate::plot::lurkers(now).for_each(|peer| self.heard(peer, now));
         self.certified_at.truncate(SILENT_CERTIFICATES - 1);
         self.certified_at.push_front(now);
         self.stale_before =

@@ -8,7 +8,6 @@
 //! queue at all: a delay that remains is the path's.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 
 use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
@@ -16,7 +15,6 @@ use tidewatch_proof::{NodeId, Round};
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::{Message, Probe};
-use crate::vote::{ROUND_MAX, Statement};
 use crate::{Rejected, Time};
 
 /// The pause between probes when all is well.
@@ -79,7 +77,7 @@ enum State {
 
 impl Prober {
     /// Probes a peer about some of `rounds`, more often while the node's rate holds it back.
-    pub(crate) fn step(&mut self, cx: &mut Context, dag: &Dag, rounds: RangeInclusive<Round>) {
+    pub(crate) fn step(&mut self, cx: &mut Context, dag: &Dag) {
         // A queue may come and go with each vertex, so a survey waits until a link of the suspected rate would have one.
         let is_queued = |cx: &Context, rate| cx.congestion.carried(cx.now, queue_min(cx) * 5 / 4) >= rate;
         if self.survey.state == State::Planned
@@ -91,7 +89,7 @@ impl Prober {
         {
             (self.survey.at, self.survey.state) = (cx.now, State::Open);
             for peer in Vec::from_iter(self.panel.iter().map(|member| member.peer)) {
-                let probe = self.probe(cx, dag, peer, None);
+                let probe = self.probe(cx, dag, peer);
                 cx.outbox.send(peer, &probe);
                 cx.outbox.send_copy([peer], &probe);
             }
@@ -100,7 +98,7 @@ impl Prober {
         if self.sent_at.is_none_or(|at| cx.is_due(at + pause)) {
             self.sent_at = Some(cx.after(pause) - pause);
             let peer = self.next_peer(cx);
-            let probe = self.probe(cx, dag, peer, Some(rounds));
+            let probe = self.probe(cx, dag, peer);
             cx.outbox.send(peer, &probe);
         }
     }
@@ -108,7 +106,7 @@ impl Prober {
     pub(crate) fn on_probed(&mut self, cx: &mut Context, from: NodeId, nonce: u64, clock_us: u64) {
         let at = self.awaited.iter().position(|&(peer, sent, _)| (peer, sent) == (from, nonce));
         let Some((_, _, sent_at)) = at.and_then(|at| self.awaited.remove(at)) else { return };
-        cx.timers.measured(from, cx.now - sent_at, cx.now);
+        cx.timers.measured(from, cx.now - sent_at + crate::plot::dawdling(from, cx.now), cx.now);
         cx.congestion.on_reply(sent_at, cx.now);
         let Some(member) = self.panel.iter_mut().find(|member| member.peer == from) else { return };
         let lead_us = clock_us.wrapping_sub(sent_at.as_micros() as u64) as i64;
@@ -174,23 +172,9 @@ impl Prober {
         self.panel[self.turns % self.panel.len()].peer
     }
 
-    fn probe(
-        &mut self,
-        cx: &mut Context,
-        dag: &Dag,
-        peer: NodeId,
-        rounds: Option<RangeInclusive<Round>>,
-    ) -> Message {
+    fn probe(&mut self, cx: &mut Context, dag: &Dag, peer: NodeId) -> Message {
         let nonce = cx.rng.random();
-        let mut probe =
-            Probe { nonce, sealed: dag.sealed(), terms: dag.terms().to_vec(), from: 0, known: Vec::new() };
-        if let Some((first, last)) = rounds.map(RangeInclusive::into_inner) {
-            // In a long stretch, the oldest rounds hold up the log and the newest the next round.
-            let newest = last.saturating_sub(ROUNDS_MAX - 1).max(first);
-            probe.from = [first, newest, cx.rng.random_range(first..=newest)][cx.rng.random_range(0..3)];
-            probe.known =
-                (probe.from..=last).take(ROUNDS_MAX as usize).map(|round| dag.known_in(round)).collect();
-        }
+        let probe = Probe { nonce, sealed: dag.sealed(), top: dag.top() };
         self.awaited.truncate(3 * PANEL_MAX);
         self.awaited.push_front((peer, nonce, cx.now));
         Message::Probe(probe)
@@ -217,74 +201,7 @@ fn queue_min(cx: &Context) -> Time {
 
 /// Answers a probe with this node's clock, and with what its sender lacks.
 pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -> Result<(), Rejected> {
-    if probe.terms.len() != usize::from(cx.charter.lanes) || probe.from >= ROUND_MAX {
-        return Err(Rejected::Malformed);
-    }
     cx.reply(from, [Message::Probed { nonce: probe.nonce, clock_us: cx.now.as_micros() as u64 }])?;
     let seal = dag.seal().filter(|_| dag.sealed() > probe.sealed);
-    let ended = (0..).zip(&probe.terms).filter(|&(lane, &term)| term < dag.term(lane));
-    let dismissals = ended.filter_map(|(lane, _)| dag.dismissal(lane));
-
-    let mut lacking = Vec::new();
-    for (round, mut known) in (probe.from..).zip(probe.known.iter().copied()).take(ROUNDS_MAX as usize) {
-        // The newest first: a ready certificate makes the echo's needless.
-        for held in dag.certificates(round).iter().rev() {
-            if let Statement::Slots { stage, choices, .. } = held.statement()
-                && known.is_news(*stage, choices)
-            {
-                known.add(*stage, choices);
-                lacking.push(held);
-            }
-        }
-    }
-    cx.reply_with(from, seal.into_iter().chain(dismissals).chain(lacking.into_iter().take(CERTIFICATES_MAX)))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use tidewatch_proof::Valley;
-
-    use super::*;
-    use crate::{RosterKeys, Setup};
-
-    /// Whether a node of seven lowers its rate after a survey. The step that sent it was `late_ms` late, each reply
-    /// takes `round_trip_ms`, and the peers' clocks show these waits, in this order.
-    fn lowers_its_rate(late_ms: u64, round_trip_ms: u64, waits_ms: [u64; 6]) -> bool {
-        let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 7, 1).unwrap();
-        let charter = roster.charter();
-        let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
-        let setup = Setup { charter, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
-        let mut cx = Context::new(&setup, Time::from_millis(late_ms));
-        cx.timers.stepped(Time::ZERO, cx.now);
-        let (rate, sent_at) = (cx.congestion.rate(), cx.now);
-
-        let panel = (1..7).map(|peer| Member { peer: NodeId(peer), quickest_us: Some(0) }).collect();
-        let survey = Survey::planned(sent_at, Some(0.0));
-        let mut prober = Prober { panel, survey, sent_at: Some(sent_at), ..Prober::default() };
-        prober.step(&mut cx, &Dag::new(charter.lanes), 1..=1);
-        cx.now += Time::from_millis(round_trip_ms);
-        for ((peer, nonce, _), wait_ms) in prober.awaited.clone().into_iter().zip(waits_ms) {
-            prober.on_probed(&mut cx, peer, nonce, (late_ms + wait_ms) * 1000);
-        }
-        cx.congestion.rate() < rate
-    }
-
-    #[test]
-    fn two_false_clocks_cannot_hide_a_queue() {
-        assert!(lowers_its_rate(0, 300, [0, 0, 290, 290, 290, 290]));
-    }
-
-    #[test]
-    fn false_clocks_cannot_feign_a_wait_longer_than_the_round_trip() {
-        assert!(lowers_its_rate(0, 300, [290; 6]));
-        assert!(!lowers_its_rate(0, 10, [290; 6]));
-    }
-
-    #[test]
-    fn a_wait_for_the_processor_is_not_taken_for_a_queue() {
-        assert!(!lowers_its_rate(200, 300, [290; 6]));
-        assert!(lowers_its_rate(200, 900, [890; 6]));
-    }
+    cx.reply_with(from, seal.into_iter().chain(dag.tip_certificate().filter(|_| dag.top() > probe.top)))
 }

@@ -8,21 +8,19 @@
 mod relay;
 mod repair;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 
 use tidewatch_proof::{NodeId, Round};
 
-pub(crate) use self::relay::{FIRST_RELAYS, is_direct};
+pub(crate) use self::relay::is_direct;
+use crate::Rejected;
 use crate::assembly::Assembly;
 use crate::coding::{Coded, Shard, total_for};
 use crate::context::Context;
-use crate::dag::Dag;
-use crate::message::{Hop, Message};
-use crate::schedule::sample_size;
+use crate::lots::Name;
+use crate::message::Hop;
 use crate::vertex::{SignedHeader, Vertex};
-use crate::vote::{Slot, Stage, Statement, Term};
-use crate::{Rejected, Time};
+use crate::vote::Slot;
 
 /// The yield is measured over about this many shards. One vertex counts for a tenth of them at most, since its
 /// author chooses how many it has, and how many of them arrive.
@@ -37,8 +35,9 @@ pub(crate) struct Spread {
     slots: BTreeMap<Slot, Arrival>,
     /// Slots that have had a shard since the last step.
     stirred: Vec<Slot>,
-    /// Pairs of headers that one author signed for one slot, until peers have been told.
-    untold: Vec<[SignedHeader; 2]>,
+    /// The vertices that a cut names and this node lacks, and how it has asked for each that it lacks.
+    wanted: Vec<Name>,
+    asking: BTreeMap<Name, repair::Asking>,
     /// Of relayed vertices, and of those that came straight from their authors, up to round `measured`.
     yields: [Yield; 2],
     measured: Round,
@@ -55,19 +54,6 @@ struct Yield {
 #[derive(Default)]
 struct Arrival {
     assemblies: Vec<Assembly>,
-    /// The terms whose authors signed two vertices here.
-    equivocated: BTreeSet<Term>,
-    asks: u32,
-    asked_at: Time,
-}
-
-/// What a node has seen of an author in a slot.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Sighting {
-    Nothing,
-    Header,
-    /// Two vertices, or an invalid one.
-    Lie,
 }
 
 impl Spread {
@@ -75,7 +61,8 @@ impl Spread {
         Self {
             slots: BTreeMap::new(),
             stirred: Vec::new(),
-            untold: Vec::new(),
+            wanted: Vec::new(),
+            asking: BTreeMap::new(),
             yields: [Yield { arrived: 6.0, pushed: 10.0 }; 2],
             measured: 0,
         }
@@ -94,87 +81,50 @@ impl Spread {
         self.slots.entry(vertex.header().slot).or_default().assemblies.push(assembly);
     }
 
-    /// Takes back a vertex from the journal, to serve its shards.
-    pub(crate) fn recall(&mut self, vertex: &Vertex, now: Time) {
-        self.slots
-            .entry(vertex.header().slot)
-            .or_default()
-            .assemblies
-            .push(Assembly::whole(vertex, None, now));
-    }
-
+    /// Takes a header, and perhaps a shard. `has_won` says that its author's anchor has been seen.
     pub(crate) fn on_shard(
         &mut self,
         cx: &mut Context,
-        (dag, rounds): (&Dag, RangeInclusive<Round>),
-        from: NodeId,
-        (hop, signed, shard): (Hop, SignedHeader, Shard),
+        (from, has_won): (NodeId, bool),
+        signed: SignedHeader,
+        shard: Option<(Hop, Shard)>,
     ) -> Result<(), Rejected> {
-        let (slot, index) = (signed.header.slot, shard.index);
-        if !signed.header.fits(&cx.charter) || index >= signed.header.shape.total {
+        let (slot, shard_yield) = (signed.header.slot, self.shard_yield(false));
+        if !signed.header.fits(&cx.charter) {
             return Err(Rejected::Malformed);
         }
-        if !rounds.contains(&slot.round) {
-            return Ok(());
-        }
-        let shard_yield = self.shard_yield(false);
-        let Some(assembly) = self.slots.entry(slot).or_default().admit(cx, dag, signed, &mut self.untold)?
-        else {
-            return Ok(());
+        let assemblies = &mut self.slots.entry(slot).or_default().assemblies;
+        let at = match assemblies.iter().position(|held| held.signed.header == signed.header) {
+            Some(at) => at,
+            None => {
+                let name = Name { slot, digest: signed.header.digest() };
+                if !(has_won && assemblies.is_empty() || self.wanted.contains(&name)) {
+                    return Ok(());
+                }
+                if !cx.keys.check_header(
+                    NodeId(slot.lane),
+                    &signed.header.message(&cx.charter),
+                    &signed.signature,
+                ) {
+                    return Err(Rejected::Forged);
+                }
+                if shard.is_none() {
+                    self.asking.entry(name).or_default().holder = Some(from);
+                }
+                assemblies.push(Assembly::new(signed, cx.now));
+                assemblies.len() - 1
+            }
         };
+        let (assembly, Some((hop, shard))) = (&mut assemblies[at], shard) else { return Ok(()) };
+        let index = shard.index;
         assembly.add(shard, cx.now)?;
-        // Only a vertex that can be echoed is worth everyone's bandwidth, and only with the parity that it needs.
-        if dag.was_in_office(&assembly.signed.header) && index < worth_pushing(assembly, shard_yield) {
+        if index < worth_pushing(assembly, shard_yield) {
             relay::pass_on(cx, assembly, index, hop, from);
         }
         if !self.stirred.contains(&slot) {
             self.stirred.push(slot);
         }
         Ok(())
-    }
-
-    pub(crate) fn on_header(
-        &mut self,
-        cx: &mut Context,
-        (dag, rounds): (&Dag, RangeInclusive<Round>),
-        signed: SignedHeader,
-    ) -> Result<(), Rejected> {
-        let slot = signed.header.slot;
-        if !signed.header.fits(&cx.charter) {
-            return Err(Rejected::Malformed);
-        }
-        if rounds.contains(&slot.round) {
-            self.slots.entry(slot).or_default().admit(cx, dag, signed, &mut self.untold)?;
-        }
-        Ok(())
-    }
-
-    /// Tells random peers, once, of two headers for one slot. Each does the same. It waits until the round and
-    /// the term have begun, since peers drop what is too far ahead, and this node would be alone in its nil.
-    pub(crate) fn denounce(&mut self, cx: &mut Context, dag: &Dag, entered: Round) {
-        let has_begun = |[SignedHeader { header, .. }, _]: &mut [SignedHeader; 2]| {
-            header.slot.round <= entered && header.term <= dag.term(header.slot.lane)
-        };
-        for pair in self.untold.extract_if(.., has_begun) {
-            let peers = cx.pick_peers(sample_size(cx.charter.nodes));
-            for signed in pair {
-                cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed));
-            }
-        }
-    }
-
-    /// Shows this node's header to a peer that votes for another vertex. So an author is found out even
-    /// if it told each node only one story.
-    pub(crate) fn contest(&self, cx: &mut Context, voter: NodeId, statement: &Statement) {
-        let Statement::Slots { stage: Stage::Echo, round, ref choices } = *statement else { return };
-        for &(lane, choice) in choices {
-            if let Some(arrival) = self.slots.get(&Slot { round, lane })
-                && let Some(held) = arrival.assemblies.last().filter(|_| arrival.equivocated.is_empty())
-                && choice.is_some_and(|digest| arrival.assemblies.iter().all(|held| held.digest != digest))
-            {
-                _ = cx.reply(voter, [Message::Header(held.signed.clone())]);
-            }
-        }
     }
 
     /// The vertices that have become whole. Their bodies are still unchecked.
@@ -188,6 +138,15 @@ impl Spread {
         whole
     }
 
+    /// The share of a vertex's shards that came by their proper route.
+    pub(crate) fn pushed_share(&self, name: &Name) -> f64 {
+        let held = self
+            .slots
+            .get(&name.slot)
+            .and_then(|it| it.assemblies.iter().find(|it| it.digest == name.digest));
+        held.map_or(0.0, |held| f64::from(held.pushed.count()) / f64::from(held.signed.header.shape.total))
+    }
+
     /// Notes that a vertex failed its checks.
     pub(crate) fn condemn(&mut self, vertex: &Vertex) {
         let held =
@@ -195,31 +154,14 @@ impl Spread {
         held.filter(|held| held.signed.header == *vertex.header()).for_each(Assembly::condemn);
     }
 
-    pub(crate) fn sighting(&self, slot: Slot, term: Term) -> Sighting {
-        let Some(arrival) = self.slots.get(&slot) else { return Sighting::Nothing };
-        match arrival.assemblies.iter().find(|held| held.signed.header.term == term) {
-            Some(held) if held.is_broken() || arrival.equivocated.contains(&term) => Sighting::Lie,
-            Some(_) => Sighting::Header,
-            None => Sighting::Nothing,
-        }
-    }
-
-    /// The term under which the node opened a slot, or the one before if that has written there. Nodes that
-    /// opened it a moment earlier go by that author's vertex, so this one must too.
-    pub(crate) fn first_term(&self, dag: &Dag, slot: Slot, opening: Term) -> Term {
-        let earlier = opening.checked_sub(1).filter(|_| dag.is_orphan(slot));
-        earlier.filter(|&term| self.sighting(slot, term) != Sighting::Nothing).unwrap_or(opening)
-    }
-
-    /// Measures the yield on the certified vertices of a round whose shards have had time to arrive.
-    pub(crate) fn measure(&mut self, cx: &mut Context, dag: &Dag, round: Round) {
-        if round <= self.measured || !dag.is_closed(round) {
+    /// Measures the yield on the whole vertices of a round whose shards have had time to arrive.
+    pub(crate) fn measure(&mut self, cx: &mut Context, round: Round) {
+        if round <= self.measured {
             return;
         }
         self.measured = round;
-        for slot in dag.slots(round) {
-            let held =
-                dag.certified(slot).and_then(|certified| self.slots.get(&slot)?.find(dag, Some(certified)));
+        for (_, arrival) in self.slots.range(Slot { round, lane: 0 }..Slot { round: round + 1, lane: 0 }) {
+            let held = arrival.assemblies.iter().find(|held| held.shortfall().is_none());
             // Shards leave in order, so those past the last to arrive may be late, or never sent, rather than lost.
             let Some((held, last)) = held.and_then(|held| Some((held, held.pushed.last()?))) else {
                 continue;
@@ -235,47 +177,10 @@ impl Spread {
     }
 
     pub(crate) fn prune(&mut self, floor: Round) {
-        self.untold.retain(|pair| pair[0].header.slot.round > floor);
+        self.asking.retain(|name, _| name.slot.round > floor);
         while self.slots.first_key_value().is_some_and(|(slot, _)| slot.round <= floor) {
             self.slots.pop_first();
         }
-    }
-}
-
-impl Arrival {
-    /// The assembly for a header, begun if the header is its author's first, or is the certified one.
-    fn admit(
-        &mut self,
-        cx: &mut Context,
-        dag: &Dag,
-        signed: SignedHeader,
-        untold: &mut Vec<[SignedHeader; 2]>,
-    ) -> Result<Option<&mut Assembly>, Rejected> {
-        let header = &signed.header;
-        if let Some(at) = self.assemblies.iter().position(|held| held.signed.header == *header) {
-            return Ok(self.assemblies.get_mut(at));
-        }
-        let is_certified = dag.certified(header.slot) == Some(header.digest());
-        // The next author's vertex may overtake the dismissal that entitles it.
-        let is_current =
-            dag.was_in_office(header) || header.term.checked_sub(1) == Some(dag.term(header.slot.lane));
-        if !is_certified && (!is_current || self.equivocated.contains(&header.term)) {
-            return Ok(None);
-        }
-        let author = cx.schedule.author(header.slot, header.term);
-        if !cx.keys.check_header(author, &header.message(&cx.charter), &signed.signature) {
-            return Err(Rejected::Forged);
-        }
-        if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.term == header.term) {
-            if self.equivocated.insert(header.term) {
-                untold.push([rival.signed.clone(), signed.clone()]);
-            }
-            if !is_certified {
-                return Ok(None);
-            }
-        }
-        self.assemblies.push(Assembly::new(signed, cx.now));
-        Ok(self.assemblies.last_mut())
     }
 }
 

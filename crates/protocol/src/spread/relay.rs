@@ -39,21 +39,35 @@ pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool)
     }
 }
 
+/// Starts a vertex that many peers lack on its way again, as its author should have.
+pub(super) fn feed_again(cx: &mut Context, assembly: &Assembly, shards: u16) {
+    let slot = assembly.signed.header.slot;
+    let layout = cx.schedule.layout(slot.round);
+    for index in 0..shards {
+        let copies = (crate::knobs::get().feed + rand::Rng::random::<f64>(&mut cx.rng)) as usize;
+        let groups = layout.groups().choose_multiple(&mut cx.rng, copies);
+        let relays =
+            groups.iter().map(|group| group.relay(slot, index, |it| it.0 != slot.lane && cx.is_active(it)));
+        send(cx, assembly, index, Hop::Feed, Vec::from_iter(relays));
+    }
+}
+
 /// Plays this node's part on a shard's route. It judges for itself what that part is, and plays it once, so
 /// nobody can use it to multiply traffic.
 pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
-    let Header { slot, term, .. } = assembly.signed.header;
-    let (layout, author) = (cx.schedule.layout(slot.round), cx.schedule.author(slot, term));
+    let Header { slot, .. } = assembly.signed.header;
+    let (layout, author) = (cx.schedule.layout(slot.round), NodeId(slot.lane));
     let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
     if hop == Hop::Push && (from == relay || from == author) {
         assembly.pushed.insert(index);
         assembly.is_direct |= from == author;
     }
-    if relay != cx.me || !matches!(hop, Hop::Feed | Hop::Port) {
+    if relay != cx.me || cx.is_lying() || !matches!(hop, Hop::Feed | Hop::Port) {
         return;
     }
-    if hop == Hop::Feed && from == author && assembly.fed.insert(index) {
+    let is_fresh = from == author || !assembly.pushed.contains(index);
+    if hop == Hop::Feed && is_fresh && assembly.fed.insert(index) {
         let relays = Vec::from_iter(layout.groups().map(relay_of));
         send(cx, assembly, index, Hop::Port, relays);
     }

@@ -132,6 +132,7 @@ impl Args {
         })?;
         show_progress("");
         say(traffic)?;
+        say(tidewatch_protocol::plot::summary(scenario.duration().as_secs_f64()))?;
         self.verdict.deliver(&report)
     }
 
