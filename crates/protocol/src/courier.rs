@@ -23,6 +23,7 @@ pub(crate) fn offer(
     (dag, ledger): (&Dag, &Ledger),
     round: Round,
     winners: &[NodeId],
+    is_seated: bool,
 ) -> Vec<Entry> {
     let knobs = knobs::get();
     let (tip_round, tip) = dag.tip();
@@ -30,6 +31,9 @@ pub(crate) fn offer(
     let ahead = ahead.flat_map(|(_, cut)| &cut.vertices).filter_map(|name| dag.vertex(name));
     // A certified vertex will be named by the next correct winner, however long that takes.
     let is_likely = |name: &Name| {
+        if is_seated {
+            return name.slot.round + 1 >= round && winners.contains(&NodeId(name.slot.lane));
+        }
         name.slot.round + if dag.is_held(name) { NAME_ROUNDS - 1 } else { knobs.carry } >= round
     };
     let loose = dag.loose(round.saturating_sub(NAME_ROUNDS)).filter(|(name, ..)| is_likely(name));
@@ -47,10 +51,11 @@ pub(crate) fn offer(
             plot::note(cx.now, |stats| stats.tries[held.tries.min(5) as usize] += 1);
             held.tries += 1;
             let copies = (knobs.copies << tries.min(4)).min(knobs.copies_max).min(winners.len());
+            let (copies, turn) = if is_seated { (1, tries as usize) } else { (copies, 0) };
             let lanes = (knobs.lanes << tries.min(1)).max(copies).min(winners.len());
             for copy in 0..copies {
                 parcels
-                    .entry(winners[(sensor.index() + copy * (lanes / copies)) % lanes])
+                    .entry(winners[(sensor.index() + turn + copy * (lanes / copies)) % lanes])
                     .or_default()
                     .push(held.entry.clone());
             }

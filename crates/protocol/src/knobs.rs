@@ -60,6 +60,8 @@ pub struct Knobs {
     pub fallback: f64,
     /// The best winners whose vertices it waits for.
     pub fast_lanes: usize,
+    /// Whether the shortcut is of three standing authors, and not of the last winners.
+    pub seats: bool,
 }
 
 pub fn number(name: &str, default: f64) -> f64 {
@@ -98,6 +100,7 @@ pub fn get() -> &'static Knobs {
         fallback: number("FALLBACK", 6.0),
         backdate: number("BACKDATE", 1.0) > 0.0,
         fast_lanes: number("FAST_LANES", 4.0) as usize,
+        seats: number("SEATS", 0.0) > 0.0,
         strain: number("STRAIN", 1.0) > 0.0,
     })
 }

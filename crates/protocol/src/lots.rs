@@ -28,6 +28,16 @@ pub struct Cut {
     pub vertices: Vec<Name>,
     /// [`FULL`] for the shortcut's cut. Otherwise zero, unless `MERGE=0` puts the winner here.
     pub salt: u16,
+    pub seats: Seats,
+}
+
+/// The standing authors of the next round, and whether its fast path is open.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seats {
+    pub authors: [u16; 3],
+    pub is_open: bool,
+    /// An author that this cut seated, and so has not written yet.
+    pub new: Option<u16>,
 }
 
 pub const FULL: u16 = u16::MAX;

@@ -43,7 +43,7 @@ impl Machine {
         if self.cx.is_due(draw.start) && !std::mem::replace(&mut draw.has_begun, true) {
             let mine = draw.ticket;
             self.gather_padding();
-            if mine < knobs::get().winners {
+            if mine < knobs::get().winners && !(self.draws[&round].is_seated(self.cx.me) && plays("half")) {
                 self.win(round, mine);
             }
             if plays("warn") && round % 64 == u64::from(self.cx.me.0) % 64 {
@@ -53,6 +53,7 @@ impl Machine {
                 self.drain(round);
             }
         }
+        self.sit(round);
         let (from, made_at, draw) =
             (self.cx.me, self.cx.now, self.draws.get_mut(&round).expect("it was entered"));
         if plays("tease")
@@ -110,6 +111,30 @@ impl Machine {
         {
             self.gather.cast(&mut self.cx, &self.dag, Statement::Echo(round, best.digest));
         }
+    }
+
+    /// A seated liar carries nothing, and hands its vertex to `SHOWN` of the correct nodes `SIT` units into the next round.
+    /// The first of them withholds it instead when liars will be ahead in the next `STRIKE` rounds.
+    fn sit(&mut self, round: Round) {
+        let (from, made_at, charter, correct) = (self.cx.me, self.cx.now, self.cx.charter, self.correct());
+        let draw = self.draws.get_mut(&round).expect("it was entered");
+        if !draw.has_begun || !draw.is_seated(from) || std::mem::replace(&mut draw.has_sat, true) {
+            return;
+        }
+        draw.has_written = true;
+        let is_ahead = |round| {
+            let best = self.cx.peers.all().min_by(|&a, &b| ticket(&charter, round, a).total_cmp(&ticket(&charter, round, b)));
+            best.is_some_and(|best| !correct.contains(&best))
+        };
+        let is_first = draw.seats.authors.iter().find(|&&it| !correct.contains(&NodeId(it))) == Some(&from.0);
+        if draw.is_fast && is_first && (1..=number("STRIKE", 0.0) as u64).all(|ahead| is_ahead(round + ahead)) {
+            return;
+        }
+        let (units, shown) = if draw.is_fast { (number("SIT", 5.0), number("SHOWN", 1.0)) } else { (0.0, 1.0) };
+        let moment = Moment::After((draw.unit.as_millis() as f64 * units) as u64);
+        let audience = Vec::from_iter(correct.choose_multiple(&mut self.cx.rng, (shown * correct.len() as f64) as usize).copied());
+        let (vertex, coded) = self.padded(round);
+        plot::give(round + 1, Gift { from, made_at, moment, audience, messages: shards(&vertex, &coded) });
     }
 
     /// The recent vertices that the chain names, newest first.

@@ -177,7 +177,8 @@ impl Machine {
             return Ok(());
         }
         let has_won = self.is_gifted
-            || self.draws.get(&slot.round).is_some_and(|draw| draw.winners().any(|it| it.0 == slot.lane));
+            || self.draws.get(&slot.round).is_some_and(|draw| draw.winners().any(|it| it.0 == slot.lane))
+            || self.draws.values().rev().take(4).any(|draw| draw.is_seated(NodeId(slot.lane)));
         self.spread.on_shard(&mut self.cx, (from, has_won), signed, shard)
     }
 
@@ -235,7 +236,7 @@ impl Machine {
     fn keep(&mut self, vertex: Vertex) {
         let round = vertex.header().slot.round + crate::lots::NAME_ROUNDS;
         let position = self.cx.wal.record(round, &Record::Vertex(vertex.clone()));
-        if knobs::get().holders > 0.0 && !self.cx.is_lying() {
+        if knobs::get().holders > 0.0 && !self.cx.is_lying() && !(knobs::get().seats && vertex.body.entries.is_empty()) {
             self.unsigned
                 .push((Name { slot: vertex.header().slot, digest: vertex.header().digest() }, position));
         }
@@ -252,6 +253,7 @@ impl Machine {
         self.check_vertices();
         loop {
             self.enter();
+            self.take_seats();
             if self.cx.is_lying() {
                 self.lie();
             } else {
@@ -409,7 +411,11 @@ impl Engine for Machine {
             log_size: self.storage.frontier().size(),
             seal_age_ms: now.saturating_sub(self.sealed_at).as_millis() as u64,
             waiting: self.pool.len(),
-            authors: self.draws.values().rev().flat_map(Draw::winners).take(40).collect(),
+            authors: {
+                let open = self.draws.get(&self.round).filter(|draw| knobs::get().seats && draw.is_fast);
+                let seats = open.into_iter().flat_map(|draw| draw.seats.authors.map(NodeId));
+                seats.chain(self.draws.values().rev().flat_map(Draw::winners)).take(40).collect()
+            },
             terms: Vec::new(),
             live: Vec::new(),
             voters: Vec::new(),

@@ -3,7 +3,7 @@
 use tidewatch_proof::{Entry, Head, NodeId, Round};
 
 use super::Machine;
-use crate::lots::{Anchor, Cut, FULL, NAME_ROUNDS, NAMES_MAX, Name, ticket};
+use crate::lots::{Anchor, Cut, FULL, NAME_ROUNDS, NAMES_MAX, Name, Seats, ticket};
 use crate::message::{Message, encode};
 use crate::plot::{self, Moment};
 use crate::schedule::sample_size;
@@ -34,6 +34,9 @@ pub(super) struct Draw {
     /// Whether the shortcut is open, and whether the node has turned from it to the anchors.
     pub(super) is_fast: bool,
     has_fallen_back: bool,
+    pub(super) seats: Seats,
+    knows_parent: bool,
+    pub(super) has_sat: bool,
     has_waved: bool,
     /// The best ticket that it knew at its first echo.
     best_known: f64,
@@ -71,6 +74,10 @@ impl Draw {
         self.anchors.iter().filter(|held| held.ticket < knobs::get().winners).map(|held| held.anchor.winner)
     }
 
+    pub(super) fn is_seated(&self, node: NodeId) -> bool {
+        knobs::get().seats && self.seats.authors.contains(&node.0)
+    }
+
     pub(super) fn at(&self, units: f64) -> Time {
         self.start + self.unit.mul_f64(units)
     }
@@ -93,6 +100,10 @@ impl Machine {
             let took = cx.now.saturating_sub(draw.start);
             (draw.ended_at, rest) =
                 (Some(cx.now), (cx.timers.pace() * 4 / 5 + took / 4).saturating_sub(took));
+            if knobs::number("WATCH", -1.0) == f64::from(cx.me.0) {
+                let next = self.dag.cut(self.round, self.dag.tip().1).map(|cut| (cut.salt == FULL, cut.seats));
+                eprintln!("{:.2?} round {} took {took:.0?} fast {} echoes {} anchors {} sealed {} -> {next:?}", cx.now, self.round, draw.is_fast, draw.echoes.len(), draw.anchors.len(), self.dag.sealed());
+            }
             let (tip, ms) = (self.dag.tip().1, |time: Time| time.as_secs_f64() * 1e3);
             if !cx.is_lying() && took < Time::from_millis(1900) + draw.unit * 20 {
                 plot::note(cx.now, |stats| {
@@ -157,6 +168,52 @@ impl Machine {
         self.spread.measure(cx, next.saturating_sub(3));
     }
 
+    /// Takes the round's seats from its parent, or guesses that they are as before until that cut is here.
+    pub(super) fn take_seats(&mut self) {
+        let round = self.round;
+        if !knobs::get().seats || self.draws.get(&round).is_none_or(|draw| draw.knows_parent) {
+            return;
+        }
+        let mut first = Vec::from_iter(self.cx.peers.all());
+        first.sort_by_key(|&node| plot::act(node, Time::MAX).is_none());
+        let genesis = Seats { authors: [0, 1, 2].map(|at| first[at].0), ..Seats::default() };
+        let parent = self.dag.cut(round - 1, self.dag.tip().1).map(|cut| cut.seats).or((round == 1).then_some(genesis));
+        let guess = self.draws.get(&(round - 1)).map_or(genesis, |last| Seats { new: None, is_open: true, ..last.seats });
+        let draw = self.draws.entry(round).or_default();
+        (draw.seats, draw.knows_parent) = (parent.unwrap_or(guess), parent.is_some());
+        draw.is_fast = draw.seats.is_open;
+    }
+
+    /// The seats that this node's anchor names. It takes the place of the author whose vertex came last.
+    fn next_seats(&self) -> Seats {
+        let (draw, knobs, me) = (&self.draws[&self.round], knobs::get(), self.cx.me);
+        let mut seats = Seats { new: None, is_open: true, ..draw.seats };
+        if !knobs.seats {
+            return Seats::default();
+        }
+        let mut evicted = None;
+        if self.cx.is_lying() {
+            seats.is_open = plot::plays("open");
+            evicted = seats.authors.iter().position(|&it| plot::act(NodeId(it), self.cx.now).is_none());
+        } else if plot::act(NodeId(seats.authors[0]), Time::MAX).is_none() || plot::act(NodeId(seats.authors[0]), self.cx.now).is_some() {
+            let judged = self.round.saturating_sub(if draw.is_fast { 1 } else { 2 });
+            let came = seats.authors.map(|author| {
+                if !self.draws.get(&judged).is_some_and(|then| then.is_seated(NodeId(author))) {
+                    return Time::ZERO;
+                }
+                let slot = Slot { round: judged, lane: author };
+                self.dag.vertices_from(judged).find(|it| it.0.slot == slot).map_or(Time::MAX, |it| it.2)
+            });
+            let missing = came.iter().filter(|&&at| at == Time::MAX).count();
+            seats.is_open = missing == 0 && !draw.is_fast && self.dag.sealed() + 2 >= self.round;
+            evicted = (0..3).max_by_key(|&at| came[at]).filter(|_| draw.is_fast || missing > 0);
+        }
+        if let Some(at) = evicted.filter(|_| !draw.is_seated(me)) {
+            (seats.authors[at], seats.new) = (me.0, Some(me.0));
+        }
+        seats
+    }
+
     /// Does what is due in the present round.
     pub(super) fn play(&mut self) {
         let (round, knobs) = (self.round, knobs::get());
@@ -175,8 +232,13 @@ impl Machine {
         let (draw, cx) = (self.draws.get_mut(&round).expect("it was entered"), &mut self.cx);
         // With no usable anchor, twice as many nodes win after every further window.
         let widenings = (draw.ticket / knobs.winners).log2().max(0.0).ceil();
-        let is_winner = !std::mem::replace(&mut draw.has_begun, true) && widenings == 0.0 && !draw.is_late;
-        let spare_at = if draw.usable().next().is_none() { knobs.window } else { knobs.patience }
+        let mut is_winner = !std::mem::replace(&mut draw.has_begun, true) && widenings == 0.0 && !draw.is_late;
+        let is_held_back = knobs.seats && draw.is_fast;
+        if is_held_back {
+            let until = if draw.echoes.is_empty() { knobs.fast_window } else { knobs.fallback };
+            is_winner = widenings == 0.0 && !draw.is_late && cx.is_due(draw.at(until - 2.5));
+        }
+        let spare_at = if is_held_back { knobs.fallback } else if draw.usable().next().is_none() { knobs.window } else { knobs.patience }
             + knobs.window * (widenings - 1.0).max(0.0);
         let is_needed =
             draw.usable().all(|held| !held.is_echoed) && cx.now >= draw.at(spare_at) + draw.unit / 8;
@@ -225,13 +287,20 @@ impl Machine {
         else {
             return;
         };
-        if !draw.has_offered && self.cx.is_due(draw.at(knobs.offer)) && draw.winners().next().is_some() {
+        if knobs.seats && draw.is_fast {
+            if !draw.has_offered && self.cx.is_due(draw.at(knobs.offer)) {
+                draw.has_offered = true;
+                let seats = draw.seats.authors.map(NodeId);
+                let own = courier::offer(&mut self.cx, &mut self.pool, (&self.dag, &self.ledger), round, &seats, true);
+                self.on_offer(round, own);
+            }
+        } else if !draw.has_offered && self.cx.is_due(draw.at(knobs.offer)) && draw.winners().next().is_some() {
             draw.has_offered = true;
             // The shortcut waits for the best winners alone, so no others should have anything to write.
             let winners =
                 Vec::from_iter(draw.winners().take(if draw.is_fast { knobs.fast_lanes } else { usize::MAX }));
             let own =
-                courier::offer(&mut self.cx, &mut self.pool, (&self.dag, &self.ledger), round, &winners);
+                courier::offer(&mut self.cx, &mut self.pool, (&self.dag, &self.ledger), round, &winners, false);
             self.on_offer(round, own);
         }
     }
@@ -239,6 +308,9 @@ impl Machine {
     /// Echoes the full cut, once the last round is sealed and its best winners' vertices are here.
     fn shortcut(&mut self, round: Round) {
         let (draw, knobs) = (&self.draws[&round], knobs::get());
+        if knobs.seats && draw.is_fast {
+            return self.echo_seats(round);
+        }
         if !draw.is_fast || draw.has_fallen_back {
             return;
         }
@@ -268,12 +340,39 @@ impl Machine {
         if let Some(vertices) =
             leftovers.chain(last.winners().take(knobs.fast_lanes).map(written)).collect::<Option<Vec<_>>>()
         {
-            let cut = Cut { round, parent: self.dag.tip().1, vertices, salt: FULL };
+            let cut = Cut { round, parent: self.dag.tip().1, vertices, salt: FULL, seats: Seats::default() };
             let (digest, draw) = (cut.digest(), self.draws.entry(round).or_default());
             self.dag.add_cut(digest, &cut);
             draw.echoes.push((digest, self.cx.wal.record(round, &Record::Echo(cut))));
             draw.echoed_at = Some(self.cx.now);
         }
+    }
+
+    /// Echoes the seats' vertices of the last round, unless they keep leaving out a reading that waits here.
+    fn echo_seats(&mut self, round: Round) {
+        let (draw, knobs) = (self.draws.entry(round).or_default(), knobs::get());
+        draw.has_fallen_back |=
+            self.cx.is_due(draw.at(if draw.echoes.is_empty() { knobs.fast_window } else { knobs.fallback }));
+        if !draw.echoes.is_empty() || !draw.knows_parent || self.dag.sealed() + 1 < round {
+            return;
+        }
+        let written = |lane| self.dag.vertices_from(round - 1).map(|it| *it.0).find(|name| name.slot == Slot { round: round - 1, lane });
+        let due = draw.seats.authors.into_iter().filter(|&author| draw.seats.new != Some(author));
+        let Some(vertices) = due.map(written).collect::<Option<Vec<_>>>() else { return };
+        let is_censored = Vec::from_iter(self.pool.runs().map(|(sensor, _)| sensor)).into_iter().any(|sensor| {
+            let is_carried = vertices.iter().filter_map(|name| self.dag.vertex(name)).any(|it| it.entries_of(sensor).first().is_some());
+            let last = self.ledger.last_foreseen(sensor);
+            !is_carried && self.pool.run_mut(sensor).is_some_and(|run| run.chain_mut(last).next().is_some_and(|held| held.tries >= 5))
+        });
+        let steady = self.dag.ancestry(round - 1, self.dag.tip().1).take_while(|(_, cut)| cut.salt == FULL).count();
+        if is_censored && steady >= knobs::number("STEADY", 5.0) as usize {
+            return;
+        }
+        let cut = Cut { round, parent: self.dag.tip().1, vertices, salt: FULL, seats: Seats { new: None, ..draw.seats } };
+        let digest = cut.digest();
+        self.dag.add_cut(digest, &cut);
+        draw.echoes.push((digest, self.cx.wal.record(round, &Record::Echo(cut))));
+        draw.echoed_at = Some(self.cx.now);
     }
 
     /// Signs for each vertex that it has synced, unless the shortcut may yet take it.
@@ -283,7 +382,7 @@ impl Machine {
         for (name, position) in std::mem::take(&mut self.unsigned) {
             let is_best =
                 |draw: &Draw| draw.winners().take(knobs::get().fast_lanes).any(|it| it.0 == name.slot.lane);
-            if is_fast && self.draws.get(&name.slot.round).is_some_and(is_best)
+            if is_fast && (knobs::get().seats || self.draws.get(&name.slot.round).is_some_and(is_best))
                 || !self.cx.wal.is_durable(position)
             {
                 self.unsigned.push((name, position));
@@ -296,7 +395,7 @@ impl Machine {
     /// This node's anchor for the present round.
     pub(super) fn anchor(&self, vertices: Vec<Name>) -> Anchor {
         let salt = if knobs::get().merge { 0 } else { self.cx.me.0 };
-        let cut = Cut { round: self.round, parent: self.dag.tip().1, vertices, salt };
+        let cut = Cut { round: self.round, parent: self.dag.tip().1, vertices, salt, seats: self.next_seats() };
         let unit_ms = match self.cx.is_lying() {
             true if plot::plays("prompt") => 0,
             true => u16::MAX,
@@ -462,7 +561,7 @@ impl Machine {
         if let Some(draw) = self
             .draws
             .get_mut(&round)
-            .filter(|draw| draw.has_proposed && !draw.has_written && !entries.is_empty())
+            .filter(|draw| (draw.has_proposed || draw.is_seated(self.cx.me)) && !draw.has_written && !entries.is_empty())
         {
             draw.offered_at.get_or_insert(self.cx.now);
             draw.offers.extend(entries);
@@ -473,12 +572,12 @@ impl Machine {
     fn write(&mut self, round: Round) {
         let (cx, knobs) = (&mut self.cx, knobs::get());
         let Some(draw) =
-            self.draws.get_mut(&round).filter(|draw| !draw.has_written && draw.ticket < knobs.winners)
+            self.draws.get_mut(&round).filter(|draw| !draw.has_written && (draw.ticket < knobs.winners || draw.is_seated(cx.me)))
         else {
             return;
         };
-        let is_awaited =
-            knobs.shortcut > 0 && draw.winners().take(knobs.fast_lanes).any(|winner| winner == cx.me);
+        let is_awaited = draw.is_seated(cx.me)
+            || knobs.shortcut > 0 && draw.winners().take(knobs.fast_lanes).any(|winner| winner == cx.me);
         let Some(offered_at) = draw.offered_at.or(is_awaited.then_some(draw.start)) else { return };
         if !cx.is_due(draw.at(knobs.write).max(offered_at + draw.unit.mul_f64(knobs.write - knobs.offer))) {
             return;
