@@ -52,6 +52,7 @@ struct Ordered {
 /// A round that has just reached the log.
 pub(crate) struct Logged {
     pub(crate) round: Round,
+    pub(crate) size: u64,
     pub(crate) kept: Lanes,
     pub(crate) room: Room,
 }
@@ -200,7 +201,7 @@ impl Ledger {
                 log.append(&entries, &leaves)?;
                 entries.iter().for_each(|entry| self.last[entry.sensor().index()] = entry.number());
                 self.recalled.remove(&head.round);
-                logged.push(Logged { round: head.round, kept, room });
+                logged.push(Logged { round: head.round, size: head.size, kept, room });
             }
             log.publish(seal.clone())?;
             (self.applied, self.decided, self.dag_version) = (head.round, self.decided.max(head.round), None);

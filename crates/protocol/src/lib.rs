@@ -46,6 +46,7 @@ mod signing;
 mod spread;
 mod storage;
 mod timers;
+pub mod trial;
 mod turnout;
 pub mod vertex;
 pub mod vote;

@@ -58,7 +58,7 @@ impl Pace {
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
     pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
         // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
-        let slowed = cx.timers.sealing() * 3 / 2;
+        let slowed = if crate::on!("TW_NO_SLOW_PACE") { Time::ZERO } else { cx.timers.sealing() * 3 / 2 };
         let pace = cx.timers.pace().max(if slowed > FULL_PACE_MAX && is_full(cx, dag) {
             FULL_PACE_MAX
         } else {

@@ -53,6 +53,15 @@ impl Schedule {
     /// every shift. Dismissals take a lane through all nodes, so f + 1 of them must reach a correct one: first as
     /// far as the next lane's start, and then in an order of its own, so that two lanes which meet part again.
     pub fn author(&self, slot: Slot, term: Term) -> NodeId {
+        // Ablation: liars hold the first TW_LYING_LANES lanes for TW_LYING_TERMS terms, and no others ever.
+        let lying_lanes = crate::knob!("TW_LYING_LANES", -1);
+        if let Some(liars) = crate::trial::LIARS.get().filter(|_| lying_lanes >= 0.0) {
+            static ROTAS: std::sync::OnceLock<[Vec<NodeId>; 2]> = std::sync::OnceLock::new();
+            let of = |group| self.rota.iter().copied().filter(|it| liars[it.index()] == group).collect();
+            let lies = f64::from(slot.lane) < lying_lanes && f64::from(term) < crate::knob!("TW_LYING_TERMS", 1e9);
+            let rota = &ROTAS.get_or_init(|| [of(0), of(1)])[usize::from(lies)];
+            return rota[(usize::from(slot.lane) + term as usize * usize::from(self.charter.lanes)) % rota.len()];
+        }
         let (nodes, lanes) = (self.rota.len() as u64, u64::from(self.charter.lanes));
         let shift_rounds = (SHIFT_MS / u64::from(self.charter.pace_ms)).max(lanes);
         let lane = u64::from(slot.lane);

@@ -210,6 +210,9 @@ impl Timers {
     }
 
     fn working_trip(&self) -> Time {
+        if crate::on!("TW_NO_STRAIN") {
+            return self.round_trip;
+        }
         (self.sealing() / SEAL_ROUND_TRIPS).max(self.round_trip)
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{Entry, NodeId, Round, SensorId};
-use tidewatch_protocol::Refusal;
+use tidewatch_protocol::{Refusal, knob};
 use tidewatch_protocol::coding::Shard;
 use tidewatch_protocol::message::{Hop, Message, Want};
 use tidewatch_protocol::vertex::{Body, SENSOR_ENTRIES_MAX, SignedHeader, Vertex, body_bytes_max, sort_key};
@@ -102,7 +102,9 @@ impl Starve {
         let shards = (0..vertex.header().shape.total).filter_map(|index| coded.shard(index));
         // Each goes twice, since a shard that misses its relay is lost to everyone.
         for shard in shards.clone().chain(shards) {
-            match fellows.get((first + usize::from(shard.index)) % fellows.len().max(1)) {
+            // Fellows in a row share machines, so with a stride of 1 a few machines do all the relaying.
+            let stride = knob!("TW_RELAY_STRIDE", 1) as usize;
+            match fellows.get((first + usize::from(shard.index) * stride) % fellows.len().max(1)) {
                 Some(&relay) => kit.send(relay, &Message::Shard(Hop::Feed, vertex.signed.clone(), shard)),
                 None => self.relay(kit, &vertex.signed, &shard),
             }
@@ -115,10 +117,14 @@ impl Starve {
     fn pad(&mut self, kit: &Kit, draft: &Draft) -> Body {
         let mut entries =
             BTreeMap::from_iter(draft.entries().iter().map(|entry| (sort_key(entry), entry.clone())));
-        let mut room = body_bytes_max(&kit.charter) - draft.header().shape.bytes as usize;
+        // It can also carry nothing new, once it has padding enough to look crowded.
+        let is_omitting = knob!("TW_PAD_ONLY", 0) != 0.0 && self.padding.len() > 200;
+        let fresh = if is_omitting { std::mem::take(&mut entries) } else { BTreeMap::new() };
+        let limit = body_bytes_max(&kit.charter).min(knob!("TW_PAD_BYTES", 1e9) as usize);
+        let mut room = limit.saturating_sub(if is_omitting { 64 } else { draft.header().shape.bytes as usize });
         for (&key, entry) in &self.padding {
             let of_sensor = entries.range((key.0, 0, false)..=(key.0, u64::MAX, true)).count();
-            if entry.bytes().len() <= room && of_sensor < SENSOR_ENTRIES_MAX && !entries.contains_key(&key) {
+            if entry.bytes().len() <= room && !fresh.contains_key(&key) && of_sensor < SENSOR_ENTRIES_MAX && !entries.contains_key(&key) {
                 room -= entry.bytes().len();
                 entries.insert(key, entry.clone());
             }
@@ -154,9 +160,10 @@ impl Starve {
 
     /// Once a round, asks every correct node for shards of a vertex that the starved nodes are asking for too.
     fn drain(&mut self, kit: &mut Kit, slot: Slot) {
-        if std::mem::replace(&mut self.drained, slot.round) < slot.round {
+        let count = knob!("TW_DRAIN_SHARDS", DRAIN_SHARDS) as u16;
+        if std::mem::replace(&mut self.drained, slot.round) < slot.round && count > 0 {
             let slot = Slot { round: slot.round.saturating_sub(DRAIN_ROUNDS_BACK), ..slot };
-            let want = Message::Want(Want { slot, digest: None, count: DRAIN_SHARDS, held: Vec::new() });
+            let want = Message::Want(Want { slot, digest: None, count, held: Vec::new() });
             kit.band.clone().correct().iter().for_each(|&to| kit.send(to, &want));
         }
     }

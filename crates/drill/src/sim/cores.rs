@@ -7,6 +7,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use rand::Rng;
+use tidewatch_protocol::{on, trial};
 
 use super::site::Site;
 use crate::scenario::Scenario;
@@ -33,6 +34,7 @@ struct Machine {
     /// All the work of its nodes so far, and when it will have done it.
     worked: Duration,
     free_at: Duration,
+    marked_at: Duration,
 }
 
 impl Cores {
@@ -42,6 +44,7 @@ impl Cores {
             speed: cores / rng.random_range(1.0..SPEED_RANGE),
             worked: Duration::ZERO,
             free_at: Duration::ZERO,
+            marked_at: Duration::ZERO,
         };
         Self { machines: (0..machines.get()).map(draw).collect() }
     }
@@ -50,10 +53,17 @@ impl Cores {
     pub(super) fn settle(&mut self, sites: &mut [Site], start: Duration) {
         let stretches = sites.chunks_mut(sites.len().div_ceil(self.machines.len()));
         for (machine, sites) in self.machines.iter_mut().zip(stretches) {
-            let worked = sites.iter().map(|site| site.host.worked()).sum();
+            // Ablation: liars bring cores of their own.
+            let shares = |site: &Site| site.host.liar.is_none() || !on!("TW_LIARS_APART");
+            let worked = sites.iter().filter(|site| shares(site)).map(|site| site.host.worked()).sum();
             let work = worked - std::mem::replace(&mut machine.worked, worked);
             machine.free_at = machine.free_at.max(start) + work.div_f64(machine.speed);
-            sites.iter_mut().for_each(|site| site.host.hold_until(machine.free_at));
+            if start >= machine.marked_at + Duration::from_millis(50) {
+                machine.marked_at = start;
+                let about = [machine.free_at - start, worked.div_f64(machine.speed)].map(|it| it.as_micros() as u64);
+                trial::mark(trial::Kind::Busy, sites[0].post.me, start, [about[0], about[1], 0, 0, 0]);
+            }
+            sites.iter_mut().filter(|site| shares(site)).for_each(|site| site.host.hold_until(machine.free_at));
         }
     }
 }

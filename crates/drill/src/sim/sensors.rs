@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewatch_client::api::Outcome;
 use tidewatch_client::{Action, Request, RequestId, Submitter, UNSAVED_MAX, Verifier};
 use tidewatch_proof::{Charter, Entry, SensorId};
+use tidewatch_protocol::trial::{Kind, mark};
 
 use super::post::{Content, Evidence, Post, Reply};
 use crate::load::{Greedy, Load, Submission};
@@ -65,6 +66,7 @@ impl Sensors {
             match submission {
                 Submission::Honest { due, entry } => {
                     loaded.push(entry.sensor());
+                    mark(Kind::Signed, post.me, self.origin + due, [entry.sensor().0.into(), entry.number(), 0, 0, 0]);
                     post.evidence.push(Evidence::Signed(due, entry.clone()));
                     self.push(entry, post);
                 }
@@ -112,6 +114,8 @@ impl Sensors {
                 }
                 Action::Cancel(_) => {}
                 Action::Settled { result: Ok(receipt), .. } => {
+                    let about = [id.0.into(), receipt.entry.number(), receipt.index, receipt.seal.head.round, 0];
+                    mark(Kind::Saved, post.me, now, about);
                     post.evidence.push(Evidence::Saved(now - self.origin, receipt));
                 }
                 Action::Settled { entry, result: Err(why) } => {

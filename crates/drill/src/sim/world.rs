@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewatch_proof::{Charter, NodeId};
+use tidewatch_protocol::trial;
 use tidewatch_store::MemoryDisk;
 
 use super::cores::Cores;
@@ -21,7 +22,7 @@ use crate::check::{self, Checker, Promise};
 use crate::liars::Band;
 use crate::load::Load;
 use crate::network::Network;
-use crate::plan::{Fault, Plan, PublicState, Step};
+use crate::plan::{Fault, Liar, Plan, PublicState, Step};
 use crate::report;
 use crate::scenario::{Choice, Effect, Scenario};
 
@@ -81,6 +82,12 @@ impl World {
         signatures: Signatures,
     ) -> Result<Self, SetupError> {
         let is_liar = |node: NodeId| plan.liars()[node.index()].is_some();
+        let group = |liar: Liar| if scenario.liars[0].act.contains(&liar.act) { 1 } else { 2 };
+        trial::LIARS.get_or_init(|| plan.liars().iter().map(|liar| liar.map_or(0, group)).collect());
+        for node in (0..scenario.nodes as u16).map(NodeId) {
+            let about = [is_liar(node).into(), signatures.charter.lanes.into(), scenario.duration().as_millis() as u64, 0, 0];
+            trial::mark(trial::Kind::Liar, node, options.warm_up, about);
+        }
         let everyone = || (0..scenario.nodes as u16).map(NodeId);
         let correct: Vec<_> = everyone().filter(|&node| !is_liar(node)).collect();
         let watched = check::watched(scenario.nodes, is_liar);
@@ -160,6 +167,7 @@ impl World {
     }
 
     pub(super) fn finish(mut self) -> Outcome {
+        trial::dump();
         self.hear_evidence();
         for site in self.sites.iter().filter(|site| site.host.is_running() && !site.host.is_read_through()) {
             self.checker

@@ -60,6 +60,7 @@ impl Aggregation {
     pub(crate) fn cast(&mut self, cx: &mut Context, dag: &Dag, statement: Statement) {
         if dag.is_open(&statement) && self.tracked.get(&statement).is_none_or(|it| it.track.vote.is_none()) {
             let signature = cx.keys.sign_vote(&statement.message(&cx.charter));
+            crate::trial::mark_statement(crate::trial::Kind::Cast, cx.me, cx.now, &statement, 0);
             self.note_in_polls(cx, cx.me, &statement);
             self.track(cx, cx.me, &statement).cast(cx, &statement, signature);
         }

@@ -8,6 +8,7 @@ use crate::courier::Courier;
 use crate::fetch;
 use crate::message::Message;
 use crate::peers::probe;
+use crate::trial::{Kind, mark, mark_statement, word};
 use crate::vertex::Vertex;
 use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
 use crate::wal::Record;
@@ -77,6 +78,7 @@ impl Machine {
         }
         admitted?;
         self.courier.hurry(sensor);
+        mark(Kind::TakenUp, self.cx.me, self.cx.now, [sensor.0.into(), entry.number(), 0, 0, 0]);
         self.pool.insert(entry, last, true, self.cx.now);
         Ok(())
     }
@@ -84,6 +86,11 @@ impl Machine {
     /// Takes in a certificate that is news, from a peer or of this node's own making.
     pub(super) fn learn(&mut self, from: NodeId, certificate: Certificate) {
         let cx = &mut self.cx;
+        let liars = crate::trial::LIARS.get().map_or(0, |liars| {
+            let is_liar = |signer: &NodeId| liars.get(signer.index()).is_some_and(|&group| group != 0);
+            certificate.sum().signers.iter().filter(is_liar).count() as u64
+        });
+        mark_statement(Kind::Learn, cx.me, cx.now, certificate.statement(), u64::from(from == cx.me) | liars << 1);
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.sum().signers, cx.now);
             self.turnout.record(certificate.statement(), &certificate.sum().signers, cx.now);
@@ -123,6 +130,7 @@ impl Machine {
     /// they are echoed, since the certificates for them may come later.
     pub(super) fn check_vertices(&mut self) {
         for vertex in self.spread.finish() {
+            self.mark_vertex(Kind::Whole, &vertex);
             match vertex.is_well_formed(&self.cx.charter) {
                 true => self.batch.add(vertex, self.cx.now),
                 false => self.spread.condemn(&vertex),
@@ -140,7 +148,15 @@ impl Machine {
         }
     }
 
+    fn mark_vertex(&self, kind: Kind, vertex: &Vertex) {
+        let header = vertex.header();
+        let (slot, author) = (header.slot, self.cx.schedule.author(header.slot, header.term));
+        let about = [slot.round, slot.lane.into(), author.0.into(), header.shape.bytes.into(), word(&header.body)];
+        mark(kind, self.cx.me, self.cx.now, about);
+    }
+
     pub(super) fn keep(&mut self, vertex: Vertex) {
+        self.mark_vertex(Kind::Keep, &vertex);
         self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
         self.cx.shares.add_data(vertex.header().shape.bytes.into());
         self.dag.add_vertex(vertex);
