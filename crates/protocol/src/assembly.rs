@@ -16,6 +16,8 @@ pub(crate) struct Assembly {
     pub(crate) latest_at: Time,
     /// The shards that came unasked, by their proper route.
     pub(crate) pushed: Bits,
+    /// Those of them that came before a repair was due.
+    pub(crate) timely: Bits,
     /// Whether they came straight from the author.
     pub(crate) is_direct: bool,
     /// The shards that this node has passed on to other groups.
@@ -38,6 +40,7 @@ impl Assembly {
             first_at: now,
             latest_at: now,
             pushed: Bits::default(),
+            timely: Bits::default(),
             is_direct: false,
             fed: Bits::default(),
             state: State::Partial(BTreeMap::new()),

@@ -39,6 +39,7 @@ pub(crate) struct Ballot {
     /// Set when the node becomes free to cast new votes here. Its timers run from then.
     pub(crate) opening: Option<Opening>,
     pub(crate) is_closed: bool,
+    pub(crate) closed_at: Option<Time>,
     /// The lanes whose authors it has blamed for this round.
     blamed: Lanes,
     /// When it found each orphan.
@@ -206,7 +207,7 @@ impl Ballot {
         let is_moot = case.is_abandoned || is_late && case.certified.is_some();
         if is_lost || is_moot || cx.is_due(opened_at + cx.timers.overdue()) {
             self.decide(cx, Stage::Echo, slot, None);
-        } else if cx.is_due(opened_at + cx.timers.silent() / 2) {
+        } else if cx.is_due(opened_at + cx.timers.awaited()) {
             findings.awaited.push(slot);
         }
         (is_lost || is_late) && case.certified.is_none()

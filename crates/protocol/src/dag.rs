@@ -216,6 +216,15 @@ impl Dag {
         levels.flat_map(|(_, level)| &level.certificates).find(|held| held.sum().signers.contains(node))
     }
 
+    /// The nodes whose echoes certified a slot's vertex.
+    pub(crate) fn holders(&self, slot: Slot) -> Option<&tidewatch_proof::Signers> {
+        let certifies = |held: &&Certificate| {
+            matches!(held.statement(), Statement::Slots { stage: crate::vote::Stage::Echo, choices, .. }
+                if choices.iter().any(|&(lane, choice)| lane == slot.lane && choice.is_some()))
+        };
+        self.certificates(slot.round).iter().find(certifies).map(|held| &held.sum().signers)
+    }
+
     pub(crate) fn certified(&self, slot: Slot) -> Choice {
         self.rounds.get(&slot.round)?.certified.get(&slot.lane).copied()
     }

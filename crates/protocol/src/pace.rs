@@ -59,11 +59,14 @@ impl Pace {
     pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
         // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
         let slowed = if crate::on!("TW_NO_SLOW_PACE") { Time::ZERO } else { cx.timers.sealing() * 3 / 2 };
+        let lag = cx.timers.lags[0].min(cx.timers.lags[1]);
+        let slowed = if crate::on!("TW_COMMON_PACE") { (lag * 3 / 2).min(Time::from_secs(1)) } else { slowed };
         let pace = cx.timers.pace().max(if slowed > FULL_PACE_MAX && is_full(cx, dag) {
             FULL_PACE_MAX
         } else {
             slowed
         });
+        let pace = pace.min(Time::from_millis(crate::knob!("TW_PACE_MAX_MS", 1e9) as u64).max(cx.timers.pace()));
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
         let period = pace * 4 / 5 + self.closing_took.min(cx.timers.silent() * 2) / 4;
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));

@@ -60,6 +60,8 @@ pub(crate) struct Timers {
     round_trip: Time,
     /// How long the last two seals took. One alone may have spanned an outage.
     sealings: [Time; 2],
+    /// The same, from their rounds' closing. It may set the pace but no wait, since liars can stretch it.
+    pub(crate) lags: [Time; 2],
     doublings: u32,
     doubled_at: Time,
     barren_since: Time,
@@ -78,6 +80,7 @@ impl Timers {
             samples: VecDeque::new(),
             round_trip: FIRST_GUESS,
             sealings: [Time::ZERO; 2],
+            lags: [Time::ZERO; 2],
             doublings: 0,
             doubled_at: now,
             barren_since: now,
@@ -111,6 +114,19 @@ impl Timers {
     /// Until a request that got no reply is repeated.
     pub(crate) fn retry(&self) -> Time {
         Time::from_millis(8) + self.working_trip() * 5 / 4
+    }
+
+    /// From a round's start until a node asks for a vertex of which it has seen nothing.
+    pub(crate) fn awaited(&self) -> Time {
+        (self.silent() / 2).min(if crate::on!("TW_EAGER_REPAIR") { self.repair_retry() * 3 } else { Time::MAX })
+    }
+
+    /// The same as `retry`, for shards. Slow repair makes slow seals, so those must not slow the repair.
+    pub(crate) fn repair_retry(&self) -> Time {
+        match crate::on!("TW_QUICK_REPAIR") {
+            true => (Time::from_millis(8) + self.round_trip * 3 / 2 + self.lateness).min(self.retry()),
+            false => self.retry(),
+        }
     }
 
     /// From a round's start until a node complains of an author that it has not heard from.

@@ -46,6 +46,11 @@ impl Voter {
         self.ballots.get(&round)?.head_at
     }
 
+    /// When a round closed here.
+    pub(crate) fn closed_at(&self, round: Round) -> Option<Time> {
+        self.ballots.get(&round)?.closed_at
+    }
+
     /// This node's vote, if it has cast one.
     pub(crate) fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
         let ballot = self.ballots.get(&slot.round)?;
@@ -110,7 +115,7 @@ impl Voter {
                 && !ballot.is_closed
                 && known.is_closed(cx.charter.lanes)
             {
-                ballot.is_closed = true;
+                (ballot.is_closed, ballot.closed_at) = (true, Some(cx.now));
                 pace.closed(round, cx.now - opening.at);
                 cx.timers.closed(cx.now);
             }

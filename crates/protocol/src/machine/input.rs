@@ -116,6 +116,10 @@ impl Machine {
                     cx.timers.committed(cx.now);
                 }
                 certificate.to_seal().into_iter().for_each(|seal| self.ledger.add_seal(seal, cx.now));
+                // All nodes see a round close at about one moment, but a starved node votes long after the rest.
+                if let Some(at) = self.voter.closed_at(head.round) {
+                    cx.timers.lags = [cx.now - at, cx.timers.lags[0]];
+                }
                 if let Some(at) = self.voter.head_voted_at(head.round) {
                     cx.timers.sealed(cx.now - at);
                 }
@@ -129,7 +133,7 @@ impl Machine {
     /// Checks the vertices that have become whole, and keeps the valid ones. Their edges are judged when
     /// they are echoed, since the certificates for them may come later.
     pub(super) fn check_vertices(&mut self) {
-        for vertex in self.spread.finish() {
+        for vertex in self.spread.finish(&mut self.cx, &self.dag) {
             self.mark_vertex(Kind::Whole, &vertex);
             match vertex.is_well_formed(&self.cx.charter) {
                 true => self.batch.add(vertex, self.cx.now),
@@ -168,9 +172,15 @@ impl Machine {
         self.rejoin.fence().is_some_and(|fence| round > fence) && self.dag.slots(round).any(is_mine)
     }
 
+    fn is_logged(&self, entry: &Entry) -> bool {
+        entry.sensor().index() < self.cx.charter.sensors && entry.number() <= self.ledger.last(entry.sensor())
+    }
+
     fn has_forgery(&self, vertices: &[Vertex]) -> bool {
         let entries = vertices.iter().flat_map(|vertex| &vertex.body.entries);
         let entries: Vec<_> = entries
+            // The log will pass over these at every node, whoever signed them.
+            .filter(|entry| !crate::on!("TW_SKIP_LOGGED") || !self.is_logged(entry))
             .filter(|entry| !self.verified.contains(entry) && !self.pool.holds(entry))
             .cloned()
             .collect();

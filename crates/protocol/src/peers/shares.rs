@@ -32,6 +32,8 @@ struct Account {
     at: Time,
     /// When its last reply would have left, had it a link of its own at its share of the rate.
     finish_at: Time,
+    /// The bytes of shards that it has had beyond its share of the data, and the data as of then.
+    repaired: (f64, f64),
 }
 
 impl Shares {
@@ -58,6 +60,19 @@ impl Shares {
         } else {
             Err(Rejected::OverBudget)
         }
+    }
+
+    /// Whether a peer may have shards. It earns its share of the data, and can save up only a few shards' worth,
+    /// or the bursts of f peers together would last for a minute.
+    pub(crate) fn admit_repair(&mut self, peer: NodeId, bytes: usize, _now: Time) -> Result<(), Rejected> {
+        let (had, data_bytes) = &mut self.accounts[peer.index()].repaired;
+        let earned = (self.data_bytes - std::mem::replace(data_bytes, self.data_bytes)) * self.share;
+        *had = (*had - earned * crate::knob!("TW_REPAIR_COPIES", 1)).max(0.0);
+        if *had > crate::knob!("TW_REPAIR_BURST", 0).max(BURST_BYTES * self.share) {
+            return Err(Rejected::OverBudget);
+        }
+        *had += bytes as f64;
+        Ok(())
     }
 
     /// Charges a peer for a reply, and returns the reply's place in the queue. This is the virtual clock algorithm:

@@ -18,7 +18,7 @@ use crate::assembly::Assembly;
 use crate::coding::{Coded, Shard, total_for};
 use crate::context::Context;
 use crate::dag::Dag;
-use crate::message::{Hop, Message};
+use crate::message::{Hop, Message, Want};
 use crate::schedule::sample_size;
 use crate::vertex::{SignedHeader, Vertex};
 use crate::vote::{Slot, Stage, Statement, Term};
@@ -42,6 +42,8 @@ pub(crate) struct Spread {
     /// Of relayed vertices, and of those that came straight from their authors, up to round `measured`.
     yields: [Yield; 2],
     measured: Round,
+    /// The lowest yield of late. It recovers slowly, so that liars gain little by relaying now and then.
+    low_yield: f64,
 }
 
 /// Decaying sums of the shards that arrived and that were pushed.
@@ -59,6 +61,13 @@ struct Arrival {
     equivocated: BTreeSet<Term>,
     asks: u32,
     asked_at: Time,
+    /// What was missing at the last request, and how many in a row have brought nothing.
+    missed: usize,
+    fruitless: u32,
+    /// Whether the last request was made without the header.
+    was_blind: bool,
+    /// Requests that could not be met yet, and when they came.
+    standing: Vec<(NodeId, Want, Time)>,
 }
 
 /// What a node has seen of an author in a slot.
@@ -78,13 +87,15 @@ impl Spread {
             untold: Vec::new(),
             yields: [Yield { arrived: 6.0, pushed: 10.0 }; 2],
             measured: 0,
+            low_yield: 1.0,
         }
     }
 
     /// The share of pushed shards that lately reached this node.
     pub(crate) fn shard_yield(&self, is_direct: bool) -> f64 {
         let Yield { arrived, pushed } = self.yields[usize::from(is_direct)];
-        (arrived / pushed).clamp(YIELD_MIN, 1.0)
+        let low = if crate::on!("TW_YIELD_HOLD") && !is_direct { self.low_yield } else { 1.0 };
+        (arrived / pushed).min(low).clamp(YIELD_MIN, crate::knob!("TW_YIELD_MAX", 1))
     }
 
     /// Sends this node's own vertex on its way.
@@ -178,12 +189,28 @@ impl Spread {
     }
 
     /// The vertices that have become whole. Their bodies are still unchecked.
-    pub(crate) fn finish(&mut self) -> Vec<Vertex> {
-        let mut whole = Vec::new();
-        for slot in self.stirred.drain(..) {
+    pub(crate) fn finish(&mut self, cx: &mut Context, dag: &Dag) -> Vec<Vertex> {
+        let (mut whole, shard_yield) = (Vec::new(), self.shard_yield(false));
+        for slot in std::mem::take(&mut self.stirred) {
             let assemblies =
                 self.slots.get_mut(&slot).into_iter().flat_map(|arrival| &mut arrival.assemblies);
-            whole.extend(assemblies.filter_map(Assembly::finish));
+            for assembly in assemblies {
+                let Some(vertex) = assembly.finish() else { continue };
+                // Once it is certified, whoever lacks it has asked already.
+                let is_wanted = dag.was_in_office(vertex.header()) && dag.certified(slot).is_none();
+                if crate::on!("TW_PUSH_REBUILT") && is_wanted && !assembly.is_direct {
+                    relay::push_rebuilt(cx, assembly, worth_pushing(assembly, shard_yield));
+                }
+                whole.push(vertex);
+            }
+        }
+        for slot in whole.iter().map(|vertex| vertex.header().slot) {
+            let standing = self.slots.get_mut(&slot).map(|arrival| std::mem::take(&mut arrival.standing));
+            for (from, want, at) in standing.into_iter().flatten() {
+                if cx.now < at + cx.timers.retry() * crate::knob!("TW_STANDING", 0) as u32 {
+                    _ = self.on_want(cx, dag, from, want);
+                }
+            }
         }
         whole
     }
@@ -221,17 +248,19 @@ impl Spread {
             let held =
                 dag.certified(slot).and_then(|certified| self.slots.get(&slot)?.find(dag, Some(certified)));
             // Shards leave in order, so those past the last to arrive may be late, or never sent, rather than lost.
-            let Some((held, last)) = held.and_then(|held| Some((held, held.pushed.last()?))) else {
-                continue;
-            };
+            let Some(held) = held else { continue };
+            let came = if crate::on!("TW_TIMELY") { &held.timely } else { &held.pushed };
+            let Some(last) = came.last() else { continue };
             let Yield { arrived, pushed } = &mut self.yields[usize::from(held.is_direct)];
             let counted = f64::from(last).min(YIELD_SHARDS_EACH_MAX);
             let memory = 1.0 - counted / YIELD_SHARDS;
             *arrived =
-                *arrived * memory + counted * f64::from(held.pushed.count() - 1) / f64::from(last.max(1));
+                *arrived * memory + counted * f64::from(came.count() - 1) / f64::from(last.max(1));
             *pushed = *pushed * memory + counted;
             cx.lossy = *arrived < *pushed * YIELD_CLEAN;
         }
+        let Yield { arrived, pushed } = self.yields[0];
+        self.low_yield = (self.low_yield + crate::knob!("TW_YIELD_HOLD", 0)).min(arrived / pushed + 0.04);
     }
 
     pub(crate) fn prune(&mut self, floor: Round) {

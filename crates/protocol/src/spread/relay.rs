@@ -32,7 +32,7 @@ pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool)
             send(cx, assembly, index, Hop::Push, active_members(cx, layout.group_of(cx.me)));
             continue;
         }
-        let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
+        let groups = layout.groups().choose_multiple(&mut cx.rng, crate::knob!("TW_FEEDS", FIRST_RELAYS) as usize);
         let relays =
             groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_active(it)));
         send(cx, assembly, index, Hop::Feed, Vec::from_iter(relays).repeat(1 + usize::from(is_doubled)));
@@ -48,6 +48,9 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     let relay = relay_of(layout.group_of(cx.me));
     if hop == Hop::Push && (from == relay || from == author) {
         assembly.pushed.insert(index);
+        if cx.now <= assembly.first_at + cx.timers.retry() * 3 / 2 {
+            assembly.timely.insert(index);
+        }
         assembly.is_direct |= from == author;
     }
     if relay != cx.me || !matches!(hop, Hop::Feed | Hop::Port) {
@@ -58,9 +61,24 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
         send(cx, assembly, index, Hop::Port, relays);
     }
     if assembly.pushed.insert(index) {
+        assembly.timely.insert(index);
         let mut members = active_members(cx, layout.group_of(cx.me));
         members.retain(|&member| member != author);
         send(cx, assembly, index, Hop::Push, members);
+    }
+}
+
+/// Hands this node's group the shards that it is the relay of, but has only just got by rebuilding the vertex.
+pub(super) fn push_rebuilt(cx: &mut Context, assembly: &mut Assembly, shards: u16) {
+    let Header { slot, term, .. } = assembly.signed.header;
+    let (layout, author) = (cx.schedule.layout(slot.round), cx.schedule.author(slot, term));
+    let group = layout.group_of(cx.me);
+    for index in 0..shards {
+        if group.relay(slot, index, |it| it != author && cx.is_active(it)) == cx.me && assembly.pushed.insert(index) {
+            let mut members = active_members(cx, group);
+            members.retain(|&member| member != author);
+            send(cx, assembly, index, Hop::Push, members);
+        }
     }
 }
 
