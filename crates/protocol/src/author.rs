@@ -29,13 +29,13 @@ pub(crate) struct Author {
 }
 
 impl Author {
-    /// Takes entries for the vertex of round `next`.
+    /// Takes entries for the vertex of round `next`, or with none, in case it is the next author.
     pub(crate) fn on_offer(
         &mut self,
         cx: &mut Context,
         (pool, ledger): (&mut Pool, &Ledger),
         from: NodeId,
-        (next, entries): (Round, Vec<Entry>),
+        (next, entries): (Option<Round>, Vec<Entry>),
     ) -> Result<(), Rejected> {
         if entries.is_empty() {
             return Err(Rejected::Malformed);
@@ -56,6 +56,7 @@ impl Author {
                 self.check_offers(cx, pool, ledger);
             }
         }
+        let Some(next) = next else { return Ok(()) };
         // The reply is much shorter than the offer, so a liar gains nothing by asking for it.
         cx.outbox.send(from, &Message::Taken(next, taken));
         Ok(())
@@ -86,7 +87,8 @@ impl Author {
 
     /// Moves the offers with valid signatures to the pool, and bans whoever sent the others.
     fn check_offers(&mut self, cx: &mut Context, pool: &mut Pool, ledger: &Ledger) {
-        let offered = std::mem::take(&mut self.offered);
+        let mut offered = std::mem::take(&mut self.offered);
+        offered.retain(|(_, entry)| !crate::on!("TW_UNDERSTUDIES") || entry.number() > ledger.last(entry.sensor()));
         let entries: Vec<_> = offered.iter().map(|(_, entry)| entry.clone()).collect();
         let all_valid = cx.keys.check_entries(&entries);
         for (from, entry) in offered {

@@ -42,6 +42,9 @@ pub(crate) struct Ballot {
     pub(crate) closed_at: Option<Time>,
     /// The lanes whose authors it has blamed for this round.
     blamed: Lanes,
+    /// When the first vertex was echoed, and the lanes that then kept the others waiting.
+    first_echo_at: Option<Time>,
+    pub(crate) struck: Lanes,
     /// When it found each orphan.
     orphans: BTreeMap<Lane, Time>,
     /// The lanes in which nodes may differ, and whether they probably do.
@@ -85,6 +88,7 @@ struct Case {
     /// Whether it is an orphan that has had its time.
     is_abandoned: bool,
     is_lie: bool,
+    is_revealed: bool,
     /// Whether so many have readied nil that the slot can never be committed.
     is_forsaken: bool,
 }
@@ -118,10 +122,21 @@ impl Ballot {
             if !self.echo.choices.contains_key(&slot.lane) {
                 failed |= self.consider_echo(cx, (sight, gather), case, findings);
             }
+            if self.echo.choices.contains_key(&slot.lane) {
+                self.first_echo_at.get_or_insert(cx.now);
+            } else if crate::on!("TW_RIVALS") && !case.is_orphan {
+                // If all lanes lie, none is late beside another.
+                let slack = cx.timers.retry().mul_f64(crate::knob!("TW_RIVALS", 0));
+                let at_last = case.opened_at + cx.timers.retry() * 2;
+                let pacemaker = self.first_echo_at.map_or(at_last, |at| at.min(at_last));
+                self.struck |= if cx.is_due(pacemaker + slack) { bit } else { 0 };
+            }
             if !self.ready.choices.contains_key(&slot.lane) && known.empty & bit == 0 {
                 failed |= self.consider_ready(cx, gather, case);
             }
             failed |= is_in_limbo(cx, case, known);
+            // Its author is gone already, and the successor was not to write there.
+            failed &= !(has_prompt_nil() && case.is_orphan);
             if failed && self.blamed & bit == 0 && !self.is_bystander(slot.lane) {
                 self.blamed |= bit;
                 findings.failed.push((slot, case.terms[0]));
@@ -165,9 +180,12 @@ impl Ballot {
             is_orphan: terms[0] != terms[1] || sight.dag.is_orphan(slot),
             is_lie: sightings.contains(&Sighting::Lie),
             is_forsaken: gather.poll(Stage::Ready, slot).is_some_and(|poll| poll.is_lost(&cx.charter)),
+            is_revealed: sight.dag.is_revealed(slot.lane),
             is_abandoned: false,
         };
-        if case.is_orphan {
+        if has_prompt_nil() {
+            case.is_abandoned = case.is_orphan;
+        } else if case.is_orphan {
             let orphaned_at = *self.orphans.entry(slot.lane).or_insert(cx.now);
             // A vertex may be on its way, if only the successor's, and a split costs more than waiting.
             let may_come =
@@ -244,15 +262,20 @@ impl Ballot {
     }
 }
 
+/// Whether orphans are given up at once. Successors then do not write in them.
+pub(crate) fn has_prompt_nil() -> bool {
+    crate::on!("TW_UNDERSTUDIES") || crate::on!("TW_PROMPT_NIL")
+}
+
 /// How long a vertex may take. The short timers are only for an author that shows no sign of life.
 /// A successor writes at once or never.
-fn patience(cx: &Context, Case { slot, opened_at, terms, sightings, .. }: Case) -> Time {
+fn patience(cx: &Context, Case { slot, opened_at, terms, sightings, is_revealed, .. }: Case) -> Time {
     let (author, halfway) = (cx.schedule.author(slot, terms[1]), cx.timers.silent() / 2);
     let is_alive = sightings.contains(&Sighting::Header)
-        || terms[0] == terms[1] && cx.peers.is_heard_since(author, opened_at + halfway);
+        || is_revealed && terms[0] == terms[1] && cx.peers.is_heard_since(author, opened_at + halfway);
     match is_alive {
         true => cx.timers.late(),
-        false if cx.peers.is_gone(author, cx.now) => halfway,
+        false if is_revealed && cx.peers.is_gone(author, cx.now) => halfway,
         false => cx.timers.silent(),
     }
 }

@@ -99,7 +99,8 @@ impl Blame {
         }
         for slot in sight.dag.slots(entered) {
             let term = sight.dag.term(slot.lane);
-            if !cx.is_active(cx.schedule.author(slot, term))
+            if sight.dag.is_revealed(slot.lane)
+                && !cx.is_active(cx.schedule.author(slot, term))
                 && sight.spread.sighting(slot, term) == Sighting::Nothing
             {
                 self.complain(cx, sight.dag, gather, entered, (slot, term));

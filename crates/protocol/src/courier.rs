@@ -31,6 +31,7 @@ const SENDS_MAX: u32 = 3;
 
 /// How long an author is shunned for silence, and for leaving an entry out.
 const SHUN_SILENT: Time = Time::from_millis(600);
+const SHUN_PADDER: Time = Time::from_secs(10);
 const SHUN_CENSOR: Time = Time::from_secs(60);
 
 /// Further rounds that an author gets while its vertices are crowded.
@@ -55,6 +56,10 @@ const VALLEY_REPEATS_PER_S: f64 = 6000.0;
 /// The repeats that a node can save up beyond those of its waiting entries.
 const REPEATS_SAVED_MAX: f64 = 32.0;
 
+/// How long after most lanes were mute readings go to the benches, and how many of one sensor.
+const SIEGE_FOR: Time = Time::from_secs(1);
+const BENCHED_MAX: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct Courier {
     /// Sensors with an entry that has not been looked at.
@@ -65,6 +70,9 @@ pub(crate) struct Courier {
     /// The entries that may be offered again, as of when.
     repeats: f64,
     repeats_at: Time,
+    /// Until when readings also go to the benches, and when they last did.
+    siege_until: Time,
+    briefed_at: Time,
 }
 
 /// One look at the waiting entries.
@@ -101,6 +109,46 @@ impl Courier {
         }
     }
 
+    /// While authors are failing, sends what no vertex carries to all who may be next, and waits for no reply.
+    pub(crate) fn brief_bench(
+        &mut self,
+        cx: &mut Context,
+        pool: &mut Pool,
+        (dag, ledger): (&Dag, &Ledger),
+        is_besieged: bool,
+    ) {
+        if is_besieged {
+            self.siege_until = cx.now + SIEGE_FOR;
+        }
+        if cx.now >= self.siege_until || !cx.is_due(self.briefed_at + cx.timers.retry() / 2) {
+            return;
+        }
+        self.briefed_at = cx.now;
+        let (outlook, lanes) = (Outlook::new(dag, ledger), usize::from(cx.charter.lanes));
+        let mut parcels = vec![Vec::new(); lanes];
+        let sensors = Vec::from_iter(pool.runs().filter(|(_, run)| run.has_mine()).map(|(sensor, _)| sensor));
+        for sensor in sensors {
+            let Some(run) = pool.run_mut(sensor) else { continue };
+            let mut chain = Vec::from_iter(run.chain_mut(outlook.last(sensor)).take(BENCHED_MAX));
+            let is_due =
+                |held: &&mut Waiting| held.benched.0 == 0 || cx.now >= held.benched.1 + cx.timers.late();
+            if chain.iter().any(is_due) {
+                let lane = (sensor.index() + chain[0].benched.0) % lanes;
+                for held in &mut chain {
+                    held.benched = (held.benched.0 + 1, cx.now);
+                    parcels[lane].push(held.entry.clone());
+                }
+            }
+        }
+        for (lane, entries) in (0..).zip(parcels) {
+            let largest = entries.iter().map(|entry| entry.bytes().len()).max().unwrap_or(1);
+            let bench = Vec::from_iter(cx.schedule.bench(lane).iter().copied().filter(|&node| cx.is_active(node)));
+            for chunk in entries.chunks((PAYLOAD_BYTES_MAX - 5) / largest) {
+                cx.outbox.send_all(bench.iter().copied(), &Message::Offer(chunk.to_vec()));
+            }
+        }
+    }
+
     /// Offers new entries at once, and now and then reviews all the others.
     pub(crate) fn step(
         &mut self,
@@ -121,7 +169,10 @@ impl Courier {
             self.rested_at = cx.after(pause + work) - pause;
         }
         let authors = || dag.slots(entered + 1).map(|slot| cx.author_in(dag, slot));
-        if sensors.is_empty() || authors().any(|author| author == cx.me) {
+        if sensors.is_empty()
+            || authors().any(|author| author == cx.me)
+            || (0..cx.charter.lanes).all(|lane| !dag.is_revealed(lane))
+        {
             return;
         }
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
@@ -201,6 +252,15 @@ impl Courier {
             held.offer = Some(Offer { taken_for: Some(round + 1), spent, ..offer });
             return false;
         }
+        // A full vertex is no excuse while another lane has room, since a liar can pad it.
+        let is_roomy = |other: Slot| dag.likely_vertex(other).is_some_and(|it| !it.is_crowded(&cx.charter));
+        let is_padded = crate::on!("TW_NO_EXCUSE")
+            && vertex.is_some_and(|it| it.is_crowded(&cx.charter) && it.entries_of(held.entry.sensor()).is_empty())
+            && dag.slots(round).any(is_roomy);
+        if is_padded {
+            self.shun(offer.author, cx.now + SHUN_PADDER);
+            return true;
+        }
         let has_failed = match vertex {
             Some(vertex) if vertex.is_crowded(&cx.charter) => entered > round + CROWDED_ROUNDS,
             Some(_) => true,
@@ -229,8 +289,10 @@ impl Courier {
         let shunned_until =
             |lane: &usize| self.shunned.get(&authors[*lane]).map_or(cx.now, |&until| until.max(cx.now));
         let is_gone = |lane: &usize| cx.peers.is_gone(authors[*lane], cx.now);
-        let lane =
-            lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane), is_lagging[*lane])).unwrap_or(0);
+        let is_secret = |lane: &usize| !pass.dag.is_revealed(*lane as Lane);
+        let lane = lanes
+            .min_by_key(|lane| (is_secret(lane), shunned_until(lane), is_gone(lane), is_lagging[*lane]))
+            .unwrap_or(0);
         (lane as Lane, authors[lane])
     }
 }

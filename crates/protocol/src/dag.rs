@@ -27,6 +27,8 @@ pub(crate) struct Dag {
     handovers: Vec<Round>,
     /// For each lane, the last round that this node could have entered when it learned of the dismissal.
     orphaned: Vec<Round>,
+    /// For each lane, the newest term whose author has shown itself.
+    spoken: Vec<Term>,
     /// Counts changes, so that the ordering rule runs only when its answer may be new.
     version: u64,
 }
@@ -53,6 +55,7 @@ impl Dag {
             distrusted: vec![0; lanes.into()],
             handovers: vec![0; lanes.into()],
             orphaned: vec![0; lanes.into()],
+            spoken: vec![0; lanes.into()],
             version: 0,
         }
     }
@@ -106,6 +109,8 @@ impl Dag {
     /// Adds a vertex whose entries have been checked.
     pub(crate) fn add_vertex(&mut self, vertex: Vertex) {
         self.version += 1;
+        let spoken = &mut self.spoken[usize::from(vertex.header().slot.lane)];
+        *spoken = vertex.header().term.max(*spoken);
         let level = self.rounds.entry(vertex.header().slot.round).or_default();
         level.vertices.push((vertex.header().digest(), vertex));
     }
@@ -142,6 +147,11 @@ impl Dag {
 
     pub(crate) fn term(&self, lane: Lane) -> Term {
         self.terms[usize::from(lane)]
+    }
+
+    /// Whether the lane's author is known. A successor is secret until it has written.
+    pub(crate) fn is_revealed(&self, lane: Lane) -> bool {
+        !crate::on!("TW_UNDERSTUDIES") || self.spoken[usize::from(lane)] >= self.term(lane)
     }
 
     pub(crate) fn terms(&self) -> &[Term] {

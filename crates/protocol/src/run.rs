@@ -32,6 +32,8 @@ pub(crate) struct Waiting {
     pub(crate) is_mine: bool,
     pub(crate) offer: Option<Offer>,
     pub(crate) since: Time,
+    /// How often it has gone to a bench, and when it last did.
+    pub(crate) benched: (usize, Time),
 }
 
 /// Where an entry was last sent.
@@ -90,7 +92,7 @@ impl Run {
     pub(crate) fn insert(&mut self, entry: Entry, last: u64, is_mine: bool, now: Time) {
         self.reach = self.reach(last);
         let extends = entry.follows(self.reach);
-        let new = || Waiting { entry: entry.clone(), is_mine, offer: None, since: now };
+        let new = || Waiting { entry: entry.clone(), is_mine, offer: None, since: now, benched: (0, Time::ZERO) };
         let held = self.entries.entry(key(&entry)).or_insert_with(new);
         held.is_mine |= is_mine;
         if entry.first_number() < held.entry.first_number() {

@@ -63,11 +63,21 @@ impl Schedule {
             return rota[(usize::from(slot.lane) + term as usize * usize::from(self.charter.lanes)) % rota.len()];
         }
         let (nodes, lanes) = (self.rota.len() as u64, u64::from(self.charter.lanes));
-        let shift_rounds = (SHIFT_MS / u64::from(self.charter.pace_ms)).max(lanes);
+        let shift_rounds = (crate::knob!("TW_SHIFT_MS", SHIFT_MS) as u64 / u64::from(self.charter.pace_ms)).max(lanes);
         let lane = u64::from(slot.lane);
         let shift = (slot.round + lane * shift_rounds / lanes) / shift_rounds;
+        if crate::on!("TW_UNDERSTUDIES") {
+            let bench = self.bench(slot.lane);
+            return bench[((shift + u64::from(term)) % bench.len() as u64) as usize];
+        }
         let moved = self.moves[usize::from(slot.lane)][(u64::from(term) % nodes) as usize];
         self.rota[((lane * nodes / lanes + shift + u64::from(moved.0)) % nodes) as usize]
+    }
+
+    /// The nodes from which a lane's authors come. Their order stands in for secret tickets.
+    pub fn bench(&self, lane: crate::vote::Lane) -> &[NodeId] {
+        let start = |lane: usize| lane * self.rota.len() / usize::from(self.charter.lanes);
+        &self.rota[start(lane.into())..start(usize::from(lane) + 1)]
     }
 
     /// The groups and samples of a round.

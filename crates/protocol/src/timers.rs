@@ -85,7 +85,7 @@ impl Timers {
             doubled_at: now,
             barren_since: now,
             barren_rounds: 0,
-            may_hasten: is_one_level(charter),
+            may_hasten: is_one_level(charter) || crate::on!("TW_HASTE"),
             haste_left: Time::ZERO,
             watched_at: now,
             lateness: Time::ZERO,
@@ -136,7 +136,10 @@ impl Timers {
 
     /// Until it complains of a vertex that has begun to arrive.
     pub(crate) fn late(&self) -> Time {
-        self.silent() * 5 / 3
+        match crate::knob!("TW_LATE", 0) {
+            0.0 => self.silent() * 5 / 3,
+            factor => self.silent().mul_f64(factor),
+        }
     }
 
     /// Until it gives up on a slot whose echoes are known to be split.
@@ -167,7 +170,7 @@ impl Timers {
 
     /// How long an orphan's vertex gets to arrive. Its certificate gets half as long.
     pub(crate) fn grace(&self) -> Time {
-        self.retry() * 3
+        self.retry() * crate::knob!("TW_GRACE", 3) as u32
     }
 
     /// Whether the seals have lately stalled, so that time is worth more than votes are.

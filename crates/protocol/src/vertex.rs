@@ -125,7 +125,8 @@ pub fn sort_key(entry: &Entry) -> (SensorId, u64, bool) {
 
 /// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes.
 pub fn body_bytes_max(charter: &Charter) -> usize {
-    (1536 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
+    let usual = (1536 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10);
+    usual.min(crate::knob!("TW_BODY_MAX", 1e9) as usize)
 }
 
 /// An author on a thin link allows its vertices less room, but not less than this.

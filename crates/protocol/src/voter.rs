@@ -17,6 +17,8 @@ use crate::wal::Record;
 #[derive(Default)]
 pub(crate) struct Voter {
     ballots: BTreeMap<Round, Ballot>,
+    /// The last round in which each lane was found to be later than its rivals.
+    accused: BTreeMap<crate::vote::Lane, Round>,
 }
 
 impl Voter {
@@ -122,6 +124,21 @@ impl Voter {
             ballot.consider(cx, (sight, gather), round, &mut findings);
             for statement in ballot.sign(cx, sight, round) {
                 gather.cast(cx, sight.dag, statement);
+            }
+        }
+        // A lane that was later than its rivals in three of the last five rounds has failed.
+        if let Some((&round, _)) = self.ballots.last_key_value().filter(|_| crate::on!("TW_RIVALS")) {
+            for slot in sight.dag.slots(round) {
+                let term = sight.dag.term(slot.lane);
+                let is_strike = |ballot: &&Ballot| {
+                    ballot.struck >> slot.lane & 1 == 1
+                        && ballot.opening.as_ref().is_some_and(|it| it.terms[usize::from(slot.lane)] == term)
+                };
+                if self.ballots.values().rev().take(5).filter(is_strike).count() >= 3
+                    && self.accused.insert(slot.lane, round) != Some(round)
+                {
+                    findings.failed.push((slot, term));
+                }
             }
         }
         findings

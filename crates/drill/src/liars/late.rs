@@ -8,8 +8,9 @@
 
 use tidewatch_proof::{NodeId, Round};
 use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::{OVERLAP, lane_order};
 use tidewatch_protocol::vote::{Stage, Statement, Topic};
-use tidewatch_protocol::{Patience, Time};
+use tidewatch_protocol::{Patience, Time, knob};
 
 use super::{Draft, Kit, Trick};
 
@@ -32,15 +33,20 @@ enum Aim {
     Office(Time),
     /// Only once it is dismissed, as nodes abandon the orphan, so that some echo the vertex and some nil.
     Orphan,
+    /// To a few nodes, just as the complaints are cast. It is dismissed, but no slot of its can be empty.
+    Split,
+    /// On time until its lane is the first anchor, and then as `Split`, so that each liar holds up the last one's anchor.
+    Chain,
 }
 
 impl Aim {
     fn of(kit: &Kit, draft: &Draft) -> Self {
         let header = draft.header();
         let draw = kit.band.draw("aim", [header.slot.lane.into(), header.term.into()]);
+        let fixed = knob!("TW_LIAR_AIM", -1);
         let Patience { silent_ms, late_ms, .. } = kit.status.patience;
         let [silent, late] = [silent_ms, late_ms].map(|ms| Self::Office(Time::from_millis(ms)));
-        [Self::Deadline, silent, late, Self::Orphan][(draw * 4.0) as usize]
+        [Self::Deadline, silent, late, Self::Orphan, Self::Split, Self::Chain][if fixed < 0.0 { draw * 4.0 } else { fixed } as usize]
     }
 }
 
@@ -50,6 +56,8 @@ pub(super) struct Late {
     kept: Vec<Draft>,
     /// The last round in which it has readied nil.
     passed: Round,
+    /// The term in which its turn in a chain has come.
+    struck: Option<u32>,
 }
 
 impl Trick for Late {
@@ -87,7 +95,15 @@ impl Trick for Late {
     }
 
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
-        if Aim::of(kit, &draft) == Aim::Deadline {
+        let (slot, term) = (draft.header().slot, draft.header().term);
+        if slot.round % OVERLAP == 0 && lane_order(slot.round, kit.charter.lanes).next() == Some(slot.lane) {
+            self.struck = Some(term);
+        }
+        let is_biding = Aim::of(kit, &draft) == Aim::Chain && self.struck != Some(term);
+        // Against a rule that counts late rounds, it is late in only two of five.
+        if is_biding || knob!("TW_LIAR_RATIONS", 0) != 0.0 && [1, 3, 4].contains(&(slot.round % 5)) {
+            draft.spread(kit, kit.now, draft.all_shards());
+        } else if Aim::of(kit, &draft) == Aim::Deadline {
             aim_at_deadline(kit, &draft);
         } else {
             draft.tease(kit);
@@ -99,6 +115,14 @@ impl Trick for Late {
 
     /// Readies nil in every slot, so that the fewest correct nodes that give up can pass it.
     fn tick(&mut self, kit: &mut Kit) -> Time {
+        if let Some(first) = self.kept.first().filter(|it| matches!(Aim::of(kit, it), Aim::Split | Aim::Chain)) {
+            let late = Time::from_millis(kit.status.patience.late_ms);
+            let lead = kit.round_trip() / 2 + Time::from_millis(knob!("TW_LIAR_LEAD_MS", 0) as u64);
+            if kit.now + lead >= kit.began(first.header().slot.round) + late {
+                let few = Vec::from_iter(kit.band.correct().iter().copied().step_by(kit.band.correct().len() / 4));
+                self.kept.drain(..).for_each(|draft| draft.confide(kit, &few));
+            }
+        }
         self.kept.retain(|draft| !release(kit, draft) && draft.header().slot.round > kit.status.sealed_round);
         let round = kit.status.round;
         if std::mem::replace(&mut self.passed, round) < round {

@@ -35,13 +35,9 @@ impl Machine {
             }
             Message::Header(signed) => self.spread.on_header(cx, (dag, window), signed)?,
             Message::Want(want) => self.spread.on_want(cx, dag, from, want)?,
-            Message::Offer(entries) if self.is_author_of(entered + 1) => {
-                self.author.on_offer(
-                    &mut self.cx,
-                    (&mut self.pool, &self.ledger),
-                    from,
-                    (entered + 1, entries),
-                )?;
+            Message::Offer(entries) if crate::on!("TW_UNDERSTUDIES") || self.is_author_of(entered + 1) => {
+                let next = self.is_author_of(entered + 1).then_some(entered + 1);
+                self.author.on_offer(&mut self.cx, (&mut self.pool, &self.ledger), from, (next, entries))?;
             }
             Message::Offer(_) => {}
             Message::Taken(round, taken) => Courier::on_taken(&mut self.pool, entered, from, round, &taken),

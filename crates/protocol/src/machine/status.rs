@@ -28,7 +28,11 @@ impl Machine {
             log_size: self.storage.frontier().size(),
             seal_age_ms: now.saturating_sub(self.sealed_at).as_millis() as u64,
             waiting: self.pool.len(),
-            authors: cx.authors_in(dag, round),
+            authors: dag
+                .slots(round)
+                .zip(cx.authors_in(dag, round))
+                .filter_map(|(slot, author)| dag.is_revealed(slot.lane).then_some(author))
+                .collect(),
             terms: dag.terms().to_vec(),
             live: cx.peers.all().filter(|&peer| cx.peers.is_live(peer, now)).collect(),
             voters: self.turnout.voters(now).filter(|&node| !cx.peers.is_banned(node, now)).collect(),
