@@ -24,5 +24,7 @@ mod tests;
 pub use disk::{Counts, Disk, DiskFile, FolderDisk, MemoryDisk, TearableDisk};
 pub use error::{OpenError, ReadError};
 pub use job::{Job, Runner};
-pub use log::{EXCERPT_ENTRIES_MAX, Excerpt, Health, Inspection, RECENT_ENTRIES_MAX, Reader, Selection};
+pub use log::{
+    EXCERPT_ENTRIES_MAX, Excerpt, Found, Health, Inspection, RECENT_ENTRIES_MAX, Reader, Selection, Wanted,
+};
 pub use store::Store;

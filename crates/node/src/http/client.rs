@@ -12,9 +12,6 @@ use tokio::sync::Semaphore;
 
 /// One address's reads that are with the disk's threads, or done and not yet taken. So addresses take turns there.
 const DISK_READS_MAX: usize = 4;
-/// One address's submissions that may wait for old receipts. More are refused: a client that hears nothing asks
-/// again, and a longer queue would fill with such repeats.
-const LOOK_UPS_MAX: usize = 32;
 /// More than is allocated for an entry on this thread and then freed by the protocol's.
 const HANDED_OVER_BYTES: isize = 512;
 
@@ -26,18 +23,16 @@ tokio::task_local! {
 pub(super) type ConnectionId = u64;
 
 pub(super) struct Client {
+    pub(super) address: IpAddr,
     pub(super) disk: DiskShare,
     held_bytes: AtomicUsize,
     /// The sensors of new entries, until the server collects them.
     vouchers: Mutex<Vec<SensorId>>,
 }
 
-/// The permits that all connections from one address share.
+/// The permits to read the disk, which all connections from one address share.
 #[derive(Clone)]
-pub(super) struct DiskShare {
-    pub(super) reads: Arc<Semaphore>,
-    pub(super) look_ups: Arc<Semaphore>,
-}
+pub(super) struct DiskShare(pub(super) Arc<Semaphore>);
 
 /// The address under which a peer is counted. One IPv6 host can use a whole /64.
 pub(super) fn address_of(peer: IpAddr) -> IpAddr {
@@ -48,8 +43,8 @@ pub(super) fn address_of(peer: IpAddr) -> IpAddr {
 }
 
 impl Client {
-    pub(super) fn new(disk: DiskShare) -> Self {
-        Self { disk, held_bytes: AtomicUsize::new(0), vouchers: Mutex::default() }
+    pub(super) fn new(address: IpAddr, disk: DiskShare) -> Self {
+        Self { address, disk, held_bytes: AtomicUsize::new(0), vouchers: Mutex::default() }
     }
 
     /// What was allocated while this client was served, less what was freed.
@@ -72,19 +67,9 @@ impl Client {
     }
 }
 
-impl DiskShare {
-    /// Whether some submission from this address waits for its turn at the disk.
-    pub(super) fn has_queue(&self) -> bool {
-        LOOK_UPS_MAX - self.look_ups.available_permits() > DISK_READS_MAX
-    }
-}
-
 impl Default for DiskShare {
     fn default() -> Self {
-        Self {
-            reads: Arc::new(Semaphore::new(DISK_READS_MAX)),
-            look_ups: Arc::new(Semaphore::new(LOOK_UPS_MAX)),
-        }
+        Self(Arc::new(Semaphore::new(DISK_READS_MAX)))
     }
 }
 

@@ -10,6 +10,7 @@ mod intake;
 mod metrics;
 pub mod page;
 mod read;
+mod scanner;
 mod server;
 mod socket;
 mod status;
@@ -69,6 +70,7 @@ struct Api {
     log: Reader,
     bridge: Arc<Bridge>,
     server: Arc<server::Counts>,
+    scanner: Arc<scanner::Scanner>,
     intake: Intake,
     /// For each sensor, its places in the queue for the protocol's thread.
     queue_places: Vec<Arc<Semaphore>>,
@@ -91,6 +93,7 @@ pub(crate) fn spawn(
         log,
         bridge: node.bridge.clone(),
         server: Arc::default(),
+        scanner: Arc::default(),
         intake: Intake::default(),
         queue_places: node.roster.sensors().iter().map(|_| Arc::new(Semaphore::new(SENSOR_PLACES))).collect(),
     });
@@ -108,6 +111,7 @@ pub(crate) fn spawn(
         (listener, signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
     runtime.spawn(server::serve(listener, router(&api, extra), api.limits, api.server.clone()));
+    runtime.spawn(api.scanner.clone().run(api.log.clone()));
     runtime.spawn(chores::scrub(api.clone()));
     runtime.spawn(chores::reassure_systemd(api.clone()));
 
@@ -213,7 +217,7 @@ impl Api {
         read: impl FnOnce(&Self) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let (api, client, (reply, done)) = (self.clone(), CLIENT.get(), oneshot::channel());
-        let permit = client.disk.reads.clone().acquire_owned().await;
+        let permit = client.disk.0.clone().acquire_owned().await;
         tokio::task::spawn_blocking(move || {
             if !reply.is_closed() {
                 let (result, bytes) = heap::measure(|| read(&api));

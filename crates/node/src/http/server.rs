@@ -173,7 +173,7 @@ impl Server {
         self.next_id += 1;
         let shared = self.addresses.entry(address).or_default();
         shared.connections += 1;
-        let client = Arc::new(Client::new(shared.disk.clone()));
+        let client = Arc::new(Client::new(address, shared.disk.clone()));
         let (conversation, bytes) = heap::measure(|| {
             let conversation = converse(stream, self.router.clone(), self.limits.idle());
             // Turns take the place of the runtime's own budget, which all connections would share.

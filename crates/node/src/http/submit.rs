@@ -1,7 +1,7 @@
 //! From a submitted entry to its receipt.
 //!
-//! The engine only ever says "waiting" or "refused". "Saved" comes from the sealed log alone, by the same
-//! look-up whether the entry was sealed a moment or a year ago.
+//! The engine only ever says "waiting" or "refused". "Saved" comes from the sealed log alone: from its
+//! memory if the entry is recent, and otherwise through the [scanner](super::scanner).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,17 +19,13 @@ use tidewatch_client::api::{
 };
 use tidewatch_proof::{Entry, Seal};
 use tidewatch_protocol::Refusal;
-use tidewatch_store::ReadError;
+use tidewatch_store::{Found, Wanted};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::client::CLIENT;
 use super::failure::{Failure, RETRY_AFTER_S, with_status};
 use super::{Api, SENSOR_PLACES, lines};
 use crate::bridge::Request;
-
-/// A submission that has been at a busy disk for this long, queueing included, gets the receipts found so far. Otherwise
-/// slow reads make the queue longer than clients wait, and the disk works only for those that have left.
-const LOOK_UP_TIME_MAX: Duration = Duration::from_millis(400);
 
 /// Submit entries, and wait for their receipts
 ///
@@ -113,10 +109,8 @@ struct Run {
 enum Standing {
     Waiting,
     Refused(Reason),
-    /// Its number was in the sealed log when it came, perhaps from long ago.
-    LoggedBefore,
-    /// Its number was sealed while it waited, so the store has it in memory.
-    LoggedSince,
+    /// Its number is in the sealed log.
+    Logged,
     /// Its receipt has been sent.
     Told,
 }
@@ -127,7 +121,7 @@ impl Run {
         let serving = api.seal().is_ok();
         let standing = |entry: &Entry| match serving {
             false => Standing::Refused(Reason::NotReady),
-            true if is_logged(&api, entry) => Standing::LoggedBefore,
+            true if is_logged(&api, entry) => Standing::Logged,
             true => Standing::Waiting,
         };
         let mut entries: Vec<_> =
@@ -164,7 +158,7 @@ impl Run {
             let mut settled = false;
             for (entry, standing) in &mut self.entries {
                 if *standing == Standing::Waiting && is_logged(&self.api, entry) {
-                    (*standing, settled) = (Standing::LoggedSince, true);
+                    (*standing, settled) = (Standing::Logged, true);
                     self.api.intake.note_wait(self.arrived.elapsed());
                 }
             }
@@ -180,37 +174,37 @@ impl Run {
 
     /// What is known now. A later answer does not repeat the receipts of this one.
     async fn answer(&mut self) -> Submitted {
-        let is_old = self.entries.iter().any(|(_, standing)| *standing == Standing::LoggedBefore);
-        let from_disk = if is_old { self.answer_from_disk().await } else { None };
-        let answer = from_disk.unwrap_or_else(|| {
-            for (_, standing) in
-                self.entries.iter_mut().filter(|(_, standing)| *standing == Standing::LoggedBefore)
-            {
-                *standing = Standing::Refused(Reason::Overloaded);
+        // Taken after the standings were, so it covers every entry that they call logged.
+        let seal = self.api.seal().ok();
+        let mut found = self.find_logged(seal.as_ref()).await.into_iter();
+        let outcomes = self.entries.iter_mut().map(|(entry, standing)| match *standing {
+            Standing::Waiting => Outcome::Waiting,
+            Standing::Told => Outcome::Told,
+            Standing::Refused(reason) => Outcome::refused(reason),
+            Standing::Logged => {
+                // Damage is the same to a client as a node that is not ready: it should ask another.
+                let outcome = found.next().flatten().map(|found| compare(&self.api, entry, found));
+                if matches!(outcome, Some(Outcome::Saved(_))) {
+                    *standing = Standing::Told;
+                }
+                outcome.unwrap_or_else(|| Outcome::refused(Reason::NotReady))
             }
-            answer(&self.api, &self.entries, || true)
         });
-        for ((_, standing), outcome) in self.entries.iter_mut().zip(&answer.outcomes) {
-            if matches!(outcome, Outcome::Saved(_)) {
-                *standing = Standing::Told;
-            }
-        }
-        answer
+        submitted(outcomes.collect(), seal)
     }
 
-    /// `None` if too many from this address wait for the disk already.
-    async fn answer_from_disk(&self) -> Option<Submitted> {
-        let (disk, began) = (CLIENT.get().disk.clone(), Instant::now());
-        let (permit, entries) = (disk.look_ups.clone().try_acquire_owned().ok()?, self.entries.clone());
-        let read = move |api: &Api| {
-            // The read goes on even if its client leaves, so the permit goes with the read.
-            let _permit = permit;
-            let mut is_first = true;
-            let may_read =
-                || std::mem::take(&mut is_first) || began.elapsed() < LOOK_UP_TIME_MAX || !disk.has_queue();
-            Ok(answer(api, &entries, may_read))
-        };
-        self.api.on_disk(read).await.ok()
+    /// What holds the number of each logged entry in turn, under this seal. Without a seal, nothing is looked for.
+    async fn find_logged(&self, seal: Option<&Seal>) -> Vec<Option<Found>> {
+        let Some(size) = seal.map(|seal| seal.head.size) else { return Vec::new() };
+        let (mut recent, mut old) = (Vec::new(), Vec::new());
+        for (entry, _) in self.entries.iter().filter(|(_, standing)| *standing == Standing::Logged) {
+            let wanted = Wanted { sensor: entry.sensor(), number: entry.number(), size };
+            let found = self.api.log.find_recent(wanted);
+            old.extend(found.is_none().then_some(wanted));
+            recent.push(found);
+        }
+        let mut old = self.api.scanner.find(old).await.into_iter();
+        recent.into_iter().map(|found| found.or_else(|| old.next()?.ok())).collect()
     }
 }
 
@@ -249,38 +243,18 @@ fn reason(refusal: Refusal) -> Option<Reason> {
     }
 }
 
-/// `may_read` is asked before each look-up of an entry that may be on disk.
-fn answer(api: &Api, entries: &[(Entry, Standing)], mut may_read: impl FnMut() -> bool) -> Submitted {
-    // Taken after the standings were, so it covers every entry that they call logged.
-    let seal = api.seal().ok();
-    let outcomes = entries.iter().map(|(entry, standing)| match *standing {
-        Standing::Waiting => Outcome::Waiting,
-        Standing::Told => Outcome::Told,
-        Standing::Refused(reason) => Outcome::refused(reason),
-        Standing::LoggedBefore if !may_read() => Outcome::refused(Reason::Overloaded),
-        Standing::LoggedBefore | Standing::LoggedSince => {
-            // Damage is the same to a client as a node that is not ready: it should ask another.
-            let outcome = seal.as_ref().and_then(|seal| look_up(api, entry, seal).ok());
-            outcome.unwrap_or_else(|| Outcome::refused(Reason::NotReady))
-        }
-    });
-    submitted(outcomes.collect(), seal)
-}
-
-/// What the log says of an entry whose number it holds.
-fn look_up(api: &Api, entry: &Entry, seal: &Seal) -> Result<Outcome, ReadError> {
-    let index = api.log.find(entry.sensor(), entry.number())?.ok_or(ReadError::NotSealed)?;
-    let (logged, path) = api.log.inclusion(index, seal.head.size)?;
+/// The outcome for an entry, given the one that holds its number in the log.
+fn compare(api: &Api, entry: &Entry, Found { entry: logged, index, path }: Found) -> Outcome {
     if logged != *entry {
         // The engine may never have seen this one. Unchecked, anyone could frame a sensor for equivocating.
         if !api.roster.check_entries(std::slice::from_ref(entry)) {
-            return Ok(Outcome::refused(Reason::BadSignature));
+            return Outcome::refused(Reason::BadSignature);
         }
         if !logged.is_gap() && !entry.is_gap() && logged.payload_bytes() != entry.payload_bytes() {
             api.intake.note_equivocation(entry.sensor());
         }
     }
-    Ok(Outcome::from_log(entry, Inclusion { entry: logged, index, path }))
+    Outcome::from_log(entry, Inclusion { entry: logged, index, path })
 }
 
 fn submitted(outcomes: Vec<Outcome>, seal: Option<Seal>) -> Submitted {

@@ -1,4 +1,5 @@
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
+use std::thread;
 
 use tidewatch_client::api::{BODY_BYTES_MAX, LINES, Outcome, Problem, Reason, Submitted};
 use tidewatch_client::{Client, Http, SealCache, Submitter};
@@ -71,6 +72,26 @@ fn an_entry_from_long_ago_still_gets_its_receipt() {
     let (code, answer) = rig.submit(&[entries[2].clone(), entries[19_999].clone()], 0);
     assert_eq!(code, 200);
     assert_eq!(receipts(&rig, &answer).iter().map(|receipt| receipt.index).collect::<Vec<_>>(), [2, 19_999]);
+}
+
+/// After an outage, every gauge behind a gateway asks at once for receipts that have left the node's memory.
+#[test]
+fn a_crowd_that_asks_for_old_receipts_gets_them_all() {
+    let rig = &Rig::serving();
+    let entries = rig.fill(24_000);
+    let (gauges, start) = (100, &Barrier::new(100));
+    thread::scope(|scope| {
+        for gauge in 0..gauges {
+            let run = Vec::from_iter(entries.iter().skip(gauge).step_by(gauges).take(64).cloned());
+            scope.spawn(move || {
+                start.wait();
+                let (code, answer) = rig.submit(&run, 0);
+                let Some(Outcome::Saved(last)) = answer.outcomes.last() else { panic!("{code} {answer:?}") };
+                assert_eq!((code, last.index), (200, run[63].number() - 1));
+                last.clone().with_seal(answer.seal.unwrap()).verify(&rig.valley.roster).unwrap();
+            });
+        }
+    });
 }
 
 #[test]

@@ -58,9 +58,9 @@ impl<'a> Index<'a> {
 
     /// A piece with its hashes, which must lead to the root that was noted when it was stored.
     pub(super) fn piece(&mut self, number: u64) -> Option<Piece> {
-        let piece = Piece::new(self.entries(number)?);
         let Summary { start, end, root, .. } = self.summary(number)?;
-        self.unless_damaged(number, (piece.summary(start..end).root == root).then_some(piece))
+        let piece = self.frame(number, start)?.entries().map(Piece::new);
+        self.unless_damaged(number, piece.filter(|piece| piece.summary(start..end).root == root))
     }
 
     pub(super) fn node(&mut self, node: Node) -> Option<Hash> {

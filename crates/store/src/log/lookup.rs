@@ -2,6 +2,7 @@
 //!
 //! Callers ask only for entries that were appended. `None` then means damage.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,13 +19,14 @@ use super::piece::Piece;
 pub(super) struct Lookup<'a> {
     shared: &'a Shared,
     index: Index<'a>,
-    /// A proof asks for many subtrees of the same two or three pieces.
-    pieces: Vec<(u64, Arc<Piece>)>,
+    /// Proofs ask for the same few pieces and nodes again and again.
+    pieces: BTreeMap<u64, Arc<Piece>>,
+    nodes: BTreeMap<Node, Hash>,
 }
 
 impl<'a> Lookup<'a> {
     pub(super) fn new(shared: &'a Shared) -> Self {
-        Self { shared, index: Index::new(&shared.archive), pieces: Vec::new() }
+        Self { shared, index: Index::new(&shared.archive), pieces: BTreeMap::new(), nodes: BTreeMap::new() }
     }
 
     /// The entries of a range that is not empty, and their proof in the tree of `size` entries.
@@ -46,8 +48,26 @@ impl<'a> Lookup<'a> {
             return self.piece(last_piece)?.subtree(&range);
         };
         let node = Node::ending_at(last_piece, level);
-        let kept = self.shared.view.lock().node(node);
-        kept.or_else(|| self.index.node(node).inspect(|hash| self.shared.view.lock().offer_node(node, *hash)))
+        if let Some(hash) = self.nodes.get(&node).copied().or_else(|| self.shared.view.lock().node(node)) {
+            return Some(hash);
+        }
+        let hash = self.index.node(node)?;
+        self.shared.view.lock().offer_node(node, hash);
+        self.nodes.insert(node, hash);
+        Some(hash)
+    }
+
+    /// A piece, unless it is damaged, or the index shows that it has no entry of these sensors.
+    pub(super) fn piece_with_any(
+        &mut self,
+        number: u64,
+        mut sensors: impl Iterator<Item = SensorId>,
+    ) -> Option<Arc<Piece>> {
+        if self.shared.view.lock().piece(number).is_none() {
+            let summary = self.index.summary(number)?;
+            sensors.find(|&sensor| summary.may_hold(sensor))?;
+        }
+        self.piece(number)
     }
 
     /// The first of a sensor's entries that reaches a sealed `number`, which is the one that took it.
@@ -89,7 +109,7 @@ impl<'a> Lookup<'a> {
 
     /// The first span by whose end the sensor had reached `number`, and its pieces so far. Numbers
     /// only rise, so this is a binary search over the tables.
-    fn span_of(&mut self, sensor: SensorId, number: u64) -> Option<(u64, Range<u64>)> {
+    pub(super) fn span_of(&mut self, sensor: SensorId, number: u64) -> Option<(u64, Range<u64>)> {
         let geometry = self.shared.archive.geometry;
         let stored = self.shared.view.lock().stored;
         let (mut low, mut high) = (0, stored / geometry.span_pieces);
@@ -117,12 +137,12 @@ impl<'a> Lookup<'a> {
     }
 
     fn piece(&mut self, number: u64) -> Option<Arc<Piece>> {
-        if let Some((_, piece)) = self.pieces.iter().find(|(kept, _)| *kept == number) {
+        if let Some(piece) = self.pieces.get(&number) {
             return Some(Arc::clone(piece));
         }
         let hot = self.shared.view.lock().piece(number).cloned();
         let piece = hot.or_else(|| self.index.piece(number).map(Arc::new))?;
-        self.pieces.push((number, Arc::clone(&piece)));
+        self.pieces.insert(number, Arc::clone(&piece));
         Some(piece)
     }
 }

@@ -14,6 +14,7 @@ mod lookup;
 mod piece;
 mod reader;
 mod salvage;
+mod scan;
 mod view;
 mod writer;
 
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 pub(crate) use checkpoint::CHECKPOINT;
 pub use inspection::Inspection;
 pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader, Selection};
+pub use scan::{Found, Wanted};
 pub(crate) use writer::Writer;
 
 /// What the writer shares with its readers.

@@ -9,6 +9,7 @@ use tidewatch_proof::{Entry, Hash, Receipt, Seal, SensorId, merkle};
 use super::Shared;
 use super::index::Index;
 use super::lookup::Lookup;
+use super::scan::Found;
 use super::view::Latest;
 use crate::error::ReadError::{self, Damaged, NotSealed};
 
@@ -91,17 +92,8 @@ impl Reader {
     /// The receipt of an entry under the newest seal.
     pub fn receipt(&self, index: u64) -> Result<Receipt, ReadError> {
         let seal = self.seal().ok_or(NotSealed)?;
-        let (entry, path) = self.inclusion(index, seal.head.size)?;
+        let Found { entry, index, path } = self.prove(&mut Lookup::new(&self.0), index, seal.head.size)?;
         Ok(Receipt { entry, index, path, seal })
-    }
-
-    /// An entry and its path in the tree of `size` entries, so that many can share one seal.
-    pub fn inclusion(&self, index: u64, size: u64) -> Result<(Entry, Vec<Hash>), ReadError> {
-        if index >= size || size > self.size() {
-            return Err(NotSealed);
-        }
-        let (mut entries, path) = Lookup::new(&self.0).proven(index..index + 1, size).ok_or(Damaged)?;
-        Ok((entries.swap_remove(0), path))
     }
 
     /// The proof that the log at `old_size` is a prefix of the log at `new_size`.

@@ -15,7 +15,7 @@ use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES, Recovered};
 use crate::files::Files;
 use crate::geometry::Geometry;
 use crate::register::Owner;
-use crate::{MemoryDisk, OpenError, ReadError, Reader, Store};
+use crate::{MemoryDisk, OpenError, ReadError, Reader, Store, Wanted};
 
 pub(super) const SENSORS: u32 = 70;
 pub(super) const GEOMETRY: Geometry = Geometry {
@@ -259,6 +259,10 @@ pub(super) fn refused_reads(reader: &Reader) -> usize {
         for number in [1, last.div_ceil(2).max(1), last + 1] {
             let expected = own.iter().find(|(_, entry)| entry.number() >= number).map(|(index, _)| *index);
             results.push(reader.find(sensor, number).map(|found| assert_eq!(found, expected)));
+            if let Some(index) = expected {
+                let found = reader.scan(&[Wanted { sensor, number, size }]).remove(&0).unwrap();
+                results.push(found.map(|found| assert_eq!(found.index, index)));
+            }
         }
     }
     assert!(!results.contains(&Err(ReadError::NotSealed)));

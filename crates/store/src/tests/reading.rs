@@ -4,7 +4,7 @@ use tidewatch_proof::{SensorId, merkle};
 use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES};
 
 use super::model::{GEOMETRY, HISTORY, SENSORS, append, check_log, create, open, publish};
-use crate::{Counts, EXCERPT_ENTRIES_MAX, MemoryDisk, ReadError, Store};
+use crate::{Counts, EXCERPT_ENTRIES_MAX, MemoryDisk, ReadError, Store, Wanted};
 
 fn sealed_store(size: u64) -> (MemoryDisk, Store) {
     let disk = MemoryDisk::new();
@@ -59,7 +59,8 @@ fn readers_see_nothing_past_the_seal_and_peers_may() {
     append(&mut store, 5000).unwrap();
     let reader = store.reader();
     assert_eq!(reader.receipt(600), Err(ReadError::NotSealed));
-    assert_eq!(reader.inclusion(0, 601), Err(ReadError::NotSealed));
+    let first = Wanted { sensor: HISTORY.entries[0].sensor(), number: 1, size: 601 };
+    assert_eq!(reader.scan(&[first])[&0], Err(ReadError::NotSealed));
     assert_eq!(reader.consistency(1, 601), Err(ReadError::NotSealed));
     assert_eq!(reader.range(u64::MAX - 1..u64::MAX), Err(ReadError::NotSealed));
     assert_eq!(reader.range(0..u64::MAX).unwrap().entries.len(), 600);
@@ -213,4 +214,34 @@ fn a_selection_is_of_the_size_that_it_names_though_seals_keep_coming() {
         let first = (0..own.len()).rev().filter(|&at| !own[at].1.is_gap()).nth(1).unwrap_or(0);
         assert_eq!(recent.entries, own[first..]);
     }
+}
+
+/// After an outage every gauge asks for old receipts. At tens of reads for each, they came more slowly than gauges sign.
+#[test]
+fn a_scan_answers_a_whole_span_and_reads_it_once() {
+    let (disk, _) = sealed_store(7 * PIECE_ENTRIES + 100);
+    let reader = open(&disk).unwrap().0.reader();
+    let span = 2 * PIECE_ENTRIES..(2 + GEOMETRY.span_pieces) * PIECE_ENTRIES;
+    let indices = Vec::from_iter((span.start..reader.size()).chain(0..span.start));
+    let want = |&index: &u64| {
+        let entry = &HISTORY.entries[index as usize];
+        Wanted { sensor: entry.sensor(), number: entry.number(), size: reader.size() - index % 2 }
+    };
+    let wanted = Vec::from_iter(indices.iter().map(want));
+
+    let answers = reader.scan(&wanted);
+    assert!(answers.values().map(|found| found.as_ref().unwrap().index).eq(span.clone()));
+    for (place, found) in answers {
+        let (found, head) = (found.unwrap(), HISTORY.seal(wanted[place].size).head);
+        assert_eq!(found.index, indices[place]);
+        assert!(merkle::verify_inclusion(
+            found.index,
+            &found.entry.leaf(),
+            &found.path,
+            head.size,
+            &head.root
+        ));
+    }
+    let whole = cost(&disk, || reader.range(span)).bytes_read;
+    assert!(cost(&disk, || reader.scan(&wanted)).bytes_read < whole * 11 / 10);
 }

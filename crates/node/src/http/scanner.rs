@@ -1,0 +1,140 @@
+//! Finds the entries that clients hand in again, once they have left the store's memory.
+//!
+//! After an outage, thousands of gauges ask at once. Served one by one, they would wait until they gave up and asked
+//! again. So all that is wanted waits in one table, and each [scan](tidewatch_store::Reader::scan) of the disk serves
+//! whoever it can: the more there are, the less each costs, and nobody need be refused. Addresses take turns to choose
+//! where the next scan reads, so a client that asks for entries from all over the log delays others by one scan a turn.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tidewatch_store::{Found, ReadError, Reader, Wanted};
+use tokio::sync::Notify;
+
+use super::client::{CLIENT, Client};
+use crate::heap;
+
+/// The most entries that one scan looks for, which bounds its time and the memory of its answers.
+const SCAN_ENTRIES_MAX: usize = 8192;
+
+pub(super) type Answer = Result<Found, ReadError>;
+
+/// A request's address, and its place in the order of arrival.
+type Ticket = (IpAddr, u64);
+
+#[derive(Default)]
+pub(super) struct Scanner {
+    requests: Mutex<BTreeMap<Ticket, Request>>,
+    arrivals: AtomicU64,
+    has_work: Notify,
+}
+
+struct Request {
+    client: Arc<Client>,
+    entries: Vec<(Wanted, Option<Answer>)>,
+    answered: Arc<Notify>,
+}
+
+/// Takes a request out of the table when its client leaves.
+struct Waiting<'a>(&'a Scanner, Ticket);
+
+impl Scanner {
+    /// Waits until all of these entries have been looked for, and answers in their order.
+    pub(super) async fn find(&self, wanted: Vec<Wanted>) -> Vec<Answer> {
+        if wanted.is_empty() {
+            return Vec::new();
+        }
+        let (client, answered) = (CLIENT.get(), Arc::new(Notify::new()));
+        let waiting = Waiting(self, (client.address, self.arrivals.fetch_add(1, Relaxed)));
+        let entries = wanted.into_iter().map(|wanted| (wanted, None)).collect();
+        self.requests().insert(waiting.1, Request { client, entries, answered: answered.clone() });
+        self.has_work.notify_one();
+        answered.notified().await;
+        let request = self.requests().remove(&waiting.1).expect("only its client removes a request");
+        request.entries.into_iter().filter_map(|(_, answer)| answer).collect()
+    }
+
+    /// Scans for ever, on one of the disk's threads at a time.
+    pub(super) async fn run(self: Arc<Self>, log: Reader) {
+        let mut last_address = Ipv4Addr::UNSPECIFIED.into();
+        loop {
+            let (owners, wanted) = self.wanted_after(last_address);
+            let Some(&((address, _), _)) = owners.first() else {
+                self.has_work.notified().await;
+                continue;
+            };
+            last_address = address;
+            let log = log.clone();
+            // It fails only when the node is stopping.
+            let Ok(answers) = tokio::task::spawn_blocking(move || log.scan(&wanted)).await else { return };
+            let mut requests = self.requests();
+            for (place, answer) in answers {
+                let (ticket, place) = owners[place];
+                requests.entry(ticket).and_modify(|request| request.settle(place, &answer));
+            }
+        }
+    }
+
+    /// The entries that are still wanted, from the oldest request of the next address on, and whose each is.
+    fn wanted_after(&self, address: IpAddr) -> (Vec<(Ticket, usize)>, Vec<Wanted>) {
+        let (requests, after) = (self.requests(), (address, u64::MAX));
+        let in_turn = requests.range(after..).chain(requests.range(..after));
+        let open = in_turn.flat_map(|(&ticket, request)| {
+            let open = request.entries.iter().enumerate().filter(|(_, (_, answer))| answer.is_none());
+            open.map(move |(place, &(wanted, _))| ((ticket, place), wanted))
+        });
+        open.take(SCAN_ENTRIES_MAX).unzip()
+    }
+
+    fn requests(&self) -> MutexGuard<'_, BTreeMap<Ticket, Request>> {
+        self.requests.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Request {
+    /// The answer is copied, so that its memory can be measured and charged to the client.
+    fn settle(&mut self, place: usize, answer: &Answer) {
+        let (answer, bytes) = heap::measure(|| answer.clone());
+        self.client.add_bytes(bytes);
+        self.entries[place].1 = Some(answer);
+        if self.entries.iter().all(|(_, answer)| answer.is_some()) {
+            self.answered.notify_one();
+        }
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.requests().remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tidewatch_proof::SensorId;
+
+    use super::*;
+
+    #[test]
+    fn addresses_take_turns_to_lead_a_scan_and_a_client_that_leaves_is_forgotten() {
+        let scanner = Scanner::default();
+        let host = |host| IpAddr::from([192, 0, 2, host]);
+        let ask = |(address, number)| {
+            let client = Arc::new(Client::new(host(address), Default::default()));
+            let wanted = vec![Wanted { sensor: SensorId(0), number, size: 9 }];
+            let mut request = Box::pin(CLIENT.scope(client, scanner.find(wanted)));
+            assert!(request.as_mut().now_or_never().is_none());
+            request
+        };
+        let numbers_after = |address| {
+            Vec::from_iter(scanner.wanted_after(host(address)).1.iter().map(|wanted| wanted.number))
+        };
+        let [first, _second, _third] = [(1, 1), (1, 2), (2, 3)].map(ask);
+        assert_eq!([numbers_after(1), numbers_after(2)], [[3, 1, 2], [1, 2, 3]]);
+        drop(first);
+        assert_eq!(numbers_after(2), [2, 3]);
+    }
+}

@@ -1,0 +1,79 @@
+//! Finding entries by sensor and number, many at a time.
+//!
+//! To find one old entry takes tens of reads, and to prove it takes hashing its whole piece. But those who ask
+//! after an outage all want entries from the same few spans. So a scan reads one span, and answers everyone who wants
+//! anything in it. Its cost has a bound, however many they are.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{Entry, Hash, SensorId};
+
+use super::Reader;
+use super::layout::entries_of;
+use super::lookup::Lookup;
+use crate::error::ReadError::{self, Damaged, NotSealed};
+
+/// Asks for the entry that took a sensor's number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Wanted {
+    /// The sensor.
+    pub sensor: SensorId,
+    /// One of its numbers.
+    pub number: u64,
+    /// The size of a seal that covers that number, and that the path should lead to.
+    pub size: u64,
+}
+
+/// An entry with its proof.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Found {
+    /// The reading or gap that took the number.
+    pub entry: Entry,
+    /// Its place in the log.
+    pub index: u64,
+    /// Its path in the tree of the size that was asked for.
+    pub path: Vec<Hash>,
+}
+
+impl Reader {
+    /// Finds an entry if it is among the newest, which are in memory.
+    pub fn find_recent(&self, wanted: Wanted) -> Option<Found> {
+        let index = self.0.view.lock().find(wanted.sensor, wanted.number)?;
+        self.prove(&mut Lookup::new(&self.0), index, wanted.size).ok()
+    }
+
+    /// Answers the first of `wanted`, and all others that it finds in the same span of the log. The answers are
+    /// keyed by their places in `wanted`.
+    pub fn scan(&self, wanted: &[Wanted]) -> BTreeMap<usize, Result<Found, ReadError>> {
+        let (mut answers, mut lookup) = (BTreeMap::new(), Lookup::new(&self.0));
+        let Some(&first) = wanted.first() else { return answers };
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        for (place, wanted) in wanted.iter().enumerate() {
+            places.entry((wanted.sensor, wanted.number)).or_default().push(place);
+        }
+        for number in lookup.span_of(first.sensor, first.number).map_or(0..0, |(_, pieces)| pieces) {
+            let Some(piece) = lookup.piece_with_any(number, places.keys().map(|&(sensor, _)| sensor)) else {
+                continue;
+            };
+            for (index, entry) in entries_of(number).zip(piece.entries()) {
+                for place in places.remove(&(entry.sensor(), entry.number())).into_iter().flatten() {
+                    answers.insert(place, self.prove(&mut lookup, index, wanted[place].size));
+                }
+            }
+        }
+        // The first is still missing if its number lies inside a gap, or its piece is damaged.
+        answers.entry(0).or_insert_with(|| {
+            let (index, _) = lookup.find(first.sensor, first.number).ok_or(Damaged)?;
+            self.prove(&mut lookup, index, first.size)
+        });
+        answers
+    }
+
+    pub(super) fn prove(&self, lookup: &mut Lookup, index: u64, size: u64) -> Result<Found, ReadError> {
+        if index >= size || size > self.size() {
+            return Err(NotSealed);
+        }
+        let (mut entries, path) = lookup.proven(index..index + 1, size).ok_or(Damaged)?;
+        Ok(Found { entry: entries.swap_remove(0), index, path })
+    }
+}
