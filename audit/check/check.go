@@ -43,18 +43,19 @@ const (
 	EchoSynced  Promise = "echo-synced"
 	Timely      Promise = "timely"
 	Resumes     Promise = "resumes"
+	Recovers    Promise = "recovers"
 )
 
 // Promises are all that are checked, in the order of the report.
 var Promises = []Promise{
 	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, NeedsQuorum, CatchesUp, Fenced,
 	NeverBack, Drains, Idempotent, TrueAnswers, TrueLists, StopsClean, Bounded, GaugeKeeps, FollowsAll, SaysStale,
-	SaysUnwell, SaysLag, TellsOnce, SealSynced, EchoSynced, Timely, Resumes,
+	SaysUnwell, SaysLag, TellsOnce, SealSynced, EchoSynced, Timely, Resumes, Recovers,
 }
 
 // Timed says whether a slow machine alone can break the promise.
 func (p Promise) Timed() bool {
-	return p == SaysStale || p == SaysUnwell || p == Timely || p == Resumes
+	return p == SaysStale || p == SaysUnwell || p == Timely || p == Resumes || p == Recovers
 }
 
 // Verdict is what a record shows of one promise.
@@ -99,6 +100,7 @@ func (c *Checker) Check(events []record.Event) Report {
 		t.checkDurable, t.checkOneOrder, t.checkOnePayload, t.checkSensorOrder, t.checkNoForgery, t.checkConsistency,
 		t.checkFreshness, t.checkGauges, t.checkOutages, t.checkTimes, t.checkProcesses, t.checkSpool, t.checkExports,
 		t.checkStaleness, t.checkLists, t.checkAsking, t.checkFences, t.checkReadiness, t.checkLines, t.checkSyncs,
+		t.checkBacklogs,
 	} {
 		check()
 	}

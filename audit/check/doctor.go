@@ -126,6 +126,7 @@ var Lies = []Lie{
 	{EchoSynced, "most nodes' syncs end 50 ms later", func(d *doctor) { d.delaySyncs(d.allBut(0), 50_000) }},
 	{Timely, "every receipt comes 3 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += waitMax }) }},
 	{Resumes, "every receipt comes 5 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += returnMax }) }},
+	{Recovers, "every receipt comes 15 s later", func(d *doctor) { d.every(saved, func(a *answer) { a.Done += backlogMax }) }},
 }
 
 // Doctor gives a copy of the record with the lie in it.

@@ -114,3 +114,11 @@ func (marks tide) before(at int64) uint64 {
 	}
 	return 0
 }
+
+// reaches is when a log of this size was first shown.
+func (marks tide) reaches(size uint64) int64 {
+	if at := sort.Search(len(marks), func(i int) bool { return marks[i].size >= size }); at < len(marks) {
+		return marks[at].at
+	}
+	return never
+}

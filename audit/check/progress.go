@@ -12,6 +12,7 @@ import (
 const (
 	waitMax      = 3_000_000
 	returnMax    = 5_000_000
+	backlogMax   = 15_000_000
 	kilobytesMax = 128_000_000 / 1024
 )
 
@@ -67,6 +68,34 @@ func (t *trial) checkTimes() {
 			t.expect(Resumes, took <= returnMax, nil, "the quorum of %d took %d ms to save a new reading", quorum.from, took/1000)
 			t.figure(Resumes, "a new reading was saved %d ms after a quorum's return", took/1000)
 		}
+	}
+}
+
+// checkBacklogs judges the readings that waited when a quorum returned, if it stayed long enough to save them all. A
+// receipt is due from when the quorum first showed any client a seal over its entry.
+func (t *trial) checkBacklogs() {
+	for _, quorum := range t.spans(condition.correct, true) {
+		if quorum.to-quorum.from <= backlogMax {
+			continue
+		}
+		shown := newTide(t.answers, func(a *answer) bool { return a.At >= quorum.from })
+		var waits []int64
+		var lastSave int64
+		for index, entry := range t.log {
+			saved, honest := t.saves[entry]
+			if !honest || entry.TimeMs()*1000 >= quorum.from || saved < quorum.from {
+				continue
+			}
+			waits, lastSave = append(waits, max(0, saved-shown.reaches(uint64(index)+1))), max(lastSave, saved)
+		}
+		if len(waits) == 0 {
+			continue
+		}
+		slices.Sort(waits)
+		p99, took := waits[len(waits)*99/100], lastSave-quorum.from
+		t.expect(Recovers, p99 <= waitMax, nil, "the quorum of %d gave receipts %d ms after their seals, at p99", quorum.from, p99/1000)
+		t.expect(Recovers, took <= backlogMax, nil, "the quorum of %d took %d ms over its backlog", quorum.from, took/1000)
+		t.figure(Recovers, "%7d readings waited for a quorum, and were saved in %5d ms; from seal to receipt, p99 %4d ms", len(waits), took/1000, p99/1000)
 	}
 }
 

@@ -48,6 +48,7 @@ func (r run) powerStages() []stage {
 		{"needed after a fetch", func() { r.neededAfterFetch(func(...int) {}) }},
 		{"needed after an empty disk", func() { r.neededAfterFetch(r.empty) }},
 		{"power cuts in a row", r.powerCuts},
+		{"a long outage", r.longOutage},
 		{"old disks", r.oldDisks},
 		{"the ignorant wake first", r.ignorantFirst},
 		{"return to a quiet valley", r.quietReturn},

@@ -66,6 +66,7 @@ func (r run) stages() []stage {
 		{"bare quorum, 20% loss", r.bareQuorum},
 		{"no side has a quorum", r.split},
 		{"blackout, and again in recovery", r.blackout},
+		{"a long outage", r.longOutage},
 		{"old disks", r.oldDisks},
 		{"empty disks", r.emptyDisks},
 		{"damaged disks", r.damagedDisks},
@@ -127,6 +128,22 @@ func (r run) blackout() {
 	r.start(r.others(late)...)
 	r.serveAfterOutage()
 	r.start(late...)
+}
+
+// longOutage builds up a backlog, and gives the valley two short lives, in which readings reach the log but their gauges
+// do not hear of it. Exactly a quorum must then find those old receipts, and save the rest, under the usual load.
+func (r run) longOutage() {
+	r.kill(r.all()...)
+	time.Sleep(4 * r.hold)
+	for range 2 {
+		r.start(r.all()...)
+		r.awaitNewSeals()
+		time.Sleep(500 * time.Millisecond)
+		r.kill(r.all()...)
+	}
+	r.start(r.all()[r.spare:]...)
+	time.Sleep(4 * r.hold)
+	r.start(r.all()[:r.spare]...)
 }
 
 func (r run) oldDisks() {
