@@ -7,7 +7,7 @@ use tidewatch_proof::{NodeId, SensorId};
 use super::spans::Spans;
 use super::timeline::{Timeline, samples_after};
 use super::waits::{Waits, percentile};
-use super::{Mark, NodeCost, Promises, Readings, Report, Second};
+use super::{Mark, NodeCost, Promises, Readings, Recovery, Report, Second};
 use crate::check::identity;
 use crate::plan::Plan;
 use crate::record::{
@@ -137,6 +137,18 @@ impl<'a> Drill<'a> {
             (timely, "seen_ms.p99", report.seen_ms.p99.into(), expect.p99_ms),
             (timely, "worst_p99_ms", report.worst_p99_ms.into(), expect.worst_p99_ms),
             (timely, "longest_stall_ms", report.longest_stall_ms.into(), expect.stall_ms),
+            (
+                timely,
+                "recovery.resume_ms",
+                report.recovery.map_or(0, |it| it.resume_ms).into(),
+                expect.resume_ms,
+            ),
+            (
+                timely,
+                "recovery.drain_ms",
+                report.recovery.map_or(0, |it| it.drain_ms).into(),
+                expect.drain_ms,
+            ),
             (None, "catch_up_s_max", report.catch_up_s_max.unwrap_or(0.0), expect.catch_up_s),
             (None, "node.rss_mb_max", report.node.rss_mb_max, expect.rss_mb),
             (None, "node.sent_kb_per_s", report.node.sent_kb_per_s, expect.sent_kb_per_s),
@@ -177,6 +189,9 @@ impl<'a> Drill<'a> {
             host_cpu_busy: self.records.iter().map(|record| record.host_cpu_busy).fold(0.0, f64::max),
             node: self.node_cost(),
             catch_up_s_max: catch_ups.max().map(|time| f64::from(time) / 1e3),
+            recovery: expect
+                .quorum_at
+                .map(|at| Recovery::measure(self.sensors.values().copied().flatten(), (at * 1e3) as Millis)),
             faults: self.faults(),
             promises: Promises::default(),
             violations: Vec::new(),

@@ -3,6 +3,7 @@
 mod breakdown;
 mod html;
 mod judge;
+mod recovery;
 mod spans;
 mod summary;
 mod timeline;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::breakdown::{Breakdown, Cause};
 pub use self::judge::judge;
+pub use self::recovery::Recovery;
 pub(crate) use self::waits::percentile;
 use crate::record::Millis;
 pub use crate::record::NEVER_MS;
@@ -59,6 +61,9 @@ pub struct Report {
     pub node: NodeCost,
     /// The longest time from a node's return until it was level, if any returned.
     pub catch_up_s_max: Option<f64>,
+    /// How the valley came back, if the scenario says when an outage ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery: Option<Recovery>,
     /// How often each fault really took place.
     pub faults: BTreeMap<String, u64>,
     /// The verdict on each promise.

@@ -26,6 +26,9 @@ impl Display for Report {
         if let Some(seconds) = self.catch_up_s_max {
             write!(out, ", catch-up {}", Wait((seconds * 1e3).round() as Millis))?;
         }
+        if let Some(recovery) = self.recovery {
+            write!(out, "\n  recovery  {recovery}")?;
+        }
         writeln!(out, "\n  a node    {}", self.node)?;
         let NodeCost {
             uplink_dropped_kb_per_s: up,

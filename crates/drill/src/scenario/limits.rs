@@ -30,7 +30,15 @@ impl Scenario {
             expect.cpu_ms_per_s,
             expect.disk_kb_per_s,
             expect.stall_ms,
+            expect.resume_ms,
+            expect.drain_ms,
         ];
+        match (expect.quorum_at, expect.resume_ms.or(expect.drain_ms)) {
+            (None, Some(_)) => {
+                Err(ScenarioError::Invalid("`resume_ms` and `drain_ms` need `quorum_at`".into()))
+            }
+            (at, _) => within("quorum_at", at.unwrap_or_default(), SECONDS),
+        }?;
         limits.into_iter().flatten().try_for_each(|limit| within("an expected limit", limit, 0.0..=1e12))?;
         expect.excuse.iter().try_for_each(|&[from, to]| {
             within("the start of an excuse", from, SECONDS)?;

@@ -124,6 +124,12 @@ pub struct Expect {
     pub disk_kb_per_s: Option<f64>,
     /// The longest stall.
     pub stall_ms: Option<f64>,
+    /// The second at which a quorum comes together after an outage. The next two limits need it.
+    pub quorum_at: Option<f64>,
+    /// The time from then until the first reading that waited is saved.
+    pub resume_ms: Option<f64>,
+    /// The time from that until all of them are.
+    pub drain_ms: Option<f64>,
 }
 
 /// Replacements for keys of the file. The report names those that were used.
