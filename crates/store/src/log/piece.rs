@@ -15,6 +15,7 @@ pub(super) struct Piece {
     entries: Vec<Entry>,
     /// The entries' sensors again, side by side, to be searched without following pointers.
     sensors: Vec<SensorId>,
+    filter: Filter,
     /// Each leaf, followed by the nodes that it completes.
     hashes: Vec<Hash>,
 }
@@ -26,9 +27,12 @@ pub(super) struct Summary {
     pub(super) start: u64,
     pub(super) end: u64,
     pub(super) root: Hash,
-    /// A bit for each sensor with an entry in it. Beyond 4,096 sensors, several share a bit.
-    filter: [u8; FILTER_BYTES],
+    filter: Filter,
 }
+
+/// A bit for each sensor with an entry in a piece. Beyond 4,096 sensors, several share a bit.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+struct Filter([u8; FILTER_BYTES]);
 
 impl Piece {
     pub(super) fn new(entries: Vec<Entry>) -> Self {
@@ -44,6 +48,7 @@ impl Piece {
     /// To be followed by [`Piece::push_node`] for each node within the piece that the leaf completes.
     pub(super) fn push(&mut self, entry: Entry, leaf: Hash) {
         self.sensors.push(entry.sensor());
+        self.filter.add(entry.sensor());
         self.entries.push(entry);
         self.hashes.push(leaf);
     }
@@ -62,7 +67,8 @@ impl Piece {
         number: u64,
         sensor: SensorId,
     ) -> impl DoubleEndedIterator<Item = (u64, &Entry)> {
-        let own = self.sensors.iter().enumerate().filter(move |(_, other)| **other == sensor);
+        let sensors = if self.filter.may_hold(sensor) { &self.sensors[..] } else { &[] };
+        let own = sensors.iter().enumerate().filter(move |(_, other)| **other == sensor);
         own.map(move |(place, _)| (number * PIECE_ENTRIES + place as u64, &self.entries[place]))
     }
 
@@ -75,12 +81,8 @@ impl Piece {
 
     /// The summary of a full piece whose frame takes `frame`.
     pub(super) fn summary(&self, frame: Range<u64>) -> Summary {
-        let mut filter = [0; FILTER_BYTES];
-        for (byte, bit) in self.sensors.iter().copied().map(filter_bit) {
-            filter[byte] |= bit;
-        }
         let root = self.subtree(&(0..PIECE_ENTRIES)).expect("only full pieces are stored");
-        Summary { start: frame.start, end: frame.end, root, filter }
+        Summary { start: frame.start, end: frame.end, root, filter: self.filter.clone() }
     }
 }
 
@@ -88,11 +90,28 @@ impl Summary {
     pub(super) const BYTES: usize = 2 * size_of::<u64>() + size_of::<Hash>() + FILTER_BYTES;
 
     pub(super) fn may_hold(&self, sensor: SensorId) -> bool {
-        let (byte, bit) = filter_bit(sensor);
-        self.filter[byte] & bit != 0
+        self.filter.may_hold(sensor)
     }
 }
 
-fn filter_bit(sensor: SensorId) -> (usize, u8) {
-    (sensor.index() / 8 % FILTER_BYTES, 1 << (sensor.index() % 8))
+impl Filter {
+    fn add(&mut self, sensor: SensorId) {
+        let (byte, bit) = Self::place(sensor);
+        self.0[byte] |= bit;
+    }
+
+    fn may_hold(&self, sensor: SensorId) -> bool {
+        let (byte, bit) = Self::place(sensor);
+        self.0[byte] & bit != 0
+    }
+
+    fn place(sensor: SensorId) -> (usize, u8) {
+        (sensor.index() / 8 % FILTER_BYTES, 1 << (sensor.index() % 8))
+    }
+}
+
+impl Default for Filter {
+    fn default() -> Self {
+        Self([0; FILTER_BYTES])
+    }
 }
