@@ -122,8 +122,7 @@ impl Driver {
             match request {
                 Request::Submit(entries, _place, reply) => {
                     submitted = true;
-                    let _ =
-                        reply.send(entries.into_iter().map(|entry| self.engine.submit(now, entry)).collect());
+                    let _ = reply.send(self.engine.submit_all(now, entries));
                 }
                 Request::Snapshot(reply) => {
                     let snapshot = snapshot.get_or_insert_with(|| {

@@ -17,7 +17,7 @@ const LANES_MIN: u8 = 4;
 /// The sensors whose last verified entry is remembered. Any more share places.
 const VERIFIED_MAX: usize = 4096;
 
-/// Each sensor's last entry in a valid vertex. The entries of a vertex that is given up come again in another, and
+/// Each sensor's last entry in a valid vertex or request. The entries of a vertex that is given up come again in another, and
 /// verifying them again would add to the overload that sank the first.
 pub(crate) struct Verified(Vec<Option<Entry>>);
 

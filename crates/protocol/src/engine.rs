@@ -40,6 +40,11 @@ pub trait Engine: Send {
     /// its fate shows in the log. Handing in the same entry again is harmless.
     fn submit(&mut self, now: Time, entry: Entry) -> Result<(), Refusal>;
 
+    /// The same for the entries of one request, whose signatures cost far less to check together.
+    fn submit_all(&mut self, now: Time, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
+        entries.into_iter().map(|entry| self.submit(now, entry)).collect()
+    }
+
     /// Does all that is due: writes, begins syncs, and hands payloads to `wire`. After an error the node must stop.
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()>;
 

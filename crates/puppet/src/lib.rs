@@ -98,6 +98,13 @@ impl Puppet {
         outcome
     }
 
+    /// The same for the entries of one request.
+    pub fn submit_all(&mut self, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
+        let outcomes = self.node.as_mut().expect("the node has power").submit_all(self.now, entries);
+        self.step();
+        outcomes
+    }
+
     /// Lets time pass with no input.
     pub fn wait_ms(&mut self, ms: u64) {
         let end = self.now + Time::from_millis(ms);

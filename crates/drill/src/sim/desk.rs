@@ -47,7 +47,7 @@ impl Desk {
             let outcomes = vec![Outcome::refused(Reason::NotReady); call.request.entries.len()];
             return call.reply(now, Some(Submitted::new(outcomes, None)), post);
         }
-        let submit = |entry: &Entry| match engine.submit(now, entry.clone()) {
+        let reason = |answer| match answer {
             Ok(()) | Err(Refusal::AlreadyLogged) => None,
             Err(Refusal::UnknownSensor) => Some(Reason::UnknownSensor),
             Err(Refusal::BadSignature) => Some(Reason::BadSignature),
@@ -55,8 +55,8 @@ impl Desk {
             Err(Refusal::Overloaded) => Some(Reason::Overloaded),
             Err(Refusal::NotReady) => Some(Reason::NotReady),
         };
-        let standing: Vec<_> =
-            call.request.entries.iter().map(submit).map(|refusal| refusal.map(Outcome::refused)).collect();
+        let answers = engine.submit_all(now, call.request.entries.clone());
+        let standing = Vec::from_iter(answers.into_iter().map(|answer| reason(answer).map(Outcome::refused)));
         for (entry, _) in call.request.entries.iter().zip(&standing).filter(|(_, refusal)| refusal.is_none())
         {
             post.trace(now, Some(Event::Accepted(entry.sensor(), entry.number())));

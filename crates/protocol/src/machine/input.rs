@@ -69,7 +69,8 @@ impl Machine {
         if entry.number() > last && admitted == Err(Refusal::Overloaded) {
             return admitted;
         }
-        if !self.pool.holds(&entry) && !self.cx.keys.check_entries(std::slice::from_ref(&entry)) {
+        let is_checked = self.pool.holds(&entry) || self.verified.contains(&entry);
+        if !is_checked && !self.cx.keys.check_entries(std::slice::from_ref(&entry)) {
             return Err(Refusal::BadSignature);
         }
         if entry.number() <= last {

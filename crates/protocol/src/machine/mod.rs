@@ -173,6 +173,22 @@ impl Engine for Machine {
         self.take_up(entry)
     }
 
+    fn submit_all(&mut self, now: Time, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
+        let needs_check = |entry: &&Entry| {
+            let last = self.storage.last_number(entry.sensor());
+            !self.pool.holds(entry) && self.pool.admits(entry, last) != Err(Refusal::Overloaded)
+        };
+        let batch = Vec::from_iter(entries.iter().filter(needs_check).cloned());
+        let are_true = batch.len() > 1 && self.cx.keys.check_entries(&batch);
+        let submit = |entry: Entry| {
+            if are_true && batch.contains(&entry) {
+                self.verified.insert(&entry);
+            }
+            self.submit(now, entry)
+        };
+        entries.into_iter().map(submit).collect()
+    }
+
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
         self.cx.timers.stepped(self.cx.wake, now);
         (self.cx.now, self.cx.wake) = (now, Time::MAX);

@@ -1,11 +1,11 @@
 //! False readings, edges, certificates and history.
 
 use tidewatch_proof::Entry;
-use tidewatch_protocol::Rejected;
 use tidewatch_protocol::message::{Fragment, Message};
 use tidewatch_protocol::order::{Edges, OVERLAP};
 use tidewatch_protocol::vertex::Body;
 use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_protocol::{Refusal, Rejected};
 use tidewatch_puppet::{CHARTER, Puppet, author, certificate, head, piece, reading, shards, slot};
 
 use crate::{JOINED, NEXT};
@@ -28,6 +28,15 @@ fn a_forgery_in_a_batch_of_two_vertices_costs_only_its_own_lane() {
     node.receive(author(slot(NEXT, 0), 0), &payload).unwrap();
     node.wait_ms(node.status().patience.lapsed_ms);
     assert_eq!([0, 1].map(|lane| node.vote(Stage::Echo, slot(NEXT, lane))), [Some(None), Some(Some(digest))]);
+}
+
+/// A request's signatures are checked together, and the true ones must not vouch for the rest.
+#[test]
+fn a_forgery_among_a_clients_entries_is_refused_alone() {
+    let mut node = Puppet::serving(JOINED);
+    let forged = Entry::new(&reading(0, 2).payload(), [1; 64]).unwrap();
+    let outcomes = node.submit_all(vec![reading(0, 1), forged, reading(1, 1)]);
+    assert_eq!(outcomes, [Ok(()), Err(Refusal::BadSignature), Ok(())]);
 }
 
 /// A node remembers the entries that it has verified. Neither the true reading nor a first try may vouch for a forgery.
