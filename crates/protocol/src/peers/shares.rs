@@ -27,11 +27,13 @@ pub(crate) struct Shares {
 
 #[derive(Clone, Copy, Default)]
 struct Account {
-    /// The bytes that the peer has had, less the trickle, as of `at`.
+    /// The bytes that the peer has had, less the trickle.
     had: f64,
+    /// The bytes that would still be waiting, had it a link of its own at its share of the rate. They are not kept as a
+    /// time, which would be wrong by the whole factor by which the rate has changed since.
+    backlog: f64,
+    /// When those two were last brought up to date.
     at: Time,
-    /// When its last reply would have left, had it a link of its own at its share of the rate.
-    finish_at: Time,
 }
 
 impl Shares {
@@ -48,25 +50,45 @@ impl Shares {
     /// Whether a peer may have a reply of this size from a link of this rate. One reply takes half of what is left
     /// at most, so that a peer which has had a large one can still ask for the parts of it that were lost.
     pub(crate) fn admit(&mut self, peer: NodeId, bytes: usize, rate: f64, now: Time) -> Result<(), Rejected> {
-        let account = &mut self.accounts[peer.index()];
-        let trickle = TRICKLE_BYTES_PER_S * self.share * now.saturating_sub(account.at).as_secs_f64();
-        (account.had, account.at) = ((account.had - trickle).max(0.0), now);
-        let of_data = COPIES * self.data_bytes * self.share - account.had;
-        let of_rate = -account.finish_at.saturating_sub(now).as_secs_f64() * rate * self.share;
-        if 2.0 * bytes as f64 <= BURST_BYTES + of_rate.min(of_data) {
+        let Account { had, backlog, .. } = *self.account(peer, rate, now);
+        let of_data = COPIES * self.data_bytes * self.share - had;
+        if 2.0 * bytes as f64 <= BURST_BYTES + of_data.min(-backlog) {
             Ok(())
         } else {
             Err(Rejected::OverBudget)
         }
     }
 
-    /// Charges a peer for a reply, and returns the reply's place in the queue. This is the virtual clock algorithm:
-    /// the less a peer has lately had, the sooner it is served.
-    pub(crate) fn charge(&mut self, peer: NodeId, bytes: usize, rate: f64, now: Time) -> Time {
-        let account = &mut self.accounts[peer.index()];
+    /// Charges a peer for a reply, whose bytes count `weight` times against the rate. Returns the reply's place in the
+    /// queue. This is the virtual clock algorithm: the less a peer has lately had, the sooner it is served.
+    pub(crate) fn charge(&mut self, peer: NodeId, bytes: usize, weight: f64, rate: f64, now: Time) -> Time {
+        let share = self.share;
+        let account = self.account(peer, rate, now);
         account.had += bytes as f64;
-        account.finish_at =
-            account.finish_at.max(now) + Time::from_secs_f64(bytes as f64 / (rate * self.share));
-        account.finish_at
+        account.backlog += bytes as f64 * weight;
+        now + Time::from_secs_f64(account.backlog / (rate * share))
+    }
+
+    fn account(&mut self, peer: NodeId, rate: f64, now: Time) -> &mut Account {
+        let account = &mut self.accounts[peer.index()];
+        let own_seconds =
+            now.saturating_sub(std::mem::replace(&mut account.at, now)).as_secs_f64() * self.share;
+        account.had = (account.had - TRICKLE_BYTES_PER_S * own_seconds).max(0.0);
+        account.backlog = (account.backlog - rate * own_seconds).max(0.0);
+        account
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node that has just started assumes a slow link, and learns its true rate within a second.
+    #[test]
+    fn what_a_peer_had_at_a_low_rate_does_not_shut_it_out_once_the_rate_has_risen() {
+        let charter = Charter { network: [1; 32], epoch: 0, nodes: 1000, sensors: 4, lanes: 2, pace_ms: 100 };
+        let (mut shares, peer) = (Shares::new(&charter), NodeId(1));
+        shares.charge(peer, 50_000, 1.0, 125e3, Time::ZERO);
+        assert_eq!(shares.admit(peer, 50_000, 6e6, Time::from_secs(1)), Ok(()));
     }
 }
