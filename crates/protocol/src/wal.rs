@@ -90,11 +90,11 @@ impl Wal {
 
     /// Finds out whether the sync that was under way has ended. Returns whether more is durable than before.
     pub(crate) fn poll(&mut self, journal: &mut dyn Journal) -> io::Result<bool> {
-        let Some(position) = self.syncing else { return Ok(false) };
-        if journal.poll_sync()? {
-            (self.durable, self.syncing) = (position, None);
-        }
-        Ok(self.syncing.is_none())
+        // It is asked even if no sync is under way, since its own work between syncs can fail too.
+        let has_ended = journal.poll_sync()?;
+        let Some(position) = self.syncing.filter(|_| has_ended) else { return Ok(false) };
+        (self.durable, self.syncing) = (position, None);
+        Ok(true)
     }
 
     /// Begins a sync if one is wanted and none is under way. Returns whether it has ended already.

@@ -125,7 +125,7 @@ impl Journal for Store {
     }
 
     fn poll_sync(&mut self) -> io::Result<bool> {
-        self.write(|store| store.syncs.poll())
+        self.write(|store| store.segments.poll().and(store.syncs.poll()))
     }
 
     fn prune(&mut self, round: Round) -> io::Result<()> {

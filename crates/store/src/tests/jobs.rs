@@ -111,3 +111,18 @@ fn a_batch_takes_one_sync_however_long_the_next_segment_takes() {
         assert_eq!(open(&disk).unwrap().1, Recovered::Sound(records.clone()));
     }
 }
+
+#[test]
+fn a_segment_that_cannot_be_made_stops_the_store_at_its_next_poll() {
+    let disk = MemoryDisk::new();
+    let (mut store, [mut syncs, _checkpoints, mut segments]) = cranked(&disk);
+    for _ in 0..2 {
+        store.record(1, &[0; 3000]).and_then(|()| store.begin_sync()).unwrap();
+        while !store.poll_sync().unwrap() {
+            syncs.turn();
+        }
+    }
+    disk.fail_after(Some(0));
+    segments.turn();
+    assert!(store.poll_sync().is_err());
+}
