@@ -1,8 +1,8 @@
-// All that is wrong, in words, the gravest first.
+// All that is wrong with the equipment, in words, the gravest first. A node has no rules, so it cannot judge a level.
 
 import { $, count, freshness, plural, some } from "./words.js";
 
-const ALL_WELL = ["good", "Nothing", "No node is silent, no gauge is late, and nobody has been caught lying."];
+const ALL_WELL = ["good", "The equipment works", "This says nothing of floods: the page does not know what level is too high."];
 let shown = "";
 
 export function showConcerns(view) {
@@ -32,5 +32,6 @@ function concerns({ status: { protocol, disk, margin }, nodes, gauges, isStale }
     listed(margin > 0 ? "warn" : "bad", nodesThatAre("silent"), "node", "silent"),
     listed("bad", gaugesThatAre("silent"), "gauge", "silent for over a minute"),
     listed("warn", gaugesThatAre("late"), "gauge", "late"),
+    listed("warn", gaugesThatAre("none"), "gauge", "with no reading"),
   ];
 }

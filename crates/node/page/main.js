@@ -8,19 +8,17 @@ import { dag } from "./dag.js";
 import { nodes } from "./nodes.js";
 import { river } from "./river.js";
 import { showBanner, summary } from "./summary.js";
-import { $, freshness } from "./words.js";
+import { $ } from "./words.js";
 
 const STATUS_EVERY_MS = 1000;
 const READINGS_EVERY_MS = 2000;
 /** With the pause before the question, as long as a node goes without a seal before it calls its log stale. */
 const UNREACHABLE_MS = 4000;
 const REQUEST_MS_MAX = 15_000;
-/** A seal needs only a quorum, so a node that signs every time is still missing from some. */
-const SEALS_REMEMBERED = 5;
 const HISTORY_MAX = 300;
 const CHART_READINGS_MAX = 512;
 
-const view = { status: null, heardAt: performance.now(), history: [], seals: [], chosen: null, readings: [] };
+const view = { status: null, heardAt: performance.now(), history: [], chosen: null, readings: [] };
 let parts = [];
 /** Since when the node has owed an answer. A browser that puts the page to sleep is not the node's silence. */
 let owedSince = null;
@@ -57,8 +55,7 @@ async function askStatus() {
 /** A hidden page asks only for the status, which its tab's title shows. */
 async function askReadings() {
   if (document.hidden) return;
-  const { signers, sensors } = await get("page/levels.json");
-  view.seals = [...view.seals.slice(1 - SEALS_REMEMBERED), signers];
+  const { sensors } = await get("page/levels.json");
   view.gauges.forEach((gauge) => ([gauge.time, gauge.level] = sensors[gauge.id] ?? [null, null]));
   show();
   if (view.chosen) await askChart(view.chosen);
@@ -104,13 +101,15 @@ function show() {
 
   view.now = view.status.time_ms + view.unheardMs;
   view.gauges.forEach((gauge) => (gauge.age = view.now - gauge.time));
-  const reporting = view.gauges.filter((gauge) => gauge.level !== null && freshness(gauge) === "fresh");
-  view.highest = reporting.reduce((a, b) => (b.level > a.level ? b : a), reporting[0]);
+  // However old its reading: a gauge may report seldom, or have drowned.
+  const measured = view.gauges.filter((gauge) => gauge.level !== null);
+  view.highest = measured.reduce((a, b) => (b.level > a.level ? b : a), measured[0]);
 
-  const { live, banned, authors } = view.status.protocol;
-  const [isLive, hasSigned] = [new Set(live), new Set(view.isStale ? [] : view.seals.flat())];
+  // The voters are those that the margin counts.
+  const { live, voters, banned, authors } = view.status.protocol;
+  const [isLive, isVoter] = [new Set(live), new Set(voters)];
   for (const node of view.nodes) {
-    node.state = !isLive.has(node.id) ? "silent" : hasSigned.has(node.id) ? "signing" : "heard";
+    node.state = isVoter.has(node.id) ? "signing" : isLive.has(node.id) ? "heard" : "silent";
     node.isAuthor = authors.includes(node.id);
   }
   banned.forEach((id) => (view.nodes[id].state = "lying"));

@@ -10,8 +10,8 @@ const HEIGHT_PX = 70;
 const NUMBERED_PX = 26;
 
 const STATES = {
-  signing: { fill: colour.good, ink: colour.night, words: "signed a recent seal" },
-  heard: { fill: colour.heard, ink: colour.text, words: "is heard from, but was in no recent seal" },
+  signing: { fill: colour.good, ink: colour.night, words: "votes" },
+  heard: { fill: colour.heard, ink: colour.text, words: "is heard from, but has not voted lately" },
   silent: { edge: colour.bad, ink: colour.bad, words: "is silent" },
   lying: { fill: colour.lie, ink: colour.night, words: "was caught lying, and is ignored" },
 };

@@ -84,5 +84,6 @@ function showGauges({ gauges, highest }) {
   );
   const note = `${count(late)} late · ${count(silent)} silent · ${count(none)} with no reading`;
   tile("gauges", count(fresh), note, (late + silent) * 10 > gauges.length ? "warn" : "");
-  write("#highest", highest ? `Highest: ${metres(highest.level)} at ${highest.name}` : "");
+  const age = highest && freshness(highest) !== "fresh" ? `, ${ago(highest.age)}` : "";
+  write("#highest", highest ? `Highest: ${metres(highest.level)} at ${highest.name}${age}` : "");
 }

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::Serialize;
-use tidewatch_proof::{Entry, Kind, NodeId, Payload, SensorId};
+use tidewatch_proof::{Entry, Kind, Payload, SensorId};
 
 use super::Api;
 use super::failure::Answer;
@@ -45,8 +45,6 @@ struct Valley<'a> {
 /// What the picture needs of the log, in a fraction of the bytes that the API's readings take.
 #[derive(Serialize)]
 struct Levels {
-    /// Who signed the newest seal.
-    signers: Vec<NodeId>,
     /// For each sensor whose last entry is a reading: its time, and its level if it has one.
     sensors: Vec<Option<(u64, Option<f64>)>>,
 }
@@ -89,12 +87,12 @@ async fn valley(State(api): State<Arc<Api>>) -> Response {
 }
 
 async fn levels(State(api): State<Arc<Api>>) -> Answer<Levels> {
-    let signers = api.seal()?.signers.iter().collect();
+    api.seal()?;
     api.on_disk(|api| {
         // One reading that is being mended must not blank the whole picture.
         let newest = |sensor| time_and_level(&api.log.latest(sensor).ok()??.1);
         let sensors = (0..).map(SensorId).take(api.roster.sensors().len()).map(newest).collect();
-        Ok(Json(Levels { signers, sensors }))
+        Ok(Json(Levels { sensors }))
     })
     .await
 }

@@ -87,7 +87,7 @@ def in_flood(status, protocol):
     rounds = range(round - 23, round + 1)
     dag = [{"round": r, "slots": [slot | {"base": r - 4, "links": [r - 3, 0xFFFF]}] * 16} for r in rounds]
     live = [id for id in range(NODES) if not 500 <= id < 750 and id % 200 != 7]
-    protocol.update(round=round, sealed_round=round - 3, dag=dag, live=live, authors=live[::47])
+    protocol.update(round=round, sealed_round=round - 3, dag=dag, live=live, voters=live, authors=live[::47])
     protocol.update(banned=list(range(7, NODES, 200)), equivocating_sensors=[2000])
     status.update(condition="healthy", margin=len(live) - status["quorum"], log_size=500 * round, seal_age_ms=90)
     status.update(waits={"count": 120, "p50_ms": 600, "p99_ms": 900})
@@ -98,7 +98,7 @@ def serve_levels(route):
     sensors = [[int(now * 1000), round(2 + math.sin(id / 300 - now / 3), 3)] for id in range(GAUGES)]
     sensors[SILENT_GAUGE][0] -= 3_600_000
     sensors[FLOODED_GAUGE][1] = 2e30
-    route.fulfill(json={"signers": [id for id in range(NODES) if id % 20], "sensors": sensors})
+    route.fulfill(json={"sensors": sensors})
 
 
 @pytest.fixture
@@ -161,6 +161,16 @@ def test_one_gauge_in_4000_can_be_seen_and_chosen(flood):
     expect(flood.locator("#gauge-name")).to_contain_text(f"gauge-{SILENT_GAUGE} ")
     river.press("ArrowRight")
     expect(flood.locator("#gauge-name")).to_contain_text(f"gauge-{SILENT_GAUGE + 1} ")
+
+
+def test_the_figures_agree_with_the_picture(flood):
+    sensors = [[int(time.time() * 1000), 0.8]] * GAUGES
+    sensors[FLOODED_GAUGE] = [int(time.time() * 1000) - 600_000, 4.2]
+    flood.route("**/page/levels.json", lambda route: route.fulfill(json={"sensors": sensors}))
+    expect(flood.locator("#highest")).to_have_text(f"Highest: 4.20 m at gauge-{FLOODED_GAUGE}, 10 min ago")
+    expect(flood.locator("#margin .note")).to_contain_text("746 of 1,000 vote")
+    expect(flood.locator("#node-counts .signing b")).to_have_text("746")
+    expect(flood.locator("#node-counts .heard b")).to_have_text("0")
 
 
 def test_a_frame_costs_less_than_a_shape_for_each_gauge(flood):
