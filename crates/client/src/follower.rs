@@ -3,10 +3,13 @@
 //! Proofs show that entries are right, but not that they are all there is: a liar can feed true seals
 //! of an hour ago at the usual pace. So the follower also challenges witnesses for their newest seal.
 //! Once it has all that they showed, its view is complete **as of the moment that they vouch for**. Only
-//! its own monotonic clock is involved.
+//! its own clocks are involved.
+//!
+//! A node streams pages of any size, and as fast as it likes, which can choke a thin link. So a follower that is
+//! behind, or that has lately seen a node lag, asks for one page at a time, of a size that arrives in a moment.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryFutureExt};
@@ -23,6 +26,15 @@ const CHALLENGES: u32 = 5;
 
 /// A node's time to deliver doubles when this many in a row have lagged, in case our own link is slow.
 const LAGS_PER_DOUBLING: u32 = 8;
+
+/// The entries that are asked for in a page: at first, and at the least.
+const PAGE_ENTRIES_FIRST: u32 = 128;
+const PAGE_ENTRIES_MIN: u32 = 8;
+/// For how long after a lag the follower goes on asking page by page, and how often it asks while it is level.
+const PAGING_SPELL: Duration = Duration::from_secs(600);
+const POLL_EVERY: Duration = Duration::from_millis(200);
+/// When this many whole pages have come slowly, several nodes have had a turn, and the link is to blame.
+const SLOW_PAGES: u32 = 6;
 
 /// Where to start, and how much doubt to bear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -76,6 +88,9 @@ pub enum Stale {
     /// It is catching up, or its node is holding entries back.
     #[error("witnesses hold entries that have not arrived here")]
     Behind,
+    /// Every node answers, and slowly.
+    #[error("this follower's own link is slow: entries or answers are arriving, but too late")]
+    SlowLink,
 }
 
 /// Follows the log from any index, changing node by itself.
@@ -87,6 +102,7 @@ pub struct Follower {
     /// Nodes in a row that failed, and that lagged.
     failures: u32,
     lags: u32,
+    paging: Paging,
     reports: watch::Receiver<Report>,
     report: Report,
     /// The largest size under any seal seen.
@@ -95,21 +111,44 @@ pub struct Follower {
     targets: VecDeque<(u64, Instant)>,
     /// The moment of the last one that was reached.
     complete: Option<Instant>,
+    /// A moment by the wall clock and the monotonic one, and when they were last seen to have parted.
+    clocks: (SystemTime, Instant),
+    woke: Option<Instant>,
     ticks: Interval,
     started: Instant,
     told: Option<Result<(), Stale>>,
 }
 
+/// What is known of our own link.
+struct Paging {
+    /// The entries to ask for.
+    limit: u32,
+    /// The least time that a page, or enough answers to a challenge, have taken.
+    round_trip: Duration,
+    /// Whole pages that came slowly, since the link last kept up.
+    slow: u32,
+    lagged_at: Option<Instant>,
+}
+
 /// The node being read.
 struct Source {
     turn: usize,
-    opens_at: Instant,
+    since: Instant,
+    request: Request,
+    asked_at: Instant,
     pages: BoxStream<'static, Result<Page, HttpError>>,
-    /// The newest round that it has shown, and the entries that it has sent since it was last judged.
+    /// The newest round that it has shown.
     round: Round,
-    entries: usize,
     /// What it must have shown by when.
     owes: Option<(Head, Instant)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Request {
+    /// None yet, since the witnesses have not said where the log ends.
+    None,
+    Stream,
+    Page(u32),
 }
 
 impl Default for FollowOptions {
@@ -129,17 +168,20 @@ impl Follower {
         let mut ticks = interval(period / 10);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
-            source: Source::open(&reader, 0, options.from, Duration::ZERO),
+            source: Source::new(0),
             reader,
             stale_after: options.stale_after,
             next: options.from,
             failures: 0,
             lags: 0,
+            paging: Paging { limit: PAGE_ENTRIES_FIRST, round_trip: Duration::MAX, slow: 0, lagged_at: None },
             reports,
             report: Report::default(),
             sealed_size: 0,
             targets: VecDeque::new(),
             complete: None,
+            clocks: (SystemTime::now(), Instant::now()),
+            woke: None,
             ticks,
             started: Instant::now(),
             told: None,
@@ -154,6 +196,33 @@ impl Follower {
     /// The index of the next entry that will be reported, once that is known.
     pub fn position(&self) -> Option<u64> {
         self.next
+    }
+
+    /// For how much longer the entries reported so far may be taken for the whole log, or why they may not.
+    pub fn fresh_for(&mut self) -> Result<Duration, Stale> {
+        while let Some((_, at)) = self.targets.pop_front_if(|(size, _)| self.next >= Some(*size)) {
+            self.complete = Some(at);
+        }
+        // The monotonic clock stands still while the machine is suspended, and the wall clock does not.
+        let (wall, monotonic) = std::mem::replace(&mut self.clocks, (SystemTime::now(), Instant::now()));
+        if self.clocks.0 > wall + (self.clocks.1 - monotonic) + self.period() {
+            self.woke = Some(self.clocks.1);
+        }
+        let next = self.next.unwrap_or(0);
+        let is_foreign = self.reader.http.foreign().len() > self.reader.roster().charter().faults();
+        let heard = self.report.answered.map(|asked| asked + self.report.delay);
+        let is_slow = self.report.delay > self.period() && self.is_recent(heard);
+        let is_slow = is_slow || self.paging.slow >= SLOW_PAGES;
+        let or_link = |why| if is_slow { Stale::SlowLink } else { why };
+        let unanswered = if is_foreign { Stale::OtherRoster } else { or_link(Stale::Unwitnessed) };
+        let needs = [
+            (self.is_recent(self.report.answered), unanswered),
+            (next <= self.sealed_size, Stale::PastEnd(next)),
+            (self.is_recent(self.report.moved), or_link(Stale::Halted)),
+        ];
+        needs.into_iter().try_for_each(|(is_met, why)| is_met.then_some(()).ok_or(why))?;
+        let complete = self.complete.filter(|at| Some(*at) > self.woke);
+        complete.and_then(|at| self.stale_after.checked_sub(at.elapsed())).ok_or(or_link(Stale::Behind))
     }
 
     /// Waits for the next event. Nothing is lost if the wait is cancelled.
@@ -188,7 +257,9 @@ impl Follower {
         self.next = Some(page.from + page.entries.len() as u64);
         self.source.round = self.source.round.max(seal.head.round);
         self.sealed_size = self.sealed_size.max(seal.head.size);
-        self.source.entries += page.entries.len();
+        if let Request::Page(limit) = self.source.request {
+            self.ask_for_more(page.entries.len() >= limit as usize);
+        }
         if page.entries.is_empty() {
             return None;
         }
@@ -196,10 +267,39 @@ impl Follower {
         Some(Event::Entries { from: page.from, entries: page.entries, seal })
     }
 
+    /// Sizes the next page by the time that the last one took, and asks for it.
+    fn ask_for_more(&mut self, was_whole: bool) {
+        let (took, period) = (self.source.asked_at.elapsed(), self.period());
+        let Paging { limit, round_trip, slow, .. } = &mut self.paging;
+        *round_trip = took.min(*round_trip);
+        let on_the_wire = took - *round_trip;
+        let is_slow = on_the_wire > period / 4;
+        let keeps_up = !was_whole || !is_slow && *limit == PAGE_ENTRIES_MAX;
+        *slow = if keeps_up { 0 } else { slow.saturating_add(is_slow.into()) };
+        if on_the_wire > period * 2 / 3 {
+            *limit = (*limit / 2).max(PAGE_ENTRIES_MIN);
+        } else if on_the_wire < period / 3 && was_whole {
+            *limit = (*limit * 2).min(PAGE_ENTRIES_MAX);
+        }
+        if was_whole || self.source.owes.is_none_or(|(owed, _)| self.has_shown(owed)) {
+            (self.source.owes, self.failures, self.lags) = (None, 0, 0);
+        }
+        // A node that sends whole pages is not at fault, but the next takes over all the same: a liar could send them
+        // just too slowly to ever arrive. It does so between two pages, so that none is thrown away half read.
+        if was_whole && self.source.since.elapsed() >= period {
+            self.read_next_node(Duration::ZERO);
+        } else {
+            self.ask(if was_whole { Duration::ZERO } else { POLL_EVERY.min(period / 5) });
+        }
+    }
+
     fn take_report(&mut self) {
         let earlier = std::mem::replace(&mut self.report, *self.reports.borrow_and_update());
-        let Report { newest: Some(newest), answered, moved } = self.report else { return };
+        let Report { newest: Some(newest), answered, moved, .. } = self.report else { return };
         self.sealed_size = self.sealed_size.max(newest.size);
+        if answered.is_some() {
+            self.paging.round_trip = self.paging.round_trip.min(self.report.delay);
+        }
         if let Some(moved) = moved.filter(|_| moved > earlier.moved) {
             // What nodes did while nobody could vouch for the log says nothing of our own link.
             if !self.is_recent(earlier.moved) {
@@ -210,35 +310,40 @@ impl Follower {
             self.targets.retain(|(_, at)| at.elapsed() < self.stale_after);
             self.targets.push_back((newest.size, moved));
         }
-        if self.next.is_none() && answered.is_some() {
-            self.next = Some(newest.size);
-            self.source = Source::open(&self.reader, self.source.turn, self.next, Duration::ZERO);
+        // Left to choose where the log ends, a liar would pass old readings off as new.
+        self.next = self.next.or(answered.map(|_| newest.size));
+        if self.source.request == Request::None {
+            self.ask(Duration::ZERO);
         }
     }
 
-    /// A node owes what witnesses showed a while ago. One that is sending whole pages to get there is not at
-    /// fault, but the next node takes over all the same: a liar could send them just too slowly to ever arrive.
+    /// A node owes what witnesses showed a while ago.
     fn judge_source(&mut self) -> Option<Event> {
-        let (now, next, newest) = (Instant::now(), self.next?, self.report.newest?);
-        match self.source.owes {
-            Some((_, by)) if now < by => return None,
-            Some((owed, _)) if self.source.round < owed.round || next < owed.size => {
-                let (node, is_at_fault) = (self.node(), self.source.entries < PAGE_ENTRIES_MAX as usize);
-                self.lags = self.lags.saturating_add(is_at_fault.into());
-                self.read_next_node(Duration::ZERO);
-                let why = "it lags behind what other nodes have sealed".into();
-                return is_at_fault.then_some(Event::Left { node, why });
-            }
-            Some(_) => (self.failures, self.lags) = (0, 0),
-            None => {}
+        let (owed, _) = self.source.owes.filter(|(_, by)| Instant::now() >= *by)?;
+        if self.has_shown(owed) {
+            (self.failures, self.lags) = (0, 0);
+            self.source.owes = Some((self.report.newest?, Instant::now() + self.grace()));
+            return None;
         }
-        self.source.owes = Some((newest, now.max(self.source.opens_at) + self.grace()));
-        self.source.entries = 0;
-        None
+        let node = self.node();
+        (self.lags, self.paging.lagged_at) = (self.lags.saturating_add(1), Some(Instant::now()));
+        self.paging.limit = (self.paging.limit / 2).clamp(PAGE_ENTRIES_MIN, PAGE_ENTRIES_FIRST);
+        self.read_next_node(Duration::ZERO);
+        Some(Event::Left { node, why: "it lags behind what other nodes have sealed".into() })
     }
 
+    fn has_shown(&self, head: Head) -> bool {
+        self.source.round >= head.round && self.next >= Some(head.size)
+    }
+
+    fn period(&self) -> Duration {
+        self.stale_after / CHALLENGES
+    }
+
+    /// A node's time to deliver. It is longer while the witnesses' answers show that our link is slow.
     fn grace(&self) -> Duration {
-        self.stale_after / CHALLENGES * (1 << (self.lags / LAGS_PER_DOUBLING).min(4))
+        let round_trip = self.report.delay.min(self.stale_after);
+        self.period() * (1 << (self.lags / LAGS_PER_DOUBLING).min(4)) + round_trip
     }
 
     fn leave(&mut self, why: String) -> Event {
@@ -249,8 +354,28 @@ impl Follower {
     }
 
     fn read_next_node(&mut self, pause: Duration) {
-        let turn = (self.source.turn + 1) % self.reader.order.len();
-        self.source = Source::open(&self.reader, turn, self.next, pause);
+        self.source = Source::new((self.source.turn + 1) % self.reader.order.len());
+        self.ask(pause);
+    }
+
+    /// Asks the source for a stream if we are nearly level and the link has lately kept up, and otherwise for a page.
+    fn ask(&mut self, pause: Duration) {
+        let (Some(from), Some(newest)) = (self.next, self.report.newest) else { return };
+        let (http, node, asked_at) = (self.reader.http.clone(), self.node(), Instant::now() + pause);
+        let is_level = self.sealed_size.saturating_sub(from) <= self.paging.limit.into();
+        let can_stream = is_level && self.paging.lagged_at.is_none_or(|at| at.elapsed() > PAGING_SPELL);
+        let request = if can_stream { Request::Stream } else { Request::Page(self.paging.limit) };
+        let pages = async move {
+            sleep_until(asked_at).await;
+            let Request::Page(limit) = request else { return Ok(http.follow(node, Some(from))) };
+            Ok(stream::iter([http.page(node, from, limit).await]).boxed())
+        };
+        let owes = self.source.owes.or(Some((newest, asked_at + self.grace())));
+        self.source =
+            Source { request, asked_at, pages: pages.try_flatten_stream().boxed(), owes, ..self.source };
+        if can_stream {
+            self.paging.slow = 0;
+        }
     }
 
     fn is_recent(&self, at: Option<Instant>) -> bool {
@@ -258,19 +383,7 @@ impl Follower {
     }
 
     fn news_of_freshness(&mut self) -> Option<Event> {
-        while let Some((_, at)) = self.targets.pop_front_if(|(size, _)| self.next >= Some(*size)) {
-            self.complete = Some(at);
-        }
-        let next = self.next.unwrap_or(0);
-        let is_foreign = self.reader.http.foreign().len() > self.reader.roster().charter().faults();
-        let unanswered = if is_foreign { Stale::OtherRoster } else { Stale::Unwitnessed };
-        let needs = [
-            (self.is_recent(self.report.answered), unanswered),
-            (next <= self.sealed_size, Stale::PastEnd(next)),
-            (self.is_recent(self.report.moved), Stale::Halted),
-            (self.is_recent(self.complete), Stale::Behind),
-        ];
-        let view = needs.into_iter().try_for_each(|(is_met, why)| is_met.then_some(()).ok_or(why));
+        let view = self.fresh_for().map(|_| ());
         let starting = self.told.is_none() && view.is_err() && self.is_recent(Some(self.started));
         if starting || self.told.replace(view) == Some(view) {
             return None;
@@ -280,17 +393,8 @@ impl Follower {
 }
 
 impl Source {
-    /// With no index yet it yields nothing. Left to choose one, a liar would pass old readings off as new.
-    fn open(reader: &Reader, turn: usize, from: Option<u64>, pause: Duration) -> Self {
-        let pages = match from {
-            Some(_) => reader.http.follow(reader.order[turn], from),
-            None => stream::pending().boxed(),
-        };
-        let opens_at = Instant::now() + pause;
-        let pages = async move {
-            sleep_until(opens_at).await;
-            Ok(pages)
-        };
-        Self { turn, opens_at, pages: pages.try_flatten_stream().boxed(), round: 0, entries: 0, owes: None }
+    fn new(turn: usize) -> Self {
+        let (now, pages) = (Instant::now(), stream::pending().boxed());
+        Self { turn, since: now, request: Request::None, asked_at: now, pages, round: 0, owes: None }
     }
 }

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewatch_proof::{Head, Round};
 use tokio::sync::watch;
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep_until};
 
 use crate::Reader;
 use crate::panel::Panel;
@@ -21,6 +21,8 @@ pub(crate) struct Report {
     pub(crate) newest: Option<Head>,
     /// The latest moment since which enough of them have answered.
     pub(crate) answered: Option<Instant>,
+    /// How long those answers took. Liars alone are never enough, so they cannot make it longer than a correct node does.
+    pub(crate) delay: Duration,
     /// The latest moment since which enough of them have got a new seal.
     pub(crate) moved: Option<Instant>,
 }
@@ -44,14 +46,14 @@ struct Witnesses<'a> {
 }
 
 /// Sends a challenge every `period`, and never waits for one to end: a silent node holds up no other's answers.
+/// While answers take longer than that, challenges are as far apart as they take, so that they cannot choke a thin link.
 pub(crate) async fn challenge(reader: Reader, period: Duration, reports: &watch::Sender<Report>) {
     let (reader, mut witnesses) = (&reader, Witnesses::new(&reader.witnesses));
-    let mut ticks = interval(period);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut width, mut last_asked, mut answers) = (0, None, FuturesUnordered::new());
     loop {
+        let due = last_asked.map_or_else(Instant::now, |at| at + period.max(witnesses.report.delay * 5 / 4));
         tokio::select! {
-            _ = ticks.tick() => {
+            () = sleep_until(due) => {
                 width = witnesses.next_width(width, last_asked);
                 let (asked, nonce) = (Instant::now(), rand::random());
                 last_asked = Some(asked);
@@ -85,9 +87,12 @@ impl<'a> Witnesses<'a> {
             moved: if has_moved { witness.answered } else { witness.moved },
             is_stuck: !has_moved && self.report.newest.is_some_and(|newest| newest.round > head.round),
         };
+        let answered = self.latest(self.report.answered, |witness| witness.answered);
+        let delay = answered.filter(|_| answered > self.report.answered).map(|asked| asked.elapsed());
         self.report = Report {
             newest: self.report.newest.max(Some(head)),
-            answered: self.latest(self.report.answered, |witness| witness.answered),
+            answered,
+            delay: delay.unwrap_or(self.report.delay),
             moved: self.latest(self.report.moved, |witness| witness.moved),
         };
     }

@@ -132,7 +132,7 @@ impl World {
     ) -> Result<Response<Body>, axum::http::Error> {
         let (path, query) = (request.uri().path(), request.uri().query());
         let node: u16 = path.split('/').nth(1).and_then(|node| node.parse().ok()).expect("a node");
-        let (_, value) = query.and_then(|query| query.split_once('=')).expect("one parameter");
+        let value = query.and_then(|query| query.split(['=', '&']).nth(1)).expect("a parameter");
         let Some(size) = self.shown_by(node).await else {
             return Response::builder().status(503).body(Body::empty());
         };
@@ -143,6 +143,9 @@ impl World {
             return Ok(Response::new(serde_json::json!(fresh).to_string().into()));
         }
         let from: u64 = value.parse().expect("an index");
+        if path.ends_with("log") {
+            return Ok(Response::new(serde_json::json!(self.page(from, size)).to_string().into()));
+        }
         let pages = futures_util::stream::unfold((self, from), move |(world, from)| async move {
             sleep(ROUND / 4).await;
             let page = world.page(from, world.shown_by(node).await?);

@@ -14,7 +14,7 @@ use axum::{Json, Router};
 use futures_util::{Stream, StreamExt, stream};
 use tidewatch_client::Http;
 use tidewatch_client::api::{
-    FollowQuery, Fresh, FreshQuery, Outcome, Page, SensorLast, Submission, Submitted, path,
+    FollowQuery, Fresh, FreshQuery, LogQuery, Outcome, Page, SensorLast, Submission, Submitted, path,
 };
 use tidewatch_proof::{Entry, Head, NodeId, NodeSecret, Payload, Receipt, Roster, SensorId, merkle};
 use tokio::net::TcpListener;
@@ -91,6 +91,7 @@ async fn serve(site: &Site, node: NodeId, lie: Lie, challenges: Arc<AtomicUsize>
         Router::new()
             .route(path::SUBMIT, post(submit))
             .route(path::FOLLOW, get(follow))
+            .route(path::LOG, get(page))
             .route(path::FRESH, get(fresh))
             .route(path::RECEIPT, get(receipt))
             .route(
@@ -163,6 +164,11 @@ async fn follow(State(liar): Shared, Query(query): Query<FollowQuery>) -> Body {
             page
         })),
     }
+}
+
+/// One who asks page by page gets the same lies.
+async fn page(liar: Shared, Query(LogQuery { from, .. }): Query<LogQuery>) -> Body {
+    Body::from_stream(follow(liar, Query(FollowQuery { from })).await.into_data_stream().take(1))
 }
 
 fn doctor(mut page: Page, lie: Lie) -> Page {
