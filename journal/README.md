@@ -48,6 +48,7 @@ In the order of their writing: the later ones revise the earlier.
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
 | [witnesses](witnesses.md) | How many answers show that a view is fresh, when liars can always answer first? |
 | [flapping-and-forged-alerts](flapping-and-forged-alerts.md) | How can no gauge delay another's alert, and what does it take to verify one? |
+| [gate-state](gate-state.md) | How is a gate never told that all is well in a flood, and how does a follower keep up on a thin link? |
 | [whole-answers](whole-answers.md) | How is no answer cut short in silence, and no secret printed in an error? |
 
 ## The node and its costs

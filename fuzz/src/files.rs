@@ -35,7 +35,8 @@ pub(crate) fn settings(bytes: &[u8]) -> bool {
     });
     let rules = Rules::from_toml(&text, &TRUTH.valley.roster).inspect(|rules| {
         let mut memory = Memory::default();
-        (0..).zip(&TRUTH.log).for_each(|(index, entry)| _ = rules.apply(&mut memory, index, entry));
+        (0..).zip(&TRUTH.log).for_each(|(index, entry)| _ = rules.apply(&mut memory, index, entry, 0));
+        rules.states(&memory, 0);
     });
     [scenario.is_ok(), rules.is_ok(), toml::from_str::<Config>(&text).is_ok(), text.parse::<Broker>().is_ok()]
         .contains(&true)

@@ -9,12 +9,9 @@ use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Receipt, Roster};
 
 use crate::export::{gauge_name, timestamp};
-use crate::rules::{
-    Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency, readings_to_clear,
-};
+use crate::rules::{Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency};
 
 const NAMESPACE: &str = "urn:oasis:names:tc:emergency:cap:1.2";
-const RECEIPTS: &str = "Tidewatch receipts";
 /// The most gauges that a description names.
 const NAMED_MAX: usize = 16;
 
@@ -118,30 +115,13 @@ struct Area {
 pub fn message(roster: &Roster, rules: &Rules, alert: &Alert, receipts: &[Receipt]) -> Message {
     let rule = &rules.rules[alert.rule];
     let description = describe(roster, rule, alert);
-    let reference = |at| format!("{},{},{}", rules.sender, identifier(roster, rule, at), cap_time(at));
-    let mut summary = format!("{}. {description}", headline(rule, alert.clears.is_some()));
-    if let (None, readings @ 2..) = (alert.clears, readings_to_clear(alert.recent_clears)) {
-        summary += &format!(" A gauge is flapping, and must stay down for {readings} readings to clear.");
-    }
+    let reference =
+        |at: Moment| format!("{},{},{}", rules.sender, identifier(roster, rule, at.index), cap_time(at));
+    let summary = format!("{}. {description}", headline(rule, alert.clears.is_some()));
     let particulars =
         Particulars { at: alert.at, references: alert.clears.map(reference), description, receipts };
-    Message {
-        identifier: identifier(roster, rule, alert.at),
-        summary,
-        xml: write(roster, rules, rule, particulars),
-    }
-}
-
-/// The document that `rule` gives at `at`, if what `received` says of earlier readings is taken on trust.
-pub(crate) fn reworded(
-    roster: &Roster,
-    rules: &Rules,
-    rule: &Rule,
-    at: Moment,
-    received: &Received,
-) -> String {
-    let (references, description) = (received.references.clone(), received.description.clone());
-    write(roster, rules, rule, Particulars { at, references, description, receipts: &received.receipts })
+    let xml = write(roster, rules, rule, particulars);
+    Message { identifier: identifier(roster, rule, alert.at.index), summary, xml }
 }
 
 impl Received {
@@ -170,6 +150,12 @@ impl Received {
         Ok(Self { xml: xml.into(), rule, references, receipts, description: info.description })
     }
 
+    /// The document that `rule` gives at `at`, if what this one says of earlier readings is taken on trust.
+    pub(crate) fn reworded(&self, roster: &Roster, rules: &Rules, rule: &Rule, at: Moment) -> String {
+        let (references, description) = (self.references.clone(), self.description.clone());
+        write(roster, rules, rule, Particulars { at, references, description, receipts: &self.receipts })
+    }
+
     /// The receipt of the reading that is said to have tipped the rule.
     pub fn tipping(&self) -> &Receipt {
         &self.receipts[0]
@@ -183,7 +169,7 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, particulars: Particulars) 
     let parameters = [("network", network), ("index", at.index.to_string()), ("rule", rule.name.clone())];
     let info = Info {
         category: "Met",
-        event: &rule.event,
+        event: rule.event.as_deref().unwrap_or("Flood"),
         response_type: cleared.then_some("AllClear"),
         urgency: if cleared { Urgency::Past } else { rule.urgency },
         severity: rule.severity,
@@ -193,7 +179,7 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, particulars: Particulars) 
         instruction: rule.instruction.as_deref().filter(|_| !cleared),
         parameter: parameters.map(|(name, value)| Parameter { value_name: name.into(), value }),
         resource: Resource {
-            resource_desc: RECEIPTS.into(),
+            resource_desc: "Tidewatch receipts".into(),
             mime_type: "application/json".into(),
             size: receipts.len(),
             deref_uri: STANDARD.encode(&receipts),
@@ -202,7 +188,7 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, particulars: Particulars) 
     };
     let document = Document {
         namespace: NAMESPACE,
-        identifier: &identifier(roster, rule, at),
+        identifier: &identifier(roster, rule, at.index),
         sender: &rules.sender,
         sent: cap_time(at),
         status: rules.status,
@@ -218,8 +204,8 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, particulars: Particulars) 
     xml + "\n"
 }
 
-fn identifier(roster: &Roster, rule: &Rule, at: Moment) -> String {
-    format!("tidewatch-{}-{}-{}", hex::encode(&roster.charter().network[..4]), at.index, rule.name)
+pub(crate) fn identifier(roster: &Roster, rule: &Rule, index: u64) -> String {
+    format!("tidewatch-{}-{index}-{}", hex::encode(&roster.charter().network[..4]), rule.name)
 }
 
 fn headline(rule: &Rule, cleared: bool) -> String {
@@ -238,7 +224,7 @@ fn describe(roster: &Roster, rule: &Rule, alert: &Alert) -> String {
     };
     let test = match alert.clears {
         None => format!("above {}{unit}", rule.above),
-        Some(_) => format!("back to {}{unit} or less", rule.clear),
+        Some(_) => format!("back to {}{unit} or less", rule.clear()),
     };
     let named = alert.gauges.iter().take(NAMED_MAX);
     let mut gauges: Vec<_> =

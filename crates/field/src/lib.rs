@@ -8,5 +8,6 @@ pub mod follow;
 pub mod gauge;
 pub mod recheck;
 pub mod rules;
+pub mod state;
 
 pub use broker::Broker;

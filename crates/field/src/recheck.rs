@@ -55,16 +55,16 @@ pub fn against_receipts(roster: &Roster, rules: &Rules, received: &Received) -> 
     let (rule, not_raised) = (&rules.rules[place], Mismatch::NotRaised(tipping.index));
     if rule.take == Take::Latest && rule.agree.is_none() && received.references.is_none() {
         // This is what a follower raises if it starts at that very reading.
-        let alerts = rules.apply(&mut Memory::default(), tipping.index, &tipping.entry);
+        let alerts = rules.apply(&mut Memory::default(), tipping.index, &tipping.entry, 0);
         return against_derived(roster, rules, received, &alerts).map(|()| Support::Whole);
     }
     let Payload::Reading(reading) = tipping.entry.payload() else { return Err(not_raised) };
-    if !rule.watches(reading.sensor) || reading.measurements.iter().all(|measured| measured.kind != rule.kind)
-    {
+    let is_measured = reading.measurements.iter().any(|measured| measured.kind == rule.kind);
+    if !is_measured || !rule.gauges.contains_key(&reading.sensor) {
         return Err(not_raised);
     }
     let at = Moment { index: tipping.index, time_ms: reading.time_ms };
-    compare(&received.xml, &cap::reworded(roster, rules, rule, at, received)).map(|()| Support::Wording)
+    compare(&received.xml, &received.reworded(roster, rules, rule, at)).map(|()| Support::Wording)
 }
 
 /// Compares every byte of an alert with the one of its rule among `derived`, the alerts at its index.
@@ -96,7 +96,7 @@ pub async fn derive(
     let (mut memory, mut next) = (Memory::default(), from);
     while next < end {
         for entry in reader.entries(next..end).await? {
-            let alerts = rules.apply(&mut memory, next, &entry);
+            let alerts = rules.apply(&mut memory, next, &entry, 0);
             wanted.entry(next).and_modify(|derived| *derived = alerts);
             next += 1;
         }

@@ -3,9 +3,12 @@
 use tidewatch_field::cap;
 use tidewatch_field::export::{Format, Logged};
 use tidewatch_field::rules::{Alert, EVIDENCE_MAX, Memory, Rules};
+use tidewatch_field::state::Answer;
 use tidewatch_proof::{Entry, Gap, Head, Payload, Reading, Receipt, SensorId, Valley};
 
 const EXAMPLE: &str = include_str!("../../../examples/rules.toml");
+
+const NOW_MS: u64 = 10_000_000;
 
 struct Log {
     valley: Valley,
@@ -41,7 +44,7 @@ impl Log {
         let reading = Reading { sensor: SensorId(sensor), number: index + 1, time_ms, measurements };
         let entry = Entry::new(&Payload::Reading(reading), [0; 64]).expect("a reading");
         self.memory = borsh::from_slice(&self.stored()).expect("what was just stored");
-        let alert = self.rules.apply(&mut self.memory, index, &entry).pop();
+        let alert = self.rules.apply(&mut self.memory, index, &entry, NOW_MS).pop();
         self.entries.push(entry);
         alert
     }
@@ -59,50 +62,26 @@ impl Log {
 }
 
 #[test]
-fn a_threshold_is_exact_and_ripples_raise_one_alert() {
-    let levels =
-        ["2.5", "2500e-3", "2.500001", "2.4", "2.6", "2.3", "2.4", "3"].map(|v| format!("level={v}"));
-    let readings: Vec<_> = levels.iter().map(|level| (0, 0, level.as_str())).collect();
-    assert_eq!(Log::new("kind = 'level'; above = 2.5; clear = 2.3").story(&readings), "..!..o.!");
+fn a_threshold_is_exact_and_a_slow_gauge_gets_an_alert_for_each_tide_and_rise() {
+    let mut log = Log::new("kind = 'level'; above = 2.5; clear = 2.3");
+    let levels = ["level=2500e-3", "level=2.500001", "level=2.4", "level=2.6", "level=2.3", "level=2.4"];
+    assert_eq!(log.story(&levels.map(|level| (1, 0, level))), ".!..o.");
+    let tide = |i: u64| format!("level={:.3}", 2.0 + 0.7 * (std::f64::consts::TAU * i as f64 / 50.0).sin());
+    assert_eq!((0..2_880).filter_map(|i| log.read(0, i * 900, &tide(i))).count(), 2 * 58);
+    let mut log = Log::new("kind = 'level'; take = 'rise'; window = '15m'; above = 0.5; clear = 0.2");
+    let readings = [(0, 0, "level=1"), (0, 916, "level=2"), (0, 1821, "level=3"), (0, 2737, "level=3")];
+    assert_eq!(log.story(&readings), ".!.o");
 }
 
 #[test]
-fn a_rule_sees_only_its_gauges_and_its_kind() {
-    let mut log = Log::new("gauges = ['gauge-1', 'gauge-2']; kind = 'level'; above = 1");
-    let readings =
-        [(0, 0, "level=9"), (1, 0, "rain=9"), (1, 0, "rain=0 level=9"), (2, 0, "level=9"), (1, 0, "rain=0")];
-    assert_eq!(log.story(&readings), "..!!.");
-}
-
-#[test]
-fn a_rise_counts_only_within_its_window() {
-    let mut log = Log::new("kind = 'level'; take = 'rise'; window = '10m'; above = 0.5");
-    assert_eq!(log.story(&[(0, 0, "level=1"), (0, 500, "level=1.4"), (0, 1000, "level=1.8")]), "...");
-    let alert = log.read(0, 1050, "level=2").unwrap();
-    assert_eq!((alert.evidence, alert.gauges[0].1.to_string()), (vec![3, 1], "0.6".into()));
-    assert_eq!(log.story(&[(0, 1200, "level=2")]), "o");
-}
-
-#[test]
-fn rain_adds_up_and_drains_away() {
-    let mut log = Log::new("kind = 'rain'; take = 'sum'; window = '1h'; above = 0.3");
-    // In floating point these three would already be above 0.3.
-    let readings = [(0, 0, "rain=0.1"), (0, 600, "rain=0.1"), (0, 700, "rain=0"), (0, 1200, "rain=0.1")];
-    assert_eq!(log.story(&readings), "....");
-    assert_eq!(log.read(0, 3500, "rain=0.1").unwrap().evidence, [4, 0, 1, 3]);
-    assert_eq!(log.story(&[(0, 3600, "rain=0"), (0, 3700, "rain=0")]), ".o");
-}
-
-#[test]
-fn one_gauge_cannot_speak_for_two() {
-    let mut log =
-        Log::new("gauges = ['gauge-0', 'gauge-1', 'gauge-2']; agree = 2; kind = 'level'; above = 1");
-    let (high, low) = ("level=2", "level=0");
-    assert_eq!(log.story(&[(0, 0, high), (0, 0, high), (0, 0, low), (1, 0, high), (3, 0, high)]), ".....");
-    let alert = log.read(0, 0, high).unwrap();
-    assert_eq!((alert.evidence, alert.gauges.len()), (vec![5, 3], 2));
-    assert_eq!(log.story(&[(2, 0, high), (0, 0, low)]), "..");
-    assert_eq!(log.read(1, 0, low).unwrap().clears, Some(alert.at));
+fn readings_that_are_old_or_dated_ahead_or_sent_again_never_give_clear() {
+    for times in [&[8_799][..], &[10_061], &[9_999, 9_900], &[9_999, 7_000, 9_900]] {
+        let mut log = Log::new("gauges = { gauge-0 = 0 }; kind = 'level'; above = 2");
+        times.iter().for_each(|seconds| _ = log.read(0, *seconds, "level=1"));
+        let answer = |log: &Log, now_ms| log.rules.states(&log.memory, now_ms)["r"].answer;
+        assert_eq!([NOW_MS, NOW_MS + 99_000].map(|now| answer(&log, now)), [Answer::Unknown; 2], "{times:?}");
+        assert_eq!(log.story(&[(0, 10_000, "level=3"), (0, 9_999, "level=1")]), "!.");
+    }
 }
 
 #[test]
@@ -113,62 +92,8 @@ fn a_wild_gauge_neither_overflows_nor_freezes_a_window() {
         (0, u64::MAX, "level=2147483647e127"),
         (0, 0, "level=1e-128"),
     ];
-    assert_eq!(log.story(&wild), ".!o");
-    assert_eq!(log.story(&[(0, 100, "level=2"), (0, 90, "level=2.5"), (0, 110, "level=3.5")]), "..!");
-}
-
-#[test]
-fn a_flapping_gauge_stays_raised_until_it_settles_and_is_forgiven_in_time() {
-    let mut log = Log::new("kind = 'level'; above = 1; forget_after = 100");
-    let mut tell = |sensor, levels: &str| {
-        let readings = levels.chars().map(|c| (sensor, 0, if c == '^' { "level=2" } else { "level=0" }));
-        log.story(&readings.collect::<Vec<_>>())
-    };
-    assert_eq!(tell(0, "^_^_^_^_^_^_^__^___^____"), "!o!o!o!.......o!.......o");
-    assert_eq!(tell(1, "^_"), "!o", "another gauge is not damped");
-    tell(0, &"_".repeat(300));
-    assert_eq!(tell(0, "^_"), "!o");
-}
-
-/// The thief forges the time, and clears the moment that the damping lets it.
-#[test]
-fn no_way_of_flapping_gets_many_alerts_out_of_a_rule() {
-    for rule in ["take = 'rise'; window = '15m'", "take = 'sum'; window = '1s'", "agree = 1", "clear = 0"] {
-        for step_s in [0, 2, 100_000] {
-            let mut log = Log::new(&format!("kind = 'level'; above = 0.5; {rule}"));
-            let (mut is_raised, mut count) = (false, 0);
-            for reading in 0..20_000 {
-                let level = if is_raised || reading == 0 { "level=0" } else { "level=1" };
-                if let Some(alert) = log.read(0, reading * step_s, level) {
-                    (is_raised, count) = (alert.clears.is_none(), count + 1);
-                }
-            }
-            assert!(count <= 40, "{count} alerts and all-clears from {rule}, {step_s} s apart");
-        }
-    }
-}
-
-#[test]
-fn damping_neither_hides_an_alert_nor_makes_one_up() {
-    for agree in [None, Some(1), Some(2), Some(3)] {
-        let key = agree.map(|agree| format!("agree = {agree}")).unwrap_or_default();
-        let mut log = Log::new(&format!("kind = 'level'; above = 2; clear = 1; forget_after = 20; {key}"));
-        let (mut high, mut raised, mut damped) = ([false; 3], [false; 3], 0);
-        for step in 0..5_000u32 {
-            let [sensor, level, ..] = *blake3::hash(&step.to_le_bytes()).as_bytes();
-            let (sensor, level) = (usize::from(sensor % 3), level % 4);
-            high[sensor] = level > 2 || high[sensor] && level > 1;
-            let holds = agree.map_or(high[sensor], |agree| high.iter().filter(|it| **it).count() >= agree);
-            let raised = &mut raised[if agree.is_some() { 0 } else { sensor }];
-            if let Some(alert) = log.read(sensor as u32, 0, &format!("level={level}")) {
-                assert_eq!((alert.clears.is_none(), *raised), (holds, !holds), "{agree:?} at {step}");
-                *raised = holds;
-            }
-            assert!(*raised || !holds, "{agree:?}: a false all-clear stands at {step}");
-            damped += u32::from(*raised && !holds);
-        }
-        assert!(damped > 0, "{agree:?}: nothing was damped, so nothing was tested");
-    }
+    assert_eq!(log.story(&wild), ".!.");
+    assert_eq!(log.story(&[(0, 50, "level=2"), (0, 160, "level=2.5"), (0, 150, "level=3.6")]), ".o!");
 }
 
 #[test]
@@ -177,7 +102,7 @@ fn memory_and_evidence_are_bounded() {
     let alerts: Vec<_> =
         (0..6000).filter_map(|step| log.read(step % 3, u64::from(step / 30), "rain=1")).collect();
     assert_eq!((alerts.len(), alerts[0].evidence.len()), (1, EVIDENCE_MAX));
-    assert!(log.stored().len() < 12_000, "{} bytes", log.stored().len());
+    assert!(log.stored().len() < 18_000, "{} bytes", log.stored().len());
 }
 
 #[test]
@@ -189,12 +114,12 @@ fn an_unsound_file_is_refused_with_the_reason() {
         ("kind = 'level'; above = nan", "out of range"),
         ("kind = 'level'; above = 1; clear = 2", "`clear` must not be higher"),
         ("kind = 'level'; above = 1; abvoe = 2", "unknown field `abvoe`"),
-        ("kind = 'level'; above = 1; forget_after = 0", "nonzero"),
+        ("kind = 'level'; above = 1; hold = '0s'", "a time is"),
         ("kind = 'level'; above = 1; take = 'rise'", "needs a `window`"),
         ("kind = 'level'; above = 1; window = '1m'", "a `window` needs"),
-        ("kind = 'level'; above = 1; gauges = ['nile']", "called `nile`"),
-        ("kind = 'level'; above = 1; gauges = ['gauge-1', 'gauge-1']; agree = 2", "listed twice"),
-        ("kind = 'level'; above = 1; gauges = ['gauge-1']; agree = 2", "2 cannot agree"),
+        ("kind = 'level'; above = 1; gauges = { nile = 1 }", "called `nile`"),
+        ("kind = 'level'; above = 1; gauges = { gauge-1 = 1, a = 1 }; agree = 2", "each gauge once"),
+        ("kind = 'level'; above = 1; gauges = { gauge-1 = 1 }; agree = 2", "2 cannot agree"),
         ("kind = 'level'; above = 1; [[rule]]; name = 'r'; kind = 'rain'; above = 1", "another rule"),
         ("kind = 'level'; above = 1; [[rule]]; name = '../x'; kind = 'rain'; above = 1", "a name is"),
     ] {

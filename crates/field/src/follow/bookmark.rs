@@ -7,7 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Hash;
 
 use super::FollowError;
-use crate::rules::{Alert, Memory};
+use super::outbox::Outbox;
+use crate::durable::replace;
+use crate::rules::Memory;
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
 
@@ -16,11 +18,13 @@ pub(super) struct Bookmark {
     pub(super) network: Hash,
     /// The fingerprint of the rules, if there are any.
     pub(super) rules: Option<Hash>,
+    /// Where it was told to start.
+    pub(super) from: Option<u64>,
     /// The first index that the rules have not seen; `None` until the log's end is known.
     pub(super) next: Option<u64>,
     pub(super) memory: Memory,
     /// Alerts from before `next` that have not gone out everywhere.
-    pub(super) unsent: Vec<Alert>,
+    pub(super) outbox: Outbox,
     /// How many entries before `next` have not.
     pub(super) unexported: u64,
 }
@@ -28,7 +32,7 @@ pub(super) struct Bookmark {
 impl Bookmark {
     /// The bookmark kept at `path`, or this one if there is none yet.
     pub(super) fn or_kept(self, path: &Path) -> Result<Self, FollowError> {
-        let unfit = |why| FollowError::Bookmark { path: path.into(), why };
+        let unfit = |why| FollowError::Bookmark(path.into(), why);
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(self),
             read => read.map_err(FollowError::file(path))?,
@@ -39,6 +43,7 @@ impl Bookmark {
             None => Err(unfit("was made by another version")),
             Some(kept) if kept.network != self.network => Err(unfit("belongs to another valley")),
             Some(kept) if kept.rules != self.rules => Err(unfit("was made with other rules")),
+            Some(kept) if kept.from != self.from => Err(unfit("was made with another --from")),
             Some(kept) => Ok(kept),
         }
     }
@@ -46,12 +51,8 @@ impl Bookmark {
     /// Takes a copy now, and returns the work of writing it, which may wait for the disk.
     pub(super) fn keeping(&self, path: &Path) -> impl FnOnce() -> Result<(), FollowError> + use<> {
         let (body, path) = (borsh::to_vec(self).expect("writing to memory cannot fail"), path.to_owned());
-        move || replace(&path, &[&checksum(&body)[..], &body].concat())
+        move || replace(&path, &[&checksum(&body)[..], &body].concat()).map_err(FollowError::file(&path))
     }
-}
-
-pub(super) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FollowError> {
-    crate::durable::replace(path, bytes).map_err(FollowError::file(path))
 }
 
 fn checksum(body: &[u8]) -> Hash {

@@ -1,6 +1,6 @@
-//! A gate's view of the log: verified entries in; exports, alerts and word of staleness out.
+//! A gate's view of the log: verified entries in; the state, alerts and exports out.
 //!
-//! The loop here only reads the log and runs the rules. Alerts, entries, the view and the bookmark each go
+//! The loop here only reads the log and runs the rules. The state, alerts, entries and the bookmark each go
 //! out on tasks of their own, so a slow disk, pipe or broker never keeps it from seeing the next reading.
 //!
 //! The bookmark holds all that has not gone out. So a restart may repeat the last few seconds, each entry
@@ -9,38 +9,42 @@
 mod bookmark;
 mod outbox;
 mod outputs;
-mod progress;
 mod publisher;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_client::{Event, FollowOptions, Follower, ReadError, Reader, Stale};
-use tidewatch_proof::{Entry, NodeId};
+use futures_util::{FutureExt, TryFutureExt};
+use tidewatch_client::{Event, FollowOptions, Follower, Reader};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, interval_at, sleep_until, timeout};
 
 use self::bookmark::Bookmark;
 use self::outbox::Outbox;
 use self::outputs::{Batch, Exporter, Outputs, blocking};
-use self::progress::Progress;
 use self::publisher::Publisher;
+use crate::Broker;
 use crate::export::Format;
 use crate::rules::{Alert, Memory, Rules};
-use crate::{Broker, cap};
+use crate::state::{Answer, Clocks, Secret, State, wall_ms};
 
-/// How often the view is published, and the bookmark is kept while alerts go out.
+/// How often the state is repeated, unless it must be more often for the sake of a short life.
 const BEAT: Duration = Duration::from_secs(1);
-/// How often the bookmark is kept otherwise. Small computers keep it on flash.
+/// The least time between two states, however fast the rules change.
+const STATES_APART: Duration = Duration::from_millis(100);
+/// How often the bookmark is kept. Small computers keep it on flash.
 const KEEP_EVERY: Duration = Duration::from_secs(5);
+/// How often a subject that has spent its allowance of documents gets one more.
+const REFILL_EVERY: Duration = Duration::from_secs(60);
 /// How long a stop waits for what is half sent.
 const STOP_GRACE: Duration = Duration::from_secs(2);
 /// Batches of entries that wait in memory to be exported. Any more are read from a node again.
 const BATCHES_MAX: usize = 32;
-const LATE: &str = "alerts or entries that have arrived here have not gone out";
+/// Alerts that are being sent at once. The receipts of many would crowd the log out of a thin link.
+const SENDING_MAX: usize = 4;
 
 /// What to follow, and where it goes.
 pub struct Plan {
@@ -54,69 +58,34 @@ pub struct Plan {
     pub rules: Option<Rules>,
     /// The folder that gets a CAP file for each alert.
     pub alerts: Option<PathBuf>,
-    /// The broker that gets entries, alerts and the view.
+    /// The file that holds the newest state.
+    pub state: Option<PathBuf>,
+    /// The broker that gets the state, alerts and entries.
     pub mqtt: Option<Mqtt>,
+    /// What the state is authenticated with.
+    pub secret: Option<Secret>,
 }
 
 /// Where on a broker to publish.
 pub struct Mqtt {
     /// The broker.
     pub broker: Broker,
-    /// What comes before `/log/SENSOR`, `/alerts/RULE` and `/view`. Each follower needs its own.
+    /// What comes before `/state`, `/alerts/RULE` and `/log/SENSOR`. Each follower needs its own.
     pub prefix: String,
 }
 
-/// What the operator should know.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Notice {
-    /// The view is up to date.
-    #[error("fresh: the view is up to date")]
-    Fresh,
-    /// The view cannot be relied on.
-    #[error("STALE: {0}")]
-    Stale(Stale),
-    /// Another node is read from now on.
-    #[error("left node {0}: {1}")]
-    Left(NodeId, String),
-    /// An alert has gone out.
-    #[error("ALERT {}: {}", .0.identifier, .0.summary)]
-    Alert(cap::Message),
-    /// The view cannot be relied on, because the outputs are behind.
-    #[error("STALE: {LATE}")]
-    Late,
-    /// No node gives the receipts behind an alert, or the entries that an export has yet to write.
-    #[error("an alert or an export waits for a node: {0}")]
-    Retrying(ReadError),
-    /// All that goes to the broker waits.
-    #[error("STALE: waiting for the broker: {0}")]
-    BrokerAway(String),
-    /// The broker answers again.
-    #[error("the broker is back")]
-    BrokerBack,
-}
-
-/// Takes notices as they arise.
-pub type Notify = Arc<dyn Fn(Notice) + Send + Sync>;
+/// Takes what the operator should know, a line at a time.
+pub type Notify = Arc<dyn Fn(String) + Send + Sync>;
 
 /// Why following stopped. No node can cause any of these.
 #[derive(Debug, thiserror::Error)]
 pub enum FollowError {
     /// A file could not be read or written.
-    #[error("cannot use {}", .path.display())]
-    File {
-        /// Which.
-        path: PathBuf,
-        /// Why.
-        source: io::Error,
-    },
-    /// The bookmark cannot be resumed from.
-    #[error("{} {why}: give the bookmark a new file, and choose where to start", .path.display())]
-    Bookmark {
-        /// Its file.
-        path: PathBuf,
-        /// What is wrong with it.
-        why: &'static str,
-    },
+    #[error("cannot use {}", .0.display())]
+    File(PathBuf, #[source] io::Error),
+    /// The bookmark in this file cannot be resumed from, for this reason.
+    #[error("{} {}: give the bookmark a new file, and choose where to start", .0.display(), .1)]
+    Bookmark(PathBuf, &'static str),
     /// The export could not be written.
     #[error("cannot write the entries")]
     Export(#[from] io::Error),
@@ -126,27 +95,25 @@ pub enum FollowError {
 }
 
 struct Gate {
-    options: FollowOptions,
+    follower: Follower,
     outputs: Arc<Outputs>,
     tasks: JoinSet<Result<Done, FollowError>>,
-    outbox: Outbox,
+    sending: usize,
     /// The other ends of the [`Exporter`]'s channels.
     batches: mpsc::Sender<Batch>,
     read: watch::Sender<u64>,
     exported: watch::Sender<u64>,
     bookmark: Bookmark,
     bookmark_path: Option<PathBuf>,
-    /// When the bookmark was last kept, or `None` while it is being written.
-    kept_at: Option<Instant>,
-    /// How long after that it is kept again.
-    keep_after: Duration,
-    /// How far the follower had read then, and how much had gone out.
-    kept: (Option<u64>, u64),
-    /// Why what has arrived here may not be all, if it may not.
-    stale: Option<String>,
-    progress: Progress,
-    /// Why the view is stale, if it is, for that reason or because the outputs are behind.
-    view: watch::Sender<Option<String>>,
+    /// When the bookmark is next kept, or `None` while it is being written.
+    keep_at: Option<Instant>,
+    /// How far the follower had read the last time, and how far it had exported, unless alerts have gone out since.
+    kept: Option<(Option<u64>, u64)>,
+    states: watch::Sender<String>,
+    secret: Option<Secret>,
+    /// When the last state was issued, and how long after that the next is due.
+    issued_at: Instant,
+    issue_after: Duration,
     /// Why the last node was left, unless entries have come since.
     left_for: Option<String>,
 }
@@ -155,23 +122,18 @@ struct Gate {
 enum Done {
     Sent(Alert),
     Kept,
-    /// The view and the export end only with the gate.
+    /// The states and the export end only with the gate.
     Closed,
 }
 
 /// Follows the log as planned, until `stop` is ready.
-pub async fn run(
-    reader: Reader,
-    plan: Plan,
-    notify: Notify,
-    stop: impl Future<Output = ()>,
-) -> Result<(), FollowError> {
+pub async fn run(reader: Reader, plan: Plan, notify: Notify, stop: impl Future) -> Result<(), FollowError> {
     Gate::open(reader, plan, notify)?.follow(stop).await
 }
 
 impl FollowError {
     fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
-        move |source| Self::File { path: path.into(), source }
+        move |source| Self::File(path.into(), source)
     }
 }
 
@@ -180,9 +142,10 @@ impl Gate {
         let mut bookmark = Bookmark {
             network: reader.roster().charter().network,
             rules: plan.rules.as_ref().map(Rules::fingerprint),
+            from: plan.options.from,
             next: plan.options.from,
             memory: Memory::default(),
-            unsent: Vec::new(),
+            outbox: Outbox::default(),
             unexported: 0,
         };
         if let Some(path) = &plan.bookmark {
@@ -196,84 +159,86 @@ impl Gate {
             format.write_header(out).and_then(|()| out.flush())?;
         }
         let publisher = plan.mqtt.map(|mqtt| Publisher::connect(mqtt, notify.clone())).transpose()?;
-        let (rules, folder, complained) = (plan.rules, plan.alerts, Mutex::default());
-        let outputs = Arc::new(Outputs { reader, rules, folder, publisher, notify, complained });
+        let outputs = Arc::new(Outputs { reader, rules: plan.rules, folder: plan.alerts, publisher, notify });
 
-        let (next, stale) = (bookmark.next.unwrap_or(0), Some("the follower is starting".to_owned()));
+        let (next, (batches, handed)) = (bookmark.next.unwrap_or(0), mpsc::channel(BATCHES_MAX));
         let (read, exported) = (watch::Sender::new(next), watch::Sender::new(next - bookmark.unexported));
-        let ((batches, handed), (view, views)) = (mpsc::channel(BATCHES_MAX), watch::channel(stale.clone()));
-        let exporter = Exporter {
-            stream: plan.export,
-            batches: handed,
-            read: read.subscribe(),
-            exported: exported.clone(),
-        };
-        let (mut tasks, for_entries, for_views) = (JoinSet::new(), outputs.clone(), outputs.clone());
-        tasks.spawn(async move { exporter.run(&for_entries).await.map(|()| Done::Closed) });
-        tasks.spawn(async move { for_views.send_views(views).await.map(|()| Done::Closed) });
-        let mut outbox = Outbox::default();
-        bookmark.unsent.drain(..).for_each(|alert| outbox.push(alert));
+        let (stream, done) = (plan.export, exported.clone());
+        let exporter = Exporter { stream, batches: handed, read: read.subscribe(), exported: done };
+        let (mut tasks, states) = (JoinSet::new(), watch::Sender::default());
+        let to_broker = outputs.clone().send_states(states.subscribe(), None);
+        let to_file = outputs.clone().send_states(states.subscribe(), plan.state.clone());
+        let endless = [exporter.run(outputs.clone()).boxed(), to_broker.boxed()];
+        for task in endless.into_iter().chain(plan.state.map(|_| to_file.boxed())) {
+            tasks.spawn(task.map_ok(|()| Done::Closed));
+        }
+        plan.options.from = bookmark.next;
         Ok(Self {
-            options: FollowOptions { from: bookmark.next, ..plan.options },
-            kept: (bookmark.next, 0),
-            kept_at: Some(Instant::now()),
-            keep_after: KEEP_EVERY,
+            follower: Follower::new(outputs.reader.clone(), plan.options),
+            kept: None,
+            keep_at: Some(Instant::now()),
             bookmark_path: plan.bookmark,
-            progress: Progress::default(),
+            secret: plan.secret,
+            issued_at: Instant::now(),
+            issue_after: Duration::ZERO,
             left_for: None,
+            sending: 0,
             outputs,
             tasks,
-            outbox,
             batches,
             read,
             exported,
             bookmark,
-            stale,
-            view,
+            states,
         })
     }
 
-    async fn follow(&mut self, stop: impl Future<Output = ()>) -> Result<(), FollowError> {
-        let mut follower = Follower::new(self.outputs.reader.clone(), self.options);
-        let mut exported = self.exported.subscribe();
-        let mut beat = interval(BEAT);
-        beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    async fn follow(&mut self, stop: impl Future) -> Result<(), FollowError> {
+        let mut refills = interval_at(Instant::now() + REFILL_EVERY, REFILL_EVERY);
         tokio::pin!(stop);
         loop {
-            self.start_sending(follower.node());
-            // The follower comes before the beat, so that after a long pause of the process it can say
-            // that the view went stale before we repeat that it is fresh.
+            self.start_sending();
             tokio::select! {
                 biased;
-                () = &mut stop => return self.finish(follower.node()).await,
+                _ = &mut stop => return self.finish().await,
+                () = sleep_until(self.issued_at + self.issue_after) => self.issue_state(),
+                _ = refills.tick() => self.bookmark.outbox.refill(),
+                event = self.follower.next() => self.take(event),
                 Some(done) = self.tasks.join_next() => self.take_done(done.expect("no task panics")?),
-                event = follower.next(), if !self.outbox.is_full() => self.take(event),
-                _ = beat.tick() => {
-                    self.judge_view();
-                    self.view.send_modify(|_| ());
-                }
-                _ = exported.changed() => {}
             }
-            if let Some(position) = follower.position() {
+            if let Some(position) = self.follower.position() {
                 self.begin_at(position);
             }
-            self.judge_view();
-            if self.kept_at.is_some_and(|at| at.elapsed() >= self.keep_after || self.kept.0.is_none()) {
+            if self.bookmark.next.is_some() && self.keep_at.is_some_and(|at| Instant::now() >= at) {
                 self.start_keeping();
             }
         }
     }
 
+    /// The follower's word on its view and the rules' memory are read together, so they are of the same index.
+    fn issue_state(&mut self) {
+        // The clocks are read first, so that a pause of this process can only shorten the state's life.
+        let (issued, view) = (Clocks::now(), self.follower.fresh_for());
+        let rules = self.outputs.rules.as_ref().map(|it| it.states(&self.bookmark.memory, issued.time_ms));
+        let mut rules = rules.unwrap_or_default();
+        rules.values_mut().filter(|_| view.is_err()).for_each(|rule| rule.answer = Answer::Unknown);
+        let (valid, stale) = (view.unwrap_or(3 * BEAT), view.err().map(|why| why.to_string()));
+        let (network, index) = (self.bookmark.network, *self.read.borrow());
+        let state = State { network, index, issued, valid_ms: valid.as_millis() as u64, stale, rules };
+        self.states.send_replace(state.to_json(self.secret.as_ref()));
+        (self.issued_at, self.issue_after) = (Instant::now(), (valid / 3).clamp(STATES_APART, BEAT));
+    }
+
     /// Gives what is half sent a moment to go out, and keeps the bookmark.
-    async fn finish(&mut self, source: NodeId) -> Result<(), FollowError> {
+    async fn finish(&mut self) -> Result<(), FollowError> {
         let mut exported = self.exported.subscribe();
         let drain = async {
-            while self.gone_out() < *self.read.borrow() {
-                self.start_sending(source);
+            while self.sending > 0 || *self.exported.borrow() < *self.read.borrow() {
                 tokio::select! {
                     Some(done) = self.tasks.join_next() => self.take_done(done.expect("no task panics")?),
                     _ = exported.changed() => {}
                 }
+                self.start_sending();
             }
             Ok::<_, FollowError>(())
         };
@@ -284,28 +249,28 @@ impl Gate {
     }
 
     fn take(&mut self, event: Event) {
-        match event {
-            Event::Entries { from, entries, .. } => self.take_entries(from, entries),
-            Event::Left { node, why } => {
-                // In an outage every node fails in turn for the same reason, and once is enough to say so.
-                if self.left_for.replace(why.clone()).is_none_or(|last| last != why) {
-                    (self.outputs.notify)(Notice::Left(node, why));
-                }
-            }
-            Event::Fresh => (self.stale, self.progress) = (None, Progress::default()),
-            Event::Stale(why) => {
-                self.stale = Some(why.to_string());
-                (self.outputs.notify)(Notice::Stale(why));
-            }
-        }
+        let notice = match event {
+            Event::Entries { from, entries, .. } => return self.take_entries((from, entries)),
+            // In an outage every node fails in turn for the same reason, and once is enough to say so.
+            Event::Left { why, .. } if self.left_for.replace(why.clone()) == Some(why.clone()) => return,
+            Event::Left { node, why } => format!("left node {node}: {why}"),
+            Event::Fresh => "fresh: the view is up to date".into(),
+            Event::Stale(why) => format!("STALE: {why}"),
+        };
+        self.issue_after = STATES_APART;
+        (self.outputs.notify)(notice);
     }
 
-    fn take_entries(&mut self, from: u64, entries: Vec<Entry>) {
+    fn take_entries(&mut self, (from, entries): Batch) {
         self.begin_at(from);
         self.left_for = None;
         if let Some(rules) = &self.outputs.rules {
-            let apply = |(index, entry)| rules.apply(&mut self.bookmark.memory, index, entry);
-            (from..).zip(&entries).flat_map(apply).for_each(|alert| self.outbox.push(alert));
+            let (Bookmark { memory, outbox, .. }, now_ms) = (&mut self.bookmark, wall_ms());
+            let apply = |(index, entry)| rules.apply(memory, index, entry, now_ms);
+            for alert in (from..).zip(&entries).flat_map(apply) {
+                outbox.push(alert);
+                self.issue_after = STATES_APART;
+            }
         }
         let next = from + entries.len() as u64;
         self.bookmark.next = Some(next);
@@ -322,64 +287,39 @@ impl Gate {
         }
     }
 
-    fn start_sending(&mut self, source: NodeId) {
-        while let Some(alert) = self.outbox.start() {
-            let outputs = self.outputs.clone();
-            self.tasks
-                .spawn(async move { outputs.send_alert(&alert, source).await.map(|()| Done::Sent(alert)) });
+    fn start_sending(&mut self) {
+        while self.sending < SENDING_MAX
+            && let Some(delivery) = self.bookmark.outbox.start()
+        {
+            let (outputs, source) = (self.outputs.clone(), self.follower.node());
+            self.tasks.spawn(outputs.send_alert(delivery, source).map_ok(Done::Sent));
+            self.sending += 1;
         }
     }
 
     fn take_done(&mut self, done: Done) {
         match done {
             Done::Sent(alert) => {
-                self.outbox.sent(&alert);
-                self.keep_after = BEAT;
+                self.bookmark.outbox.sent(&alert);
+                (self.sending, self.kept) = (self.sending - 1, None);
             }
-            Done::Kept => self.kept_at = Some(Instant::now()),
+            Done::Kept => self.keep_at = Some(Instant::now() + KEEP_EVERY),
             Done::Closed => {}
-        }
-    }
-
-    /// The first index of which something has not gone out.
-    fn gone_out(&self) -> u64 {
-        self.outbox.oldest().unwrap_or(u64::MAX).min(*self.exported.borrow())
-    }
-
-    /// The view is fresh only if the follower is, and the outputs keep up with it.
-    fn judge_view(&mut self) {
-        let (read, allowed) = (*self.read.borrow(), self.options.stale_after / 2);
-        let keeps_up = self.progress.keeps_up(read, self.gone_out(), allowed, Instant::now());
-        let view = match (&self.stale, keeps_up) {
-            (Some(why), _) => Some(why.clone()),
-            (None, Some(true)) if !self.outbox.is_full() => None,
-            (None, Some(_)) => Some(LATE.into()),
-            (None, None) => return,
-        };
-        if *self.view.borrow() != view {
-            if self.stale.is_none() {
-                (self.outputs.notify)(if view.is_none() { Notice::Fresh } else { Notice::Late });
-            }
-            self.view.send_replace(view);
         }
     }
 
     /// Starts to write the bookmark, unless it would say the same as the last.
     fn start_keeping(&mut self) {
-        let (place, Some(path)) = ((self.bookmark.next, self.gone_out()), &self.bookmark_path) else {
-            return;
-        };
-        if std::mem::replace(&mut self.kept, place) != place {
-            self.bookmark.unsent = self.outbox.unsent();
-            self.bookmark.unexported = *self.read.borrow() - *self.exported.borrow();
-            let write = self.bookmark.keeping(path);
-            self.tasks.spawn(async { blocking(write).await.map(|()| Done::Kept) });
-            (self.kept_at, self.keep_after) = (None, KEEP_EVERY);
+        let (exported, Some(path)) = (*self.exported.borrow(), &self.bookmark_path) else { return };
+        if self.kept.replace((self.bookmark.next, exported)) != self.kept {
+            self.bookmark.unexported = *self.read.borrow() - exported;
+            self.tasks.spawn(blocking(self.bookmark.keeping(path)).map_ok(|()| Done::Kept));
+            self.keep_at = None;
         }
     }
 
     async fn wait_until_kept(&mut self) -> Result<(), FollowError> {
-        while self.kept_at.is_none()
+        while self.keep_at.is_none()
             && let Some(done) = self.tasks.join_next().await
         {
             self.take_done(done.expect("no task panics")?);

@@ -1,127 +1,94 @@
-//! Alerts that are derived but not yet out, and the order in which they go.
+//! Alerts whose CAP documents are not yet out, and how many each subject may have.
 //!
-//! Each rule has its own share of deliveries, so no rule waits for another. Within a rule, the gauges that
-//! have flapped least go first. The alerts and all-clears of one subject go one at a time, in the log's order,
-//! so the last that a receiver hears of it is the newest.
+//! A stolen key can cross a threshold thousands of times a second. So each subject has an allowance of documents,
+//! and beyond it the newest change takes the place of the one that waits. The calmest subject goes first. None of
+//! this touches the state that gates act on.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::SensorId;
 
 use crate::rules::Alert;
 
-/// Deliveries under way for each rule.
-const SENDING_MAX: usize = 16;
-/// With this many alerts waiting, the follower stops reading the log, and says that it is stale.
-const WAITING_MAX: usize = 100_000;
+/// The documents that a subject may have at once, and the most of its files that are kept.
+const ALLOWANCE: usize = 256;
 
-/// A rule's place in its file, and the gauge unless the rule is one of agreement.
-type Subject = (usize, Option<SensorId>);
-
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Outbox {
-    /// Oldest first. The first of each is being sent, or is `ready`.
-    queues: BTreeMap<Subject, VecDeque<Alert>>,
-    rules: BTreeMap<usize, Share>,
-    /// The index and the rule of everything in `queues`.
-    waiting: BTreeSet<(u64, usize)>,
+    /// By a rule's place in its file, and the gauge unless the rule is one of agreement.
+    subjects: BTreeMap<(usize, Option<SensorId>), Subject>,
 }
 
-#[derive(Default)]
-struct Share {
-    /// Subjects with nothing under way, least flapping first, then alerts before all-clears, then oldest first.
-    ready: BTreeMap<(u32, bool, u64), Subject>,
-    sending: usize,
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Subject {
+    /// Oldest first, each with the number of changes that were left out before it.
+    waiting: VecDeque<(Alert, u64)>,
+    /// Whether the first of those is being sent.
+    #[borsh(skip)]
+    is_sending: bool,
+    spent: usize,
+    /// The indices of its newest documents.
+    sent: VecDeque<u64>,
+}
+
+pub(super) struct Delivery {
+    pub(super) alert: Alert,
+    pub(super) left_out: u64,
+    /// The index of the document whose file must make room.
+    pub(super) replaces: Option<u64>,
 }
 
 impl Outbox {
     pub(super) fn push(&mut self, alert: Alert) {
-        self.waiting.insert((alert.at.index, alert.rule));
-        let queue = self.queues.entry((alert.rule, alert.gauge)).or_default();
-        if queue.is_empty() {
-            self.rules.entry(alert.rule).or_default().make_ready(&alert);
-        }
-        queue.push_back(alert);
+        let subject = self.subjects.entry((alert.rule, alert.gauge)).or_default();
+        let is_over = subject.spent + subject.waiting.len() > ALLOWANCE;
+        let left_out = subject.waiting.pop_back_if(|_| is_over).map_or(0, |(_, earlier)| earlier + 1);
+        subject.waiting.push_back((alert, left_out));
     }
 
-    /// An alert that may be sent now. It stays in the outbox until it is [`sent`](Self::sent).
-    pub(super) fn start(&mut self) -> Option<Alert> {
-        let can_send = |share: &&mut Share| share.sending < SENDING_MAX && !share.ready.is_empty();
-        let share = self.rules.values_mut().filter(can_send).min_by_key(|share| share.sending)?;
-        let (_, subject) = share.ready.pop_first()?;
-        share.sending += 1;
-        self.queues[&subject].front().cloned()
+    /// A document that may be sent now. It stays in the outbox until it is [`sent`](Self::sent).
+    pub(super) fn start(&mut self) -> Option<Delivery> {
+        let is_ready = |it: &&mut Subject| !it.is_sending && !it.waiting.is_empty() && it.spent < ALLOWANCE;
+        let ready = self.subjects.values_mut().filter(is_ready);
+        let subject = ready.min_by_key(|subject| subject.spent + subject.waiting.len())?;
+        subject.is_sending = true;
+        let (alert, left_out) = subject.waiting[0].clone();
+        let replaces = subject.sent.front().copied().filter(|_| subject.sent.len() == ALLOWANCE);
+        Some(Delivery { alert, left_out, replaces })
     }
 
     pub(super) fn sent(&mut self, alert: &Alert) {
-        let subject = (alert.rule, alert.gauge);
-        let (share, queue) = (self.rules.get_mut(&alert.rule).zip(self.queues.get_mut(&subject)))
-            .expect("it came from this outbox");
-        self.waiting.remove(&(alert.at.index, alert.rule));
-        share.sending -= 1;
-        queue.pop_front();
-        match queue.front() {
-            Some(next) => share.make_ready(next),
-            None => drop(self.queues.remove(&subject)),
-        }
+        let subject = self.subjects.entry((alert.rule, alert.gauge)).or_default();
+        (subject.is_sending, subject.spent) = (false, subject.spent + 1);
+        subject.waiting.pop_front();
+        subject.sent.push_back(alert.at.index);
+        subject.sent.drain(..subject.sent.len().saturating_sub(ALLOWANCE));
     }
 
-    /// The lowest index whose alerts are not all out.
-    pub(super) fn oldest(&self) -> Option<u64> {
-        self.waiting.first().map(|(index, _)| *index)
-    }
-
-    pub(super) fn is_full(&self) -> bool {
-        self.waiting.len() >= WAITING_MAX
-    }
-
-    /// All that is not yet out, each subject's in order.
-    pub(super) fn unsent(&self) -> Vec<Alert> {
-        self.queues.values().flatten().cloned().collect()
+    /// Allows each subject one more document.
+    pub(super) fn refill(&mut self) {
+        self.subjects.values_mut().for_each(|subject| subject.spent = subject.spent.saturating_sub(1));
     }
 }
 
-impl Share {
-    fn make_ready(&mut self, alert: &Alert) {
-        self.ready
-            .insert((alert.recent_clears, alert.clears.is_some(), alert.at.index), (alert.rule, alert.gauge));
+#[test]
+fn a_flapping_gauge_waits_for_a_calm_one_and_ends_on_its_newest_change_with_no_more_files() {
+    let (mut outbox, at) = (Outbox::default(), |index| crate::rules::Moment { index, time_ms: 0 });
+    for (rule, index) in (0..1_000).map(|index| (0, index)).chain([(1, 1_000)]) {
+        outbox.push(Alert {
+            rule,
+            gauge: None,
+            at: at(index),
+            clears: None,
+            gauges: vec![],
+            evidence: vec![],
+        });
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::rules::Moment;
-
-    fn alert(rule: usize, gauge: u32, index: u64, recent_clears: u32) -> Alert {
-        let (at, gauge) = (Moment { index, time_ms: 0 }, Some(SensorId(gauge)));
-        Alert { rule, gauge, at, clears: None, gauges: Vec::new(), evidence: vec![index], recent_clears }
-    }
-
-    #[test]
-    fn a_backlog_holds_up_neither_another_rule_nor_a_calm_gauge() {
-        let mut outbox = Outbox::default();
-        (0..1000).for_each(|index| outbox.push(alert(0, index as u32 % 100, index, 2)));
-        let stuck: Vec<_> = std::iter::from_fn(|| outbox.start()).collect();
-        let (calm_gauge, other_rule) = (alert(0, 100, 1000, 1), alert(1, 0, 1001, 8));
-        outbox.push(calm_gauge.clone());
-        outbox.push(other_rule.clone());
-        assert_eq!((outbox.start(), outbox.start()), (Some(other_rule), None));
-        outbox.sent(&stuck[0]);
-        assert_eq!((outbox.start(), outbox.oldest()), (Some(calm_gauge), Some(1)));
-    }
-
-    #[test]
-    fn one_subject_keeps_the_order_of_the_log_through_a_restart() {
-        let alerts = [alert(0, 0, 1, 4), alert(0, 0, 2, 1), alert(0, 0, 3, 2)];
-        let (mut before, mut after) = (Outbox::default(), Outbox::default());
-        alerts.iter().for_each(|alert| before.push(alert.clone()));
-        before.start();
-        before.unsent().into_iter().for_each(|alert| after.push(alert));
-        for alert in alerts {
-            assert_eq!((after.start(), after.start()), (Some(alert.clone()), None));
-            after.sent(&alert);
-        }
-        assert_eq!(after.oldest(), None);
-    }
+    let send = |outbox: &mut Outbox| outbox.start().inspect(|it| outbox.sent(&it.alert));
+    let sent = std::iter::from_fn(|| send(&mut outbox)).map(|it| it.alert.at.index);
+    assert!(sent.eq([1_000].into_iter().chain(0..256)));
+    outbox.refill();
+    let last = send(&mut outbox).unwrap();
+    assert_eq!((last.alert.at.index, last.left_out, last.replaces), (999, 743, Some(0)));
 }

@@ -1,22 +1,23 @@
-//! Where alerts, entries and the view go. Each is sent by a task of its own, so none waits for another.
+//! Where alerts, entries and the state go. Each is sent by a task of its own, so none waits for another.
 
+use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
-use std::sync::{Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde_json::json;
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{Entry, NodeId};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use super::outbox::Delivery;
 use super::publisher::Publisher;
-use super::{BEAT, FollowError, Notice, Notify, bookmark};
-use crate::cap;
+use super::{FollowError, Notify};
 use crate::export::{Format, Logged};
 use crate::rules::{Alert, Rules};
+use crate::{cap, durable};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const RECEIPTS_AT_ONCE: usize = 16;
@@ -32,8 +33,6 @@ pub(super) struct Outputs {
     pub(super) folder: Option<PathBuf>,
     pub(super) publisher: Option<Publisher>,
     pub(super) notify: Notify,
-    /// When a failed read was last reported. Many may fail at once, and one notice a beat is enough.
-    pub(super) complained: Mutex<Option<Instant>>,
 }
 
 /// The task that writes and publishes entries, however far it falls behind.
@@ -50,61 +49,70 @@ pub(super) struct Exporter {
 impl Outputs {
     /// Returns once the alert is out everywhere. It never goes out without its receipts, which are asked
     /// of `source` first: the node that the log is being read from is alive, and has them.
-    pub(super) async fn send_alert(&self, alert: &Alert, source: NodeId) -> Result<(), FollowError> {
+    pub(super) async fn send_alert(
+        self: Arc<Self>,
+        it: Delivery,
+        source: NodeId,
+    ) -> Result<Alert, FollowError> {
+        let Delivery { alert, left_out, replaces } = it;
         let rules = self.rules.as_ref().expect("only rules raise alerts");
         let reader = self.reader.asking_first(source);
         let receipts = self.retry(|| {
             let receipts = stream::iter(alert.evidence.clone()).map(|index| reader.receipt(index));
             receipts.buffered(RECEIPTS_AT_ONCE).try_collect::<Vec<_>>()
         });
-        let message = cap::message(self.reader.roster(), rules, alert, &receipts.await);
-        if let Some(folder) = &self.folder {
-            let (path, xml) = (folder.join(format!("{}.xml", message.identifier)), message.xml.clone());
-            blocking(move || bookmark::replace(&path, xml.as_bytes())).await?;
+        let (roster, rule) = (self.reader.roster(), &rules.rules[alert.rule]);
+        let mut message = cap::message(roster, rules, &alert, &receipts.await);
+        if left_out > 0 {
+            message.summary += &format!(" It is flapping: {left_out} earlier changes have no document.");
         }
-        (self.notify)(Notice::Alert(message.clone()));
-        let Some(publisher) = &self.publisher else { return Ok(()) };
-        publisher.publish(&[(format!("alerts/{}", rules.rules[alert.rule].name), message.xml)], false).await
+        if let Some(folder) = &self.folder {
+            let file = |index| folder.join(format!("{}.xml", cap::identifier(roster, rule, index)));
+            let (old, path, xml) = (replaces.map(file), file(alert.at.index), message.xml.clone());
+            // It does not matter if the operator has moved the old one away.
+            blocking(move || old.map(fs::remove_file)).await;
+            blocking(move || durable::replace(&path, xml.as_bytes()).map_err(FollowError::file(&path)))
+                .await?;
+        }
+        (self.notify)(format!("ALERT {}: {}", message.identifier, message.summary));
+        let Some(publisher) = &self.publisher else { return Ok(alert) };
+        publisher.publish(&[(format!("alerts/{}", rule.name), message.xml)]).await.map(|()| alert)
     }
 
-    /// Publishes the view each time that it is set: `None` if it is fresh, or else why it is stale.
-    pub(super) async fn send_views(
-        &self,
-        mut view: watch::Receiver<Option<String>>,
+    /// Sends the newest state to `file`, or else to the broker. Those that came meanwhile are left out.
+    pub(super) async fn send_states(
+        self: Arc<Self>,
+        mut states: watch::Receiver<String>,
+        file: Option<PathBuf>,
     ) -> Result<(), FollowError> {
-        while view.changed().await.is_ok() {
-            let json = match &*view.borrow_and_update() {
-                None => json!({ "view": "fresh" }),
-                Some(why) => json!({ "view": "stale", "why": why }),
-            };
-            if let Some(publisher) = &self.publisher {
-                publisher.publish(&[("view".into(), json.to_string())], true).await?;
+        while states.changed().await.is_ok() {
+            let json = states.borrow_and_update().clone();
+            if let Some(file) = &file {
+                // It is not synced, since no state is believed after a reboot.
+                let (draft, path) = (file.with_added_extension("part"), file.clone());
+                let write = move || fs::write(&draft, json + "\n").and_then(|()| fs::rename(draft, path));
+                blocking(write).await.map_err(FollowError::file(file))?;
+            } else if let Some(publisher) = &self.publisher {
+                publisher.publish(&[("state".into(), json)]).await?;
             }
         }
         Ok(())
     }
 
     async fn retry<T, F: Future<Output = Result<T, ReadError>>>(&self, ask: impl Fn() -> F) -> T {
+        let mut has_failed = false;
         loop {
             match ask().await {
                 Ok(answer) => return answer,
-                Err(error) => self.complain(error),
+                Err(_) if std::mem::replace(&mut has_failed, true) => sleep(RETRY_AFTER).await,
+                Err(error) => (self.notify)(format!("an alert or an export waits for a node: {error}")),
             }
-            sleep(RETRY_AFTER).await;
-        }
-    }
-
-    fn complain(&self, error: ReadError) {
-        let mut complained = self.complained.lock().unwrap_or_else(PoisonError::into_inner);
-        if complained.is_none_or(|at| at.elapsed() >= BEAT) {
-            *complained = Some(Instant::now());
-            (self.notify)(Notice::Retrying(error));
         }
     }
 }
 
 impl Exporter {
-    pub(super) async fn run(mut self, outputs: &Outputs) -> Result<(), FollowError> {
+    pub(super) async fn run(mut self, outputs: Arc<Outputs>) -> Result<(), FollowError> {
         loop {
             let is_ahead = |read: &u64| *read > *self.exported.borrow();
             let Ok(read) = self.read.wait_for(is_ahead).await.map(|read| *read) else {
@@ -115,10 +123,10 @@ impl Exporter {
             while self.next() < missing_until {
                 let from = self.next();
                 let entries = outputs.retry(|| outputs.reader.entries(from..missing_until)).await;
-                self.send(outputs, (from, entries)).await?;
+                self.send(&outputs, (from, entries)).await?;
             }
             if let Some(batch) = handed {
-                self.send(outputs, batch).await?;
+                self.send(&outputs, batch).await?;
             }
         }
     }
@@ -140,7 +148,7 @@ impl Exporter {
         if let Some(publisher) = &outputs.publisher {
             for some in logged.chunks(ENTRIES_AT_ONCE) {
                 let message = |logged: &Logged| (format!("log/{}", logged.entry.sensor()), logged.json());
-                publisher.publish(&some.iter().map(message).collect::<Vec<_>>(), false).await?;
+                publisher.publish(&some.iter().map(message).collect::<Vec<_>>()).await?;
             }
         }
         self.exported.send_replace(from + entries.len() as u64);

@@ -1,54 +1,63 @@
 //! A rules file, and what makes one sound.
 
-use std::collections::BTreeSet;
-use std::num::NonZeroU32;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 use tidewatch_proof::{Hash, Kind, Roster, SensorId};
 
 use super::Millionths;
 
 const NAME_BYTES_MAX: usize = 64;
-const THRESHOLD_MAX: f64 = 1e9;
-/// At 20,000 readings a second, stolen keys then get ten alerts and all-clears a second out of a rule.
-const FORGET_AFTER_DEFAULT: NonZeroU32 = NonZeroU32::new(4_096).unwrap();
-const WINDOW_MAX: Duration = Duration::from_secs(366 * 86_400);
+const SECONDS_MAX: u64 = 366 * 86_400;
 
-/// The checked contents of a rules file.
-#[derive(Debug, Clone, PartialEq)]
+/// The contents of a rules file.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Rules {
+    /// The valley that they were written for. Another may well have gauges of the same names and ids.
+    network: Option<String>,
     /// Who issues the alerts, such as `floods@valley.example`.
     pub sender: String,
     /// Whether the alerts are to be acted on.
+    #[serde(default)]
     pub status: Status,
     /// The rules, in the file's order.
+    #[serde(rename = "rule")]
     pub rules: Vec<Rule>,
 }
 
 /// One condition, and the words to raise it with.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Rule {
     /// Letters, digits, `-` and `_`. It is part of each alert's identifier and topic.
     pub name: String,
-    /// The gauges watched, or `None` for all.
-    pub gauges: Option<BTreeSet<SensorId>>,
+    /// The gauges watched, with their names.
+    #[serde(default, deserialize_with = "gauges")]
+    pub gauges: BTreeMap<SensorId, String>,
     /// How many must be above the threshold together, or `None` for an alert from each alone.
     pub agree: Option<usize>,
     /// The measurement watched.
+    #[serde(deserialize_with = "kind")]
     pub kind: Kind,
     /// What is made of it.
+    #[serde(default)]
     pub take: Take,
     /// Over how long; 0 for [`Take::Latest`].
+    #[serde(rename = "window", default, deserialize_with = "millis")]
     pub window_ms: u64,
-    /// A gauge counts once its figure is above this,
+    /// A gauge is high once its figure is above this.
     pub above: Millionths,
-    /// and until it is back at or below this.
-    pub clear: Millionths,
-    /// After how many of a gauge's readings the damping forgets one of its clearings. At least 1.
-    pub forget_after: u32,
-    /// The kind of event, such as `Flood`.
-    pub event: String,
+    clear: Option<Millionths>,
+    /// For how long the figure must stay at the clearing level or below, before the gauge is low.
+    #[serde(rename = "hold", default, deserialize_with = "millis")]
+    pub hold_ms: u64,
+    /// The longest time that may pass after a reading before the next one counts as missing.
+    #[serde(rename = "silent_after", default = "twenty_minutes", deserialize_with = "millis")]
+    pub silent_after_ms: u64,
+    /// The kind of event, if it is not a flood.
+    pub event: Option<String>,
     /// One line for the public.
     pub headline: Option<String>,
     /// What to do.
@@ -56,10 +65,13 @@ pub struct Rule {
     /// The place concerned.
     pub area: Option<String>,
     /// How soon to act.
+    #[serde(default)]
     pub urgency: Urgency,
     /// How bad it is.
+    #[serde(default)]
     pub severity: Severity,
     /// How sure it is.
+    #[serde(default)]
     pub certainty: Certainty,
 }
 
@@ -114,65 +126,33 @@ cap_codes! {
 #[error("{0}")]
 pub struct RulesError(String);
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct WrittenFile {
-    sender: String,
-    #[serde(default)]
-    status: Status,
-    rule: Vec<WrittenRule>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct WrittenRule {
-    name: String,
-    gauges: Option<Vec<String>>,
-    agree: Option<usize>,
-    kind: String,
-    #[serde(default)]
-    take: Take,
-    window: Option<String>,
-    above: f64,
-    clear: Option<f64>,
-    forget_after: Option<NonZeroU32>,
-    event: Option<String>,
-    headline: Option<String>,
-    instruction: Option<String>,
-    area: Option<String>,
-    #[serde(default)]
-    urgency: Urgency,
-    #[serde(default)]
-    severity: Severity,
-    #[serde(default)]
-    certainty: Certainty,
-}
-
 impl Rules {
     /// Reads a rules file, and checks it against the roster.
     pub fn from_toml(text: &str, roster: &Roster) -> Result<Self, RulesError> {
-        let file: WrittenFile = tidewatch_proof::redact::from_toml(text).map_err(RulesError)?;
-        if file.sender.is_empty()
-            || file.sender.contains(|c: char| !c.is_ascii_graphic() || ",<&".contains(c))
-        {
+        let mut file: Self = tidewatch_proof::redact::from_toml(text).map_err(RulesError)?;
+        let is_odd = |c: char| !c.is_ascii_graphic() || ",<&".contains(c);
+        if file.sender.is_empty() || file.sender.contains(is_odd) {
             return Err(RulesError("`sender` must be an identifier with no space, comma, < or &".into()));
         }
-        let mut rules: Vec<Rule> = Vec::new();
-        for written in file.rule {
-            let name = written.name.clone();
-            let taken = rules.iter().any(|rule| rule.name == name);
-            let rule = if taken { Err("another rule has this name".into()) } else { written.check(roster) };
-            rules.push(rule.map_err(|why| RulesError(format!("rule `{name}`: {why}")))?);
+        let is_bound = file.network.is_some() || file.status == Status::Actual;
+        if is_bound && file.network != Some(hex::encode(roster.charter().network)) {
+            return Err(RulesError("`network` must be the one that `tidewatch roster check` prints".into()));
         }
-        Ok(Self { sender: file.sender, status: file.status, rules })
+        let mut names = BTreeSet::new();
+        for rule in &mut file.rules {
+            let is_new = names.insert(rule.name.clone());
+            let checked = if is_new { rule.check(roster) } else { Err("another rule has this name".into()) };
+            checked.map_err(|why| RulesError(format!("rule `{}`: {why}", rule.name)))?;
+        }
+        Ok(file)
     }
 
     /// A digest of all that decides when alerts are raised. Their wording is left out.
     pub(crate) fn fingerprint(&self) -> Hash {
         let conditions = self.rules.iter().map(|rule| {
-            let test =
-                (rule.kind, rule.take as u8, rule.window_ms, rule.above, rule.clear, rule.forget_after);
-            (&rule.name, &rule.gauges, rule.agree, test)
+            let (gauges, test) = (Vec::from_iter(rule.gauges.keys()), (rule.kind, rule.above, rule.clear()));
+            let times = (rule.window_ms, rule.hold_ms, rule.silent_after_ms);
+            (&rule.name, gauges, rule.agree, rule.take as u8, test, times)
         });
         let bytes = borsh::to_vec(&conditions.collect::<Vec<_>>()).expect("writing to memory cannot fail");
         blake3::hash(&bytes).into()
@@ -180,75 +160,55 @@ impl Rules {
 }
 
 impl Rule {
-    pub(crate) fn watches(&self, sensor: SensorId) -> bool {
-        self.gauges.as_ref().is_none_or(|gauges| gauges.contains(&sensor))
+    /// A high gauge stays high until its figure is back at or below this.
+    pub fn clear(&self) -> Millionths {
+        self.clear.unwrap_or(self.above)
     }
-}
 
-impl WrittenRule {
-    fn check(self, roster: &Roster) -> Result<Rule, String> {
-        let plain = self.name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
-        if !plain || !(1..=NAME_BYTES_MAX).contains(&self.name.len()) {
-            return Err(format!("a name is 1 to {NAME_BYTES_MAX} letters, digits, - and _"));
+    fn check(&mut self, roster: &Roster) -> Result<(), String> {
+        if self.gauges.is_empty() {
+            self.gauges =
+                (0..).map(SensorId).zip(roster.sensors().iter().map(|it| it.name.clone())).collect();
         }
-        let gauges = self.gauges.as_deref().map(|names| find_gauges(names, roster)).transpose()?;
-        let watched = gauges.as_ref().map_or(roster.sensors().len(), BTreeSet::len);
-        if !(1..=watched).contains(&self.agree.unwrap_or(1)) {
-            return Err(format!("it watches {watched} gauges, so {} cannot agree", self.agree.unwrap_or(1)));
-        }
-        let (above, clear) = (threshold(self.above)?, threshold(self.clear.unwrap_or(self.above))?);
-        if clear > above {
-            return Err("`clear` must not be higher than `above`".into());
-        }
-        Ok(Rule {
-            window_ms: self.window_ms()?,
-            kind: self.kind.parse::<Kind>().map_err(|error| error.to_string())?,
-            name: self.name,
-            gauges,
-            agree: self.agree,
-            take: self.take,
-            above,
-            clear,
-            forget_after: self.forget_after.unwrap_or(FORGET_AFTER_DEFAULT).get(),
-            event: self.event.unwrap_or_else(|| "Flood".into()),
-            headline: self.headline,
-            instruction: self.instruction,
-            area: self.area,
-            urgency: self.urgency,
-            severity: self.severity,
-            certainty: self.certainty,
+        // Signatures cover a gauge's id and not its name. So a rule gives both, and a roster that differs is refused.
+        let is_misnamed = |(id, name): &(&SensorId, _)| roster.sensor(**id).map(|it| &it.name) != Some(*name);
+        let is_plain = self.name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+        let (watched, agree) = (self.gauges.len(), self.agree.unwrap_or(1));
+        Err(if !is_plain || !(1..=NAME_BYTES_MAX).contains(&self.name.len()) {
+            format!("a name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")
+        } else if let Some((id, name)) = self.gauges.iter().find(is_misnamed) {
+            format!("gauge {id} is not called `{name}` in this roster: find out which file is right")
+        } else if !(1..=watched).contains(&agree) {
+            format!("it watches {watched} gauges, so {agree} cannot agree")
+        } else if self.clear() > self.above {
+            "`clear` must not be higher than `above`".into()
+        } else if (self.take == Take::Latest) != (self.window_ms == 0) {
+            "a rise or a sum needs a `window`, and a `window` needs `take = \"rise\"` or `take = \"sum\"`"
+                .into()
+        } else {
+            return Ok(());
         })
     }
-
-    fn window_ms(&self) -> Result<u64, String> {
-        match (self.take, &self.window) {
-            (Take::Latest, None) => Ok(0),
-            (Take::Latest, Some(_)) => Err("a `window` needs `take = \"rise\"` or `take = \"sum\"`".into()),
-            (_, window) => {
-                let window = window.as_deref().and_then(|text| humantime::parse_duration(text).ok());
-                let window = window.filter(|window| (Duration::from_secs(1)..=WINDOW_MAX).contains(window));
-                Ok(window.ok_or("it needs a `window` from a second to a year, such as \"15m\"")?.as_millis()
-                    as u64)
-            }
-        }
-    }
 }
 
-fn find_gauges(names: &[String], roster: &Roster) -> Result<BTreeSet<SensorId>, String> {
-    let mut gauges = BTreeSet::new();
-    for name in names {
-        let mut named = (0..).map(SensorId).zip(roster.sensors()).filter(|(_, sensor)| sensor.name == *name);
-        let (Some((sensor, _)), None) = (named.next(), named.next()) else {
-            return Err(format!("the roster does not have exactly one gauge called `{name}`"));
-        };
-        if !gauges.insert(sensor) {
-            return Err(format!("`{name}` is listed twice"));
-        }
-    }
-    Ok(gauges)
+/// Enough for a gauge that reports every 15 minutes, and is sometimes late.
+fn twenty_minutes() -> u64 {
+    20 * 60_000
 }
 
-fn threshold(value: f64) -> Result<Millionths, String> {
-    let fits = value.abs() <= THRESHOLD_MAX;
-    fits.then(|| Millionths((value * 1e6).round() as i64)).ok_or_else(|| format!("{value} is out of range"))
+fn millis<'a, D: Deserializer<'a>>(written: D) -> Result<u64, D::Error> {
+    let time = humantime::parse_duration(&String::deserialize(written)?).ok();
+    let ms = time.filter(|time| (1..=SECONDS_MAX).contains(&time.as_secs())).map(|it| it.as_millis() as u64);
+    ms.ok_or_else(|| Error::custom("a time is from a second to a year, such as 15m"))
+}
+
+fn kind<'a, D: Deserializer<'a>>(written: D) -> Result<Kind, D::Error> {
+    String::deserialize(written)?.parse().map_err(Error::custom)
+}
+
+fn gauges<'a, D: Deserializer<'a>>(written: D) -> Result<BTreeMap<SensorId, String>, D::Error> {
+    let form = "give each gauge once, with its id, as in { weir = 7 }: see tidewatch roster check --gauges";
+    let written = BTreeMap::<String, SensorId>::deserialize(written).unwrap_or_default();
+    let gauges: BTreeMap<_, _> = written.iter().map(|(name, id)| (*id, name.clone())).collect();
+    (gauges.len() == written.len().max(1)).then_some(gauges).ok_or_else(|| Error::custom(form))
 }

@@ -1,30 +1,31 @@
 //! Rules that turn the log into alerts.
 //!
-//! A rule sees entries in the log's order and nothing else: no clock, no floating point, no grouping into
-//! pages. So followers that start at the same index with the same rules raise the same alerts at the same
-//! indices. Windows run on each gauge's own clock, and no two gauges' clocks are ever compared, so a
-//! tampered gauge can spoil only its own vote.
+//! Under a rule, each gauge is high, low, or neither for lack of readings. That depends on the log's order and
+//! nothing else, so followers that start at the same index with the same rules raise the same alerts at the same
+//! indices. Windows run on each gauge's own clock, so a tampered gauge can spoil only its own vote.
+//!
+//! The follower's clock has one use: a low gauge that has fallen silent no longer counts toward *clear*.
 
-mod damping;
 mod file;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Entry, Payload, Reading, SensorId};
 
-use self::damping::Damping;
-pub(crate) use self::damping::readings_to_clear;
 pub use self::file::{Certainty, Rule, Rules, RulesError, Severity, Status, Take, Urgency};
 pub use self::window::Millionths;
 use self::window::Window;
+use crate::state::{Answer, RuleState};
 
+/// A reading that is dated further than this ahead of the follower's clock has no known age.
+const AHEAD_MS_MAX: u64 = 60_000;
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 
 /// A rule has begun to hold, or has ceased to.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Alert {
     /// The rule's place in its file.
     pub rule: usize,
@@ -38,8 +39,6 @@ pub struct Alert {
     pub gauges: Vec<(SensorId, Millionths)>,
     /// The indices of the readings behind it, that of `at` first.
     pub evidence: Vec<u64>,
-    /// How often the gauge that tipped it had cleared of late, not counting this time.
-    pub recent_clears: u32,
 }
 
 /// A reading's place in the log, and its time by its gauge's clock.
@@ -52,86 +51,95 @@ pub struct Moment {
 }
 
 /// All that rules remember of the log so far. Its size depends on the rules and the roster alone.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Memory {
-    rules: BTreeMap<String, RuleMemory>,
+    rules: BTreeMap<usize, RuleMemory>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 struct RuleMemory {
-    gauges: BTreeMap<SensorId, (Window, Damping)>,
-    /// The gauges that have gone above the threshold, and not yet back to the clearing level.
+    gauges: BTreeMap<SensorId, Gauge>,
+    /// The gauges that have gone above the threshold, and are not known to have come down.
     high: BTreeMap<SensorId, High>,
-    /// The gauges that have come down, and whose clearing is damped. They keep an alert up, but raise none.
-    held: BTreeMap<SensorId, Held>,
+    /// The gauges that have come down, and have missed no reading since.
+    low: BTreeSet<SensorId>,
     /// For gauges that must agree: when they came to.
     raised: Option<Moment>,
+    changes: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Gauge {
+    window: Window,
+    /// Since when its figure has been at or below the clearing level.
+    down_since: Option<u64>,
+    /// The latest time that it has given, of those that were not in the future when they arrived.
+    heard_ms: u64,
+    /// Whether its last reading had that time. A logger that sends its history again tells nothing of the present.
+    is_timely: bool,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct High {
     since: Moment,
     figure: Millionths,
     evidence: Vec<u64>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Held {
-    since: Moment,
-    /// Its readings since it was last high.
-    readings: u64,
-}
-
 impl Rules {
-    /// Takes the log's next entry, and returns the alerts that it raises or clears.
-    pub fn apply(&self, memory: &mut Memory, index: u64, entry: &Entry) -> Vec<Alert> {
-        let Payload::Reading(reading) = entry.payload() else { return Vec::new() };
-        let watching = self.rules.iter().enumerate().filter(|(_, rule)| rule.watches(reading.sensor));
-        let apply = |(place, rule): (usize, &Rule)| {
-            let memory = memory.rules.entry(rule.name.clone()).or_default();
-            memory.apply(place, rule, Moment { index, time_ms: reading.time_ms }, &reading)
-        };
-        watching.filter_map(apply).collect()
+    /// Takes the log's next entry, and returns the alerts that it raises or clears. They do not depend on `now_ms`.
+    pub fn apply(&self, memory: &mut Memory, index: u64, entry: &Entry, now_ms: u64) -> Vec<Alert> {
+        let (sensor, payload, mut alerts) = (entry.sensor(), entry.payload(), Vec::new());
+        for (place, rule) in (0..).zip(&self.rules).filter(|(_, rule)| rule.gauges.contains_key(&sensor)) {
+            let memory = memory.rules.entry(place).or_default();
+            let Payload::Reading(reading) = &payload else {
+                memory.gauges.entry(sensor).or_default().window.unbroken_since = None;
+                memory.low.remove(&sensor);
+                continue;
+            };
+            alerts.extend(memory.apply(place, rule, index, reading, now_ms).inspect(|_| memory.changes += 1));
+        }
+        alerts
+    }
+
+    /// What each rule says at `now_ms`, if the log holds nothing newer than `memory` has seen.
+    pub fn states(&self, memory: &Memory, now_ms: u64) -> BTreeMap<String, RuleState> {
+        let blank = RuleMemory::default();
+        let state = |place, rule| memory.rules.get(&place).unwrap_or(&blank).state(rule, now_ms);
+        (0..).zip(&self.rules).map(|(place, rule)| (rule.name.clone(), state(place, rule))).collect()
     }
 }
 
 impl RuleMemory {
-    fn apply(&mut self, place: usize, rule: &Rule, at: Moment, reading: &Reading) -> Option<Alert> {
-        let measured = reading.measurements.iter().find(|measured| measured.kind == rule.kind)?;
-        let sensor = reading.sensor;
-        let (window, damping) = self.gauges.entry(sensor).or_default();
-        window.push(rule.window_ms, at, Millionths::of(measured));
-        damping.count_reading(rule.forget_after);
-        let (figure, recent_clears) = (window.figure(rule.take), damping.clears());
-        let own = |clears| Alert {
-            rule: place,
-            gauge: rule.agree.is_none().then_some(sensor),
-            at,
-            clears,
-            gauges: vec![(sensor, figure)],
-            evidence: window.evidence(rule.take),
-            recent_clears,
-        };
+    fn apply(&mut self, place: usize, rule: &Rule, index: u64, it: &Reading, now_ms: u64) -> Option<Alert> {
+        let measured = it.measurements.iter().find(|measured| measured.kind == rule.kind)?;
+        let (sensor, at) = (it.sensor, Moment { index, time_ms: it.time_ms });
+        let gauge = self.gauges.entry(sensor).or_default();
+        gauge.is_timely = (gauge.heard_ms..=now_ms + AHEAD_MS_MAX).contains(&at.time_ms);
+        gauge.heard_ms = if gauge.is_timely { at.time_ms } else { gauge.heard_ms };
+        if !gauge.window.push(rule, at, Millionths::of(measured)) {
+            self.low.remove(&sensor);
+            gauge.down_since = None;
+        }
+        let (figure, evidence) = gauge.window.figure(rule);
+        // A reading that is dated before another says nothing of how the river stands now.
+        let is_down =
+            figure <= rule.clear() && gauge.window.is_whole(rule) && at.time_ms == gauge.window.newest_ms();
+        gauge.down_since = gauge.down_since.or(Some(at.time_ms)).filter(|_| is_down);
+        let (subject, gauges) = (rule.agree.is_none().then_some(sensor), vec![(sensor, figure)]);
+        let alert = Alert { rule: place, gauge: subject, at, clears: None, gauges, evidence };
+
         if figure > rule.above && !self.high.contains_key(&sensor) {
-            let (alert, held) = (own(None), self.held.remove(&sensor));
-            let since = held.as_ref().map_or(at, |held| held.since);
-            self.high.insert(sensor, High { since, figure, evidence: alert.evidence.clone() });
-            let Some(agree) = rule.agree else { return held.is_none().then_some(alert) };
+            self.low.remove(&sensor);
+            self.high.insert(sensor, High { since: at, figure, evidence: alert.evidence.clone() });
+            let Some(agree) = rule.agree else { return Some(alert) };
             return (self.raised.is_none() && self.high.len() >= agree).then(|| self.raise_together(alert));
         }
-        let is_down = figure <= rule.clear;
-        if is_down && let Some(High { since, .. }) = self.high.remove(&sensor) {
-            self.held.insert(sensor, Held { since, readings: 0 });
-        }
-        let held = self.held.get_mut(&sensor)?;
-        held.readings += 1;
-        if !is_down || held.readings < readings_to_clear(recent_clears) {
-            return None;
-        }
-        let since = self.held.remove(&sensor)?.since;
-        damping.count_clear();
-        let Some(agree) = rule.agree else { return Some(own(Some(since))) };
-        self.raised.take_if(|_| self.high.len() + self.held.len() < agree).map(|raised| own(Some(raised)))
+        gauge.down_since.filter(|since| at.time_ms - since >= rule.hold_ms)?;
+        self.low.insert(sensor);
+        let own = self.high.remove(&sensor).map(|high| high.since);
+        let together = |agree| self.raised.take_if(|_| rule.gauges.len() - self.low.len() < agree);
+        Some(Alert { clears: Some(rule.agree.map_or(own, together)?), ..alert })
     }
 
     /// Widens one gauge's alert to all that agree. Each is cited once before any is cited twice.
@@ -145,5 +153,27 @@ impl RuleMemory {
             evidence: [alert.at.index].into_iter().chain(others).take(EVIDENCE_MAX).collect(),
             ..alert
         }
+    }
+
+    /// A rule is clear only if it would not hold even if every gauge in doubt were high.
+    fn state(&self, rule: &Rule, now_ms: u64) -> RuleState {
+        let is_current = |time: u64| now_ms <= time + rule.silent_after_ms && time <= now_ms + AHEAD_MS_MAX;
+        let doubt = |sensor| match self.gauges.get(sensor) {
+            _ if self.high.contains_key(sensor) => None,
+            Some(gauge) if gauge.is_timely && is_current(gauge.heard_ms) => {
+                (!self.low.contains(sensor)).then_some("has too few readings yet to show that it is low")
+            }
+            _ => Some("has no recent reading, or has a wrong clock"),
+        };
+        let doubts: Vec<_> = rule.gauges.iter().filter_map(|(id, name)| Some((name, doubt(id)?))).collect();
+        let needed = rule.agree.unwrap_or(1);
+        let answer = match self.high.len() {
+            high if high >= needed => Answer::Alert,
+            high if high + doubts.len() >= needed => Answer::Unknown,
+            _ => Answer::Clear,
+        };
+        let high = self.high.keys().map(|sensor| (rule.gauges[sensor].clone(), *sensor)).collect();
+        let why = doubts.first().map(|(name, why)| format!("{name} {why} ({} in doubt)", doubts.len()));
+        RuleState { answer, high, why, changes: self.changes }
     }
 }

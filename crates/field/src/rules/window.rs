@@ -4,37 +4,43 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Deserialize;
 use tidewatch_proof::Measurement;
 
-use super::{Moment, Take};
+use super::{Moment, Rule, Take};
 
 /// A window is cut into this many buckets, and so reaches back by up to a sixtieth more than its length.
 const BUCKETS: u64 = 60;
 
 /// A quantity in millionths of its unit. Integers add up the same on every machine.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, PartialOrd, BorshSerialize, BorshDeserialize, Deserialize)]
+#[serde(try_from = "f64")]
 pub struct Millionths(pub i64);
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Window {
     /// Oldest first.
     buckets: VecDeque<Bucket>,
-    latest: Sample,
+    /// The last reading before the window's start.
+    before: Option<Sample>,
+    /// The time since which no reading is missing.
+    pub(super) unbroken_since: Option<u64>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct Bucket {
-    /// The gauge's time, divided by the buckets' width.
-    tick: u64,
+    first: Sample,
+    last: Sample,
+    /// The largest for a sum, and otherwise the lowest.
+    extreme: Sample,
     sum: i64,
-    least: Sample,
-    most: Sample,
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct Sample {
     value: i64,
     index: u64,
+    time_ms: u64,
 }
 
 impl Millionths {
@@ -43,6 +49,14 @@ impl Millionths {
         let power = i32::from(measured.exponent) + 6;
         let (value, scale) = (i64::from(measured.value), 10i64.saturating_pow(power.unsigned_abs()));
         Self(if power < 0 { value / scale } else { value.saturating_mul(scale) })
+    }
+}
+
+impl TryFrom<f64> for Millionths {
+    type Error = &'static str;
+
+    fn try_from(value: f64) -> Result<Self, Self::Error> {
+        (value.abs() <= 1e9).then(|| Self((value * 1e6).round() as i64)).ok_or("the number is out of range")
     }
 }
 
@@ -56,48 +70,76 @@ impl fmt::Display for Millionths {
 }
 
 impl Window {
-    /// A time a little before the newest counts as the newest. A jump by more than the window, either
-    /// way, starts it afresh, so that one wild timestamp cannot freeze it.
-    pub(super) fn push(&mut self, window_ms: u64, at: Moment, value: Millionths) {
-        let sample = Sample { value: value.0, index: at.index };
-        self.latest = sample;
-        let Some(tick) = at.time_ms.checked_div(window_ms.div_ceil(BUCKETS)) else { return };
-        if self.buckets.back().is_some_and(|newest| newest.tick.saturating_sub(tick) > BUCKETS) {
-            self.buckets.clear();
+    /// Adds a reading, and returns whether none is missing between it and the one before.
+    ///
+    /// A time a little before the newest counts as the newest. A long jump back starts the window afresh, so that
+    /// one wild timestamp cannot freeze it.
+    pub(super) fn push(&mut self, rule: &Rule, at: Moment, Millionths(value): Millionths) -> bool {
+        if self.newest_ms().saturating_sub(at.time_ms) > rule.silent_after_ms {
+            *self = Self::default();
+        } else if at.time_ms.saturating_sub(self.newest_ms()) > rule.silent_after_ms {
+            self.unbroken_since = None;
         }
-        self.buckets.retain(|bucket| tick.saturating_sub(bucket.tick) <= BUCKETS);
-        match self.buckets.back_mut().filter(|newest| newest.tick >= tick) {
+        let new = Sample { value, index: at.index, time_ms: at.time_ms.max(self.newest_ms()) };
+        let tick = |sample: Sample| sample.time_ms / rule.window_ms.div_ceil(BUCKETS).max(1);
+        match self.buckets.back_mut().filter(|newest| tick(newest.last) == tick(new)) {
             Some(newest) => {
-                newest.sum = newest.sum.saturating_add(sample.value);
-                (newest.least, newest.most) = (newest.least.min(sample), newest.most.max(sample));
+                let further = if rule.take == Take::Sum { Sample::max } else { Sample::min };
+                (newest.last, newest.extreme) = (new, further(newest.extreme, new));
+                newest.sum = newest.sum.saturating_add(value);
             }
-            None => self.buckets.push_back(Bucket { tick, sum: sample.value, least: sample, most: sample }),
+            None => self.buckets.push_back(Bucket { first: new, last: new, extreme: new, sum: value }),
         }
+        let start = new.time_ms.saturating_sub(rule.window_ms);
+        while let Some(old) = self.buckets.pop_front_if(|oldest| oldest.last.time_ms < start) {
+            self.before = Some(old.last);
+        }
+        let follows_on = self.unbroken_since.is_some();
+        self.unbroken_since.get_or_insert(new.time_ms);
+        follows_on
     }
 
-    pub(super) fn figure(&self, take: Take) -> Millionths {
-        Millionths(match take {
-            Take::Latest => self.latest.value,
-            Take::Rise => self.latest.value.saturating_sub(self.least().value),
-            Take::Sum => self.buckets.iter().map(|bucket| bucket.sum).fold(0, i64::saturating_add),
-        })
+    pub(super) fn newest_ms(&self) -> u64 {
+        self.buckets.back().map_or(0, |newest| newest.last.time_ms)
     }
 
-    /// The latest reading, then for a rise the one that it is measured from, and for a sum the largest of
-    /// each bucket.
-    pub(super) fn evidence(&self, take: Take) -> Vec<u64> {
-        let earlier: Vec<_> = match take {
-            Take::Latest => Vec::new(),
-            Take::Rise => vec![self.least()],
+    /// Whether no reading of the window is missing. If some are, the true figure may be higher.
+    pub(super) fn is_whole(&self, rule: &Rule) -> bool {
+        self.unbroken_since.is_some_and(|since| self.newest_ms() - since >= rule.window_ms)
+    }
+
+    /// The figure to test, and the indices of the readings behind it, the newest first.
+    ///
+    /// A slow gauge has no reading at the window's very start. Between the two readings around that moment, the
+    /// level is taken to have moved evenly, and the rain to have fallen evenly.
+    pub(super) fn figure(&self, rule: &Rule) -> (Millionths, Vec<u64>) {
+        let (first, latest) = (self.buckets[0].first, self.buckets[self.buckets.len() - 1].last);
+        let start = latest.time_ms.saturating_sub(rule.window_ms);
+        let before = self.before.filter(|_| first.time_ms >= start);
+        let before_start = |amount: i64, before: Sample| {
+            let (outside, whole) = (start - before.time_ms, first.time_ms - before.time_ms);
+            (i128::from(amount) * i128::from(outside) / i128::from(whole)) as i64
+        };
+        let extremes = self.buckets.iter().map(|bucket| bucket.extreme);
+        let (figure, cited) = match rule.take {
+            Take::Latest => (latest.value, Vec::new()),
+            Take::Rise => {
+                let least = extremes.min().unwrap_or(latest);
+                let at_start = |it: Sample| it.value + before_start(first.value.saturating_sub(it.value), it);
+                match before.filter(|before| at_start(*before) < least.value) {
+                    Some(before) => (latest.value.saturating_sub(at_start(before)), vec![before, first]),
+                    None => (latest.value.saturating_sub(least.value), vec![least]),
+                }
+            }
             Take::Sum => {
-                self.buckets.iter().map(|bucket| bucket.most).filter(|most| most.value != 0).collect()
+                let sum = self.buckets.iter().map(|bucket| bucket.sum).fold(0, i64::saturating_add);
+                // After missing readings there is no telling when the rain fell, so all of it counts.
+                let before = before.filter(|before| Some(before.time_ms) >= self.unbroken_since);
+                let earlier = before.map_or(0, |before| before_start(first.value, before));
+                (sum.saturating_sub(earlier), extremes.filter(|most| most.value != 0).collect())
             }
         };
-        let earlier = earlier.into_iter().filter(|sample| *sample != self.latest);
-        [self.latest].into_iter().chain(earlier).map(|sample| sample.index).collect()
-    }
-
-    fn least(&self) -> Sample {
-        self.buckets.iter().map(|bucket| bucket.least).min().unwrap_or(self.latest)
+        let cited = [latest].into_iter().chain(cited.into_iter().filter(|sample| *sample != latest));
+        (Millionths(figure), cited.map(|sample| sample.index).collect())
     }
 }

@@ -10,12 +10,14 @@ use tidewatch_field::Broker;
 use tidewatch_field::export::Format;
 use tidewatch_field::follow::{self, FollowError, Mqtt, Plan};
 use tidewatch_field::rules::Rules;
+use tidewatch_field::state::Secret;
 use tidewatch_proof::Roster;
 
 use super::connect::{Connect, block_on, interrupted};
+use super::verdict::not_a_key;
 use crate::output::warn;
 
-/// Hold the log without trusting any node: export it, raise alerts, and say when it is stale
+/// Hold the log without trusting any node: tell gates how the rules stand, raise alerts, and export it
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
@@ -23,7 +25,7 @@ pub(crate) struct Args {
     /// Keep the place in this file, and go on from there after a restart
     #[arg(long, value_name = "FILE")]
     bookmark: Option<PathBuf>,
-    /// Where to start if there is no bookmark yet: an index, or `end`
+    /// Where to start: an index, or `end`. A bookmark goes on only with the same
     #[arg(long, value_name = "INDEX", default_value = "0", value_parser = parse_start)]
     from: Start,
     /// Print entries as text, json, csv or senml [default: json, unless there are rules or a broker]
@@ -35,16 +37,22 @@ pub(crate) struct Args {
     /// Raise alerts by the rules in this file
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
+    /// Keep the newest state of the rules in this file, for `tidewatch gate`
+    #[arg(long, value_name = "FILE", requires = "rules", value_parser = not_a_key)]
+    state: Option<PathBuf>,
     /// Write each alert to this folder, as CAP 1.2 with its receipts
     #[arg(long, value_name = "FOLDER", requires = "rules")]
     alerts: Option<PathBuf>,
-    /// Publish entries, alerts and staleness to this broker: `mqtt://[user:password@]host[:port]`
+    /// Publish the state, alerts and entries to this broker: `mqtt://[user:password@]host[:port]`
     #[arg(long, value_name = "BROKER", env = "TIDEWATCH_MQTT", hide_env_values = true)]
     mqtt: Option<Broker>,
     /// What the topics begin with; each follower of a broker needs its own
     #[arg(long, value_name = "TOPIC", default_value = "tidewatch")]
     prefix: String,
-    /// Call the view stale when it is this old
+    /// Authenticate the state with this file of random bytes, so that gates can believe it over MQTT
+    #[arg(long, value_name = "FILE")]
+    secret: Option<PathBuf>,
+    /// Call the view stale when it is this old. A state is believed for no longer
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_age)]
     stale_after: Duration,
 }
@@ -64,6 +72,8 @@ impl Args {
             export: self.format.or(print.then_some(Format::Json)).map(|format| (format, out)),
             rules: self.rules.as_deref().map(|path| load_rules(path, &roster)).transpose()?,
             alerts: self.alerts,
+            state: self.state,
+            secret: self.secret.as_deref().map(load_secret).transpose()?,
             mqtt: self.mqtt.map(|broker| Mqtt { broker, prefix: self.prefix }),
         };
         block_on(async {
@@ -82,6 +92,11 @@ impl Args {
 pub(super) fn load_rules(path: &Path, roster: &Roster) -> anyhow::Result<Rules> {
     let rules = || anyhow::Ok(Rules::from_toml(&fs::read_to_string(path)?, roster)?);
     rules().with_context(|| format!("cannot use the rules in {}", path.display()))
+}
+
+pub(super) fn load_secret(path: &Path) -> anyhow::Result<Secret> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read the secret in {}", path.display()))?;
+    Secret::new(&bytes).context("the secret is too short: make one with `head -c 32 /dev/urandom`")
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {

@@ -7,6 +7,7 @@ mod connect;
 mod demo;
 mod drill;
 mod follow;
+mod gate;
 mod gauge;
 mod init;
 mod judge;
@@ -34,6 +35,7 @@ pub(crate) enum Command {
     Backlog(backlog::Args),
     Audit(audit::Args),
     Follow(follow::Args),
+    Gate(gate::Args),
     Drill(drill::Args),
     Judge(judge::Args),
     Keygen(keygen::Args),
@@ -58,6 +60,7 @@ impl Command {
             Self::Backlog(args) => args.run(),
             Self::Audit(args) => args.run(),
             Self::Follow(args) => args.run(),
+            Self::Gate(args) => args.run(),
             Self::Drill(args) => args.run(),
             Self::Judge(args) => args.run(),
             Self::Keygen(args) => args.run(),

@@ -38,6 +38,9 @@ enum Action {
         /// Leave a note beside it, so that a node need not check its keys again at each start
         #[arg(long)]
         remember: bool,
+        /// List the gauges instead, as rules name them, each with its key
+        #[arg(long, conflicts_with = "json")]
+        gauges: bool,
     },
 }
 
@@ -58,10 +61,15 @@ pub(super) struct Settings {
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let (roster, path) = match self.action {
-            Action::Check { roster: path, remember } => {
+            Action::Check { roster: path, remember, gauges } => {
                 let roster = Roster::load(&path)?;
                 if remember {
                     install::remember_roster(&roster, &path)?;
+                }
+                if gauges {
+                    return Ok(roster.sensors().iter().zip(0..).try_for_each(|(sensor, id): (_, u32)| {
+                        say(format!("{} = {id}  # key {}", json!(sensor.name), hex::encode(sensor.key.0)))
+                    })?);
                 }
                 (roster, path)
             }
@@ -94,15 +102,22 @@ impl Settings {
 pub(super) fn describe(roster: &Roster, path: &Path) -> String {
     let charter = roster.charter();
     format!(
-        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nNetwork: {}",
+        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nNames: {}\nNetwork: {}",
         path.display(),
         roster.name(),
         charter.nodes,
         charter.sensors,
         charter.quorum(),
         charter.faults(),
+        names_digest(roster),
         hex::encode(charter.network)
     )
+}
+
+/// The network's identity does not cover the gauges' names, so two copies of a roster are compared by this as well.
+fn names_digest(roster: &Roster) -> String {
+    let names: String = roster.sensors().iter().map(|sensor| format!("{}\n", sensor.name)).collect();
+    blake3::hash(names.as_bytes()).to_string()
 }
 
 pub(super) fn summary(roster: &Roster, path: &Path) -> serde_json::Value {
@@ -111,6 +126,7 @@ pub(super) fn summary(roster: &Roster, path: &Path) -> serde_json::Value {
         "roster": path.display().to_string(),
         "name": roster.name(),
         "network": hex::encode(charter.network),
+        "names": names_digest(roster),
         "nodes": charter.nodes,
         "sensors": charter.sensors,
         "quorum": charter.quorum(),

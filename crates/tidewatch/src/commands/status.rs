@@ -16,11 +16,11 @@ const ASKED_AT_ONCE: usize = 256;
 /// Show how a node, or a whole valley, is doing. It fails unless every node asked is healthy
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The nodes to ask [default: the one on this machine, at port 7700]
-    #[arg(value_name = "URL", conflicts_with = "roster", value_parser = parse_url)]
+    /// The nodes to ask [default: those of the roster, or else the one on this machine, at port 7700]
+    #[arg(value_name = "URL", value_parser = parse_url)]
     urls: Vec<String>,
-    /// Ask every node of this roster
-    #[arg(long, value_name = "FILE")]
+    /// Ask every node of this roster, unless URLs are given
+    #[arg(long, value_name = "FILE", env = "TIDEWATCH_ROSTER")]
     roster: Option<PathBuf>,
     /// Print each node's whole status, as a line of JSON
     #[arg(long)]
@@ -31,7 +31,7 @@ type Asked = (String, Result<NodeStatus, HttpError>);
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
-        let roster = self.roster.as_deref().map(Roster::load).transpose()?;
+        let roster = self.roster.as_deref().filter(|_| self.urls.is_empty()).map(Roster::load).transpose()?;
         let urls = match &roster {
             Some(roster) => roster.nodes().iter().map(|node| node.http.clone()).collect(),
             None if self.urls.is_empty() => vec![format!("http://{HTTP_DEFAULT}")],

@@ -23,14 +23,15 @@ const EXIT_UNVERIFIED: i32 = 3;
 ///
 /// It exits with 0 if everything is verified, with 1 if anything is false, and with 3 if part of an alert
 /// could not be checked. An alert that rests on more than its one reading is checked against the log, which
-/// is read from the nodes without trusting them.
+/// is read from the nodes without trusting them. A true alert or all-clear may be old: to learn how the river stands
+/// now, use `tidewatch gate`.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
     connect: Connect,
     /// Each holds receipts in JSON, or one alert in XML [default: standard input]
     files: Vec<PathBuf>,
-    /// The rules that the alerts should follow from; without them only an alert's receipts are checked
+    /// The rules that the alerts should follow from; every file must then be an alert
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
     /// The index at which the follower that raised the alerts first started
@@ -82,7 +83,7 @@ impl Args {
     fn recheck(&self, roster: &Arc<Roster>, rules: &Rules, inputs: &mut [Input]) -> anyhow::Result<()> {
         let mut open = Vec::new();
         for Input { name, alert, .. } in inputs {
-            let Some((alert, checked)) = alert else { continue };
+            let Some((alert, checked)) = alert else { bail!("{name}: this is a receipt, and not an alert") };
             let support = recheck::against_receipts(roster, rules, alert);
             match support.with_context(|| format!("{name}: the alert does not follow from these rules"))? {
                 Support::Whole => *checked = Checked::Alone,

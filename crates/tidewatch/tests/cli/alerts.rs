@@ -54,18 +54,22 @@ fn a_restarted_follower_raises_the_same_alerts_as_one_that_never_stopped() {
 }
 
 #[test]
-fn the_broker_hears_when_the_view_is_stale_and_when_the_follower_dies() {
+fn the_broker_hears_when_the_view_is_stale_and_keeps_nothing_of_a_follower_that_dies() {
     let mut site = Site::start();
     let broker = Mosquitto::start(&site);
     let mut gate = broker.subscribe();
     let follower = site.spawn(&format!("follow --mqtt {} --stale-after 3s", broker.address));
-    gate.wait_for(r#"tidewatch/view {"view":"fresh"}"#);
+    gate.wait_for(r#""stale":null"#);
     (site.nodes[0], site.nodes[1]) = (None, None);
     gate.wait_for("too few nodes answer");
     site.start_node(0);
-    gate.wait_for(r#"{"view":"fresh"}"#);
-    drop(follower);
-    gate.wait_for("the follower has stopped");
+    gate.wait_for(r#""stale":null"#);
+    drop((follower, gate));
+    // A retained message would come at once, and so before this one.
+    let mut newcomer = broker.subscribe_as("newcomer");
+    broker.publish("tidewatch/end", "here", &[]);
+    newcomer.wait_for("tidewatch/end");
+    assert!(!newcomer.has_said("tidewatch/state"), "{:#?}", newcomer.lines());
 }
 
 #[test]

@@ -10,29 +10,26 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch_proof::{Payload, Reading, SensorId};
 
+use crate::gates::{ALERT, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
 
 /// The gauges before this one are honest.
 const FIRST_STOLEN: u32 = 16;
 const RUN: usize = 64;
+/// Readings are dated this far apart, so that each one raises or clears `fast-rise`.
+const APART_MS: u64 = 15 * 60_000;
 
 /// Up and down at every reading.
 fn alternating() -> impl Iterator<Item = u32> {
     [0, 1].into_iter().cycle()
 }
 
-/// Down for just as long as the damping asks, which gets the most alerts out of a key.
-fn patient() -> impl Iterator<Item = u32> {
-    let waits = (0u32..).map(|clears| 1 << clears.saturating_sub(2).min(12));
-    waits.flat_map(|wait| std::iter::repeat_n(0, wait).chain([1])).skip(2)
-}
-
 /// Gets these levels saved, as readings `first` and on. It returns the index of the last.
 fn save(site: &Site, agent: &ureq::Agent, sensor: u32, first: u64, levels: impl Iterator<Item = u32>) -> u64 {
     let sign = |(number, level)| {
         let measurements = vec![format!("level={level}").parse().expect("a measurement")];
-        let reading = Reading { sensor: SensorId(sensor), number, time_ms: number, measurements };
+        let reading = Reading { sensor: SensorId(sensor), number, time_ms: number * APART_MS, measurements };
         let secret = &site.valley.sensors[sensor as usize];
         secret.sign(&site.valley.roster.charter().network, &Payload::Reading(reading)).expect("a reading")
     };
@@ -47,7 +44,7 @@ fn save(site: &Site, agent: &ureq::Agent, sensor: u32, first: u64, levels: impl 
 }
 
 /// One key's levels, in runs, as fast as they are saved. It returns the index of the last.
-fn flood(site: &Site, sensor: u32, levels: impl Iterator<Item = u32>) -> u64 {
+pub(crate) fn flood(site: &Site, sensor: u32, levels: impl Iterator<Item = u32>) -> u64 {
     let (agent, mut levels, mut index) = (ureq::agent(), levels.peekable(), 0);
     for first in (1..).step_by(RUN) {
         if levels.peek().is_none() {
@@ -72,7 +69,7 @@ fn wait_for_file(site: &Site, folder: &str, end: &str) {
 }
 
 #[test]
-fn a_hundred_flapping_keys_raise_few_alerts_and_the_same_ones_at_every_follower() {
+fn a_hundred_flapping_keys_raise_the_same_alerts_at_every_follower() {
     let mut site = Site::with_sensors(4, FIRST_STOLEN as usize + 100);
     site.start_all();
     let resumable = "follow --rules rules.toml --alerts restarted --bookmark gate";
@@ -94,11 +91,11 @@ fn a_hundred_flapping_keys_raise_few_alerts_and_the_same_ones_at_every_follower(
     steady.wait_for("close-the-gate");
 
     let _restarted = site.spawn(resumable);
-    let is_done = |folder| (alert_files(&site, folder).len() >= 701).then_some(());
+    let is_done = |folder| (alert_files(&site, folder).len() >= 6_301).then_some(());
     eventually(|| "all the alerts".into(), || is_done("steady").and(is_done("restarted")));
     steady.stop();
-    // Each key has four alerts and three all-clears, so its alert stands.
-    assert_eq!(alert_files(&site, "steady").len(), 701);
+    // Each key has 32 alerts and 31 all-clears, so its alert stands.
+    assert_eq!(alert_files(&site, "steady").len(), 6_301);
     assert_eq!(alert_files(&site, "steady"), alert_files(&site, "restarted"));
     let files: Vec<_> =
         alert_files(&site, "restarted").iter().map(|name| format!("restarted/{name}")).collect();
@@ -106,21 +103,37 @@ fn a_hundred_flapping_keys_raise_few_alerts_and_the_same_ones_at_every_follower(
 }
 
 #[test]
+fn a_key_that_flaps_for_long_fills_no_folder_and_the_state_counts_every_change() {
+    let site = Site::start();
+    let mut follower = site.spawn("follow --rules rules.toml --alerts alerts --state state");
+    follower.wait_for("fresh");
+    flood(&site, 7, alternating().take(64 * RUN));
+    site.submit(0, "level=2.6");
+    wait_for_answer(&site, "ford-high --state state", ALERT, "gauge-0");
+    wait_for_answer(&site, "fast-rise --state state", ALERT, "gauge-7");
+    assert!(site.read("state").contains(r#""changes":4095"#), "{}", site.read("state"));
+    wait_for_file(&site, "alerts", "-ford-high.xml");
+    let is_full = || (alert_files(&site, "alerts").len() >= 257).then_some(());
+    eventually(|| "the key's allowance to be spent".into(), is_full);
+    follower.stop();
+    assert_eq!(alert_files(&site, "alerts").len(), 257);
+}
+
+#[test]
 fn an_export_that_nobody_reads_holds_up_no_alert_and_loses_no_entry() {
     let site = Site::start();
-    let mut follow = site.command("follow --rules rules.toml --alerts alerts --json");
+    let mut follow = site.command("follow --rules rules.toml --alerts alerts --state state --json");
     let (mut follower, mut output) = Program::spawn_with_output(&mut follow);
     follower.wait_for("fresh");
     // The first runs fill the pipe, and the rest are more batches than the follower keeps in memory.
     let last = flood(&site, 7, std::iter::repeat_n(0, 48 * RUN));
     site.submit(0, "level=2.6");
     wait_for_file(&site, "alerts", "-ford-high.xml");
-    follower.wait_for("STALE: alerts or entries");
+    wait_for_answer(&site, "ford-high --state state", ALERT, "gauge-0");
 
     let index = |line: String| serde_json::from_str::<Value>(&line).unwrap()["index"].as_u64().unwrap();
     let printed = BufReader::new(&mut output).lines().map_while(Result::ok).map(index);
     assert!(printed.take(last as usize + 2).eq(0..last + 2));
-    follower.wait_for("fresh");
 }
 
 #[test]
@@ -144,19 +157,14 @@ fn an_alert_that_was_not_out_at_a_stop_goes_out_after_the_restart() {
 #[test]
 #[ignore = "a measurement, which takes some minutes"]
 fn how_soon_a_true_alert_is_out() {
-    for (pattern, keys, home_is_paused) in [
-        ("alternating", 1, false),
-        ("alternating", 100, false),
-        ("patient", 100, false),
-        ("patient", 100, true),
-    ] {
+    for (keys, home_is_paused) in [(1, false), (100, false), (100, true)] {
         let mut site = Site::with_sensors(4, (FIRST_STOLEN + keys) as usize);
         site.start_all();
         let broker = Mosquitto::start(&site);
         let mut follower = site
             .spawn(&format!("follow --node 0 --rules rules.toml --alerts alerts --mqtt {}", broker.address));
         follower.wait_for("fresh");
-        let siren = broker.identifiers_of_alerts();
+        let (siren, states) = (broker.identifiers_of_alerts(), broker.states());
         if home_is_paused {
             site.node(0).signal(Signal::STOP);
             follower.wait_for("left node 0");
@@ -165,14 +173,12 @@ fn how_soon_a_true_alert_is_out() {
         let (sent, entries) = thread::scope(|scope| {
             let thieves: Vec<_> = (FIRST_STOLEN..FIRST_STOLEN + keys)
                 .map(|sensor| {
-                    let levels: Box<dyn Iterator<Item = u32> + Send> =
-                        if pattern == "patient" { Box::new(patient()) } else { Box::new(alternating()) };
                     scope.spawn(move || {
-                        flood(site, sensor, levels.take_while(|_| !done.load(Ordering::Relaxed)))
+                        flood(site, sensor, alternating().take_while(|_| !done.load(Ordering::Relaxed)))
                     })
                 })
                 .collect();
-            let delays = scope.spawn(|| time_true_alerts(site, &siren, start));
+            let delays = scope.spawn(|| time_true_alerts(site, [&states, &siren], start));
             thread::sleep(Duration::from_secs(20));
             done.store(true, Ordering::Relaxed);
             let entries = thieves.into_iter().map(|thief| thief.join().unwrap()).max().unwrap();
@@ -181,30 +187,35 @@ fn how_soon_a_true_alert_is_out() {
         let files = alert_files(site, "alerts");
         let bytes: u64 =
             files.iter().map(|name| site.path("alerts").join(name).metadata().unwrap().len()).sum();
-        println!("{keys} {pattern} keys, home paused: {home_is_paused}; {entries} entries in 20 s");
+        println!("{keys} keys, home paused: {home_is_paused}; {entries} entries in 20 s");
         println!(
             "  {} alert files of {} kB; follower's peak {} MB",
             files.len(),
             bytes / 1000,
             follower.peak_bytes() >> 20
         );
-        println!("  ms to the subscriber, from receipt (from signing): {}", sent.join(", "));
+        let stale = states.lines().iter().filter(|line| line.contains(r#""stale":""#)).count();
+        println!("  {stale} of {} states were stale", states.lines().len());
+        println!("  ms from receipt to the state / the document: {}", sent.join(", "));
     }
 }
 
 /// Tips `close-the-gate` once, and `fast-rise` at twelve honest gauges, from the flood's first moment to its last.
-fn time_true_alerts(site: &Site, siren: &Program, start: Instant) -> Vec<String> {
+fn time_true_alerts(site: &Site, subscribers: [&Program; 2], start: Instant) -> Vec<String> {
     let time = |(sensor, at_ms): (u32, u64)| {
         let agent = ureq::agent();
         thread::sleep(Duration::from_millis(at_ms).saturating_sub(start.elapsed()));
         let (rule, levels) = if sensor == 2 { ("close-the-gate", [4, 4]) } else { ("fast-rise", [0, 1]) };
-        let signed = Instant::now();
         let index = save(site, &agent, sensor, 1, levels.into_iter()) - u64::from(sensor == 2);
-        let (saved, identifier) = (Instant::now(), format!("-{index}-{rule}</identifier>"));
-        while !siren.has_said(&identifier) && saved.elapsed() < Duration::from_secs(60) {
-            thread::sleep(Duration::from_millis(10));
-        }
-        format!("{rule} {} ({})", saved.elapsed().as_millis(), signed.elapsed().as_millis())
+        let texts = [format!("\"gauge-{sensor}\":{sensor}"), format!("-{index}-{rule}</identifier>")];
+        let saved = Instant::now();
+        let [state, document] = [0, 1].map(|which| {
+            while !subscribers[which].has_said(&texts[which]) && saved.elapsed() < Duration::from_secs(60) {
+                thread::sleep(Duration::from_millis(10));
+            }
+            saved.elapsed().as_millis()
+        });
+        format!("{rule} {state} / {document}")
     };
     let moments = [0, 100, 300, 600, 1_000, 2_000, 3_000, 5_000, 8_000, 11_000, 15_000, 19_000];
     thread::scope(|scope| {

@@ -45,6 +45,8 @@ fn no_edit_of_an_alert_passes_whatever_its_rule() {
             site.fail(VERIFY, &edited);
         }
     }
+    let receipt = site.submit(7, "level=1").to_string();
+    assert!(site.fail(VERIFY, &receipt).contains("not an alert"));
     let edited = site.read(&files[0]).replace("Moderate", "Extreme").replace("(2.61 m)", "(9 m)");
     assert!(site.fail(VERIFY, &edited).contains("<severity>Extreme</severity>"));
     assert!(unverified(&site, "verify", &edited).contains("severity"));
@@ -75,7 +77,7 @@ fn true_receipts_cannot_be_made_into_a_false_alert_or_all_clear() {
     let forge = |rule, cited: &[usize], clears: Option<usize>, figures: &[(u32, i64)]| {
         let gauges = figures.iter().map(|(sensor, mm)| (SensorId(*sensor), Millionths(mm * 1000))).collect();
         let (at, clears, evidence) = (moment(cited[0]), clears.map(moment), Vec::new());
-        let alert = Alert { rule, gauge: None, at, clears, gauges, evidence, recent_clears: 0 };
+        let alert = Alert { rule, gauge: None, at, clears, gauges, evidence };
         let cited: Vec<_> = cited.iter().map(|index| receipts[*index].clone()).collect();
         cap::message(&site.valley.roster, &rules, &alert, &cited).xml
     };

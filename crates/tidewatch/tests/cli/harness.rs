@@ -233,8 +233,9 @@ impl Program {
 
     /// The indices of the entries written as JSON, once that of `last` is among them.
     pub(crate) fn indices_up_to(&self, last: u64) -> Vec<u64> {
-        let index =
-            |line: &String| serde_json::from_str::<Value>(&line[line.find('{')?..]).ok()?["index"].as_u64();
+        let index = |line: &String| {
+            serde_json::from_str::<Value>(&line[line.find("{\"index\"")?..]).ok()?["index"].as_u64()
+        };
         let indices = || {
             Some(self.lines().iter().filter_map(index).collect::<Vec<_>>()).filter(|all| all.contains(&last))
         };

@@ -32,6 +32,20 @@ impl Mosquitto {
         self.process.take().expect("the broker runs").stop();
     }
 
+    pub(crate) fn kill(&mut self) {
+        self.process = None;
+    }
+
+    pub(crate) fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// A broker that is running first saves its retained messages.
+    pub(crate) fn restart(&mut self) {
+        self.process.take().iter_mut().for_each(Program::stop);
+        self.resume();
+    }
+
     pub(crate) fn resume(&mut self) {
         let path = format!("{}:/usr/sbin", std::env::var("PATH").unwrap_or_default());
         let process = Program::spawn(Command::new("mosquitto").env("PATH", path).arg("-c").arg(&self.config));
@@ -42,9 +56,13 @@ impl Mosquitto {
     /// A subscriber to all that a follower publishes, which prints the topic before each message. It has a
     /// lasting session, so it misses nothing when the broker restarts.
     pub(crate) fn subscribe(&self) -> Program {
+        self.subscribe_as("test")
+    }
+
+    pub(crate) fn subscribe_as(&self, name: &str) -> Program {
         self.publish("tidewatch/hello", "there", &["--retain"]);
         let mut subscriber = self.client("mosquitto_sub");
-        let mut subscriber = Program::spawn(subscriber.args(["-v", "-c", "-i", "test", "-t", "tidewatch/#"]));
+        let mut subscriber = Program::spawn(subscriber.args(["-v", "-c", "-i", name, "-t", "tidewatch/#"]));
         subscriber.wait_for("tidewatch/hello there");
         subscriber
     }
@@ -56,6 +74,11 @@ impl Mosquitto {
         let mut subscriber = Program::spawn(subscriber.args(["-F", "%.220p", "-t", "tidewatch/alerts/#"]));
         subscriber.wait_for("<identifier>");
         subscriber
+    }
+
+    /// A subscriber that prints each state.
+    pub(crate) fn states(&self) -> Program {
+        Program::spawn(self.client("mosquitto_sub").args(["-t", "tidewatch/state"]))
     }
 
     pub(crate) fn publish(&self, topic: &str, message: &str, options: &[&str]) {

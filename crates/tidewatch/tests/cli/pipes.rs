@@ -40,6 +40,7 @@ fn no_command_minds_a_closed_pipe() {
         ("submit --timeout 90s --key sensors/1.key level=1", 0),
         ("tail --from 0", 0),
         ("follow", 0),
+        ("gate ford-high --state missing", 11),
         ("verify receipt.json", 0),
         ("backlog spool", 0),
         ("audit --node 0", 0),

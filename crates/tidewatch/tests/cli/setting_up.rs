@@ -69,7 +69,7 @@ fn a_valley_is_built_from_public_parts_and_stops_in_good_order() {
 
     site.start_all();
     site.wait_for_logs(&[site.submit(0, "level=1")]);
-    assert_eq!(site.run("status --roster roster.toml", "").matches("healthy").count(), 4);
+    assert_eq!(site.run("status", "").matches("healthy").count(), 4);
     site.node(0).stop();
     site.node(1).signal(Signal::INT);
     assert_eq!(site.node(1).exit_code(), Some(0));

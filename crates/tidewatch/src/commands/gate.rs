@@ -1,0 +1,79 @@
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow, bail};
+use tidewatch_field::Broker;
+use tidewatch_field::state::{Answer, Clocks, State};
+
+use super::follow::load_secret;
+use crate::output::say;
+
+const EXIT_ALERT: i32 = 10;
+const EXIT_UNKNOWN: i32 = 11;
+
+/// Ask a follower whether one rule is clear, and answer with the exit code
+///
+/// It exits with 0 for clear, with 10 for an alert, and with 11 if that is unknown. Treat any other code as unknown.
+/// The answer is for this moment only, so ask again every second.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The rule's name
+    rule: String,
+    /// The file that `tidewatch follow --state` writes on this machine
+    #[arg(long, value_name = "FILE", required_unless_present = "mqtt")]
+    state: Option<PathBuf>,
+    /// Without --state, wait up to 3 s for the state at this broker: `mqtt://[user:password@]host[:port]`
+    #[arg(long, value_name = "BROKER", env = "TIDEWATCH_MQTT", hide_env_values = true)]
+    mqtt: Option<Broker>,
+    /// The follower's --prefix
+    #[arg(long, value_name = "TOPIC", default_value = "tidewatch")]
+    prefix: String,
+    /// A copy of the follower's --secret, which MQTT needs
+    #[arg(long, value_name = "FILE", required_unless_present = "state", conflicts_with = "state")]
+    secret: Option<PathBuf>,
+}
+
+impl Args {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        let (answer, why) = self.ask().unwrap_or_else(|error| (Answer::Unknown, format!("{error:#}")));
+        let (word, code) = match answer {
+            Answer::Clear => ("clear", 0),
+            Answer::Alert => ("alert", EXIT_ALERT),
+            Answer::Unknown => ("unknown", EXIT_UNKNOWN),
+        };
+        say(crate::without_secrets(format!("{word}: {why}")))?;
+        std::process::exit(code)
+    }
+
+    fn ask(&self) -> anyhow::Result<(Answer, String)> {
+        let State { stale, mut rules, .. } = self.state()?;
+        let names = Vec::from_iter(rules.keys().map(String::as_str)).join(", ");
+        let rule = rules
+            .remove(&self.rule)
+            .with_context(|| format!("the follower has no such rule, only: {names}"))?;
+        let high = Vec::from_iter(rule.high.into_keys()).join(", ");
+        let high = if high.is_empty() { "no gauge is high".into() } else { format!("high at {high}") };
+        Ok((
+            rule.answer,
+            stale.unwrap_or_else(|| rule.why.map_or(high.clone(), |why| format!("{high}; {why}"))),
+        ))
+    }
+
+    fn state(&self) -> anyhow::Result<State> {
+        match (&self.state, &self.mqtt, &self.secret) {
+            (Some(path), ..) => {
+                let json =
+                    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+                State::believe(&json, None, &Clocks::now()).map_err(|why| anyhow!(why))
+            }
+            (None, Some(broker), Some(secret)) => {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                let state = runtime.block_on(State::listen(broker, &self.prefix, &load_secret(secret)?));
+                // A name that is still being looked up must not hold back the answer.
+                runtime.shutdown_background();
+                state.map_err(|why| anyhow!(why))
+            }
+            _ => bail!("give --state, or else --mqtt and --secret"),
+        }
+    }
+}

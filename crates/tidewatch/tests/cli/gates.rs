@@ -1,0 +1,232 @@
+//! `gate` as a relay uses it, and attempts to get *clear* out of it during a flood.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
+use tidewatch_field::state::{Clocks, Secret, State};
+
+use crate::harness::{Program, Site, eventually};
+use crate::mosquitto::Mosquitto;
+
+pub(crate) const CLEAR: i32 = 0;
+pub(crate) const ALERT: i32 = 10;
+const UNKNOWN: i32 = 11;
+const SECRET: &str = "sixteen bytes or more";
+const FORD: &str = "ford-high --state state";
+const STALE_AFTER_MS: u64 = 3_000;
+
+/// Asks until `gate` exits with this code and says this.
+pub(crate) fn wait_for_answer(site: &Site, words: &str, code: i32, text: &str) {
+    let ask = || site.output(&format!("gate {words}"), "");
+    let fits = |it: std::process::Output| {
+        it.status.code() == Some(code) && String::from_utf8_lossy(&it.stdout).contains(text)
+    };
+    eventually(|| format!("{code} and `{text}` from {:?}", ask()), || fits(ask()).then_some(()));
+}
+
+/// A shell in the site's folder, with `tidewatch` on its path.
+fn shell(site: &Site, script: &str) -> Program {
+    let programs = Path::new(env!("CARGO_BIN_EXE_tidewatch")).parent().expect("a folder").display();
+    let path = format!("{programs}:{}", std::env::var("PATH").unwrap_or_default());
+    Program::spawn(Command::new("sh").args(["-c", script]).env("PATH", path).current_dir(site.path("")))
+}
+
+/// A follower, a broker, and a siren on each of the two ways. Any of them may be down.
+struct Town<'a> {
+    site: &'a Site,
+    broker: Mosquitto,
+    follower: Option<Program>,
+    sirens: [Option<Program>; 2],
+    /// What sirens that have been killed had heard.
+    heard: Vec<String>,
+}
+
+impl Town<'_> {
+    fn ways(&self) -> [String; 2] {
+        let by_broker = format!("--mqtt {} --secret secret", self.broker.address);
+        ["--state state", &by_broker].map(|way| format!("close-the-gate {way}"))
+    }
+
+    fn start_follower(&mut self, options: &str) {
+        let (address, plan) = (self.broker.address, "--rules rules.toml --state state --secret secret");
+        let follow = format!("follow {plan} --stale-after {STALE_AFTER_MS}ms --mqtt {address} {options}");
+        self.follower = Some(self.site.spawn(&follow));
+    }
+
+    /// A siren asks without pause, and prints when it asked, the exit code, and when it had the answer.
+    fn restart_siren(&mut self, which: usize) {
+        let ask = format!("tidewatch gate {} > /dev/null", self.ways()[which]);
+        let script = format!("while sleep 0.05; do t=$(date +%s%3N); {ask}; echo $t $? $(date +%s%3N); done");
+        let old = self.sirens[which].replace(shell(self.site, &script));
+        self.heard.extend(old.iter().flat_map(Program::lines));
+    }
+
+    fn suffer(&mut self, rng: &mut StdRng, time: Duration, old_clear: &str) {
+        let start = Instant::now();
+        while start.elapsed() < time {
+            match rng.random_range(0..12) {
+                0 => self.broker.kill(),
+                1 | 2 => self.broker.restart(),
+                3 => self.follower = None,
+                4 => self.start_follower("--bookmark bookmark"),
+                5 => self.start_follower(["--from 0", "--from end"][rng.random_range(0..2)]),
+                6 => self.follower.iter().for_each(|follower| follower.signal(Signal::STOP)),
+                7 => self.follower.iter().for_each(|follower| follower.signal(Signal::CONT)),
+                8 => self.restart_siren(rng.random_range(0..2)),
+                9 => self.site.write("state", old_clear),
+                _ if self.broker.is_up() => self.broker.publish("tidewatch/state", old_clear, &["--retain"]),
+                _ => {}
+            }
+            thread::sleep(Duration::from_millis(rng.random_range(0..600)));
+        }
+    }
+
+    fn recover(&mut self, code: i32) {
+        self.broker.restart();
+        self.start_follower("--bookmark bookmark");
+        self.ways().iter().for_each(|way| wait_for_answer(self.site, way, code, ""));
+    }
+}
+
+#[test]
+fn no_siren_hears_clear_in_a_flood_whatever_is_killed_paused_or_replayed() {
+    let site = &Site::start();
+    site.write("secret", SECRET);
+    let (broker, sirens) = (Mosquitto::start(site), [None, None]);
+    let mut town = Town { site, broker, follower: None, sirens, heard: Vec::new() };
+    (0..2).for_each(|siren| town.restart_siren(siren));
+    let report = |level| (1..=3).for_each(|gauge| _ = site.submit(gauge, &format!("level={level}")));
+    let (rng, mut floods) = (&mut StdRng::seed_from_u64(1), Vec::new());
+    for _ in 0..3 {
+        report(1.0);
+        town.recover(CLEAR);
+        let old_clear = site.read("state");
+        town.suffer(rng, Duration::from_secs(1), &old_clear);
+        report(3.5);
+        let saved = Clocks::now().time_ms;
+        town.suffer(rng, Duration::from_secs(8), &old_clear);
+        town.recover(ALERT);
+        floods.push(saved + STALE_AFTER_MS..Clocks::now().time_ms);
+    }
+    (0..2).for_each(|siren| town.restart_siren(siren));
+
+    let numbers = |line: &String| Vec::from_iter(line.split(' ').map(|it| it.parse::<u64>().expect(line)));
+    let in_flood =
+        |it: &Vec<u64>| floods.iter().any(|flood| flood.contains(&it[0]) && flood.contains(&it[2]));
+    let codes = Vec::from_iter(town.heard.iter().map(numbers).filter(in_flood).map(|it| it[1] as i32));
+    let [alerts, unknowns] = [ALERT, UNKNOWN].map(|code| codes.iter().filter(|it| **it == code).count());
+    println!("in floods: {alerts} alerts and {unknowns} unknowns of {} answers", codes.len());
+    assert!(alerts + unknowns == codes.len() && unknowns > 0, "{codes:?}");
+}
+
+#[test]
+fn a_message_is_believed_only_under_the_secret_and_while_both_clocks_say_so() {
+    let secret = Secret::new(SECRET.as_bytes());
+    let at = |time_ms, boot: &str, uptime_ms| Clocks { time_ms, boot: Some((boot.into(), uptime_ms)) };
+    let (issued, rules) = (at(50_000, "a", 9_000), Default::default());
+    let json = State { network: [0; 32], index: 1, issued, valid_ms: 4_000, stale: None, rules };
+    let (bare, json) = (json.to_json(None), json.to_json(secret.as_ref()));
+    for (what, now, as_file, by_broker) in [
+        ("in time", at(53_999, "a", 12_999), true, true),
+        ("too late", at(54_000, "a", 12_000), false, false),
+        ("the wall clock was set back", at(51_000, "a", 13_000), false, false),
+        ("another machine, or after a reboot", at(51_000, "b", 9_500), false, true),
+        ("another machine, whose clock is behind", at(48_999, "b", 9_500), false, false),
+    ] {
+        let believed = [None, secret.as_ref()].map(|secret| State::believe(&json, secret, &now).is_ok());
+        assert_eq!(believed, [as_file, by_broker], "{what}");
+    }
+    let (other, now) = (Secret::new(&[0; 16]), at(51_000, "a", 10_000));
+    assert!(State::believe(&json, other.as_ref(), &now).is_err());
+    for forged in [bare, json.replace("4000", "9000"), json.replace("\"}", "\",\"a\":\"b\"}")] {
+        assert!(State::believe(&forged, secret.as_ref(), &now).is_err(), "{forged}");
+    }
+}
+
+#[test]
+fn a_stranger_at_the_broker_cannot_speak_for_the_follower() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    site.write("secret", SECRET);
+    site.submit(0, "level=1");
+    // It has the same rules and roster, and not the secret.
+    let _stranger = site.spawn(&format!("follow --rules rules.toml --mqtt {}", broker.address));
+    let ask = format!("ford-high --mqtt {} --secret secret", broker.address);
+    wait_for_answer(&site, &ask, UNKNOWN, "no --secret");
+}
+
+#[test]
+fn a_rule_that_lacks_readings_is_unknown_and_the_relay_is_pulsed_only_while_it_is_clear() {
+    let site = Site::start();
+    site.write(
+        "rules.toml",
+        &site.read("rules.toml").replace("clear = 2.3", "clear = 2.3\nsilent_after = '4s'"),
+    );
+    site.submit(0, "level=2.6");
+    site.wait_for_logs(&[site.get(0, "/v1/receipts/0")]);
+    let mut follower = site.spawn("follow --rules rules.toml --state state --from end");
+    let relay = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/relay.sh");
+    let mut relay = shell(&site, &format!("exec '{relay}' /dev/stderr {FORD}"));
+    follower.wait_for("fresh");
+    wait_for_answer(&site, "ford --state state", UNKNOWN, "no such rule");
+    wait_for_answer(&site, FORD, UNKNOWN, "gauge-0 has no recent reading");
+
+    let while_reporting = |level: &str, wait: &mut dyn FnMut()| {
+        let done = AtomicBool::new(false);
+        let report =
+            || (0..300).take_while(|_| !done.load(Ordering::Relaxed)).for_each(|_| _ = site.submit(0, level));
+        thread::scope(|scope| {
+            scope.spawn(report);
+            wait();
+            done.store(true, Ordering::Relaxed);
+        });
+    };
+    // Between the two thresholds, the ford is as it was before, which this follower has not seen.
+    while_reporting("level=2.4", &mut || _ = relay.wait_for("too few readings"));
+    assert!(!relay.lines().contains(&"1".into()));
+    while_reporting("level=2", &mut || _ = relay.wait_for("clear: "));
+    relay.wait_for("unknown: ");
+    let pulses = |relay: &Program| relay.lines().iter().filter(|line| *line == "1").count();
+    site.submit(0, "level=2.6");
+    let before = pulses(&relay);
+    relay.wait_for("alert: high at gauge-0");
+    drop(follower);
+    relay.wait_for("expired");
+    assert!(before > 0 && pulses(&relay) == before);
+}
+
+#[test]
+fn rules_refuse_a_roster_with_other_names_and_a_bookmark_refuses_another_start() {
+    let site = Site::start();
+    let swapped = site.read("roster.toml").replace("gauge-0", "?").replace("gauge-5", "gauge-0");
+    site.write("swapped.toml", &swapped.replace('?', "gauge-5"));
+    assert!(
+        site.fail("follow --rules rules.toml --roster swapped.toml", "").contains("not called `gauge-0`")
+    );
+    let names =
+        |roster| site.run(&format!("roster check {roster}"), "").split("Names").nth(1).map(String::from);
+    assert_ne!(names("roster.toml"), names("swapped.toml"));
+    assert!(site.run("roster check swapped.toml --gauges", "").contains("\"gauge-0\" = 5"));
+
+    let actual = site.read("rules.toml").replace("= \"Test\"", "= \"Actual\"");
+    for network in [String::new(), format!("network = '{}'\n", "0".repeat(64))] {
+        site.write("actual.toml", &(network + &actual));
+        assert!(site.fail("follow --rules actual.toml", "").contains("`network` must be"));
+    }
+    let network = hex::encode(site.valley.roster.charter().network);
+    site.write("actual.toml", &format!("network = '{network}'\n{actual}"));
+    let follow = "follow --rules actual.toml --bookmark bookmark --state state";
+    let mut follower = site.spawn(&format!("{follow} --from 99999"));
+    wait_for_answer(&site, FORD, UNKNOWN, "past the log's end");
+    follower.stop();
+    assert!(site.fail(follow, "").contains("another --from"));
+    fs::remove_file(site.path("state")).unwrap();
+    wait_for_answer(&site, FORD, UNKNOWN, "cannot read");
+}

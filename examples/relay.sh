@@ -1,0 +1,25 @@
+#!/bin/sh
+# Drives a gate or a siren from one rule. docs/alerts.md says how to wire it.
+#
+#   relay.sh OUTPUT RULE --state FILE
+#   relay.sh OUTPUT RULE --mqtt BROKER --secret FILE
+#
+# OUTPUT is a file that sets a pin when 1 or 0 is written to it, such as /sys/class/gpio/gpio17/value. It gets one
+# short pulse for each answer of "clear", and nothing otherwise. Wire it to a watchdog relay, which drops out when no
+# pulse has come for 5 s. A plain relay would stay as it was if this script or its computer froze.
+set -eu
+output=$1
+shift
+
+last=
+while :; do
+  echo 0 > "$output"
+  if said=$(tidewatch gate "$@"); then
+    echo 1 > "$output"
+    sleep 0.1
+    echo 0 > "$output"
+  fi
+  [ "$said" = "$last" ] || echo "$(date '+%F %T') $said"
+  last=$said
+  sleep 0.5
+done

@@ -1,0 +1,73 @@
+# Gates act on state
+
+At `21dd1e9` a newcomer who followed [the documents](../docs/alerts.md) could be told that all was well in a flood, in nine ways. Two had come in with the
+mends for the ways before those, so we changed the design.
+
+| What happened | The cause |
+|---|---|
+| A siren heard *fresh* and missed the alert, in 5 trials of 11 in which the broker restarted. A retained *fresh* outlived its follower | The answer was in two messages, and neither expired |
+| One stolen key kept a gate stale for 30 s | *Fresh* had to wait for everything else to go out |
+| A tidal ford flooded 58 times and gave 9 alerts | Damping changed the truth in order to save traffic |
+| A gauge that rose 1 m every 15 min 16 s never had a fast rise | A window that held one reading said 0, and not *unknown* |
+| `verify --rules` passed a receipt as if it were an alert | It was the documented check for a gate, and could never have been one: a true all-clear stays true |
+| Swapped names in a roster made a rule watch another river | Signatures cover ids, and rules used names |
+| A follower at 512 kbit/s downloaded 26 MB and passed on nothing | It gave a node 1 s for a page that took 6 |
+| The page left old readings out of "Highest" | It assumed that every gauge reports every 2 s |
+
+## One message
+
+The follower now repeats one message that is the whole answer, and that expires. These options were weighed by argument.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How does a message expire? | By the wall clock, and on the same machine by the time since boot too | The wall clock alone: a board with no battery restarts at the time of its last file, when that file was still good. A nonce from each gate needs no clocks, but cannot be a file |
+| Is it retained? | No: a gate waits a second for the next | Retained with an expiry: a careless receiver would still read it |
+| Who may publish it? | Whoever has the follower's secret | The broker's access lists: gauges publish there too, and a mistake is silent. A signature would keep one gate from fooling another, at the price of a third kind of key |
+| What does the exit code say? | 0 for *clear* alone | 0 for "it worked": then a crash or a typing error must be told from an answer |
+| How does a rule name a gauge? | Name and id | Names under the network's hash: no gauge could be renamed. Keys: the example could not be shipped |
+
+## Rules that may not know
+
+A gauge is high, low or in doubt. A rule is clear only if it would be so with every doubtful gauge high. That one idea covers a follower that starts late,
+a silent gauge, a gap, and a window that has not filled. It needs `silent_after`, since the log cannot show that a gauge has stopped. We did not learn that time
+from a gauge's own pace, because gauges report faster in a flood, and send backlogs in bursts.
+
+A window now starts between two readings, by a straight line. Writing the rules a second time showed a fault that nobody had reported: an hour's rain from a gauge
+that reports every 15 minutes had been the sum of five readings. `crates/field/tests/rivers.rs` compares the two on 96 valleys of four rivers, after each of 768,000 readings.
+
+**A wrong guess.** The first version took a gauge's age from its last reading. A logger that sent its history again during a flood then gave *clear*, once the
+history came within `silent_after` of the present. A reading that is dated before another now leaves its gauge in doubt.
+
+## Stolen keys
+
+Without damping, a thief gets a change out of every reading. The state is sent ten times a second at most, so that costs nothing. Documents are rationed on their way out
+instead. We had once refused that, because two followers would write different documents. They still agree on what each document says, and only a flapping gauge's differ in number.
+A rate alone would not bound the disk (100 keys at one a minute write 700 MB a day), so old files make room. The allowance of 256 lets a follower that catches up write two months of tides.
+
+## Thin links
+
+A stream's pages hold up to 2,048 entries, and what a node has sent cannot be called back. So each change of node threw a page away, and left it in the way of the witnesses' answers.
+
+| Option | Why not |
+|---|---|
+| Count arriving bytes as progress | A liar could drip them for ever |
+| A longer time for each node | It was doubling already. Abandoned pages filled the link faster |
+| A small HTTP/2 window | It caps a fast link with a long round trip too |
+| Always ask page by page | Every alert would be up to 0.2 s later, and every follower would poll |
+
+A follower that is behind, or has seen a lag, now asks for one page at a time, sized by the last one's time, and changes node only between pages. Challenges
+slow down when their answers do. These are single runs on four nodes, through `tc tbf` with a queue of 0.4 s:
+
+| Link | Backlog | New readings a second | Fresh after |
+|---|--:|--:|--:|
+| 512 kbit/s | 6,000 | 0 | 18 s; never at `21dd1e9` |
+| 512 kbit/s | 3,000 | 200, which is 78% of the link | 19 s, and stale twice more for under a second |
+| 512 kbit/s | 4,000 at once, while streaming | 50 | 14 s stale |
+| 256 kbit/s, with a queue of 5 s | 3,000 | 20 | 24 s |
+| 64 kbit/s | 500 | 0 | 31 s: half of each small page is its proof |
+
+## What is left
+
+- A flood that silences its gauges while they are low is *clear* for `silent_after`.
+- A gate on another machine depends on its clock. The documents say how.
+- No real relay was wired, and the service file was checked by `systemd-analyze verify` and not run.
