@@ -149,6 +149,8 @@ impl<'a> Drill<'a> {
                 report.recovery.map_or(0, |it| it.drain_ms).into(),
                 expect.drain_ms,
             ),
+            (timely, "saved_ms.max", report.saved_ms.max.into(), expect.longest_ms),
+            (timely, "lying_home_ms", report.lying_home_ms.into(), expect.lying_home_ms),
             (None, "catch_up_s_max", report.catch_up_s_max.unwrap_or(0.0), expect.catch_up_s),
             (None, "node.rss_mb_max", report.node.rss_mb_max, expect.rss_mb),
             (None, "node.sent_kb_per_s", report.node.sent_kb_per_s, expect.sent_kb_per_s),
@@ -167,6 +169,7 @@ impl<'a> Drill<'a> {
         let Scenario { name, nodes, seed, load, expect, .. } = self.scenario;
         let seconds = self.scenario.duration().as_secs_f64();
         let (mut saved_waits, mut seen_waits) = self.waits(seconds.ceil() as usize);
+        let saved_ms = saved_waits.percentiles();
         let (signed, saved) = (self.timeline.signed(), self.timeline.saved_before(NEVER_MS));
         let catch_ups =
             self.nodes.values().filter_map(|node| self.timeline.longest_catch_up(node, &self.excused));
@@ -181,11 +184,12 @@ impl<'a> Drill<'a> {
             notes: Vec::new(),
             passed: false,
             readings: Readings { signed, saved, per_s: tenths(saved as f64 / seconds) },
-            saved_ms: saved_waits.percentiles(),
+            saved_ms,
             seen_ms: seen_waits.percentiles(),
             breakdown: None,
             worst_p99_ms: saved_waits.worst_p99().max(seen_waits.worst_p99()),
             longest_stall_ms: self.timeline.longest_stall(&self.excused),
+            lying_home_ms: saved_ms.p99.saturating_sub(self.p99_at_correct_homes()),
             host_cpu_busy: self.records.iter().map(|record| record.host_cpu_busy).fold(0.0, f64::max),
             node: self.node_cost(),
             catch_up_s_max: catch_ups.max().map(|time| f64::from(time) / 1e3),
@@ -217,6 +221,17 @@ impl<'a> Drill<'a> {
             seen.add_seen(record, place(node.index()), &fates, &self.timeline, &self.excused);
         }
         (saved, seen)
+    }
+
+    /// The p99 of the waits to be saved, among the sensors whose own node is correct.
+    fn p99_at_correct_homes(&self) -> Millis {
+        let home = |sensor: &SensorId| NodeId(self.scenario.home(sensor.index()) as u16);
+        let sensors = self.sensors.iter().filter(|(sensor, _)| self.nodes.contains_key(&home(sensor)));
+        let fates = sensors.flat_map(|(_, fates)| *fates).filter(|fate| !self.excused.contains(fate.due));
+        percentile(
+            &mut Vec::from_iter(fates.map(|fate| Spans::default().outside(fate.due, fate.saved))),
+            0.99,
+        )
     }
 
     fn node_cost(&self) -> NodeCost {

@@ -55,6 +55,9 @@ pub struct Report {
     /// The longest time outside the excused spans in which readings waited, and fewer were saved than a tenth
     /// of those that fell due.
     pub longest_stall_ms: Millis,
+    /// How far the p99 of `saved_ms` lies above that of the sensors whose own node is correct.
+    #[serde(default)]
+    pub lying_home_ms: Millis,
     /// The busiest machine's share of its cores in use.
     pub host_cpu_busy: f64,
     /// What a correct node costs.

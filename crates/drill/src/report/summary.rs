@@ -23,6 +23,9 @@ impl Display for Report {
             writeln!(out, "{breakdown}")?;
         }
         write!(out, "  worst     p99 {}, stall {}", Wait(self.worst_p99_ms), Wait(self.longest_stall_ms))?;
+        if self.lying_home_ms > 0 {
+            write!(out, ", lying homes add {}", Wait(self.lying_home_ms))?;
+        }
         if let Some(seconds) = self.catch_up_s_max {
             write!(out, ", catch-up {}", Wait((seconds * 1e3).round() as Millis))?;
         }

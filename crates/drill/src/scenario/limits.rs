@@ -32,6 +32,8 @@ impl Scenario {
             expect.stall_ms,
             expect.resume_ms,
             expect.drain_ms,
+            expect.longest_ms,
+            expect.lying_home_ms,
         ];
         match (expect.quorum_at, expect.resume_ms.or(expect.drain_ms)) {
             (None, Some(_)) => {

@@ -130,6 +130,10 @@ pub struct Expect {
     pub resume_ms: Option<f64>,
     /// The time from that until all of them are.
     pub drain_ms: Option<f64>,
+    /// The longest wait until saved.
+    pub longest_ms: Option<f64>,
+    /// What sensors whose own node lies add to the 99th percentile of that wait.
+    pub lying_home_ms: Option<f64>,
 }
 
 /// Replacements for keys of the file. The report names those that were used.
