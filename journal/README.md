@@ -42,6 +42,7 @@ In the order of their writing: the later ones revise the earlier.
 | [sending-policy](sending-policy.md) | When does a sensor send again, and to whom? |
 | [slow-log-or-bad-node](slow-log-or-bad-node.md) | How does it tell a slow log from a node that sits on its reading? |
 | [slowest-readings](slowest-readings.md) | Why did a few readings wait 10 s in a log that never stalled for 2? |
+| [hedged-requests](hedged-requests.md) | How does a gauge lose little to a node that lies, with fewer rules? |
 | [receipt-storm](receipt-storm.md) | Why did a backlog bury the nodes in requests for receipts? |
 | [backlogs](backlogs.md) | Why did some backlogs drain slowly while seals kept coming? |
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |

@@ -16,6 +16,8 @@ const MEMORY_MAX: Time = Time::from_secs(3);
 pub(crate) struct Lag {
     /// When each unsealed round was entered.
     entered: VecDeque<(Round, Time)>,
+    /// How long the last sealed round took.
+    last: Time,
     forgotten_at: Time,
 }
 
@@ -29,6 +31,7 @@ impl Lag {
     /// Notes that the log has reached a round.
     pub(crate) fn logged(&mut self, round: Round, now: Time) {
         while let Some((_, since)) = self.entered.pop_front_if(|(entered, _)| *entered <= round) {
+            self.last = now.saturating_sub(since);
             self.waited_since(since, now);
         }
     }
@@ -38,10 +41,10 @@ impl Lag {
         self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(MEMORY_MAX));
     }
 
-    /// The age of the oldest unsealed round, or what is left of a recent one's if that is more.
+    /// The longest of the oldest unsealed round's age, the last sealed round's time, and what is left of a slower one's.
     pub(crate) fn at(&self, now: Time) -> Time {
         let oldest = self.entered.front().map_or(Time::ZERO, |&(_, since)| now.saturating_sub(since));
-        oldest.max(self.forgotten_at.saturating_sub(now))
+        oldest.max(self.last).max(self.forgotten_at.saturating_sub(now))
     }
 }
 
@@ -55,6 +58,9 @@ mod tests {
         (1..=3).for_each(|round| lag.entered(round, ms(100 * round)));
         assert_eq!(lag.at(ms(1_100)), ms(1_000));
         lag.logged(3, ms(1_100));
-        assert_eq!([1_100, 1_700, 2_500].map(|now| lag.at(ms(now))), [1_000, 400, 0].map(ms));
+        assert_eq!([1_100, 1_700, 2_500].map(|now| lag.at(ms(now))), [1_000, 800, 800].map(ms));
+        lag.entered(4, ms(2_500));
+        lag.logged(4, ms(2_600));
+        assert_eq!(lag.at(ms(3_000)), ms(100));
     }
 }

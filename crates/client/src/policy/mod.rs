@@ -1,27 +1,14 @@
 //! When a sensor sends what, and to whom: a pure state machine, with time in and requests out.
 //!
-//! An entry leaves at once, without waiting for earlier receipts, and is kept until a receipt for that
-//! very payload verifies. Nothing else that a node says is final. Three signs bring in another node:
-//!
-//! - the node **fails**: a request ends with no answer, it is not ready, or it says what is provably false;
-//! - it is **silent**: three requests in a row get no answer, each within its round trip;
-//! - a receipt is **overdue**, by what this sensor has come to expect.
-//!
-//! A node that fails is dropped. In the other two cases it may only be slow, so it keeps its place
-//! beside the new one until a receipt shows which of them works.
-//!
-//! The new node also says how slow the log is. If that explains the wait, the old node is **excused**, and
-//! further nodes get only the oldest entry, so that a slow log does not multiply its own work. If not,
-//! the receipt will show whether the sensor should move: see `credit`.
+//! An entry leaves at once, without waiting for earlier receipts, and is kept until a receipt for that very payload
+//! verifies. Nothing else that a node says is final. A node that fails or lies is replaced. When a node is silent or a
+//! receipt is late, the request is *hedged*: other nodes get a copy. `docs/gauges.md` states the rules in a paragraph.
 
 mod action;
 mod choice;
-mod credit;
-mod estimate;
-mod judge;
-mod patience;
+mod hedge;
 mod route;
-mod window;
+mod verdict;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -30,52 +17,47 @@ use tidewatch_proof::{Charter, Entry, NodeId, Receipt};
 
 pub use self::action::{Action, Full, Refused, Request, RequestId, Trouble};
 use self::choice::Choice;
-use self::credit::Trial;
-use self::estimate::Estimate;
-use self::judge::Verdict;
-use self::patience::Patience;
-use self::route::{Route, TRIAL_ENTRIES_MAX};
-use self::window::Window;
+use self::hedge::Hedge;
+use self::route::{REPEAT_MAX, Route};
+use self::verdict::{Verdict, verdict};
 use crate::Verifier;
 use crate::api::{Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
 
 /// The most entries that a submitter holds. More are refused with [`Full`].
 pub const UNSAVED_MAX: usize = 65_536;
-/// The most nodes in use at once. A further one replaces the oldest but the sensor's own.
+/// The most nodes in use at once. A further one replaces the oldest but the one relied on.
 const ROUTES_MAX: usize = 4;
-/// Steps taken for an overdue receipt before the sensor supposes that there is no quorum, and slows down.
-const EVEN_STEPS: u32 = 2;
+/// The most entries that a hedge copies.
+const COPIES_MAX: usize = 10;
+/// The bounds of the window. The upper one is half of what a node holds for one sensor.
+const WINDOW_MIN: usize = 4 * RUN_ENTRIES_MAX;
+const WINDOW_MAX: usize = 32 * RUN_ENTRIES_MAX;
 /// Silent nodes in a row before the sensor supposes that its own link is down, and slows down.
 const SILENCES_EAGER: u32 = 5;
-/// A usual round trip above this means that machines or links are full.
-const ROUND_TRIP_SLOW: Duration = Duration::from_millis(300);
+const ROUND_TRIP_MIN: Duration = Duration::from_millis(70);
 /// The most requests left open. A further one cancels the oldest.
 const OPEN_MAX: usize = 2 * RUN_ENTRIES_MAX;
 /// How long a node is asked to wait for the seal.
 const WAIT: Duration = Duration::from_secs(10);
-/// How long a request stays open once it is needless. Most end by themselves, which is cheaper than
-/// cancelling, and a late receipt still shows that its node is well.
+/// How long a request stays open once it is needless. Most end by themselves, which is cheaper than cancelling.
 const LINGER: Duration = Duration::from_secs(1);
 
 /// Gets one sensor's entries saved.
 ///
 /// After every input, and at [`Submitter::deadline`], call [`Submitter::poll`] until it returns `None`.
 pub struct Submitter {
-    /// Unsettled entries by order of arrival. Only the first few runs of them are in flight.
+    pace: Duration,
     unsaved: BTreeMap<Place, Entry>,
-    pushed: u64,
+    pushed: Place,
+    /// How many entries may be in flight. It doubles with each window saved in time, and halves in trouble, as TCP's does.
+    window: usize,
     routes: Vec<Route>,
     open: BTreeMap<RequestId, Open>,
     requests: u64,
     choice: Choice,
-    window: Window,
-    round_trip: Estimate,
-    patience: Patience,
-    search: Search,
-    /// The entries before this place went to other nodes in an earlier search.
-    shared_until: Place,
-    /// The trial that the last overdue receipt left undecided.
-    trial: Option<Trial>,
+    hedge: Hedge,
+    /// How long a request's first answer may take. It follows slower answers at once, and quicker ones by degrees.
+    round_trip: Duration,
     /// Nodes that have gone silent since any node last gave a sign of life, even a refused connection.
     silences: u32,
     trouble: Option<Trouble>,
@@ -84,21 +66,6 @@ pub struct Submitter {
 
 /// An entry's place in the order of arrival.
 type Place = u64;
-
-/// The adding of nodes for an overdue receipt.
-#[derive(Default, Clone, Copy)]
-struct Search {
-    /// When it took its last step, or ended. No wait is counted from before that.
-    since: Duration,
-    /// The steps that it has taken, or 0 if no receipt is overdue.
-    steps: u32,
-}
-
-impl Search {
-    fn is_on(self) -> bool {
-        self.steps > 0
-    }
-}
 
 /// A request that may still be answered.
 struct Open {
@@ -113,19 +80,18 @@ struct Open {
 impl Submitter {
     /// A submitter that prefers `home`. Give each sensor its own `seed`, so that they spread out.
     pub fn new(charter: &Charter, home: NodeId, seed: u64) -> Self {
+        let pace = Duration::from_millis(charter.pace_ms.into());
         Self {
+            pace,
             unsaved: BTreeMap::new(),
             pushed: 0,
-            routes: Vec::new(),
+            window: WINDOW_MIN,
+            routes: vec![Route::new(home)],
             open: BTreeMap::new(),
             requests: 0,
             choice: Choice::new(charter.nodes, home, seed),
-            window: Window::new(),
-            round_trip: Estimate::round_trip(),
-            patience: Patience::new(Duration::from_millis(charter.pace_ms.into())),
-            search: Search::default(),
-            shared_until: 0,
-            trial: None,
+            hedge: Hedge::new(pace),
+            round_trip: ROUND_TRIP_MIN,
             silences: 0,
             trouble: None,
             actions: VecDeque::new(),
@@ -145,10 +111,13 @@ impl Submitter {
     /// The next thing to do, if anything is due.
     pub fn poll(&mut self, now: Duration) -> Option<Action> {
         if self.actions.is_empty() {
-            self.expire(now);
-            if !self.unsaved.is_empty() {
-                self.choose_nodes(now);
-                self.send(now);
+            self.cancel(|open| open.expires <= now);
+            if let Some(&oldest) = self.unsaved.keys().next() {
+                self.add_nodes(now);
+                (0..self.routes.len()).for_each(|index| self.send_due(now, index));
+                if self.routes.len() == 1 && self.choice.take_probe(now) {
+                    self.send(now, self.choice.home, &[oldest]);
+                }
             }
         }
         self.actions.pop_front()
@@ -157,52 +126,42 @@ impl Submitter {
     /// When to poll next if there is no input.
     pub fn deadline(&self) -> Option<Duration> {
         let expiries = self.open.values().map(|open| open.expires);
-        let repeats = self.routes.iter().filter_map(Route::deadline);
-        let vacancy = self.choice.vacant_until().filter(|_| !self.unsaved.is_empty());
-        expiries.chain(repeats).chain(vacancy).chain(self.overdue_at()).min()
+        let repeats = self.routes.iter().flat_map(|route| route.sent.values()).map(|sent| sent.again);
+        let vacancy = self.choice.replace_at.filter(|_| !self.unsaved.is_empty());
+        expiries.chain(repeats).chain(vacancy).chain(self.hedge_at()).min()
     }
 
     /// Takes one answer to a request.
     pub fn answered(&mut self, now: Duration, id: RequestId, answer: Submitted, verifier: &dyn Verifier) {
         let Some(open) = self.open.get_mut(&id) else { return };
+        let (node, took, entries) = (open.to, now.saturating_sub(open.sent), open.entries.clone());
         // If the first line was lost, the next comes with a seal and no lag, and says nothing of the round trip.
-        let saved = answer.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Saved(_)));
-        if open.waiting.replace(answer.is_waiting()).is_none() && (answer.lag_ms.is_some() || !saved) {
-            self.round_trip.learn(now.saturating_sub(open.sent));
+        let has_receipt = answer.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Saved(_)));
+        if open.waiting.replace(answer.is_waiting()).is_none() && (answer.lag_ms.is_some() || !has_receipt) {
+            let timeout = (took * 3 / 2).clamp(self.round_trip * 7 / 8, self.round_trip * 2);
+            self.round_trip = timeout.clamp(ROUND_TRIP_MIN, REPEAT_MAX / 2);
         }
-        let (node, sent, entries) = (open.to, open.sent, open.entries.clone());
         if answer.outcomes.len() != entries.len() {
             return self.fail(now, node, Trouble::Lied(node));
         }
         self.silences = 0;
-        if let Some(route) = self.route(node) {
-            route.heard(now);
-            // Where even a first line is slow, so is everything, whatever the log does.
-            let lag = answer.lag_ms.map(|ms| Duration::from_millis(ms.into()).max(now.saturating_sub(sent)));
-            route.lag = lag.or(route.lag);
+        self.route(node).into_iter().for_each(|route| route.heard(now));
+        // Where even a first line is slow, so is everything, whatever the log does.
+        let lag = answer.lag_ms.map(|ms| Duration::from_millis(ms.into()).max(took));
+        if let Some(lag) = lag.filter(|_| node != self.node() && self.route(node).is_some()) {
+            self.hedge.hear(lag);
         }
         for ((place, entry), outcome) in entries.into_iter().zip(answer.outcomes) {
-            // A receipt for what is settled is worth checking only if it would bring the sensor home.
             if !self.unsaved.contains_key(&place) && !self.choice.would_return_to(now, node) {
-                if matches!(outcome, Outcome::Saved(_)) {
-                    self.choice.came_second(node);
-                }
                 continue;
             }
-            match judge::outcome(&entry, outcome, answer.seal.as_ref(), verifier) {
+            match verdict(&entry, outcome, answer.seal.as_ref(), verifier) {
                 Verdict::Settled(result) => self.settle(now, node, place, result),
-                Verdict::Waiting => self.await_receipt(now, node, sent, place),
-                Verdict::Deferred(reason @ Reason::NotReady) => {
-                    return self.fail(now, node, Trouble::Deferred(node, reason));
+                Verdict::Waiting => self.await_receipt(now, node, place, lag.unwrap_or_default()),
+                Verdict::Deferred(Reason::NotReady) => {
+                    return self.fail(now, node, Trouble::Deferred(node, Reason::NotReady));
                 }
-                Verdict::Deferred(reason) => {
-                    if reason == Reason::Overloaded {
-                        self.window.shrink();
-                    }
-                    self.trouble = Some(Trouble::Deferred(node, reason));
-                    let again = now + self.choice.jitter(route::retry_after(answer.retry_after_ms));
-                    self.route(node).into_iter().for_each(|route| route.defer(place, again));
-                }
+                Verdict::Deferred(reason) => self.defer(now, node, place, reason, answer.retry_after_ms),
                 Verdict::False => return self.fail(now, node, Trouble::Lied(node)),
             }
         }
@@ -210,17 +169,14 @@ impl Submitter {
 
     /// Notes that a request will get no more answers, for whatever reason.
     pub fn ended(&mut self, now: Duration, id: RequestId) {
-        let Some(open) = self.open.remove(&id) else { return };
-        if open.waiting == Some(false) || now >= open.sent + WAIT / 2 {
-            return;
-        }
-        match open.waiting.and(open.entries.last()) {
-            // The node has answered, so it may be only this request that broke. The next one will show.
-            Some(&(last, _)) => {
-                let soon = now + self.round_trip.limit();
-                self.route(open.to).into_iter().for_each(|route| route.hasten(last + 1, soon));
-            }
-            None => self.fail(now, open.to, Trouble::Unreachable(open.to)),
+        let Some(open) = self.open.remove(&id).filter(|open| now < open.sent + WAIT / 2) else { return };
+        let Some(is_waiting) = open.waiting else {
+            return self.fail(now, open.to, Trouble::Unreachable(open.to));
+        };
+        // The node has answered, so it may be only this request that broke. The next one will show.
+        let soon = now + self.round_trip;
+        if let Some(route) = self.route(open.to).filter(|_| is_waiting) {
+            open.entries.iter().for_each(|&(place, _)| route.answered(place, soon));
         }
     }
 
@@ -231,7 +187,7 @@ impl Submitter {
 
     /// The node that the sensor relies on at present.
     pub fn node(&self) -> NodeId {
-        self.choice.current()
+        self.choice.current
     }
 
     /// What last held the sensor up, unless an entry has been saved since.
@@ -239,191 +195,167 @@ impl Submitter {
         self.trouble
     }
 
-    fn has_backlog(&self) -> bool {
-        self.unsaved.len() > 2 * TRIAL_ENTRIES_MAX
-    }
-
     fn route(&mut self, node: NodeId) -> Option<&mut Route> {
         self.routes.iter_mut().find(|route| route.node == node)
     }
 
-    fn expire(&mut self, now: Duration) {
-        let expired = self.open.extract_if(.., |_, open| open.expires <= now);
-        self.actions.extend(expired.map(|(id, _)| Action::Cancel(id)));
+    /// When an entry first went to the node relied on.
+    fn first_sent(&self, place: Place) -> Option<Duration> {
+        let route = self.routes.iter().find(|route| route.node == self.node())?;
+        Some(route.sent.get(&place)?.first)
     }
 
-    /// Opens the routes that the situation calls for.
-    fn choose_nodes(&mut self, now: Duration) {
-        if self.routes.is_empty() && self.choice.vacant_until().is_none() {
-            self.routes.push(Route::new(self.choice.current(), now));
-        }
-        if self.choice.vacant_until().is_some_and(|until| until <= now) {
-            self.add_node(now);
-        }
-        let is_overdue = self.overdue_at().is_some_and(|overdue| overdue <= now);
-        if is_overdue && !self.follow_trial(now) && !self.leave_if_starved(now) {
-            self.window.shrink();
-            self.trouble.get_or_insert(Trouble::Overdue(self.choice.current()));
-            self.search.since = now + self.choice.jitter(self.patience.limit()) / 8;
-            self.search.steps += 1;
-            (0..self.step_width()).for_each(|_| self.add_node(now));
-        }
-        let calm = self.trouble.is_none() && self.routes.len() == 1;
-        if calm && self.route(self.choice.home()).is_none() && self.choice.take_probe(now) {
-            self.routes.push(Route::probe(self.choice.home(), now));
-        }
+    fn hedge_at(&self) -> Option<Duration> {
+        Some(self.hedge.due(self.first_sent(*self.unsaved.keys().next()?)?, self.choice.is_trusted()))
     }
 
-    /// How many nodes to add for an overdue receipt. One is a liar with odds of a third, and three all are
-    /// once in 27. But a slow valley needs no more copies, and that is the likelier cause when a node that
-    /// has served well is late for the first time, when entries pile up, and when the even steps are over.
-    fn step_width(&self) -> usize {
-        let steps = self.search.steps;
-        let slow_valley = (steps == 1 && self.choice.is_trusted())
-            || self.unsaved.len() > TRIAL_ENTRIES_MAX
-            || self.is_current_excused()
-            || steps > EVEN_STEPS;
-        if slow_valley { 1 } else { ROUTES_MAX - 1 }
-    }
-
-    fn add_node(&mut self, now: Duration) {
-        if self.routes.len() >= ROUTES_MAX {
-            let oldest = usize::from(self.routes[0].node == self.choice.current());
-            self.routes.remove(oldest);
+    /// Replaces a node that has failed, and hedges a receipt that is late.
+    fn add_nodes(&mut self, now: Duration) {
+        let mut count = usize::from(self.choice.replace_at.is_some_and(|until| until <= now));
+        if self.hedge_at().is_some_and(|due| due <= now) {
+            self.window = (self.window / 2).max(WINDOW_MIN);
+            self.trouble.get_or_insert(Trouble::Overdue(self.node()));
+            count += self.hedge.fire(now, self.choice.is_trusted());
         }
-        let node = self.choice.pick(|node| self.routes.iter().any(|route| route.node == node));
-        self.routes.push(Route::new(node, now));
-    }
-
-    /// When the oldest entry's receipt is overdue. The first steps come at an even beat, since a third of
-    /// the nodes may lie. Then they slow down, since it is likelier that there is no quorum.
-    fn overdue_at(&self) -> Option<Duration> {
-        let oldest = *self.unsaved.keys().next()?;
-        let relied_on = self.routes.iter().filter(|route| !route.is_probe());
-        let sent = relied_on.filter_map(|route| route.first_sent(oldest)).max()?;
-        let Search { since, steps } = self.search;
-        if steps == 0 && !self.choice.is_trusted() {
-            // What a doubtful node sat on during the last search gets no whole new wait.
-            return Some((sent + self.patience.limit()).max(since + self.patience.strict_limit()));
-        }
-        Some(sent.max(since) + self.patience.limit() * (1 << steps.saturating_sub(EVEN_STEPS).min(3)))
-    }
-
-    fn send(&mut self, now: Duration) {
-        let patience =
-            if self.silences > SILENCES_EAGER { route::REPEAT_MAX } else { self.round_trip.limit() };
-        // A receipt is also overdue when all hand in a backlog, or the log is slow. Copies would only make that worse.
-        let trial_entries = if self.may_be_excused() || self.round_trip.typical() > ROUND_TRIP_SLOW {
-            Some(1)
-        } else {
-            self.has_backlog().then_some(TRIAL_ENTRIES_MAX)
-        };
-        for route in &mut self.routes {
-            // A backlog goes in large runs, not in a trickle as each receipt makes room.
-            let room = self.window.room(route.taken_count()).max(route.in_flight());
-            let trial = trial_entries.filter(|_| route.node != self.choice.current());
-            let room = trial.map_or(room, |entries| entries.max(route.in_flight()));
-            let is_busy = self.unsaved.len() > room || self.open.len() >= OPEN_MAX / 2;
-            let trickle = trial.is_none()
-                && is_busy
-                && route.in_flight() + RUN_ENTRIES_MAX / 2 > room.min(self.unsaved.len());
-            let window = self.unsaved.keys().take(if trickle { route.in_flight() } else { room });
-            let places = route.take_due(now, window.copied(), patience);
-            if places.is_empty() {
-                continue;
+        for _ in 0..count {
+            if self.routes.len() >= ROUTES_MAX {
+                self.routes.remove(usize::from(self.routes[0].node == self.node()));
             }
-            if route.has_just_gone_silent() {
-                self.silences = self.silences.saturating_add(1);
-                self.trouble = Some(Trouble::Silent(route.node));
-                self.choice.failed(now, route.node);
+            let picked = self.choice.pick(|node| self.routes.iter().any(|route| route.node == node));
+            let Some(node) = picked else { return };
+            if self.route(self.node()).is_none() {
+                self.choice.move_to(now, node);
             }
-            for places in places.chunks(RUN_ENTRIES_MAX) {
-                let entries: Vec<_> =
-                    places.iter().map(|place| (*place, self.unsaved[place].clone())).collect();
-                self.requests += 1;
-                let id = RequestId(self.requests);
-                let run = entries.iter().map(|(_, entry)| entry.clone()).collect();
-                self.actions.push_back(Action::Send(Request {
-                    id,
-                    to: route.node,
-                    entries: run,
-                    wait: WAIT,
-                }));
-                let expires = now + WAIT + LINGER;
-                self.open.insert(id, Open { to: route.node, entries, sent: now, expires, waiting: None });
-            }
+            self.routes.push(Route::new(node));
         }
-        while self.open.len() > OPEN_MAX {
+    }
+
+    fn send_due(&mut self, now: Duration, index: usize) {
+        let timeout = if self.silences > SILENCES_EAGER { REPEAT_MAX } else { self.round_trip };
+        let window = Vec::from_iter(self.unsaved.keys().copied().take(self.room(&self.routes[index])));
+        let route = &mut self.routes[index];
+        let (node, was_silent) = (route.node, route.is_silent());
+        let places = route.take_due(now, &window, timeout);
+        if route.is_silent() && !was_silent {
+            (self.silences, self.trouble) = (self.silences + 1, Some(Trouble::Silent(node)));
+            self.choice.failed(now);
+        }
+        places.chunks(RUN_ENTRIES_MAX).for_each(|run| self.send(now, node, run));
+    }
+
+    /// How many of the oldest entries may be in flight on a route.
+    fn room(&self, route: &Route) -> usize {
+        let in_flight = route.sent.len();
+        if route.node != self.node() {
+            return in_flight.max(if self.hedge.is_log_slow(self.choice.is_trusted()) {
+                1
+            } else {
+                COPIES_MAX
+            });
+        }
+        // Only a quarter of the window may be unanswered, so that no request overtakes another by more than a node allows.
+        let answered = route.sent.values().filter(|sent| sent.is_answered).count();
+        let room = (answered + self.window / 4).min(self.window);
+        // A backlog goes in large runs, not in a trickle as each receipt makes room.
+        let is_busy = self.unsaved.len() > room || self.open.len() >= OPEN_MAX / 2;
+        let is_trickle = is_busy && in_flight + RUN_ENTRIES_MAX / 2 > room.min(self.unsaved.len());
+        if is_trickle { in_flight } else { room.max(in_flight) }
+    }
+
+    fn send(&mut self, now: Duration, to: NodeId, places: &[Place]) {
+        let run = Vec::from_iter(places.iter().map(|place| self.unsaved[place].clone()));
+        let entries = places.iter().copied().zip(run.clone()).collect();
+        self.requests += 1;
+        let id = RequestId(self.requests);
+        self.actions.push_back(Action::Send(Request { id, to, entries: run, wait: WAIT }));
+        self.open.insert(id, Open { to, entries, sent: now, expires: now + WAIT + LINGER, waiting: None });
+        if self.open.len() > OPEN_MAX {
             self.actions.extend(self.open.pop_first().map(|(id, _)| Action::Cancel(id)));
         }
     }
 
-    /// The node has taken the entry. On the way from any node but home a receipt may be lost without a
-    /// sign, so the sensor asks again about when it expects one.
-    fn await_receipt(&mut self, now: Duration, node: NodeId, sent: Duration, place: Place) {
-        let is_spare = node != self.choice.current() && self.is_current_excused();
-        let eager = node != self.choice.home() && self.search.steps <= EVEN_STEPS && !is_spare;
-        let (typical, round_trip) = (self.patience.typical(), self.round_trip.limit());
+    fn cancel(&mut self, is_over: impl Fn(&Open) -> bool) {
+        let over = self.open.extract_if(.., |_, open| is_over(open));
+        self.actions.extend(over.map(|(id, _)| Action::Cancel(id)));
+    }
+
+    /// The node has taken the entry. On the way from any node but home a receipt may be lost without a sign, so the
+    /// sensor asks again from when the node's lag says that it is due.
+    fn await_receipt(&mut self, now: Duration, node: NodeId, place: Place, lag: Duration) {
+        let is_spare = node != self.node() && self.hedge.is_log_slow(self.choice.is_trusted());
+        let (asks_again, pace, soon) = (node != self.choice.home && !is_spare, self.pace, self.round_trip);
         let Some(route) = self.route(node) else { return };
-        let Some(first_sent) = route.first_sent(place) else { return };
-        let age = now.saturating_sub(first_sent);
-        let again = if eager && age < typical * 4 {
-            let lag = route.lag.filter(|&lag| lag > typical).map_or(Duration::ZERO, |lag| lag.min(age));
-            (first_sent + typical).max(now + round_trip.max(age / 8).max(lag / 2))
-        } else {
-            sent + WAIT
-        };
-        route.taken(place, again);
+        let first = route.sent.get(&place).map_or(now, |sent| sent.first);
+        let due = (first + pace / 2 + lag * 4 / 3).max(now + soon.max(lag / 3).max((now - first) / 8));
+        route.answered(place, if asks_again { due.min(now + WAIT) } else { now + WAIT });
+    }
+
+    /// The node's `Retry-After` is kept within bounds, so that a liar can neither park the sensor nor make it spin.
+    fn defer(&mut self, now: Duration, node: NodeId, place: Place, reason: Reason, after_ms: Option<u32>) {
+        if reason == Reason::Overloaded {
+            self.window = (self.window / 2).max(WINDOW_MIN);
+        }
+        self.trouble = Some(Trouble::Deferred(node, reason));
+        let pause =
+            self.choice.jitter(Duration::from_millis(after_ms.unwrap_or(500).clamp(100, 2_000).into()));
+        self.route(node).into_iter().for_each(|route| route.answered(place, now + pause));
     }
 
     fn settle(&mut self, now: Duration, node: NodeId, place: Place, result: Result<Receipt, Refused>) {
-        let oldest = self.unsaved.keys().next() == Some(&place);
-        let proven = result != Err(Refused::Invalid);
+        // Only the oldest entry counts as progress, or a liar could hold a sensor with the others.
+        let is_proven = result != Err(Refused::Invalid);
+        if is_proven && self.unsaved.keys().next() == Some(&place) {
+            self.end_wait(now, node, place);
+        }
         if let Some(entry) = self.unsaved.remove(&place) {
             self.actions.push_back(Action::Settled { entry, result });
-            if !self.search.is_on() {
-                self.window.grow(self.unsaved.len());
-            }
-            // Only the oldest entry counts as progress, or a liar could hold a sensor with the others.
-            if oldest && proven {
-                self.credit(now, node, place);
-            } else if proven {
-                // The log keeps a sensor's order, so the earlier receipts exist, and may have been lost.
-                let soon = now + self.round_trip.limit();
-                self.routes.iter_mut().for_each(|route| route.hasten(place, soon));
-            }
+            self.window = (self.window + 1).min(self.unsaved.len()).clamp(WINDOW_MIN, WINDOW_MAX);
         }
-        if proven && self.choice.would_return_to(now, node) {
-            self.choice.return_home();
-            self.keep_only_current();
+        if is_proven && self.choice.would_return_to(now, node) {
+            self.rely_on(now, node);
         }
-        self.routes.iter_mut().for_each(|route| route.forget(place));
-        let asks_for_it = |open: &&mut Open| open.entries.binary_search_by_key(&place, |(at, _)| *at).is_ok();
-        for open in self.open.values_mut().filter(asks_for_it) {
+        self.routes.iter_mut().for_each(|route| _ = route.sent.remove(&place));
+        for open in self.open.values_mut() {
             if !open.entries.iter().rev().any(|(place, _)| self.unsaved.contains_key(place)) {
                 open.expires = open.expires.min(now + LINGER);
             }
         }
     }
 
-    fn keep_only_current(&mut self) {
-        self.routes.retain(|route| route.node == self.choice.current());
-        self.routes.iter_mut().for_each(Route::rely_on);
+    /// Chooses the node to stay with, now that `first` has brought the oldest entry's receipt.
+    fn end_wait(&mut self, now: Duration, first: NodeId, place: Place) {
+        let finding = self.first_sent(place).and_then(|sent| self.hedge.learn(now, sent));
+        let is_left = self.choice.score(now, finding, first == self.node());
+        let answering =
+            Vec::from_iter(self.routes.iter().filter(|route| !route.is_silent()).map(|route| route.node));
+        let others = answering.iter().copied().filter(|&node| node != self.node());
+        let next = others.max_by_key(|&node| node == first);
+        let is_gone = first != self.node() && !answering.contains(&self.node());
+        self.rely_on(now, next.filter(|_| is_left || is_gone).unwrap_or(self.node()));
+        self.trouble = None;
+    }
+
+    /// Drops every other node.
+    fn rely_on(&mut self, now: Duration, node: NodeId) {
+        if node != self.node() {
+            self.choice.move_to(now, node);
+        }
+        if self.routes.extract_if(.., |route| route.node != node).count() > 0 {
+            self.hedge.end(now);
+        }
+        if self.routes.is_empty() {
+            self.routes.push(Route::new(node));
+        }
     }
 
     fn fail(&mut self, now: Duration, node: NodeId, trouble: Trouble) {
-        let dropped = self.open.extract_if(.., |_, open| open.to == node);
-        self.actions.extend(dropped.map(|(id, _)| Action::Cancel(id)));
-        let Some(index) = self.routes.iter().position(|route| route.node == node) else { return };
-        let route = self.routes.remove(index);
-        self.silences = 0;
-        if self.routes.is_empty() {
-            // No node holds the entries now, so the next to take them deserves a fresh start.
-            self.search.steps = 0;
+        self.cancel(|open| open.to == node);
+        if self.routes.extract_if(.., |route| route.node == node).count() > 0 {
+            (self.silences, self.trouble) = (0, Some(trouble));
+            self.choice.failed(now);
         }
-        if !route.is_probe() || self.routes.is_empty() {
-            self.trouble = Some(trouble);
-            self.choice.failed(now, node);
+        if self.routes.is_empty() {
+            self.hedge.end(now);
         }
     }
 }

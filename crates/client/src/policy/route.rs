@@ -14,155 +14,58 @@ const MISSES_SILENT: u32 = 3;
 /// The longest pause between requests to a silent node.
 pub(super) const REPEAT_MAX: Duration = Duration::from_secs(2);
 
-/// The most entries that go to a node that is in doubt. They are enough to show whether it serves.
-pub(super) const TRIAL_ENTRIES_MAX: usize = 10;
-
 pub(super) struct Route {
     pub(super) node: NodeId,
-    pub(super) added: Duration,
-    /// A try of the home node while another node serves. Its failure needs no remedy.
-    probe: bool,
-    sent: BTreeMap<Place, Sent>,
+    pub(super) sent: BTreeMap<Place, Sent>,
     misses: u32,
-    silence_told: bool,
-    /// How slow the log is, by the node's last word.
-    pub(super) lag: Option<Duration>,
 }
 
-struct Sent {
-    first: Duration,
-    again: Duration,
-    answered: bool,
-    taken: bool,
+pub(super) struct Sent {
+    pub(super) first: Duration,
+    pub(super) again: Duration,
+    /// Whether the last request for it has been answered.
+    pub(super) is_answered: bool,
 }
 
 impl Route {
-    pub(super) fn new(node: NodeId, now: Duration) -> Self {
-        Self {
-            node,
-            added: now,
-            probe: false,
-            sent: BTreeMap::new(),
-            misses: 0,
-            silence_told: false,
-            lag: None,
-        }
-    }
-
-    pub(super) fn probe(node: NodeId, now: Duration) -> Self {
-        Self { probe: true, ..Self::new(node, now) }
-    }
-
-    pub(super) fn rely_on(&mut self) {
-        self.probe = false;
-    }
-
-    pub(super) fn is_probe(&self) -> bool {
-        self.probe
+    pub(super) fn new(node: NodeId) -> Self {
+        Self { node, sent: BTreeMap::new(), misses: 0 }
     }
 
     /// The entries of `window` to send now: the new ones, and those that need repeating. These take others of their
     /// run along, so that it costs one request, but silence is no reason to repeat what was answered.
-    pub(super) fn take_due(
-        &mut self,
-        now: Duration,
-        window: impl Iterator<Item = Place>,
-        round_trip: Duration,
-    ) -> Vec<Place> {
-        let due = || self.sent.values().filter(|sent| sent.again <= now);
-        self.misses = self.misses.saturating_add(due().any(|sent| !sent.answered).into());
-        let patience = (round_trip * (1 << self.misses.saturating_sub(MISSES_SILENT).min(5))).min(REPEAT_MAX);
+    pub(super) fn take_due(&mut self, now: Duration, window: &[Place], timeout: Duration) -> Vec<Place> {
+        self.misses += u32::from(self.sent.values().any(|sent| sent.again <= now && !sent.is_answered));
+        let again = now + (timeout * (1 << self.misses.saturating_sub(MISSES_SILENT).min(5))).min(REPEAT_MAX);
         let mut places = Vec::new();
-        for run in Vec::from_iter(window).chunks(RUN_ENTRIES_MAX) {
+        for run in window.chunks(RUN_ENTRIES_MAX) {
             let due = || self.sent.range(run[0]..=run[run.len() - 1]).filter(|(_, sent)| sent.again <= now);
-            let (is_due, is_poll) = (due().next().is_some(), due().any(|(_, sent)| sent.answered));
-            let goes = |sent: &Sent| is_poll || is_due && !sent.answered;
+            let (is_due, is_poll) = (due().next().is_some(), due().any(|(_, sent)| sent.is_answered));
+            let goes = |sent: &Sent| is_poll || is_due && !sent.is_answered;
             places.extend(run.iter().filter(|place| self.sent.get(place).is_none_or(goes)));
         }
-        for place in &places {
-            let (first, taken) = self.sent.get(place).map_or((now, false), |sent| (sent.first, sent.taken));
-            self.sent.insert(*place, Sent { first, again: now + patience, answered: false, taken });
+        for &place in &places {
+            let first = self.sent.get(&place).map_or(now, |sent| sent.first);
+            self.sent.insert(place, Sent { first, again, is_answered: false });
         }
         // A node that is only slow would answer every copy of a backlog with all its receipts.
-        if self.misses > 1 {
-            places.truncate(1);
-        }
+        places.truncate(if self.misses > 1 { 1 } else { usize::MAX });
         places
     }
 
-    /// Whether the node has taken the oldest entry that it was sent, and is not silent.
-    pub(super) fn is_answering(&self) -> bool {
-        self.misses < MISSES_SILENT && self.sent.values().next().is_some_and(|sent| sent.taken)
+    pub(super) fn is_silent(&self) -> bool {
+        self.misses >= MISSES_SILENT
     }
 
-    /// True once for each spell of silence.
-    pub(super) fn has_just_gone_silent(&mut self) -> bool {
-        !self.probe && self.misses >= MISSES_SILENT && !std::mem::replace(&mut self.silence_told, true)
-    }
-
-    /// What was held back while the node was in doubt goes now, unless this answer covers it.
+    /// What was held back while the node did not answer goes now, unless this answer covers it.
     pub(super) fn heard(&mut self, now: Duration) {
-        let held_back = self.sent.values_mut().filter(|sent| self.misses > 1 && !sent.answered);
-        held_back.for_each(|sent| sent.again = now);
-        (self.misses, self.silence_told) = (0, false);
-    }
-
-    pub(super) fn taken(&mut self, place: Place, again: Duration) {
-        if let Some(sent) = self.sent.get_mut(&place) {
-            *sent = Sent { again, answered: true, taken: true, ..*sent };
+        if std::mem::take(&mut self.misses) > 1 {
+            self.sent.values_mut().filter(|sent| !sent.is_answered).for_each(|sent| sent.again = now);
         }
     }
 
-    pub(super) fn defer(&mut self, place: Place, again: Duration) {
-        if let Some(sent) = self.sent.get_mut(&place) {
-            *sent = Sent { again, answered: true, taken: false, ..*sent };
-        }
+    /// Notes that the node has answered for an entry, which is to be sent `again` if no receipt has come by then.
+    pub(super) fn answered(&mut self, place: Place, again: Duration) {
+        self.sent.entry(place).and_modify(|sent| (sent.again, sent.is_answered) = (again, true));
     }
-
-    /// Has the entries before `place` that this node took sent again by `soon`.
-    pub(super) fn hasten(&mut self, place: Place, soon: Duration) {
-        for (_, sent) in self.sent.range_mut(..place).filter(|(_, sent)| sent.taken) {
-            sent.again = sent.again.min(soon);
-        }
-    }
-
-    pub(super) fn forget(&mut self, place: Place) {
-        self.sent.remove(&place);
-    }
-
-    pub(super) fn in_flight(&self) -> usize {
-        self.sent.len()
-    }
-
-    /// The entries in flight that the node has acknowledged.
-    pub(super) fn taken_count(&self) -> usize {
-        self.sent.values().filter(|sent| sent.taken).count()
-    }
-
-    /// The place after the last that is in flight.
-    pub(super) fn end(&self) -> Place {
-        self.sent.last_key_value().map_or(0, |(place, _)| place + 1)
-    }
-
-    pub(super) fn first_sent(&self, place: Place) -> Option<Duration> {
-        self.sent.get(&place).map(|sent| sent.first)
-    }
-
-    /// How long ago the entry first went to this node.
-    pub(super) fn age(&self, now: Duration, place: Place) -> Option<Duration> {
-        self.first_sent(place).map(|sent| now.saturating_sub(sent))
-    }
-
-    pub(super) fn has_taken(&self, place: Place) -> bool {
-        self.sent.get(&place).is_some_and(|sent| sent.taken)
-    }
-
-    pub(super) fn deadline(&self) -> Option<Duration> {
-        self.sent.values().map(|sent| sent.again).min()
-    }
-}
-
-/// A node's `Retry-After`, within bounds: a liar can neither park a sensor nor make it spin.
-pub(super) fn retry_after(ms: Option<u32>) -> Duration {
-    Duration::from_millis(ms.unwrap_or(500).clamp(100, 2_000).into())
 }

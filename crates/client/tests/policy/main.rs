@@ -48,12 +48,16 @@ fn crowd(name: &str, loss: f64, seal_ms: std::ops::Range<u64>, act: impl Fn(f64)
 #[test]
 fn a_well_home_node_gets_each_reading_once_and_at_once() {
     let mut world = World::new(1);
+    world.report(2, 2_000);
+    assert_eq!(world.sent.len(), 2 * 3, "until home is trusted, two other nodes get a copy");
+    world.sent.clear();
+    let start = world.now;
     world.report(50, 100);
     world.pass(1_000);
     assert!(world.waits().iter().all(|wait| *wait < ms(710)));
     assert_eq!(world.sent.len(), 50);
     for ((at, request), turn) in world.sent.iter().zip(0..) {
-        assert_eq!((*at, request.to, request.entries.len()), (ms(100 * turn), HOME, 1));
+        assert_eq!((*at, request.to, request.entries.len()), (start + ms(100 * turn), HOME, 1));
     }
     world.pass(2_000);
     assert_eq!(world.submitter.deadline(), None);
@@ -125,12 +129,15 @@ fn a_censor_is_found_out_by_a_sensor_that_has_many_readings_in_flight() {
 }
 
 #[test]
-fn three_more_nodes_are_tried_at_once_unless_home_has_served_well() {
-    for (mut world, others) in [(World::new(1), 3), (settled_in(1), 1)] {
+fn two_more_nodes_are_asked_early_unless_home_has_served_well() {
+    for (mut world, others, at_ms) in [(World::new(1), 2, 300..350), (settled_in(1), 1, 850..950)] {
+        let start = world.now;
         world.acts[HOME.index()] = Act::Swallows;
+        world.sent.clear();
         world.report(1, 2_000);
         let asked: BTreeSet<_> = world.sent.iter().map(|(_, request)| request.to).collect();
         assert_eq!(asked.len(), 1 + others);
+        assert!(at_ms.contains(&(world.sent[1].0 - start).as_millis()), "{:?}", world.sent[1].0 - start);
     }
 }
 

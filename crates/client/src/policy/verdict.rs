@@ -16,7 +16,7 @@ pub(super) enum Verdict {
     False,
 }
 
-pub(super) fn outcome(
+pub(super) fn verdict(
     entry: &Entry,
     outcome: Outcome,
     seal: Option<&Seal>,
