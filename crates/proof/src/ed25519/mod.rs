@@ -17,10 +17,6 @@ use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use sha2::{Digest, Sha512};
 
-/// Below this many terms, the fixed cost of eight lanes is not won back.
-#[cfg(target_arch = "x86_64")]
-const WIDE_TERMS_MIN: usize = 9;
-
 /// A public key, kept decompressed since that costs a third of a batched check.
 #[derive(Clone)]
 pub(crate) struct Key {
@@ -93,7 +89,7 @@ pub(crate) fn all_hold(mut claims: Vec<Claim>) -> bool {
     }
     let terms = terms(&mut claims);
     #[cfg(target_arch = "x86_64")]
-    if terms.len() >= WIDE_TERMS_MIN && wide::sum_has_small_order(&terms) == Some(true) {
+    if terms.len() >= wide::terms_min() && wide::verdicts(&terms).next() == Some(true) {
         return true;
     }
     sum_has_small_order(&terms)

@@ -37,7 +37,7 @@ impl Case {
     }
 }
 
-/// The verdict, which the two ways of adding up a batch must each reach alone.
+/// The verdict, which each way of adding up a batch must reach alone.
 fn accepts(batch: &[Case]) -> bool {
     let Some(keys) = batch.iter().map(|case| Key::decode(&case.key)).collect::<Option<Vec<_>>>() else {
         return false;
@@ -48,7 +48,7 @@ fn accepts(batch: &[Case]) -> bool {
     let verdict = sum_has_small_order(&terms);
     #[cfg(target_arch = "x86_64")]
     for keys in ["new", "remembered"] {
-        assert_ne!(wide::sum_has_small_order(&terms), Some(!verdict), "with {keys} keys");
+        assert!(wide::verdicts(&terms).all(|it| it == verdict), "with {keys} keys");
     }
     assert_eq!(all_hold(claims), verdict);
     verdict
@@ -164,7 +164,7 @@ fn weights_with_a_run_of_ones_anywhere_are_added_up_exactly() {
         for (last, is_zero) in [(Scalar::ONE, true), (-Scalar::ONE, false)] {
             let terms = (0..count).map(|at| (weight(at), &encodings[at])).chain([(last, &balance)]);
             let terms = Vec::from_iter(terms.map(|(weight, encoding)| Term { weight, encoding, key: None }));
-            assert_ne!(wide::sum_has_small_order(&terms), Some(!is_zero), "{count} runs of {run}");
+            assert!(wide::verdicts(&terms).all(|it| it == is_zero), "{count} runs of {run}");
         }
     }
 }

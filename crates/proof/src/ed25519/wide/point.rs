@@ -1,149 +1,159 @@
-//! Eight points of the Edwards curve at once, by the complete formulas of RFC 8032, section 5.1.
+//! A point of the Edwards curve in each lane, by the complete formulas of RFC 8032, section 5.1.
 
-use std::arch::x86_64::*;
+/// Defines points in a module beside that of the field.
+macro_rules! for_cpus_with {
+    ($features:literal) => {
+        use super::LANES;
+        use super::field::{ALL_LANES, Field, Lone, Product};
 
-use super::field::{Field, Lone, Product};
+        const ZERO: [u64; 5] = [0; 5];
+        const ONE: [u64; 5] = [1, 0, 0, 0, 0];
+        /// The curve's constant, -121665 / 121666.
+        const D: [u64; 5] =
+            [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
+        /// A square root of -1.
+        const I: [u64; 5] =
+            [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
 
-const ZERO: [u64; 5] = [0; 5];
-const ONE: [u64; 5] = [1, 0, 0, 0, 0];
-/// The curve's constant, -121665 / 121666.
-const D: [u64; 5] = [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
-/// A square root of -1.
-const I: [u64; 5] = [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
-
-/// The point (x / z, y / z), with t = xy / z.
-#[derive(Clone, Copy)]
-pub(super) struct Point {
-    x: Product,
-    y: Product,
-    z: Product,
-    t: Product,
-}
-
-/// A point whose z is 1, in the form that is quickest to add to others.
-#[derive(Clone, Copy)]
-pub(super) struct Affine {
-    y_minus_x: Field,
-    y_plus_x: Field,
-    t_2d: Field,
-}
-
-impl Point {
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn identity() -> Self {
-        let (zero, one) = (Field::constant(ZERO).loose(), Field::constant(ONE).loose());
-        Self { x: zero, y: one, z: one, t: zero }
-    }
-
-    /// `None` unless all eight are points. As ZIP-215 asks, y may be p or more, and 0 may be negative.
-    /// An `x` that is known already is checked like one that is found here.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn decode(encodings: &[[u8; 32]; 8], x: Option<Field>) -> Option<Self> {
-        let (y, one) = (Field::decode(encodings), Field::constant(ONE).loose());
-        let times = |a: Field, b: Field| a.times(&b).carry();
-        // x² = u / v, so x is u (uv)^((p - 5) / 8), or else i times that.
-        let u = y.squared().minus(one);
-        let v = y.squared().carry().times(&Field::constant(D)).plus(one);
-        let x = x.unwrap_or_else(|| times(u, times(u, v).root_power()));
-        let is_root = |x: Field| x.squared().carry().times(&v).minus(u.loose()).zeros();
-        let x = x.unless(!is_root(x), &times(x, Field::constant(I)));
-        let negative = encodings.iter().rev().fold(0, |mask, bytes| mask << 1 | bytes[31] >> 7);
-        let x = x.unless(x.odds() ^ negative, &x.negated());
-        (is_root(x) == 0xff).then(|| Self { x: x.loose(), y: y.loose(), z: one, t: x.times(&y) })
-    }
-
-    /// The x of points that have just been decoded, so that z is 1.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn x(&self) -> Field {
-        self.x.carry()
-    }
-
-    /// For points that have just been decoded. Of others it leaves out z.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn affine(&self) -> Affine {
-        let Self { x, y, t, .. } = *self;
-        let t_2d = t.plus(t).times(&Field::constant(D)).carry();
-        Affine { y_minus_x: y.minus(x), y_plus_x: y.plus(x), t_2d }
-    }
-
-    /// Each lane's point by itself.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn split(&self) -> [Lone; 8] {
-        Lone::split([self.x, self.y, self.z, self.t])
-    }
-
-    /// Puts eight such points in the lanes.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn join(points: [&Lone; 8]) -> Self {
-        let [x, y, z, t] = Lone::join(points);
-        Self { x, y, z, t }
-    }
-
-    /// The formula uses z only in the product of both, so this point can bear that product alone.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn add(&mut self, other: &Self) {
-        self.z = self.z.carry().times(&other.z.carry());
-        self.add_affine(&other.affine(), 0);
-    }
-
-    /// Adds `other`, but subtracts it in the lanes of `negative`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn add_affine(&mut self, other: &Affine, negative: __mmask8) {
-        let a = self.y.minus(self.x).times(&other.y_minus_x.unless(negative, &other.y_plus_x));
-        let b = self.y.plus(self.x).times(&other.y_plus_x.unless(negative, &other.y_minus_x));
-        let (e, h) = (b.minus(a), b.plus(a));
-        let (c, d) = (self.t.carry().times(&other.t_2d), self.z.plus(self.z).loose());
-        let (f, g) = (d.minus(c), d.plus(c));
-        self.complete(e, f.unless(negative, &g), g.unless(negative, &f), h);
-    }
-
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn double(&mut self, times: usize) {
-        for _ in 0..times {
-            let (a, b, zz) = (self.x.carry().squared(), self.y.carry().squared(), self.z.carry().squared());
-            let (g, h) = (a.minus(b), a.plus(b));
-            let e = h.loose().minus(self.x.plus(self.y).squared());
-            self.complete(e, zz.plus(zz).loose().plus(g.loose()), g, h);
+        /// The point (x / z, y / z), with t = xy / z.
+        #[derive(Clone, Copy)]
+        pub(super) struct Point {
+            x: Product,
+            y: Product,
+            z: Product,
+            t: Product,
         }
-    }
 
-    /// Whether the eight points add up to one of small order, if each lane counts 2^`bits` times the last.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn total_has_small_order(mut self, bits: usize) -> bool {
-        for by in [4, 2, 1] {
-            let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|coordinate| coordinate.rotated(by));
-            let mut higher = Self { x, y, z, t };
-            higher.double(by as usize * bits);
-            self.add(&higher);
+        /// A point whose z is 1, in the form that is quickest to add to others.
+        #[derive(Clone, Copy)]
+        pub(super) struct Affine {
+            y_minus_x: Field,
+            y_plus_x: Field,
+            t_2d: Field,
         }
-        self.double(3);
-        // No point has z = 0. It is refused because zeros are what broken arithmetic would most likely leave.
-        self.x.carry().zeros() & self.y.minus(self.z).zeros() & !self.z.carry().zeros() & 1 == 1
-    }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    fn complete(&mut self, e: Field, f: Field, g: Field, h: Field) {
-        self.x = e.times(&f);
-        self.y = g.times(&h);
-        self.z = f.times(&g);
-        self.t = e.times(&h);
-    }
+        impl Point {
+            #[target_feature(enable = $features)]
+            pub(super) fn identity() -> Self {
+                let (zero, one) = (Field::constant(ZERO).loose(), Field::constant(ONE).loose());
+                Self { x: zero, y: one, z: one, t: zero }
+            }
+
+            /// `None` unless all are points. As ZIP-215 asks, y may be p or more, and 0 may be negative.
+            /// An `x` that is known already is checked like one that is found here.
+            #[target_feature(enable = $features)]
+            pub(super) fn decode(encodings: &[[u8; 32]; LANES], x: Option<Field>) -> Option<Self> {
+                let (y, one) = (Field::decode(encodings), Field::constant(ONE).loose());
+                let times = |a: Field, b: Field| a.times(&b).carry();
+                // x² = u / v, so x is u (uv)^((p - 5) / 8), or else i times that.
+                let u = y.squared().minus(one);
+                let v = y.squared().carry().times(&Field::constant(D)).plus(one);
+                let x = x.unwrap_or_else(|| times(u, times(u, v).root_power()));
+                let is_root = |x: Field| x.squared().carry().times(&v).minus(u.loose()).zeros();
+                let x = x.unless(!is_root(x), &times(x, Field::constant(I)));
+                let negative = encodings.iter().rev().fold(0, |mask, bytes| mask << 1 | bytes[31] >> 7);
+                let x = x.unless(x.odds() ^ negative, &x.negated());
+                (is_root(x) == ALL_LANES).then(|| Self { x: x.loose(), y: y.loose(), z: one, t: x.times(&y) })
+            }
+
+            /// The x of points that have just been decoded, so that z is 1.
+            #[target_feature(enable = $features)]
+            pub(super) fn x(&self) -> Field {
+                self.x.carry()
+            }
+
+            /// For points that have just been decoded. Of others it leaves out z.
+            #[inline]
+            #[target_feature(enable = $features)]
+            pub(super) fn affine(&self) -> Affine {
+                let Self { x, y, t, .. } = *self;
+                let t_2d = t.plus(t).times(&Field::constant(D)).carry();
+                Affine { y_minus_x: y.minus(x), y_plus_x: y.plus(x), t_2d }
+            }
+
+            /// Each lane's point by itself.
+            #[inline]
+            #[target_feature(enable = $features)]
+            pub(super) fn split(&self) -> [Lone; LANES] {
+                Lone::split([self.x, self.y, self.z, self.t])
+            }
+
+            /// Puts such points back in the lanes.
+            #[inline]
+            #[target_feature(enable = $features)]
+            pub(super) fn join(points: [&Lone; LANES]) -> Self {
+                let [x, y, z, t] = Lone::join(points);
+                Self { x, y, z, t }
+            }
+
+            /// The formula uses z only in the product of both, so this point can bear that product alone.
+            #[target_feature(enable = $features)]
+            pub(super) fn add(&mut self, other: &Self) {
+                self.z = self.z.carry().times(&other.z.carry());
+                self.add_affine(&other.affine(), 0);
+            }
+
+            /// Adds `other`, but subtracts it in the lanes of `negative`.
+            #[inline]
+            #[target_feature(enable = $features)]
+            pub(super) fn add_affine(&mut self, other: &Affine, negative: u8) {
+                let a = self.y.minus(self.x).times(&other.y_minus_x.unless(negative, &other.y_plus_x));
+                let b = self.y.plus(self.x).times(&other.y_plus_x.unless(negative, &other.y_minus_x));
+                let (e, h) = (b.minus(a), b.plus(a));
+                let (c, d) = (self.t.carry().times(&other.t_2d), self.z.plus(self.z).loose());
+                let (f, g) = (d.minus(c), d.plus(c));
+                self.complete(e, f.unless(negative, &g), g.unless(negative, &f), h);
+            }
+
+            #[target_feature(enable = $features)]
+            pub(super) fn double(&mut self, times: usize) {
+                for _ in 0..times {
+                    let (a, b, zz) =
+                        (self.x.carry().squared(), self.y.carry().squared(), self.z.carry().squared());
+                    let (g, h) = (a.minus(b), a.plus(b));
+                    let e = h.loose().minus(self.x.plus(self.y).squared());
+                    self.complete(e, zz.plus(zz).loose().plus(g.loose()), g, h);
+                }
+            }
+
+            /// Whether the lanes' points add up to one of small order, if each lane counts 2^`bits` times the last.
+            #[target_feature(enable = $features)]
+            pub(super) fn total_has_small_order(mut self, bits: usize) -> bool {
+                for by in (0..LANES.ilog2()).rev().map(|level| 1 << level) {
+                    let [x, y, z, t] =
+                        [self.x, self.y, self.z, self.t].map(|coordinate| coordinate.rotated(by));
+                    let mut higher = Self { x, y, z, t };
+                    higher.double(by * bits);
+                    self.add(&higher);
+                }
+                self.double(3);
+                // No point has z = 0. It is refused because zeros are what broken arithmetic would most likely leave.
+                self.x.carry().zeros() & self.y.minus(self.z).zeros() & !self.z.carry().zeros() & 1 == 1
+            }
+
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn complete(&mut self, e: Field, f: Field, g: Field, h: Field) {
+                self.x = e.times(&f);
+                self.y = g.times(&h);
+                self.z = f.times(&g);
+                self.t = e.times(&h);
+            }
+        }
+
+        impl Affine {
+            /// One lane's point in all the lanes.
+            #[inline]
+            #[target_feature(enable = $features)]
+            pub(super) fn spread(&self, lane: usize) -> Self {
+                Self {
+                    y_minus_x: self.y_minus_x.spread(lane),
+                    y_plus_x: self.y_plus_x.spread(lane),
+                    t_2d: self.t_2d.spread(lane),
+                }
+            }
+        }
+    };
 }
 
-impl Affine {
-    /// One lane's point in all the lanes.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn spread(&self, lane: usize) -> Self {
-        Self {
-            y_minus_x: self.y_minus_x.spread(lane),
-            y_plus_x: self.y_plus_x.spread(lane),
-            t_2d: self.t_2d.spread(lane),
-        }
-    }
-}
+pub(super) use for_cpus_with;
