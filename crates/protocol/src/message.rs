@@ -159,7 +159,7 @@ pub struct Fragment {
     pub span: Span,
     /// Which part this is.
     pub index: u8,
-    /// How many parts there are.
+    /// How many parts there are, or 0 if the sender declines to serve the span.
     pub count: u8,
     /// The bytes.
     pub bytes: Vec<u8>,

@@ -7,13 +7,14 @@
 
 use tidewatch_proof::{Charter, NodeId};
 
-use crate::{Rejected, Time};
+use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
 
 /// However small its share, a peer that has not asked lately can have this much: two pieces of the log.
 const BURST_BYTES: f64 = 160e3;
 
-/// The copies of the log that a peer may need, with loss and repeats.
-const COPIES: f64 = 2.0;
+/// The copies of the log that a peer may need. With a fifth lost, and the charge for each repeated request, a fetch
+/// costs nearly two, and it cannot be spread quite evenly over the peers.
+const COPIES: f64 = 3.0;
 
 /// What it may need besides, each second. It may have spent the rest on a link that lost everything.
 const TRICKLE_BYTES_PER_S: f64 = 100e3;
@@ -67,6 +68,11 @@ impl Shares {
         account.had += bytes as f64;
         account.backlog += bytes as f64 * weight;
         now + Time::from_secs_f64(account.backlog / (rate * share))
+    }
+
+    /// Whether a peer has lately had more than its share of the rate.
+    pub(crate) fn has_backlog(&mut self, peer: NodeId, rate: f64, now: Time) -> bool {
+        self.account(peer, rate, now).backlog > PAYLOAD_BYTES_MAX as f64
     }
 
     fn account(&mut self, peer: NodeId, rate: f64, now: Time) -> &mut Account {

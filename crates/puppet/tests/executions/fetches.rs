@@ -1,6 +1,6 @@
 //! A fetch and the DAG, racing to bring the log up to a seal.
 
-use tidewatch_proof::{Entry, Round};
+use tidewatch_proof::{Entry, NodeId, Round};
 use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_protocol::message::{Fragment, Message, Span};
 use tidewatch_protocol::vote::Statement;
@@ -18,6 +18,19 @@ fn fetching(log: &[Entry], sealed: Round) -> Puppet {
         node.wait_ms(1);
     }
     node
+}
+
+/// Whom the node has asked last, for what span, and for which of its fragments.
+fn newest_request(node: &Puppet) -> Option<(NodeId, Span, u128)> {
+    node.said.iter().rev().find_map(|(peer, message)| match *message {
+        Message::Fetch(span, wanted) => Some((*peer, span, wanted)),
+        _ => None,
+    })
+}
+
+/// The reply of a peer that will not serve a span.
+fn declined(span: Span) -> Message {
+    Message::Fragment(Fragment { span, index: 0, count: 0, bytes: Vec::new() })
 }
 
 /// Answers the newest request for the piece that begins at `start`.
@@ -173,12 +186,6 @@ fn a_peer_that_has_used_up_its_share_may_still_finish_a_piece() {
 fn fragments_that_a_liar_left_behind_do_not_waste_the_next_peers_turn() {
     let log = [reading(0, 1), reading(0, 2)];
     let mut node = fetching(&log, NEXT + 1);
-    let newest_request = |node: &Puppet| {
-        node.said.iter().rev().find_map(|(peer, message)| match *message {
-            Message::Fetch(span, wanted) => Some((*peer, span, wanted)),
-            _ => None,
-        })
-    };
     let (liar, span, _) = newest_request(&node).unwrap();
     let poison = Fragment { span, index: 0, count: 2, bytes: vec![7] };
     node.hear(liar, &Message::Fragment(poison)).unwrap();
@@ -191,4 +198,47 @@ fn fragments_that_a_liar_left_behind_do_not_waste_the_next_peers_turn() {
     let bytes = borsh::to_vec(&piece(&log, span.start..span.end, span.size).unwrap()).unwrap();
     node.hear(peer, &Message::Fragment(Fragment { span, index: 0, count: 1, bytes })).unwrap();
     assert_eq!(node.status().log_size, 2);
+}
+
+/// Refused in silence, the peer would wait for its timer, and then take this node for dead.
+#[test]
+fn a_node_that_lacks_a_piece_says_so() {
+    let mut node = Puppet::serving(JOINED);
+    let (peer, span) = (node.peers()[0], Span { start: 0, end: 512, size: 512 });
+    node.hear(peer, &Message::Fetch(span, u128::MAX)).unwrap();
+    assert!(node.said.contains(&(peer, declined(span))));
+}
+
+#[test]
+fn a_declined_piece_goes_to_another_peer_at_once_but_not_round_and_round() {
+    let mut node = fetching(&[reading(0, 1), reading(0, 2)], NEXT + 1);
+    node.welcome(NEXT);
+    let mut asked = Vec::new();
+    while let Some((peer, span, _)) = newest_request(&node) {
+        assert!(!asked.contains(&peer), "node {peer} was asked again with no time gone by");
+        asked.push(peer);
+        node.said.clear();
+        node.hear(peer, &declined(span)).unwrap();
+    }
+    assert!(asked.len() > 1);
+    node.wait_ms(1000);
+    assert!(newest_request(&node).is_some());
+}
+
+/// It was kept for three times as long, since it had once answered.
+#[test]
+fn a_peer_that_dies_in_the_middle_of_a_piece_is_left_as_soon_as_one_that_never_answered() {
+    let kept_ms = |has_answered: bool| {
+        let mut node = fetching(&[reading(0, 1), reading(0, 2)], NEXT + 1);
+        let (peer, span, _) = newest_request(&node).unwrap();
+        if has_answered {
+            node.hear(peer, &Message::Fragment(Fragment { span, index: 0, count: 2, bytes: vec![7] }))
+                .unwrap();
+        }
+        (0..).find(|_| {
+            node.wait_ms(1);
+            newest_request(&node).unwrap().0 != peer
+        })
+    };
+    assert_eq!(kept_ms(true), kept_ms(false));
 }
