@@ -31,6 +31,7 @@ In the order of their writing: the later ones revise the earlier.
 | [overload](overload.md) | Why did a valley on full machines never recover? |
 | [stalls](stalls.md) | Why did a bare quorum stand still for 30 s? |
 | [resuming](resuming.md) | Where did the seconds go after a blackout, and does the way out of lost journals work? |
+| [regrouping](regrouping.md) | Why did a restarted quorum refuse its own laggards, and how should a fetch choose its peers? |
 | [splits](splits.md) | How did one lying author stall 1,000 nodes, and why did two cures fail? |
 | [complaints](complaints.md) | What if a timer only complains, and casts no binding vote? |
 | [playing-for-time](playing-for-time.md) | Why was a valley slow with correct authors, when its liars only dawdled? |
@@ -44,6 +45,7 @@ In the order of their writing: the later ones revise the earlier.
 | [slowest-readings](slowest-readings.md) | Why did a few readings wait 10 s in a log that never stalled for 2? |
 | [hedged-requests](hedged-requests.md) | How does a gauge lose little to a node that lies, with fewer rules? |
 | [receipt-storm](receipt-storm.md) | Why did a backlog bury the nodes in requests for receipts? |
+| [old-receipts](old-receipts.md) | How do thousands of gauges get receipts from the disk at once? |
 | [backlogs](backlogs.md) | Why did some backlogs drain slowly while seals kept coming? |
 | [gauge-spool](gauge-spool.md) | How does a gauge never repeat or skip a number, through power cuts? |
 | [followers-and-rules](followers-and-rules.md) | How does a gate know that its view is stale, and agree with other gates? |
@@ -59,6 +61,7 @@ In the order of their writing: the later ones revise the earlier.
 | [node-runtime](node-runtime.md) | Which threads does a node have, and how does it bear slow clients? |
 | [storage](storage.md) | How are votes and entries laid out on disk, and a torn write told from rot? |
 | [slow-disks](slow-disks.md) | Why did a node with a slow disk fall ever further behind, and what must wait for a sync? |
+| [syncs-before-votes](syncs-before-votes.md) | Why did a vote wait for five or six syncs, where one would do? |
 | [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
 | [cpu](cpu.md) | Where does the rest of the processor's time go? |
 | [memory](memory.md) | What keeps a node under 128 MB? |
