@@ -44,6 +44,17 @@ Without damping, a thief gets a change out of every reading. The state is sent t
 instead. We had once refused that, because two followers would write different documents. They still agree on what each document says, and only a flapping gauge's differ in number.
 A rate alone would not bound the disk (100 keys at one a minute write 700 MB a day), so old files make room. The allowance of 256 lets a follower that catches up write two months of tides.
 
+Four nodes, Mosquitto, the follower and the thieves shared 4 cores, in a debug build, for one run each. Keys send runs of 64 for 20 s, and every reading crosses a threshold.
+Thirteen true alerts are tipped meanwhile, twelve under the rule that is attacked. The table has the slowest, from the gauge's receipt to an MQTT subscriber.
+
+| Thieves | Readings a second | To the state | To the document | Stale states | Files |
+|---|--:|--:|--:|--:|--:|
+| 1 | 1,300 | 96 ms | 96 ms | 0 of 192 | 269 |
+| 100 | 11,700 | 161 ms | 172 ms | 0 of 168 | 1,185 so far, of 25,600 at most |
+| 100, and the follower's first node is paused | 12,100 | 273 ms | 808 ms | 0 of 112 | 680 so far |
+
+`cargo test -p tidewatch --test cli -- --ignored --nocapture how_soon` repeats it.
+
 ## Thin links
 
 A stream's pages hold up to 2,048 entries, and what a node has sent cannot be called back. So each change of node threw a page away, and left it in the way of the witnesses' answers.

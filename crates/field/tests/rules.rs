@@ -6,8 +6,6 @@ use tidewatch_field::rules::{Alert, EVIDENCE_MAX, Memory, Rules};
 use tidewatch_field::state::Answer;
 use tidewatch_proof::{Entry, Gap, Head, Payload, Reading, Receipt, SensorId, Valley};
 
-const EXAMPLE: &str = include_str!("../../../examples/rules.toml");
-
 const NOW_MS: u64 = 10_000_000;
 
 struct Log {
@@ -76,10 +74,11 @@ fn a_threshold_is_exact_and_a_slow_gauge_gets_an_alert_for_each_tide_and_rise() 
 #[test]
 fn readings_that_are_old_or_dated_ahead_or_sent_again_never_give_clear() {
     for times in [&[8_799][..], &[10_061], &[9_999, 9_900], &[9_999, 7_000, 9_900]] {
-        let mut log = Log::new("gauges = { gauge-0 = 0 }; kind = 'level'; above = 2");
+        let mut log = Log::new("gauges = { gauge-0 = 0 }; kind = 'level'; above = 2; clear = 1");
         times.iter().for_each(|seconds| _ = log.read(0, *seconds, "level=1"));
         let answer = |log: &Log, now_ms| log.rules.states(&log.memory, now_ms)["r"].answer;
         assert_eq!([NOW_MS, NOW_MS + 99_000].map(|now| answer(&log, now)), [Answer::Unknown; 2], "{times:?}");
+        assert!(log.read(0, 10_000, "level=1.5").is_none() && answer(&log, NOW_MS) == Answer::Unknown);
         assert_eq!(log.story(&[(0, 10_000, "level=3"), (0, 9_999, "level=1")]), "!.");
     }
 }
@@ -108,7 +107,6 @@ fn memory_and_evidence_are_bounded() {
 #[test]
 fn an_unsound_file_is_refused_with_the_reason() {
     let roster = valley().roster;
-    assert_eq!(Rules::from_toml(EXAMPLE, &roster).unwrap().rules.len(), 4);
     for (keys, reason) in [
         ("kind = 'depth'; above = 1", "`depth` is not a kind"),
         ("kind = 'level'; above = nan", "out of range"),

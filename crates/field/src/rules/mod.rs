@@ -75,7 +75,7 @@ struct Gauge {
     down_since: Option<u64>,
     /// The latest time that it has given, of those that were not in the future when they arrived.
     heard_ms: u64,
-    /// Whether its last reading had that time. A logger that sends its history again tells nothing of the present.
+    /// False from a reading with any other time, as when a logger sends its history again, until it is low anew.
     is_timely: bool,
 }
 
@@ -115,17 +115,18 @@ impl RuleMemory {
         let measured = it.measurements.iter().find(|measured| measured.kind == rule.kind)?;
         let (sensor, at) = (it.sensor, Moment { index, time_ms: it.time_ms });
         let gauge = self.gauges.entry(sensor).or_default();
-        gauge.is_timely = (gauge.heard_ms..=now_ms + AHEAD_MS_MAX).contains(&at.time_ms);
-        gauge.heard_ms = if gauge.is_timely { at.time_ms } else { gauge.heard_ms };
         if !gauge.window.push(rule, at, Millionths::of(measured)) {
             self.low.remove(&sensor);
             gauge.down_since = None;
         }
         let (figure, evidence) = gauge.window.figure(rule);
         // A reading that is dated before another says nothing of how the river stands now.
-        let is_down =
-            figure <= rule.clear() && gauge.window.is_whole(rule) && at.time_ms == gauge.window.newest_ms();
+        let is_sure = gauge.window.is_whole(rule) && at.time_ms == gauge.window.newest_ms();
+        let is_down = is_sure && figure <= rule.clear();
         gauge.down_since = gauge.down_since.or(Some(at.time_ms)).filter(|_| is_down);
+        let is_news = (gauge.heard_ms..=now_ms + AHEAD_MS_MAX).contains(&at.time_ms);
+        gauge.heard_ms = if is_news { at.time_ms } else { gauge.heard_ms };
+        gauge.is_timely = is_news && (gauge.is_timely || is_down || !self.low.contains(&sensor));
         let (subject, gauges) = (rule.agree.is_none().then_some(sensor), vec![(sensor, figure)]);
         let alert = Alert { rule: place, gauge: subject, at, clears: None, gauges, evidence };
 
