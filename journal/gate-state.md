@@ -55,6 +55,10 @@ Thirteen true alerts are tipped meanwhile, twelve under the rule that is attacke
 
 `cargo test -p tidewatch --test cli -- --ignored --nocapture how_soon` repeats it.
 
+**A wrong guess.** We thought that fetching four documents' receipts at a time would leave room on a thin link. At 256 kbit/s, five keys that flapped five times a second
+filled it with receipts, and the gate said *unknown* in 5 to 12 of 65 answers, in three runs. A sender whose receipts came slowly now rests before the next. In two
+such runs the view was then never stale, and about as many documents went out. The table is from before that change, which acts only when receipts take over 0.1 s.
+
 ## Thin links
 
 A stream's pages hold up to 2,048 entries, and what a node has sent cannot be called back. So each change of node threw a page away, and left it in the way of the witnesses' answers.
@@ -67,7 +71,7 @@ A stream's pages hold up to 2,048 entries, and what a node has sent cannot be ca
 | Always ask page by page | Every alert would be up to 0.2 s later, and every follower would poll |
 
 A follower that is behind, or has seen a lag, now asks for one page at a time, sized by the last one's time, and changes node only between pages. Challenges
-slow down when their answers do. These are single runs on four nodes, through `tc tbf` with a queue of 0.4 s:
+slow down when their answers do. These are single runs, on four nodes unless it says otherwise, through `tc tbf` with a queue of 0.4 s:
 
 | Link | Backlog | New readings a second | Fresh after |
 |---|--:|--:|--:|
@@ -75,6 +79,7 @@ slow down when their answers do. These are single runs on four nodes, through `t
 | 512 kbit/s | 3,000 | 200, which is 78% of the link | 19 s, and stale twice more for under a second |
 | 512 kbit/s | 4,000 at once, while streaming | 50 | 14 s stale |
 | 256 kbit/s, with a queue of 5 s | 3,000 | 20 | 24 s |
+| 256 kbit/s, to 31 nodes | 2,000 | 20 | about 40 s |
 | 64 kbit/s | 500 | 0 | 31 s: half of each small page is its proof |
 
 ## What is left

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{Entry, NodeId};
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::outbox::Delivery;
 use super::publisher::Publisher;
@@ -20,6 +20,8 @@ use crate::rules::{Alert, Rules};
 use crate::{cap, durable};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// A sender whose receipts took longer than this rests for eight times the excess, to leave a thin link to the log.
+const RECEIPTS_QUICK: Duration = Duration::from_millis(100);
 const RECEIPTS_AT_ONCE: usize = 16;
 /// The most entries that are at the broker unacknowledged, and so ahead of an alert on the connection.
 const ENTRIES_AT_ONCE: usize = 256;
@@ -56,27 +58,30 @@ impl Outputs {
     ) -> Result<Alert, FollowError> {
         let Delivery { alert, left_out, replaces } = it;
         let rules = self.rules.as_ref().expect("only rules raise alerts");
-        let reader = self.reader.asking_first(source);
+        let (reader, asked) = (self.reader.asking_first(source), Instant::now());
         let receipts = self.retry(|| {
             let receipts = stream::iter(alert.evidence.clone()).map(|index| reader.receipt(index));
             receipts.buffered(RECEIPTS_AT_ONCE).try_collect::<Vec<_>>()
         });
         let (roster, rule) = (self.reader.roster(), &rules.rules[alert.rule]);
         let mut message = cap::message(roster, rules, &alert, &receipts.await);
+        let rest = sleep(8 * asked.elapsed().saturating_sub(RECEIPTS_QUICK).min(2 * RECEIPTS_QUICK));
         if left_out > 0 {
             message.summary += &format!(" It is flapping: {left_out} earlier changes have no document.");
         }
         if let Some(folder) = &self.folder {
             let file = |index| folder.join(format!("{}.xml", cap::identifier(roster, rule, index)));
             let (old, path, xml) = (replaces.map(file), file(alert.at.index), message.xml.clone());
-            // It does not matter if the operator has moved the old one away.
-            blocking(move || old.map(fs::remove_file)).await;
+            blocking(move || old.map(|old| fs::remove_file(old).ok())).await;
             blocking(move || durable::replace(&path, xml.as_bytes()).map_err(FollowError::file(&path)))
                 .await?;
         }
         (self.notify)(format!("ALERT {}: {}", message.identifier, message.summary));
-        let Some(publisher) = &self.publisher else { return Ok(alert) };
-        publisher.publish(&[(format!("alerts/{}", rule.name), message.xml)]).await.map(|()| alert)
+        if let Some(publisher) = &self.publisher {
+            publisher.publish(&[(format!("alerts/{}", rule.name), message.xml)]).await?;
+        }
+        rest.await;
+        Ok(alert)
     }
 
     /// Sends the newest state to `file`, or else to the broker. Those that came meanwhile are left out.
@@ -115,13 +120,11 @@ impl Exporter {
     pub(super) async fn run(mut self, outputs: Arc<Outputs>) -> Result<(), FollowError> {
         loop {
             let is_ahead = |read: &u64| *read > *self.exported.borrow();
-            let Ok(read) = self.read.wait_for(is_ahead).await.map(|read| *read) else {
-                return Ok(());
-            };
+            let Ok(read) = self.read.wait_for(is_ahead).await.map(|read| *read) else { return Ok(()) };
             let handed = self.batches.try_recv().ok();
             let missing_until = handed.as_ref().map_or(read, |(from, _)| *from);
-            while self.next() < missing_until {
-                let from = self.next();
+            while *self.exported.borrow() < missing_until {
+                let from = *self.exported.borrow();
                 let entries = outputs.retry(|| outputs.reader.entries(from..missing_until)).await;
                 self.send(&outputs, (from, entries)).await?;
             }
@@ -129,10 +132,6 @@ impl Exporter {
                 self.send(&outputs, batch).await?;
             }
         }
-    }
-
-    fn next(&self) -> u64 {
-        *self.exported.borrow()
     }
 
     async fn send(&mut self, outputs: &Outputs, (from, entries): Batch) -> Result<(), FollowError> {
