@@ -7,6 +7,7 @@
 //!
 //! Integers are little-endian. An entry is one of these, followed by a 64-byte signature.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -27,6 +28,8 @@ const COUNT_AT: usize = 21;
 const HEADER_BYTES: usize = COUNT_AT + 1;
 const MEASUREMENT_BYTES: usize = 6;
 const SIGNATURE_BYTES: usize = 64;
+/// A reading of four measurements.
+const INLINE_BYTES_MAX: usize = HEADER_BYTES + 4 * MEASUREMENT_BYTES + SIGNATURE_BYTES;
 const CUT_SHORT: Error = Error::Entry("it is cut short");
 const BAD_COUNT: Error = Error::Entry("a reading holds 1 to 16 measurements");
 
@@ -99,10 +102,27 @@ impl Payload {
 }
 
 /// A well-formed payload and a signature, which may yet be false. Cheap to clone; hex in JSON.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
 #[cfg_attr(feature = "openapi", schema(pattern = "^0[12]([0-9a-fA-F]{2}){84,181}$"))]
-pub struct Entry(Arc<[u8]>);
+pub struct Entry(Bytes);
+
+/// A node handles thousands of entries a second, and nearly all are short. Holding those inline spares an
+/// allocation each, and a cache miss at every use. The length alone decides the form, and spare bytes are zero.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Bytes {
+    Inline([u8; INLINE_BYTES_MAX], u8),
+    Shared(Arc<[u8]>),
+}
+
+impl From<&[u8]> for Bytes {
+    fn from(bytes: &[u8]) -> Self {
+        let mut inline = [0; INLINE_BYTES_MAX];
+        let Some(start) = inline.get_mut(..bytes.len()) else { return Self::Shared(bytes.into()) };
+        start.copy_from_slice(bytes);
+        Self::Inline(inline, bytes.len() as u8)
+    }
+}
 
 impl Entry {
     /// The length of the longest entry.
@@ -154,17 +174,20 @@ impl Entry {
 
     /// The payload and the signature.
     pub fn bytes(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Bytes::Inline(bytes, length) => &bytes[..usize::from(*length)],
+            Bytes::Shared(bytes) => bytes,
+        }
     }
 
     /// The payload alone. Two entries say the same thing exactly when these are equal.
     pub fn payload_bytes(&self) -> &[u8] {
-        &self.0[..self.0.len() - SIGNATURE_BYTES]
+        &self.bytes()[..self.bytes().len() - SIGNATURE_BYTES]
     }
 
     /// The signature alone.
     pub fn signature(&self) -> [u8; 64] {
-        self.field(self.0.len() - SIGNATURE_BYTES)
+        self.field(self.bytes().len() - SIGNATURE_BYTES)
     }
 
     /// The payload, decoded.
@@ -195,7 +218,7 @@ impl Entry {
 
     /// Whether it is a gap and not a reading.
     pub fn is_gap(&self) -> bool {
-        self.0[0] == GAP
+        self.bytes()[0] == GAP
     }
 
     /// A reading's number, or a gap's `from`.
@@ -215,11 +238,11 @@ impl Entry {
 
     /// Its hash as a leaf of the log.
     pub fn leaf(&self) -> Hash {
-        merkle::leaf_hash(&self.0)
+        merkle::leaf_hash(self.bytes())
     }
 
     fn field<const N: usize>(&self, at: usize) -> [u8; N] {
-        *self.0[at..].first_chunk().expect("an entry's length is checked when it is made")
+        *self.bytes()[at..].first_chunk().expect("an entry's length is checked when it is made")
     }
 }
 
@@ -240,6 +263,18 @@ fn length(header: &[u8; HEADER_BYTES]) -> Result<usize> {
     }
 }
 
+impl Ord for Entry {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.bytes().cmp(other.bytes())
+    }
+}
+
+impl PartialOrd for Entry {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 impl fmt::Debug for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Entry({:?}, {}..)", self.payload(), hex::encode(&self.signature()[..4]))
@@ -248,7 +283,7 @@ impl fmt::Debug for Entry {
 
 impl BorshSerialize for Entry {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.0)
+        writer.write_all(self.bytes())
     }
 }
 

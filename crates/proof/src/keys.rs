@@ -100,6 +100,7 @@ impl NodeSecret {
     /// # Panics
     /// If `peer` is not in the roster.
     pub fn shared_secret(&self, roster: &Roster, peer: NodeId) -> [u8; 32] {
-        roster.node_key(peer).expect("the peer is in the roster").agree(self.identity.to_scalar_bytes())
+        let shared = roster.node_key(peer).and_then(|key| key.agree(self.identity.to_scalar_bytes()));
+        shared.expect("the peer is in the roster, whose keys are sound")
     }
 }

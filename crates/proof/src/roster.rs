@@ -18,8 +18,8 @@ pub struct Roster {
     file: RosterFile,
     charter: Charter,
     voters: OnceLock<Option<bls::Voters>>,
-    node_keys: Vec<OnceLock<Option<ed25519::Key>>>,
-    sensor_keys: Vec<OnceLock<Option<ed25519::Key>>>,
+    node_keys: Vec<ed25519::Key>,
+    sensor_keys: Vec<ed25519::Key>,
 }
 
 impl Roster {
@@ -63,11 +63,11 @@ impl Roster {
     pub(crate) fn with_sound_keys(file: RosterFile) -> Result<Self> {
         let charter = file.charter()?;
         Ok(Self {
-            file,
             charter,
             voters: OnceLock::new(),
-            node_keys: vec![OnceLock::new(); charter.nodes],
-            sensor_keys: vec![OnceLock::new(); charter.sensors],
+            node_keys: file.nodes.iter().map(|node| ed25519::Key::new(node.keys.key)).collect(),
+            sensor_keys: file.sensors.iter().map(|sensor| ed25519::Key::new(sensor.key.0)).collect(),
+            file,
         })
     }
 
@@ -152,19 +152,13 @@ impl Roster {
     pub fn check_entries(&self, entries: &[Entry]) -> bool {
         let claims = entries.iter().map(|entry| {
             let message = entry::message(&self.charter.network, entry.payload_bytes());
-            Claim::new(self.sensor_key(entry.sensor())?, &message, &entry.signature())
+            Claim::new(self.sensor_keys.get(entry.sensor().index())?, &message, &entry.signature())
         });
         claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)
     }
 
     pub(crate) fn node_key(&self, id: NodeId) -> Option<&ed25519::Key> {
-        let bytes = &self.node(id)?.keys.key;
-        self.node_keys[id.index()].get_or_init(|| ed25519::Key::decode(bytes)).as_ref()
-    }
-
-    fn sensor_key(&self, id: SensorId) -> Option<&ed25519::Key> {
-        let bytes = &self.sensor(id)?.key.0;
-        self.sensor_keys[id.index()].get_or_init(|| ed25519::Key::decode(bytes)).as_ref()
+        self.node_keys.get(id.index())
     }
 }
 

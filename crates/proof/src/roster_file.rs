@@ -140,7 +140,7 @@ impl RosterFile {
 
     /// Makes the dear checks: a pairing for each node, and a subgroup check for each key.
     pub(crate) fn check_keys(&self) -> Result<()> {
-        let is_sound = |key| ed25519::Key::decode(key).is_some_and(|key| key.is_sound());
+        let is_sound = |key: &[u8; 32]| ed25519::Key::new(*key).is_sound();
         let weak = "is not an Ed25519 key of prime order";
         for (id, NodeRecord { keys, .. }) in self.nodes.iter().enumerate() {
             if !is_sound(&keys.key) {

@@ -9,7 +9,7 @@ mod tests;
 #[cfg(target_arch = "x86_64")]
 mod wide;
 
-use std::sync::{LazyLock, OnceLock};
+use std::sync::OnceLock;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
@@ -17,32 +17,41 @@ use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use sha2::{Digest, Sha512};
 
-/// A public key, kept decompressed since that costs a third of a batched check.
+/// A public key. It is decompressed on first use and kept so, since that costs a third of a batched check.
 #[derive(Clone)]
 pub(crate) struct Key {
     bytes: [u8; 32],
-    point: EdwardsPoint,
+    /// Boxed, because a node needs this form only for the few sensors whose readings it checks singly.
+    point: OnceLock<Option<Box<EdwardsPoint>>>,
     /// Its x, once `wide` has found it: the library keeps coordinates to itself.
     #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
     x: OnceLock<[u64; 5]>,
 }
 
-static BASE: LazyLock<Key> =
-    LazyLock::new(|| Key::decode(&ED25519_BASEPOINT_COMPRESSED.0).expect("the base point is a point"));
+static BASE: Key = Key::new(ED25519_BASEPOINT_COMPRESSED.0);
 
 impl Key {
-    pub(crate) fn decode(bytes: &[u8; 32]) -> Option<Self> {
-        Some(Self { bytes: *bytes, point: CompressedEdwardsY(*bytes).decompress()?, x: OnceLock::new() })
+    /// If the bytes are no point, no signature holds under them.
+    pub(crate) const fn new(bytes: [u8; 32]) -> Self {
+        Self { bytes, point: OnceLock::new(), x: OnceLock::new() }
     }
 
     /// Whether it has prime order and its one proper encoding, so that no other bytes are the same key.
     pub(crate) fn is_sound(&self) -> bool {
-        !self.point.is_small_order() && self.point.is_torsion_free() && self.point.compress().0 == self.bytes
+        self.point()
+            .is_some_and(|it| !it.is_small_order() && it.is_torsion_free() && it.compress().0 == self.bytes)
     }
 
     /// X25519 between this key and a secret scalar, computed on the faster Edwards form.
-    pub(crate) fn agree(&self, secret: [u8; 32]) -> [u8; 32] {
-        self.point.mul_clamped(secret).to_montgomery().0
+    pub(crate) fn agree(&self, secret: [u8; 32]) -> Option<[u8; 32]> {
+        Some(self.point()?.mul_clamped(secret).to_montgomery().0)
+    }
+
+    fn point(&self) -> Option<EdwardsPoint> {
+        self.point
+            .get_or_init(|| CompressedEdwardsY(self.bytes).decompress().map(Box::new))
+            .as_deref()
+            .copied()
     }
 }
 
@@ -69,7 +78,8 @@ impl<'a> Claim<'a> {
     }
 
     pub(crate) fn holds(&self) -> bool {
-        let r = EdwardsPoint::vartime_double_scalar_mul_basepoint(&self.k, &-self.key.point, &self.s);
+        let Some(key) = self.key.point() else { return false };
+        let r = EdwardsPoint::vartime_double_scalar_mul_basepoint(&self.k, &-key, &self.s);
         CompressedEdwardsY(self.r).decompress().is_some_and(|claimed| (r - claimed).is_small_order())
     }
 }
@@ -78,7 +88,7 @@ impl<'a> Claim<'a> {
 struct Term<'a> {
     weight: Scalar,
     encoding: &'a [u8; 32],
-    /// The same point, if it has been decoded before.
+    /// The same point, if it is a key, which remembers its decoding.
     key: Option<&'a Key>,
 }
 
@@ -127,9 +137,9 @@ fn terms<'a>(claims: &'a mut [Claim]) -> Vec<Term<'a>> {
 }
 
 fn sum_has_small_order(terms: &[Term]) -> bool {
-    let points = terms.iter().map(|term| {
-        term.key.map(|key| key.point).or_else(|| CompressedEdwardsY(*term.encoding).decompress())
-    });
+    let points = terms
+        .iter()
+        .map(|term| term.key.map_or_else(|| CompressedEdwardsY(*term.encoding).decompress(), Key::point));
     EdwardsPoint::optional_multiscalar_mul(terms.iter().map(|term| term.weight), points)
         .is_some_and(|sum| sum.is_small_order())
 }

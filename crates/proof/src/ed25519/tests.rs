@@ -39,9 +39,7 @@ impl Case {
 
 /// The verdict, which each way of adding up a batch must reach alone.
 fn accepts(batch: &[Case]) -> bool {
-    let Some(keys) = batch.iter().map(|case| Key::decode(&case.key)).collect::<Option<Vec<_>>>() else {
-        return false;
-    };
+    let keys = Vec::from_iter(batch.iter().map(|case| Key::new(case.key)));
     let claims = batch.iter().zip(&keys).map(|(case, key)| Claim::new(key, &case.message, &case.signature));
     let Some(mut claims) = claims.collect::<Option<Vec<_>>>() else { return false };
     let terms = terms(&mut claims);
@@ -93,7 +91,7 @@ fn all_196_small_order_vectors_are_accepted() {
     );
     let company = company(120);
     for key in &encodings {
-        assert!(!Key::decode(key).unwrap().is_sound());
+        assert!(!Key::new(*key).is_sound());
         for r in &encodings {
             let signature = [*r, [0; 32]].concat().try_into().unwrap();
             Case { key: *key, message: b"Zcash".into(), signature }.assert(true, &company);
@@ -107,7 +105,7 @@ fn small_order_parts_cannot_split_single_checks_from_batches() {
     for (key_torsion, r_torsion) in (0..64).map(|at| (at / 8, at % 8)) {
         let case = Case::signed(7, b"level", key_torsion, r_torsion);
         case.assert(true, &company);
-        assert_eq!(Key::decode(&case.key).unwrap().is_sound(), key_torsion == 0);
+        assert_eq!(Key::new(case.key).is_sound(), key_torsion == 0);
     }
 }
 
