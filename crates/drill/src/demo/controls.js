@@ -4,6 +4,7 @@ const CONTROLS = [
   ["kill", "Kill a node"],
   ["cut", "Cut the valley"],
   ["lie", "Add a liar"],
+  ["snipe", "Set the sniper loose"],
   ["tamper", "Tamper with a gauge"],
   ["heal", "Heal everything"],
 ];

@@ -1,14 +1,16 @@
 //! What the page's controls do to the valley.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::NodeId;
+use tidewatch_client::Http;
+use tidewatch_proof::{Charter, NodeId};
 
 use super::gauges::Gauges;
+use super::sniper::{FREEZE, Sniper};
 use super::terminal;
 use crate::plan::{Fault, Faults};
 use crate::run::Fleet;
@@ -31,6 +33,10 @@ pub(super) enum Order {
     },
     Cut,
     Lie,
+    /// Freeze the authors again and again, but never the node that is being watched.
+    Snipe {
+        watched: NodeId,
+    },
     Tamper,
     Heal,
 }
@@ -51,6 +57,9 @@ pub(super) struct Mischief {
     /// The nodes that can lie, in the order in which they begin, and how many have.
     liars: Vec<NodeId>,
     lying: usize,
+    sniper: Option<Sniper>,
+    /// Its strikes that are in force: their faults' ids, and when each ends.
+    frozen: Vec<(usize, Instant)>,
 }
 
 /// Each node's act. There are f liars from the start, and they behave until they are told to begin.
@@ -68,7 +77,8 @@ impl Mischief {
         let faults = Faults::default();
         fleet.align(&faults)?;
         let (nodes, spare) = (scenario.nodes, scenario.nodes - gauges.quorum());
-        Ok(Self { fleet, gauges, faults, nodes, spare, liars: liars(scenario).collect(), lying: 0 })
+        let liars = liars(scenario).collect();
+        Ok(Self { fleet, gauges, faults, nodes, spare, liars, lying: 0, sniper: None, frozen: Vec::new() })
     }
 
     pub(super) fn obey(&mut self, order: Order) -> Result<Outcome> {
@@ -76,6 +86,7 @@ impl Mischief {
             Order::Kill { watched } => self.kill(watched),
             Order::Cut => self.cut(),
             Order::Lie => self.add_liar(),
+            Order::Snipe { watched } => self.set_sniper_loose(watched),
             Order::Tamper => format!(
                 "{} signed a second payload for a number. The log keeps the first.",
                 self.gauges.tamper()
@@ -95,6 +106,27 @@ impl Mischief {
             self.begin(Effect::Kill, vec![death.node]);
         }
         Ok(())
+    }
+
+    /// Wakes the sniper's victims whose time is up, and lets it strike if the valley can spare another node.
+    pub(super) fn snipe(&mut self, http: &Http, charter: Charter) -> Result<()> {
+        let is_lying = |node| self.liars[..self.lying].contains(&node);
+        let exposed =
+            Vec::from_iter(self.ids().filter(|&node| {
+                !self.faults.is_down(node) && !self.faults.is_paused(node) && !is_lying(node)
+            }));
+        let Some(sniper) = &mut self.sniper else { return Ok(()) };
+        for (id, _) in self.frozen.extract_if(.., |&mut (_, until)| until <= Instant::now()) {
+            self.faults.end(id);
+        }
+        if self.nodes - exposed.len() < self.spare
+            && let Some(node) = sniper.aim(http, charter, |node| exposed.contains(&node))
+        {
+            terminal::say(&format!(">> The sniper froze node {node}."));
+            let id = self.begin(Effect::Pause, vec![node]);
+            self.frozen.push((id, Instant::now() + FREEZE));
+        }
+        Ok(self.fleet.align(&self.faults)?)
     }
 
     /// It takes a node that cannot lie if there is one, so that the other control has liars left.
@@ -130,16 +162,26 @@ impl Mischief {
         format!("Node {node} now {lie}.")
     }
 
-    fn heal(&mut self) -> String {
-        self.liars.iter().for_each(|&node| self.fleet.end_lying(node));
-        (self.faults, self.lying) = (Faults::default(), 0);
-        "Healed: the links are back, and dead nodes and liars start again as correct ones.".into()
+    fn set_sniper_loose(&mut self, watched: NodeId) -> String {
+        self.sniper = Some(Sniper::new(watched));
+        format!(
+            "The sniper now freezes the authors as they come up, each for {} s, and as many at once as the valley can spare.",
+            FREEZE.as_secs()
+        )
     }
 
-    /// Faults end only all together, so their count serves as the next id.
-    fn begin(&mut self, effect: Effect, nodes: Vec<NodeId>) {
-        let id = self.faults.iter().count();
+    fn heal(&mut self) -> String {
+        (self.sniper, self.frozen) = (None, Vec::new());
+        self.liars.iter().for_each(|&node| self.fleet.end_lying(node));
+        (self.faults, self.lying) = (Faults::default(), 0);
+        "Healed: the links are back, the sniper is gone, and dead nodes and liars start again as correct ones.".into()
+    }
+
+    /// Returns the fault's id.
+    fn begin(&mut self, effect: Effect, nodes: Vec<NodeId>) -> usize {
+        let id = self.faults.iter().map(|fault| fault.id + 1).max().unwrap_or(0);
         self.faults.begin(Fault { id, effect, nodes, from: Duration::ZERO, until: Duration::MAX });
+        id
     }
 
     fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {

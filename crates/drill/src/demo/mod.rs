@@ -7,6 +7,7 @@ mod flood;
 mod gauges;
 mod mischief;
 mod server;
+mod sniper;
 mod terminal;
 
 use std::path::PathBuf;
@@ -75,10 +76,11 @@ pub fn run(options: &Options) -> Result<()> {
     let page = runtime.block_on(server::spawn(options.port, http.clone(), orders))?;
     terminal::welcome(options, &scenario, page, &folder)?;
     runtime.spawn(gauges.run());
-    let narrator = runtime.spawn(terminal::narrate(Reader::new(http, seals, NodeId(0))));
+    let narrator = runtime.spawn(terminal::narrate(Reader::new(http.clone(), seals, NodeId(0))));
 
     while interrupt.check().is_ok() {
         mischief.watch_over_nodes()?;
+        mischief.snipe(&http, roster.charter())?;
         if let Ok(Some((order, reply))) = runtime.block_on(timeout(TICK, given.recv())) {
             reply.send(mischief.obey(order)?).ok();
         }

@@ -21,6 +21,13 @@ def entries(page):
     return int(page.inner_text("#log b").replace(",", ""))
 
 
+def process_state(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ")[-1][0]
+    except OSError:
+        return None
+
+
 def test_the_controls_harm_the_valley_and_the_page_shows_it(demo, page):
     page.goto(demo.url)
     margin, concerns, banner = page.locator("#margin b"), page.locator("#concerns"), page.locator("#banner")
@@ -67,6 +74,29 @@ def test_the_controls_harm_the_valley_and_the_page_shows_it(demo, page):
     expect(banner).to_contain_text("No answer from the node")
 
 
+def test_the_log_carries_on_while_the_sniper_freezes_nodes(demo, page):
+    def frozen():
+        return [pid for pid in demo.children() if process_state(pid) == "T"]
+
+    def victims():
+        return re.findall(r"sniper froze node (\d)", demo.printed())
+
+    page.goto(demo.url)
+    expect(page.locator("#margin b")).to_have_text("2")
+    assert "freezes the authors" in press(page, "Set the sniper loose")
+    eventually(lambda: len(frozen()) == 2)
+    eventually(lambda: len(victims()) >= 4)
+    sniped_at, strikes = entries(page), len(victims())
+    eventually(lambda: entries(page) > sniped_at + 30 and len(victims()) > strikes)
+    assert "0" not in victims(), "it spares the node that is being watched"
+
+    press(page, "Heal everything")
+    eventually(lambda: not frozen())
+    healed_at, strikes = entries(page), len(victims())
+    eventually(lambda: entries(page) > healed_at + 30)
+    assert len(victims()) == strikes
+
+
 def test_only_the_demos_own_page_can_give_orders(demo, page):
     eventually(lambda: "readings saved" in demo.printed())
     node = page.request.get(f"{demo.url}nodes/0/page/valley.json").json()["nodes"][0][0]
@@ -98,10 +128,7 @@ def test_the_printed_commands_lead_to_a_receipt_and_a_verified_alert(demo, tmp_p
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGHUP, signal.SIGKILL], ids=lambda ending: ending.name)
 def test_it_leaves_no_process_and_no_file(demo, tmp_path, ending):
     def is_alive(pid):
-        try:
-            return Path(f"/proc/{pid}/stat").read_text().rsplit(") ")[-1][0] != "Z"
-        except OSError:
-            return False
+        return process_state(pid) not in ("Z", None)
 
     def files():
         return list((tmp_path / "the data").iterdir())
