@@ -56,12 +56,12 @@ pub(crate) struct Logged {
     pub(crate) room: Room,
 }
 
-/// How much room a round's kept vertices had left.
+/// How much room the roomiest of a round's kept vertices had left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Room {
     NoVertex,
-    Plenty,
     Crowded,
+    Plenty,
 }
 
 impl Ledger {
@@ -108,6 +108,11 @@ impl Ledger {
     /// A sensor's last number in the log.
     pub(crate) fn last(&self, sensor: SensorId) -> u64 {
         self.last[sensor.index()]
+    }
+
+    /// Whether the log holds an entry's number already. The entry may be unchecked.
+    pub(crate) fn has_passed(&self, entry: &Entry) -> bool {
+        self.last.get(entry.sensor().index()).is_some_and(|&last| entry.number() <= last)
     }
 
     /// A sensor's last number after the tail.

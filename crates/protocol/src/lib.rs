@@ -6,7 +6,7 @@
 //! 1. `pool`, `courier`: it waits at the node that took it, and is offered to a lane's author.
 //! 2. `author`, [`vertex`]: it is batched into a vertex.
 //! 3. [`coding`], `spread`, `batch`: the vertex reaches everyone as coded shards, and is checked.
-//! 4. `voter`, `ballot`, `signing`: everyone echoes and readies it, or gives it up.
+//! 4. `voter`, `ballot`, `safety`: everyone echoes and readies it, or gives it up.
 //! 5. `aggregation`: the votes become certificates.
 //! 6. `dag`, [`order`]: each node decides alone which vertices are kept.
 //! 7. `ledger`: their entries are put in order, sealed by a last vote, and appended to the log.
@@ -25,6 +25,7 @@ pub mod coding;
 mod context;
 mod courier;
 mod dag;
+pub mod election;
 mod engine;
 mod erasure;
 mod fetch;
@@ -41,8 +42,8 @@ mod peers;
 mod pool;
 mod rejoin;
 mod run;
+mod safety;
 pub mod schedule;
-mod signing;
 mod spread;
 mod storage;
 mod timers;

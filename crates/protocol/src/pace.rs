@@ -10,11 +10,10 @@ use crate::Time;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::order::OVERLAP;
-use crate::vertex::{body_bytes_max, unsealed_rounds_max};
+use crate::vertex::unsealed_rounds_max;
 
-/// While rounds are full, slow seals lengthen the pace no further than this. A vertex has a largest size,
-/// so longer rounds would carry less than the gauges sign.
-const FULL_PACE_MAX: Time = Time::from_millis(400);
+/// Slow seals lengthen the pace no further than this. Liars can slow the seals, and longer rounds would drift apart.
+const SLOWED_PACE_MAX: Time = Time::from_millis(400);
 
 pub(crate) struct Pace {
     entered: Round,
@@ -47,8 +46,15 @@ impl Pace {
             (self.entered, self.entered_at) = (dag.sealed(), cx.now);
         }
         let next = self.entered + 1;
-        let may_enter = dag.is_closed(next.saturating_sub(OVERLAP))
-            && (dag.top() >= next || cx.is_due(self.entered_at + self.period(cx, dag)));
+        let earlier = next.saturating_sub(OVERLAP);
+        // The log waits for an anchor, and candidates for a term should all start their turns together.
+        let is_anchor = dag.known_in(earlier).passed != 0 && dag.may_need_anchor(earlier);
+        let is_claimed = dag.elections().iter().any(|it| it.office().start >= next && it.ticket().is_some());
+        let may_enter = dag.is_closed(earlier)
+            && (dag.top() >= next
+                || is_anchor
+                || is_claimed
+                || cx.is_due(self.entered_at + self.period(cx, dag)));
         may_enter.then(|| {
             (self.entered, self.entered_at) = (next, cx.now);
             next
@@ -58,22 +64,10 @@ impl Pace {
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
     pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
         // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
-        let slowed = cx.timers.sealing() * 3 / 2;
-        let pace = cx.timers.pace().max(if slowed > FULL_PACE_MAX && is_full(cx, dag) {
-            FULL_PACE_MAX
-        } else {
-            slowed
-        });
+        let pace = (cx.timers.sealing() * 3 / 2).min(SLOWED_PACE_MAX).max(cx.timers.pace());
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
         let period = pace * 4 / 5 + self.closing_took.min(cx.timers.silent() * 2) / 4;
         let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }
-}
-
-/// Whether the newest sealed round carried half of the most that a round can.
-fn is_full(cx: &Context, dag: &Dag) -> bool {
-    let vertices = dag.slots(dag.sealed()).filter_map(|slot| dag.likely_vertex(slot));
-    let bytes: usize = vertices.map(|vertex| vertex.header().shape.bytes as usize).sum();
-    2 * bytes >= body_bytes_max(&cx.charter) * usize::from(cx.charter.lanes)
 }

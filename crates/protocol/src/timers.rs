@@ -1,6 +1,6 @@
-//! How long to wait. Every wait follows the *working trip*: the median round trip to random peers, or more
-//! while seals are slow. Liars can stretch both, but only up to a cap. No wait follows how a lane behaves,
-//! which its author controls.
+//! How long to wait. Repeats follow the median round trip to random peers. The timeouts for an author follow the
+//! *working trip*, which is that round trip, or more while seals are slow. Liars can stretch both, but only up to a cap.
+//! No wait follows how a lane behaves, which its author controls.
 //!
 //! Keep the start of a wait, and not its end: one probe across a pause can make a round trip of seconds, and
 //! an end that was fixed just then would outlast the estimate.
@@ -11,7 +11,6 @@ use tidewatch_proof::{Charter, NodeId};
 
 use crate::Time;
 use crate::peers::probe::PANEL_MAX;
-use crate::schedule::is_one_level;
 
 /// The round trip assumed until one has been measured.
 const FIRST_GUESS: Time = Time::from_millis(60);
@@ -19,9 +18,8 @@ const FIRST_GUESS: Time = Time::from_millis(60);
 /// A sample is dropped after this long, or a peer that died in fair weather would speak for ever.
 const SAMPLE_LIFE: Time = Time::from_secs(4);
 
-/// A seal takes about this many round trips from a node's vote. A median does not show that a third of the
-/// valley is overworked, but seals do, as they need that third. Past lying aggregators a seal takes a few retries,
-/// so with any fewer here, slow seals would lengthen the retries and those the seals.
+/// A seal takes about this many round trips from its round's closing. A median does not show that a third of the
+/// valley is overworked, but seals do, as they need that third.
 const SEAL_ROUND_TRIPS: u32 = 4;
 
 /// The most that slow seals add to the working trip.
@@ -41,15 +39,8 @@ const DOUBLINGS_MAX: u32 = 4;
 /// They halve again after this long.
 const CALM_FOR: Time = Time::from_secs(10);
 
-/// The seals have stalled once the next is this late, beyond a pace and the round trips that it takes.
-const STALL_AFTER: Time = Time::from_millis(300);
-const STALL_ROUND_TRIPS: u32 = 5;
-
-/// A node stays in haste this long after a stall, as one seal seldom ends the trouble.
-const HASTE_FOR: Time = Time::from_secs(2);
-
-/// Retries that the votes of a whole round get, before the doubtful ones are set apart.
-const TOGETHER_RETRIES: u32 = 5;
+/// Retries that the votes of a whole round get, before its orphans are set apart.
+const TOGETHER_RETRIES: u32 = 4;
 
 struct Sample {
     peer: NodeId,
@@ -69,9 +60,6 @@ pub(crate) struct Timers {
     doubled_at: Time,
     barren_since: Time,
     barren_rounds: u32,
-    /// In a large valley a stall may come from too much work, and haste would add to that.
-    may_hasten: bool,
-    haste_left: Time,
     watched_at: Time,
     lateness: Time,
 }
@@ -88,8 +76,6 @@ impl Timers {
             doubled_at: now,
             barren_since: now,
             barren_rounds: 0,
-            may_hasten: is_one_level(charter),
-            haste_left: Time::ZERO,
             watched_at: now,
             lateness: Time::ZERO,
         }
@@ -114,9 +100,9 @@ impl Timers {
         self.lateness = now.saturating_sub(due_at).min(LATENESS_MAX).max(faded);
     }
 
-    /// Until a request that got no reply is repeated.
+    /// Until a vote or a request is repeated. Slow seals do not lengthen it, since it times the work that they wait for.
     pub(crate) fn retry(&self) -> Time {
-        Time::from_millis(8) + self.working_trip() * 5 / 4
+        Time::from_millis(8) + self.round_trip * 5 / 4
     }
 
     /// From a round's start until a node complains of an author that it has not heard from.
@@ -124,45 +110,41 @@ impl Timers {
         (Time::from_millis(80) + self.pace / 4 + self.working_trip() * 9 / 2) * (1 << self.doublings)
     }
 
+    /// From a round's start until a node asks for a vertex of which it has seen nothing.
+    pub(crate) fn awaited(&self) -> Time {
+        self.pace / 4 + self.retry() * 3
+    }
+
     /// Until it complains of a vertex that has begun to arrive.
     pub(crate) fn late(&self) -> Time {
         self.silent() * 5 / 3
     }
 
-    /// Until it gives up on a slot whose echoes are known to be split.
-    pub(crate) fn split(&self) -> Time {
-        self.late() + self.retry() * (1 << self.doublings)
+    /// From its echoes of a round until it complains that they have brought no certificate.
+    pub(crate) fn stuck(&self) -> Time {
+        (self.late() + self.together()) * 2
     }
 
-    /// Until it gives up on a vertex whose author is still in office.
-    pub(crate) fn overdue(&self) -> Time {
-        self.late() + self.retry() * 12 * (1 << self.doublings)
-    }
-
-    /// Until it gives up on any slot. Probes do not show how slow the quorum's disks are, but its votes do.
-    pub(crate) fn lapsed(&self) -> Time {
-        (self.overdue() + self.retry() * 10 * (1 << self.doublings)).max(self.late() + self.voting * 3)
-    }
-
-    /// Until it signs each lane's vote alone. Once nothing commits that comes early, or a far node would
-    /// always sign after near nodes have given up.
-    pub(crate) fn alone(&self) -> Time {
-        if self.doublings == 0 && !self.is_hasty() { self.overdue() } else { self.together() }
-    }
-
-    /// How long votes that were signed together get to find a quorum.
+    /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
+    /// disks are, but its votes do.
     pub(crate) fn together(&self) -> Time {
-        self.retry() * if self.is_hasty() { 1 } else { TOGETHER_RETRIES }
+        (self.retry() * TOGETHER_RETRIES).max(self.voting)
     }
 
-    /// How long an orphan's vertex gets to arrive. Its certificate gets half as long.
-    pub(crate) fn grace(&self) -> Time {
-        self.retry() * 3
+    /// Until a rival's ticket would have come. It doubles with the waits for a slot, or a node that underrates the round
+    /// trip would echo a losing candidate in every term, and a bare quorum would never agree on a vertex.
+    pub(crate) fn gossip(&self) -> Time {
+        self.retry() * (1 << self.doublings)
     }
 
-    /// Whether the seals have lately stalled, so that time is worth more than votes are.
-    pub(crate) fn is_hasty(&self) -> bool {
-        !self.haste_left.is_zero()
+    /// From a term's first round until a node shows a ticket of this rank. By then it has usually heard of any better one.
+    pub(crate) fn turn(&self, rank: f64) -> Time {
+        self.gossip().mul_f64(rank / 4.0)
+    }
+
+    /// From showing its ticket until the new author writes: time for the offers to come.
+    pub(crate) fn canvass(&self) -> Time {
+        self.gossip() * 3 / 2
     }
 
     pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time, now: Time) {
@@ -181,7 +163,7 @@ impl Timers {
         self.voting = took.min(VOTING_MAX).max(self.voting * 3 / 4);
     }
 
-    /// Notes how long after this node's vote a seal came.
+    /// Notes how long after its round's closing a seal came.
     pub(crate) fn sealed(&mut self, took: Time) {
         self.sealings = [took, self.sealings[0]];
     }
@@ -192,10 +174,7 @@ impl Timers {
         if now > sealed_at + SAMPLE_LIFE {
             self.sealings = [Time::ZERO; 2];
         }
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.watched_at, now));
-        let is_stalled = now > sealed_at + self.pace + self.round_trip * STALL_ROUND_TRIPS + STALL_AFTER;
-        self.haste_left =
-            if is_stalled && self.may_hasten { HASTE_FOR } else { self.haste_left.saturating_sub(elapsed) };
+        self.watched_at = now;
     }
 
     /// Notes that a round closed. An outage closes none, so it does not lengthen the waits.
@@ -215,7 +194,7 @@ impl Timers {
         }
     }
 
-    /// How long seals take from this node's vote, up to a cap.
+    /// How long seals take from their rounds' closing, up to a cap.
     pub(crate) fn sealing(&self) -> Time {
         self.sealings[0].min(self.sealings[1]).min((self.round_trip + STRAIN_MAX) * SEAL_ROUND_TRIPS)
     }

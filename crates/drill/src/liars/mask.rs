@@ -15,6 +15,9 @@ const SLOTS_MAX: usize = 256;
 
 const STALL_CLAIMED: Time = Time::from_secs(60);
 
+/// After this long with no seal, more than f liars let their fellows be dismissed.
+const DEADLOCK_MS: u64 = 1000;
+
 pub(super) struct Mask {
     engine: Box<dyn Engine>,
     trick: Box<dyn Trick>,
@@ -55,15 +58,19 @@ impl Mask {
 
     fn own_slot(&self, message: &Message) -> Option<Slot> {
         let Message::Shard(_, signed, _) = message else { return None };
-        let slot = signed.header.slot;
-        (self.kit.schedule.author(slot, signed.header.term) == self.kit.me).then_some(slot)
+        (signed.header.author == self.kit.me).then_some(signed.header.slot)
     }
 
     /// Whatever its trick, a liar keeps its vertex's original to itself, and never votes a fellow out.
     fn is_hushed(&self, message: &Message) -> bool {
-        if let Message::Vote(Statement::Dismiss { lane, term }, _) = *message {
-            let slot = Slot { round: self.kit.status.round, lane };
-            return self.kit.band.is_liar(self.kit.schedule.author(slot, term));
+        // Liars that the quorum needs would stall the valley for good with one failed attempt, and never get another.
+        let is_deadlocked =
+            self.kit.band.has_sway(&self.kit.charter) && self.kit.status.seal_age_ms > DEADLOCK_MS;
+        if let Message::Vote(Statement::Dismiss { lane, .. }, _) = *message
+            && !is_deadlocked
+        {
+            return self.kit.status.authors[usize::from(lane)]
+                .is_some_and(|author| self.kit.band.is_liar(author));
         }
         self.own_slot(message).is_some_and(|slot| self.written.get(&slot) == Some(&true))
     }
