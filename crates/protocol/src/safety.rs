@@ -62,18 +62,20 @@ impl Safety {
             && dag.is_closed(round.saturating_sub(OVERLAP))
     }
 
-    /// Casts a vote in a slot. It leaves the node only through [`Safety::sign`].
-    pub(crate) fn cast(&mut self, dag: &Dag, wal: &mut Wal, stage: Stage, slot: Slot, choice: Choice) {
-        assert!(self.may_vote(dag, slot.round), "a vote behind the fence, or ahead of the DAG");
-        let is_justified = |digest| match stage {
+    /// Whether a vote keeps the rules. The model checker tries every vote that does.
+    pub(crate) fn permits(&self, dag: &Dag, stage: Stage, slot: Slot, choice: Choice) -> bool {
+        let is_earned = |digest| match stage {
             Stage::Echo => dag.justified_vertices(slot).any(|(held, _)| held == digest),
             Stage::Ready => dag.certified(slot) == choice,
         };
-        assert!(choice.is_none_or(is_justified), "a vote for a vertex that has not earned it");
+        self.may_vote(dag, slot.round) && self.vote(stage, slot).is_none() && choice.is_none_or(is_earned)
+    }
+
+    /// Casts a vote in a slot. It leaves the node only through [`Safety::sign`].
+    pub(crate) fn cast(&mut self, dag: &Dag, wal: &mut Wal, stage: Stage, slot: Slot, choice: Choice) {
+        assert!(self.permits(dag, stage, slot, choice), "{stage:?} of {choice:?} in {slot:?} breaks a rule");
         let position = wal.record(slot.round, &Record::Vote(stage, slot, choice));
-        let cast = self.rounds.entry(slot.round).or_default();
-        let earlier = cast.slots.insert((stage, slot.lane), (choice, position));
-        assert!(earlier.is_none(), "a second vote in one stage of a slot");
+        self.rounds.entry(slot.round).or_default().slots.insert((stage, slot.lane), (choice, position));
     }
 
     /// Votes for a head, unless the node has voted for one in that round.
