@@ -79,6 +79,7 @@ In the order of their writing: the later ones revise the earlier.
 | [honest-bench](honest-bench.md) | Where was the bench too kind, and why did the simulator pass a drill that real nodes failed? |
 | [full-machines](full-machines.md) | What does the overlay cost on real nodes, and what happens when the processors are full? |
 | [liars](liars.md) | How are liars written so that they try to win? |
+| [model-checker](model-checker.md) | How can every execution of four real nodes be tried in half a minute, and what did the checker miss at first? |
 | [swarm-bugs](swarm-bugs.md) | What did random simulated runs find? |
 | [attack-review](attack-review.md) | What did reviewers find by reading as attackers? Which tests were changed, and are they as strict? |
 | [gossip-review](gossip-review.md) | What can liars do to the overlay and the congestion controller? |

@@ -2,6 +2,8 @@
 
 mod checkpoint;
 mod input;
+#[cfg(test)]
+mod model;
 mod status;
 mod step;
 

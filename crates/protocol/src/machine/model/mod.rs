@@ -1,0 +1,92 @@
+//! A model checker for the safety of the real node: three correct nodes and a liar.
+//!
+//! A correct [`node`] is a real [`Machine`](super::Machine) whose timers are replaced by free choices. It may cast
+//! any vote that `Safety` permits, learn any certificate that exists, crash, or lose its disk, in any order. The
+//! liar needs no state: it signs every statement and writes every vertex. So a certificate exists as soon as enough
+//! correct nodes have signed its statement.
+//!
+//! [`search`] tries every execution within small bounds, and [`walk`] tries random ones within larger bounds.
+//! Both hold them to the [`facts`]. `docs/attacks.md` lists the properties, and what the model leaves out.
+
+mod disk;
+mod facts;
+mod node;
+mod search;
+mod walk;
+
+use tidewatch_proof::{
+    Charter, Entry, Gap, NodeId, NodeSignature, Payload, Round, SensorId, Signers, VoteSignature,
+};
+
+use crate::Keys;
+use crate::coding::Shape;
+use crate::message::encode;
+use crate::order::Edges;
+use crate::vertex::{Body, Header, SignedHeader, Vertex};
+use crate::vote::{Slot, Statement, Sum};
+
+/// The correct nodes are 0, 1 and 2.
+const CORRECT: usize = 3;
+const LIAR: NodeId = NodeId(3);
+
+/// A valley of four, with a sensor for each slot. Its pace is so slow that a node prunes three rounds behind its seal.
+fn charter(lanes: u8, rounds: Round) -> Charter {
+    let sensors = usize::from(lanes) * rounds as usize;
+    Charter { network: [0; 32], epoch: 0, nodes: CORRECT + 1, sensors, lanes, pace_ms: 500 }
+}
+
+/// The sensor that only this slot carries, so that a log shows which slots it has kept.
+fn sensor(charter: &Charter, slot: Slot) -> SensorId {
+    SensorId((slot.round as u32 - 1) * u32::from(charter.lanes) + u32::from(slot.lane))
+}
+
+/// A vertex with one entry. Vertices that differ in `variant` give different logs.
+fn vertex(charter: &Charter, slot: Slot, edges: Edges, variant: u64) -> Vertex {
+    let gap = Gap { sensor: sensor(charter, slot), from: 1, to: 1 + variant };
+    let body = Body { edges, entries: vec![Entry::new(&Payload::Gap(gap), [0; 64]).unwrap()] };
+    let bytes = encode(&body);
+    let header = Header {
+        slot,
+        term: 0,
+        author: crate::schedule::first_authors(charter)[usize::from(slot.lane)],
+        body: blake3::hash(&bytes).into(),
+        shape: Shape::choose(bytes.len(), 1.0),
+        shards: Default::default(),
+    };
+    Vertex { signed: SignedHeader { header, signature: NodeSignature([0; 64]) }, body }
+}
+
+/// The votes of some correct nodes, with the liar's added.
+fn with_liar(statement: Statement, correct: impl Iterator<Item = NodeId>) -> Sum {
+    let signers = Signers::of(CORRECT + 1, correct.chain([LIAR]));
+    Sum { statement, signers, signature: VoteSignature([0; 48]) }
+}
+
+/// Signatures are taken on trust, since the checker itself keeps track of who has signed what.
+struct TrustingKeys;
+
+impl Keys for TrustingKeys {
+    fn sign_vote(&self, _: &[u8]) -> VoteSignature {
+        VoteSignature([0; 48])
+    }
+
+    fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
+        parts.first().copied()
+    }
+
+    fn check_votes(&self, _: &Signers, _: &[u8], _: &VoteSignature) -> bool {
+        true
+    }
+
+    fn sign_header(&self, _: &[u8]) -> NodeSignature {
+        NodeSignature([0; 64])
+    }
+
+    fn check_header(&self, _: NodeId, _: &[u8], _: &NodeSignature) -> bool {
+        true
+    }
+
+    fn check_entries(&self, _: &[Entry]) -> bool {
+        true
+    }
+}
