@@ -26,7 +26,7 @@ use crate::{Phase, Rejected, Time};
 /// A sound node lifts its fence after this long without a new seal.
 const STALL: Time = Time::from_secs(2);
 
-/// Hellos sent at a time.
+/// Hellos sent at a time, in turn. Half as many again go to peers that are known to be up.
 const HELLOS_MAX: usize = 160;
 
 /// How much of a node's past its journal can speak for.
@@ -220,7 +220,8 @@ impl Asking {
         Self { nonce: cx.rng.random(), answers: BTreeMap::new(), cursor, batches: 0, ask_at: cx.now }
     }
 
-    /// Greets the next few peers whose answer is missing or does not count.
+    /// Greets the next few peers whose answer is missing or does not count. A bare quorum needs every last
+    /// answer, so a peer that has been heard from does not wait for its turn among all that are down.
     fn ask(&mut self, cx: &mut Context, dag: &Dag, voted: Round) {
         if !cx.is_due(self.ask_at) {
             return;
@@ -228,8 +229,10 @@ impl Asking {
         let nodes = cx.charter.nodes;
         let peers = (self.cursor..self.cursor + nodes).map(|at| NodeId((at % nodes) as u16));
         let open = peers.filter(|peer| !self.answers.get(peer).is_some_and(|answer| counts(answer, dag)));
-        let open: Vec<_> = open.take(HELLOS_MAX).collect();
+        let mut open = Vec::from_iter(open);
+        let later = open.split_off(open.len().min(HELLOS_MAX));
         self.cursor = open.last().map_or(0, |peer| peer.index() + 1);
+        open.extend(later.into_iter().filter(|&peer| cx.peers.is_live(peer, cx.now)).take(HELLOS_MAX / 2));
         let hello = Hello { nonce: self.nonce, sealed: dag.sealed(), top: dag.top(), voted };
         cx.outbox.send_all(open, &Message::Hello(hello));
         self.batches += 1;
