@@ -51,7 +51,7 @@ impl Hedge {
     /// Counts a hedge, and returns the number of nodes to add for it.
     pub(super) fn fire(&mut self, now: Duration, is_trusted: bool) -> usize {
         (self.timeout, self.since, self.hedges) = (self.timeout_at(now), now, self.hedges + 1);
-        let is_sparing = is_trusted && self.is_log_slow(true) || self.hedges == 1 && self.is_always_slow();
+        let is_sparing = self.is_log_slow(is_trusted) || self.hedges == 1 && self.is_always_slow();
         if is_sparing || self.hedges > EVEN_HEDGES { 1 } else { 2 }
     }
 
