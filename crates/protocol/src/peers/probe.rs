@@ -57,12 +57,10 @@ struct Member {
     quickest_us: Option<i64>,
 }
 
-#[derive(Default)]
 struct Survey {
     at: Time,
     state: State,
-    /// The rate that it is to test, or `None` if it is to test that the link has drained.
-    suspected: Option<f64>,
+    question: Question,
     /// The peers whose probes waited, and the shortest of those waits.
     delayed: BTreeSet<NodeId>,
     delay: Time,
@@ -70,11 +68,19 @@ struct Survey {
     clear: BTreeSet<NodeId>,
 }
 
-#[derive(Default, PartialEq)]
+/// What a survey is to find out.
+#[derive(Clone, Copy)]
+enum Question {
+    /// Whether a link of this rate has a queue.
+    IsQueued(f64),
+    /// Whether the delay that the last survey found has gone, now that the link has been left to drain.
+    HasDrained(Time),
+}
+
+#[derive(PartialEq)]
 enum State {
     Planned,
     Open,
-    #[default]
     Closed,
 }
 
@@ -82,14 +88,14 @@ impl Prober {
     /// Probes a peer about some of `rounds`, more often while the node's rate holds it back.
     pub(crate) fn step(&mut self, cx: &mut Context, dag: &Dag, rounds: RangeInclusive<Round>) {
         // A queue may come and go with each vertex, so a survey waits until a link of the suspected rate would have one.
-        let is_queued = |cx: &Context, rate| cx.congestion.carried(cx.now, queue_min(cx) * 5 / 4) >= rate;
-        if self.survey.state == State::Planned
-            && cx.is_due(self.survey.at)
-            && self
-                .survey
-                .suspected
-                .is_none_or(|rate| is_queued(cx, rate) || cx.now > self.survey.at + SURVEY_EVERY)
-        {
+        let is_ripe = |cx: &Context, survey: &Survey| match survey.question {
+            Question::IsQueued(rate) => {
+                cx.congestion.carried(cx.now, queue_min(cx) * 5 / 4) >= rate
+                    || cx.now > survey.at + SURVEY_EVERY
+            }
+            Question::HasDrained(_) => true,
+        };
+        if self.survey.state == State::Planned && cx.is_due(self.survey.at) && is_ripe(cx, &self.survey) {
             (self.survey.at, self.survey.state) = (cx.now, State::Open);
             for peer in Vec::from_iter(self.panel.iter().map(|member| member.peer)) {
                 let probe = self.probe(cx, dag, peer, None);
@@ -126,35 +132,53 @@ impl Prober {
     /// Learns from how long a probe waited on its way to a peer.
     fn on_wait(&mut self, cx: &mut Context, peer: NodeId, sent_at: Time, wait: Time) {
         let survey = &mut self.survey;
-        let (is_clear, doubted) = (wait < queue_min(cx), cx.charter.faults().min(DOUBTED_MAX));
-        if sent_at != survey.at {
-            let is_over = survey.state == State::Closed || cx.now > survey.at + wait + cx.timers.retry() * 2;
-            if is_clear {
-                cx.congestion.on_clear(sent_at, wait + queue_min(cx) / 3);
-            } else if sent_at > survey.at && is_over {
-                *survey = Survey::planned(
-                    survey.at.max(cx.now.saturating_sub(SURVEY_EVERY)) + SURVEY_EVERY,
-                    Some(cx.congestion.carried(sent_at, wait)),
-                );
+        match survey.question {
+            // Later probes count too, or a few lost replies would leave the rate cut for nothing. The delay is held
+            // against the last survey's, since a slower path has by now raised `queue_min` as well.
+            Question::HasDrained(delay) if survey.state == State::Open && sent_at >= survey.at => {
+                self.on_survey_reply(cx, peer, wait, wait < queue_min(cx).min(delay * 2 / 3));
             }
-        } else if is_clear {
+            _ if sent_at == survey.at => self.on_survey_reply(cx, peer, wait, wait < queue_min(cx)),
+            _ if wait < queue_min(cx) => cx.congestion.on_clear(sent_at, wait + queue_min(cx) / 3),
+            _ => {
+                let is_over =
+                    survey.state == State::Closed || cx.now > survey.at + wait + cx.timers.retry() * 2;
+                if sent_at > survey.at && is_over {
+                    let at = survey.at.max(cx.now.saturating_sub(SURVEY_EVERY)) + SURVEY_EVERY;
+                    *survey = Survey::planned(at, Question::IsQueued(cx.congestion.carried(sent_at, wait)));
+                }
+            }
+        }
+    }
+
+    /// Counts a peer's reply to the survey, and tells the controller once enough of them agree.
+    fn on_survey_reply(&mut self, cx: &mut Context, peer: NodeId, wait: Time, is_clear: bool) {
+        let (survey, doubted) = (&mut self.survey, cx.charter.faults().min(DOUBTED_MAX));
+        if survey.state != State::Open {
+            return;
+        }
+        let is_decided = if is_clear {
             survey.clear.insert(peer);
-            if survey.clear.len() > doubted {
-                survey.state = State::Closed;
-            }
-        } else if survey.state == State::Open {
+            survey.clear.len() > doubted
+        } else {
             survey.delay = survey.delay.min(wait);
             survey.delayed.insert(peer);
             let active = self.panel.iter().filter(|member| cx.is_active(member.peer)).count();
-            if 2 * survey.delayed.len() <= active.max(2 * doubted) {
-                return;
+            2 * survey.delayed.len() > active.max(2 * doubted)
+        };
+        if !is_decided {
+            return;
+        }
+        survey.state = State::Closed;
+        match (survey.question, is_clear) {
+            (_, true) => {}
+            (Question::IsQueued(_), false) => {
+                let drained_at = cx.congestion.on_queue(survey.at, survey.delay, cx.now);
+                *survey = Survey::planned(drained_at, Question::HasDrained(survey.delay));
             }
-            if survey.suspected.is_none() {
+            (Question::HasDrained(_), false) => {
                 cx.congestion.undo();
                 self.panel.iter_mut().for_each(|member| member.quickest_us = None);
-                survey.state = State::Closed;
-            } else {
-                *survey = Survey::planned(cx.congestion.on_queue(survey.at, survey.delay, cx.now), None);
             }
         }
     }
@@ -203,12 +227,18 @@ impl Prober {
     }
 }
 
+impl Default for Survey {
+    fn default() -> Self {
+        Self { state: State::Closed, ..Self::planned(Time::ZERO, Question::IsQueued(0.0)) }
+    }
+}
+
 impl Survey {
-    fn planned(at: Time, suspected: Option<f64>) -> Self {
+    fn planned(at: Time, question: Question) -> Self {
         Self {
             at,
             state: State::Planned,
-            suspected,
+            question,
             delayed: BTreeSet::new(),
             delay: Time::MAX,
             clear: BTreeSet::new(),
@@ -262,26 +292,63 @@ mod tests {
     use super::*;
     use crate::{RosterKeys, Setup};
 
-    /// Whether a node of seven lowers its rate after a survey. The step that sent it was `late_ms` late, each reply
-    /// takes `round_trip_ms`, and the peers' clocks show these waits, in this order.
-    fn lowers_its_rate(late_ms: u64, round_trip_ms: u64, waits_ms: [u64; 6]) -> bool {
+    /// A node of seven, with a survey of its six peers planned. Its last step was `late_ms` late.
+    fn surveyor(late_ms: u64) -> (Context, Prober) {
         let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 7, 1).unwrap();
         let charter = roster.charter();
         let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
         let setup = Setup { charter, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
         let mut cx = Context::new(&setup, Time::from_millis(late_ms));
         cx.timers.stepped(Time::ZERO, cx.now);
-        let (rate, sent_at) = (cx.congestion.rate(), cx.now);
 
         let panel = (1..7).map(|peer| Member { peer: NodeId(peer), quickest_us: Some(0) }).collect();
-        let survey = Survey::planned(sent_at, Some(0.0));
-        let mut prober = Prober { panel, survey, sent_at: Some(sent_at), ..Prober::default() };
-        prober.step(&mut cx, &Dag::new(&charter), 1..=1);
+        let survey = Survey::planned(cx.now, Question::IsQueued(0.0));
+        let prober = Prober { panel, survey, sent_at: Some(cx.now), ..Prober::default() };
+        (cx, prober)
+    }
+
+    /// Sends the probes that are due. The replies take `round_trip_ms`, and the peers' clocks show these waits, in
+    /// this order. Any further probes are lost.
+    fn exchange(cx: &mut Context, prober: &mut Prober, round_trip_ms: u64, waits_ms: &[u64]) {
+        let sent_us = cx.now.as_micros() as u64;
+        prober.awaited.clear();
+        prober.step(cx, &Dag::new(&cx.charter), 1..=1);
         cx.now += Time::from_millis(round_trip_ms);
         for ((peer, nonce, _), wait_ms) in prober.awaited.clone().into_iter().zip(waits_ms) {
-            prober.on_probed(&mut cx, peer, nonce, (late_ms + wait_ms) * 1000);
+            prober.on_probed(cx, peer, nonce, sent_us + wait_ms * 1000);
         }
+    }
+
+    fn lowers_its_rate(late_ms: u64, round_trip_ms: u64, waits_ms: [u64; 6]) -> bool {
+        let (mut cx, mut prober) = surveyor(late_ms);
+        let rate = cx.congestion.rate();
+        exchange(&mut cx, &mut prober, round_trip_ms, &waits_ms);
         cx.congestion.rate() < rate
+    }
+
+    /// The share of its rate that a node is left with, after a survey that shows 90 ms and these exchanges.
+    fn rate_kept(round_trip_ms: u64, exchanges: &[&[u64]]) -> f64 {
+        let (mut cx, mut prober) = surveyor(0);
+        let rate = cx.congestion.rate();
+        exchange(&mut cx, &mut prober, 200, &[90; 6]);
+        cx.now += Time::from_millis(200);
+        exchanges.iter().for_each(|waits_ms| exchange(&mut cx, &mut prober, round_trip_ms, waits_ms));
+        cx.congestion.rate() / rate
+    }
+
+    #[test]
+    fn a_path_that_has_become_slower_costs_no_rate() {
+        assert_eq!(rate_kept(400, &[&[90; 7]]), 1.0);
+    }
+
+    #[test]
+    fn lost_replies_do_not_leave_a_slower_path_taken_for_a_queue() {
+        assert_eq!(rate_kept(200, &[&[90; 3], &[90], &[90], &[90], &[90], &[90]]), 1.0);
+    }
+
+    #[test]
+    fn a_delay_that_drains_away_was_a_queue() {
+        assert!(rate_kept(200, &[&[0; 7]]) < 0.5);
     }
 
     #[test]
