@@ -112,6 +112,12 @@ impl Congestion {
         self.idle_at
     }
 
+    /// Notes that only this much of the last queue's wait has drained away. The rest was the path's.
+    pub(crate) fn on_drained(&mut self, at: Time, wait: Time) {
+        let before = self.earlier.proved * self.earlier.gain;
+        self.estimate.proved = self.estimate.proved.max(self.carried(at, wait).min(before));
+    }
+
     /// Takes back the last queue, because the delay was not of this node's making.
     pub(crate) fn undo(&mut self) {
         self.estimate = self.earlier;

@@ -64,6 +64,8 @@ struct Survey {
     /// The peers whose probes waited, and the shortest of those waits.
     delayed: BTreeSet<NodeId>,
     delay: Time,
+    /// The shortest wait of all.
+    shortest: Time,
     /// The peers whose probes did not wait.
     clear: BTreeSet<NodeId>,
 }
@@ -74,7 +76,7 @@ enum Question {
     /// Whether a link of this rate has a queue.
     IsQueued(f64),
     /// Whether the delay that the last survey found has gone, now that the link has been left to drain.
-    HasDrained(Time),
+    HasDrained { at: Time, delay: Time },
 }
 
 #[derive(PartialEq)]
@@ -93,7 +95,7 @@ impl Prober {
                 cx.congestion.carried(cx.now, queue_min(cx) * 5 / 4) >= rate
                     || cx.now > survey.at + SURVEY_EVERY
             }
-            Question::HasDrained(_) => true,
+            Question::HasDrained { .. } => true,
         };
         if self.survey.state == State::Planned && cx.is_due(self.survey.at) && is_ripe(cx, &self.survey) {
             (self.survey.at, self.survey.state) = (cx.now, State::Open);
@@ -135,7 +137,7 @@ impl Prober {
         match survey.question {
             // Later probes count too, or a few lost replies would leave the rate cut for nothing. The delay is held
             // against the last survey's, since a slower path has by now raised `queue_min` as well.
-            Question::HasDrained(delay) if survey.state == State::Open && sent_at >= survey.at => {
+            Question::HasDrained { delay, .. } if survey.state == State::Open && sent_at >= survey.at => {
                 self.on_survey_reply(cx, peer, wait, wait < queue_min(cx).min(delay * 2 / 3));
             }
             _ if sent_at == survey.at => self.on_survey_reply(cx, peer, wait, wait < queue_min(cx)),
@@ -157,6 +159,7 @@ impl Prober {
         if survey.state != State::Open {
             return;
         }
+        survey.shortest = survey.shortest.min(wait);
         let is_decided = if is_clear {
             survey.clear.insert(peer);
             survey.clear.len() > doubted
@@ -171,12 +174,16 @@ impl Prober {
         }
         survey.state = State::Closed;
         match (survey.question, is_clear) {
-            (_, true) => {}
+            (Question::IsQueued(_), true) => {}
+            (Question::HasDrained { at, delay }, true) => {
+                cx.congestion.on_drained(at, delay.saturating_sub(survey.shortest))
+            }
             (Question::IsQueued(_), false) => {
                 let drained_at = cx.congestion.on_queue(survey.at, survey.delay, cx.now);
-                *survey = Survey::planned(drained_at, Question::HasDrained(survey.delay));
+                *survey =
+                    Survey::planned(drained_at, Question::HasDrained { at: survey.at, delay: survey.delay });
             }
-            (Question::HasDrained(_), false) => {
+            (Question::HasDrained { .. }, false) => {
                 cx.congestion.undo();
                 self.panel.iter_mut().for_each(|member| member.quickest_us = None);
             }
@@ -241,6 +248,7 @@ impl Survey {
             question,
             delayed: BTreeSet::new(),
             delay: Time::MAX,
+            shortest: Time::MAX,
             clear: BTreeSet::new(),
         }
     }
@@ -330,6 +338,8 @@ mod tests {
     fn rate_kept(round_trip_ms: u64, exchanges: &[&[u64]]) -> f64 {
         let (mut cx, mut prober) = surveyor(0);
         let rate = cx.congestion.rate();
+        cx.congestion.on_sent(4_000, cx.now);
+        cx.now += Time::from_millis(1);
         exchange(&mut cx, &mut prober, 200, &[90; 6]);
         cx.now += Time::from_millis(200);
         exchanges.iter().for_each(|waits_ms| exchange(&mut cx, &mut prober, round_trip_ms, waits_ms));
@@ -347,8 +357,9 @@ mod tests {
     }
 
     #[test]
-    fn a_delay_that_drains_away_was_a_queue() {
-        assert!(rate_kept(200, &[&[0; 7]]) < 0.5);
+    fn only_the_delay_that_drains_away_was_a_queue() {
+        let (all, half) = (rate_kept(200, &[&[0; 7]]), rate_kept(200, &[&[45; 7]]));
+        assert!(all < 0.4 && half > 1.8 * all, "{all}, {half}");
     }
 
     #[test]
