@@ -16,7 +16,7 @@ const SLOTS_MAX: usize = 256;
 const STALL_CLAIMED: Time = Time::from_secs(60);
 
 /// After this long with no seal, more than f liars let their fellows be dismissed.
-const DEADLOCK_MS: u64 = 1000;
+pub(super) const DEADLOCK_MS: u64 = 1000;
 
 pub(super) struct Mask {
     engine: Box<dyn Engine>,

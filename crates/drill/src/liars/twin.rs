@@ -15,6 +15,7 @@ use tidewatch_store::{MemoryDisk, Store};
 
 use super::band::Side;
 use super::lockstep::Lockstep;
+use super::mask::DEADLOCK_MS;
 use super::{Band, Cue};
 use crate::scenario::Act;
 
@@ -71,7 +72,8 @@ impl Twin {
         outcome
     }
 
-    /// In lockstep, takes a vote from its voter or from a fellow twin. Complaints are dropped, so twins stay authors.
+    /// In lockstep, takes a vote from its voter or from a fellow twin. Complaints are dropped, so that twins stay
+    /// authors, unless an attempt has split the echoes. Only a dismissal then brings the chance of another.
     fn on_vote(
         &mut self,
         now: Time,
@@ -81,7 +83,7 @@ impl Twin {
         vote: VoteSignature,
     ) {
         let Setup { charter, me, .. } = self.setup;
-        if matches!(statement, Statement::Dismiss { .. }) {
+        if matches!(statement, Statement::Dismiss { .. }) && self.status(now).seal_age_ms <= DEADLOCK_MS {
             return;
         }
         let mut votes = vec![(voter, vote)];
