@@ -213,13 +213,11 @@ impl Machine {
         Ok(())
     }
 
-    /// An entry whose number is sealed already can never be appended, so its signature does not matter.
+    /// All nodes must agree on this, however far their logs reach. So even an entry that is sealed already is checked.
     fn has_forgery(&self, vertices: &[Vertex]) -> bool {
         let entries = vertices.iter().flat_map(|vertex| &vertex.body.entries);
         let entries: Vec<_> = entries
-            .filter(|entry| {
-                !self.ledger.has_passed(entry) && !self.verified.contains(entry) && !self.pool.holds(entry)
-            })
+            .filter(|entry| !self.verified.contains(entry) && !self.pool.holds(entry))
             .cloned()
             .collect();
         !self.cx.keys.check_entries(&entries)

@@ -53,6 +53,17 @@ fn a_forgery_is_echoed_nil_whatever_an_earlier_vertex_held() {
     }
 }
 
+/// A node that is one seal behind finds the forgery, and drops the vertex for good. If others echoed it, liars could
+/// have it certified, and no seal could then be made without them.
+#[test]
+fn a_forged_copy_of_a_sealed_reading_is_echoed_nil() {
+    let mut node = Puppet::serving(JOINED - 1);
+    node.seal_round(JOINED, &[], &[reading(1, 1)]);
+    assert_eq!(node.status().log_size, 1);
+    let forged = Entry::new(&reading(1, 1).payload(), [1; 64]).unwrap();
+    assert_eq!(echo_of(&mut node, Puppet::body(NEXT, &[forged])), Some(None));
+}
+
 /// A node that is not sealed as far would take this vertex as an anchor, and skip a committed slot.
 #[test]
 fn a_false_omission_is_echoed_nil_though_the_checker_has_sealed_the_round() {
