@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewatch_proof::{NodeId, Valley};
-use tidewatch_protocol::message::Message;
+use tidewatch_protocol::message::{Message, Want};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{Machine, Phase, Recovered, RosterKeys, Setup, Time};
@@ -186,4 +186,22 @@ fn a_journal_of_another_version_is_refused_in_plain_words() {
     let error =
         Machine::start(setup, store, Recovered::Sound(vec![vec![u8::MAX]]), Time::ZERO).err().unwrap();
     assert!(error.to_string().contains("written by another version"), "{error}");
+}
+
+/// After too many lost journals, this node may have the only copy. Refused for ever, the others could never order its round.
+#[test]
+fn a_peer_that_echoed_a_vertex_and_lost_its_disk_gets_it_again_in_the_end() {
+    let mut node = crate::entered();
+    let place = slot(NEXT, 0);
+    let digest = Some(node.propose((place, 0), Puppet::body(NEXT, &[])));
+    node.certify_slot(Stage::Echo, place, digest);
+    let (signer, want) = (node.peers()[0], Want { slot: place, digest, count: 1, held: Vec::new() });
+    let served = [0, 3000].map(|ms| {
+        node.wait_ms(ms);
+        node.said.clear();
+        node.hear(signer, &Message::Want(want.clone())).unwrap();
+        node.wait_ms(100);
+        node.said.iter().any(|(to, message)| *to == signer && matches!(message, Message::Shard(..)))
+    });
+    assert_eq!(served, [false, true]);
 }
