@@ -134,9 +134,8 @@ impl State {
         let (mut options, mut why) = (broker.options(""), "no follower is publishing there");
         options.set_max_packet_size(Some(MESSAGE_BYTES_MAX));
         let (client, mut events) = AsyncClient::builder(options).capacity(1).build();
-        client
-            .try_subscribe(format!("{prefix}/state"), QoS::AtMostOnce)
-            .map_err(|_| "a malformed --prefix")?;
+        let topic = format!("{prefix}/state");
+        client.try_subscribe(topic, QoS::AtMostOnce).map_err(|_| "a malformed --prefix")?;
         let listen = async {
             loop {
                 let event = events.poll().await.map_err(|error| format!("the broker: {error}"))?;

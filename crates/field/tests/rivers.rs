@@ -1,5 +1,7 @@
 //! The example's rules on generated rivers, against a second implementation that keeps every reading.
 
+use std::collections::BTreeMap;
+
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidewatch_field::rules::{Memory, Rule, Rules, Take};
@@ -62,7 +64,7 @@ fn the_rules_agree_with_a_simple_implementation() {
         let rivers = [(); 4].map(|()| river(rng, seed));
         let mut log = Vec::from_iter((0..4).flat_map(|gauge| (1..=2_000).map(move |count| (gauge, count))));
         log.sort_by_key(|&(gauge, count)| rivers[gauge][count - 1].0 as u64);
-        let (mut memory, mut heard) = (Memory::default(), [0; 4]);
+        let (mut memory, mut heard, mut raised) = (Memory::default(), [0; 4], BTreeMap::new());
         let mut simple = [[[(Unknown, None); 4]; 2]; 4];
         for (index, (gauge, count)) in (0..).zip(log) {
             let ((time, level, rain, is_gap), sensor) = (rivers[gauge][count - 1], SensorId(gauge as u32));
@@ -71,7 +73,11 @@ fn the_rules_agree_with_a_simple_implementation() {
             let gap = is_gap.then_some(Payload::Gap(Gap { sensor, from: 1, to: 1 }));
             heard[gauge] = reading.time_ms;
             for payload in gap.into_iter().chain([Payload::Reading(reading)]) {
-                rules.apply(&mut memory, index, &Entry::new(&payload, [0; 64]).unwrap(), heard[gauge]);
+                let entry = Entry::new(&payload, [0; 64]).unwrap();
+                for it in rules.apply(&mut memory, index, &entry, heard[gauge]) {
+                    let stands = it.clears.is_none().then_some(it.at);
+                    assert_eq!(raised.insert((it.rule, it.gauge), stands).flatten(), it.clears, "{seed}");
+                }
             }
             let states = rules.states(&memory, heard[gauge]);
             for (place, rule) in rules.rules.iter().enumerate() {
@@ -89,6 +95,8 @@ fn the_rules_agree_with_a_simple_implementation() {
                 });
                 let answer = states[&rule.name].answer;
                 assert!(least <= answer && answer <= most, "{seed}, {} at {index}: {answer:?}", rule.name);
+                let stands = raised.iter().any(|((rule, _), at)| *rule == place && at.is_some());
+                assert!(answer == Unknown || stands == (answer == Alert), "{seed}: the documents at {index}");
                 seen[place][answer as usize] += 1;
                 inexact += u32::from(answer != least);
             }

@@ -69,6 +69,7 @@ fn a_threshold_is_exact_and_a_slow_gauge_gets_an_alert_for_each_tide_and_rise() 
     let mut log = Log::new("kind = 'level'; take = 'rise'; window = '15m'; above = 0.5; clear = 0.2");
     let readings = [(0, 0, "level=1"), (0, 916, "level=2"), (0, 1821, "level=3"), (0, 2737, "level=3")];
     assert_eq!(log.story(&readings), ".!.o");
+    assert_eq!(log.read(0, 3637, "level=4").unwrap().evidence, [4, 3], "a rise cites its two ends");
 }
 
 #[test]
@@ -86,12 +87,8 @@ fn readings_that_are_old_or_dated_ahead_or_sent_again_never_give_clear() {
 #[test]
 fn a_wild_gauge_neither_overflows_nor_freezes_a_window() {
     let mut log = Log::new("kind = 'level'; take = 'rise'; window = '1m'; above = 1");
-    let wild = [
-        (0, u64::MAX, "level=-2147483648e127"),
-        (0, u64::MAX, "level=2147483647e127"),
-        (0, 0, "level=1e-128"),
-    ];
-    assert_eq!(log.story(&wild), ".!.");
+    let [least, most] = ["level=-2147483648e127", "level=2147483647e127"].map(|level| (0, u64::MAX, level));
+    assert_eq!(log.story(&[least, most, (0, 0, "level=1e-128")]), ".!.");
     assert_eq!(log.story(&[(0, 50, "level=2"), (0, 160, "level=2.5"), (0, 150, "level=3.6")]), ".o!");
 }
 

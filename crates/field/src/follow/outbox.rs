@@ -74,16 +74,10 @@ impl Outbox {
 
 #[test]
 fn a_flapping_gauge_waits_for_a_calm_one_and_ends_on_its_newest_change_with_no_more_files() {
-    let (mut outbox, at) = (Outbox::default(), |index| crate::rules::Moment { index, time_ms: 0 });
+    let mut outbox = Outbox::default();
     for (rule, index) in (0..1_000).map(|index| (0, index)).chain([(1, 1_000)]) {
-        outbox.push(Alert {
-            rule,
-            gauge: None,
-            at: at(index),
-            clears: None,
-            gauges: vec![],
-            evidence: vec![],
-        });
+        let at = crate::rules::Moment { index, time_ms: 0 };
+        outbox.push(Alert { rule, gauge: None, at, clears: None, gauges: vec![], evidence: vec![] });
     }
     let send = |outbox: &mut Outbox| outbox.start().inspect(|it| outbox.sent(&it.alert));
     let sent = std::iter::from_fn(|| send(&mut outbox)).map(|it| it.alert.at.index);

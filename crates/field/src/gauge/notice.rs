@@ -61,17 +61,12 @@ impl fmt::Display for Notice {
             Self::BrokerLost(why) => write!(f, "the broker cannot be reached, and is being retried: {why}"),
             Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
             Self::Asking(error) => {
-                write!(
-                    f,
-                    "the spool is new, so nothing is signed until the valley gives the last number: {error}"
-                )
+                let why = "the spool is new, so nothing is signed until the valley gives the last number";
+                write!(f, "{why}: {error}")
             }
             Self::HeldUp { waiting, full, trouble } => {
-                write!(
-                    f,
-                    "{waiting} waiting on disk{}",
-                    if *full { ", and input is left unread" } else { "" }
-                )?;
+                let unread = if *full { ", and input is left unread" } else { "" };
+                write!(f, "{waiting} waiting on disk{unread}")?;
                 trouble.map_or(Ok(()), |trouble| write!(f, ": {trouble}"))
             }
             Self::Lost { from, to } => {

@@ -183,8 +183,7 @@ impl Rule {
         } else if self.clear() > self.above {
             "`clear` must not be higher than `above`".into()
         } else if (self.take == Take::Latest) != (self.window_ms == 0) {
-            "a rise or a sum needs a `window`, and a `window` needs `take = \"rise\"` or `take = \"sum\"`"
-                .into()
+            "a rise or a sum needs a `window`, and a `window` needs one of those as its `take`".into()
         } else {
             return Ok(());
         })
