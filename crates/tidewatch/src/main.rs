@@ -43,6 +43,11 @@ fn explain_usage(mut usage: clap::Error) -> ExitCode {
     }
     let text = usage.render().to_string();
     let masked = without_secrets(text.clone());
+    // From `gate`, 0 means "clear". It must not come of a stray option, such as the `-h HOST` of Mosquitto's tools.
+    if env::args_os().nth(1).is_some_and(|command| command == "gate") && env::args_os().len() > 3 {
+        output::warn(masked.trim_end());
+        return ExitCode::from(2);
+    }
     if masked == text {
         usage.exit();
     }

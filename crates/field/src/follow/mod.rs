@@ -148,6 +148,7 @@ impl Gate {
             outbox: Outbox::default(),
             unexported: 0,
         };
+        bookmark.memory.unseen_ms = if bookmark.from == Some(0) { 0 } else { wall_ms() };
         if let Some(path) = &plan.bookmark {
             bookmark = bookmark.or_kept(path)?;
             bookmark.keeping(path)()?;
@@ -281,7 +282,7 @@ impl Gate {
     /// A follower that starts at the log's end learns only now where that is.
     fn begin_at(&mut self, index: u64) {
         if self.bookmark.next.is_none() {
-            self.bookmark.next = Some(index);
+            (self.bookmark.next, self.bookmark.memory.unseen_ms) = (Some(index), wall_ms());
             self.exported.send_replace(index);
             self.read.send_replace(index);
         }

@@ -54,6 +54,8 @@ pub struct Moment {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Memory {
     rules: BTreeMap<usize, RuleMemory>,
+    /// For a follower that starts late: the entries that it has left out may be dated up to here.
+    pub(crate) unseen_ms: u64,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -75,7 +77,9 @@ struct Gauge {
     down_since: Option<u64>,
     /// The latest time that it has given, of those that were not in the future when they arrived.
     heard_ms: u64,
-    /// False from a reading with any other time, as when a logger sends its history again, until it is low anew.
+    /// Until then its window or its hold may lack readings that were left out of a history sent again.
+    whole_ms: u64,
+    /// False from a reading with a time out of order, as when a logger sends its history again, until it is low anew.
     is_timely: bool,
 }
 
@@ -91,9 +95,10 @@ impl Rules {
     pub fn apply(&self, memory: &mut Memory, index: u64, entry: &Entry, now_ms: u64) -> Vec<Alert> {
         let (sensor, payload, mut alerts) = (entry.sensor(), entry.payload(), Vec::new());
         for (place, rule) in (0..).zip(&self.rules).filter(|(_, rule)| rule.gauges.contains_key(&sensor)) {
-            let memory = memory.rules.entry(place).or_default();
+            let (heard_ms, memory) = (memory.unseen_ms, memory.rules.entry(place).or_default());
+            let gauge = memory.gauges.entry(sensor).or_insert_with(|| Gauge { heard_ms, ..Gauge::default() });
             let Payload::Reading(reading) = &payload else {
-                memory.gauges.entry(sensor).or_default().window.unbroken_since = None;
+                gauge.window.unbroken_since = None;
                 memory.low.remove(&sensor);
                 continue;
             };
@@ -115,6 +120,9 @@ impl RuleMemory {
         let measured = it.measurements.iter().find(|measured| measured.kind == rule.kind)?;
         let (sensor, at) = (it.sensor, Moment { index, time_ms: it.time_ms });
         let gauge = self.gauges.entry(sensor).or_default();
+        if gauge.window.newest_ms() < gauge.heard_ms && gauge.heard_ms < at.time_ms {
+            gauge.whole_ms = gauge.heard_ms + rule.window_ms + rule.hold_ms;
+        }
         if !gauge.window.push(rule, at, Millionths::of(measured)) {
             self.low.remove(&sensor);
             gauge.down_since = None;
@@ -126,7 +134,8 @@ impl RuleMemory {
         gauge.down_since = gauge.down_since.or(Some(at.time_ms)).filter(|_| is_down);
         let is_news = (gauge.heard_ms..=now_ms + AHEAD_MS_MAX).contains(&at.time_ms);
         gauge.heard_ms = if is_news { at.time_ms } else { gauge.heard_ms };
-        gauge.is_timely = is_news && (gauge.is_timely || is_down || !self.low.contains(&sensor));
+        let is_whole = is_news && at.time_ms >= gauge.whole_ms;
+        gauge.is_timely = is_whole && (gauge.is_timely || is_down || !self.low.contains(&sensor));
         let (subject, gauges) = (rule.agree.is_none().then_some(sensor), vec![(sensor, figure)]);
         let alert = Alert { rule: place, gauge: subject, at, clears: None, gauges, evidence };
 
@@ -164,7 +173,7 @@ impl RuleMemory {
             Some(gauge) if gauge.is_timely && is_current(gauge.heard_ms) => {
                 (!self.low.contains(sensor)).then_some("has too few readings yet to show that it is low")
             }
-            _ => Some("has no recent reading, or has a wrong clock"),
+            _ => Some("has no recent reading, or has given times that are wrong or out of order"),
         };
         let doubts: Vec<_> = rule.gauges.iter().filter_map(|(id, name)| Some((name, doubt(id)?))).collect();
         let needed = rule.agree.unwrap_or(1);

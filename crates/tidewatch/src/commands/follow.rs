@@ -1,8 +1,9 @@
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use tidewatch_client::FollowOptions;
@@ -16,6 +17,9 @@ use tidewatch_proof::Roster;
 use super::connect::{Connect, block_on, interrupted};
 use super::verdict::not_a_key;
 use crate::output::warn;
+
+/// How long a follower that is being replaced may take to let go of the state file.
+const HANDOVER: Duration = Duration::from_secs(3);
 
 /// Hold the log without trusting any node: tell gates how the rules stand, raise alerts, and export it
 #[derive(clap::Args)]
@@ -63,6 +67,7 @@ struct Start(Option<u64>);
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let roster = self.connect.roster()?;
+        let _claim = self.state.as_deref().map(claim).transpose()?;
         let has_other_outputs = self.rules.is_some() || self.mqtt.is_some();
         let print = self.json || !has_other_outputs;
         let out: Box<dyn Write + Send> = Box::new(BufWriter::new(io::stdout()));
@@ -86,6 +91,20 @@ impl Args {
                 outcome => Ok(outcome?),
             }
         })
+    }
+}
+
+/// Keeps other followers from writing this state file, since their rules may say *clear* where ours do not.
+fn claim(state: &Path) -> anyhow::Result<File> {
+    let (path, start) = (state.with_added_extension("lock"), Instant::now());
+    let lock = File::create(&path).with_context(|| format!("cannot use {}", path.display()))?;
+    loop {
+        match lock.try_lock() {
+            Ok(()) => return Ok(lock),
+            Err(TryLockError::WouldBlock) if start.elapsed() < HANDOVER => thread::sleep(HANDOVER / 100),
+            Err(TryLockError::WouldBlock) => bail!("another follower is writing {}", state.display()),
+            Err(error) => return Err(error).with_context(|| format!("cannot lock {}", path.display())),
+        }
     }
 }
 

@@ -230,3 +230,56 @@ fn rules_refuse_a_roster_with_other_names_and_a_bookmark_refuses_another_start()
     fs::remove_file(site.path("state")).unwrap();
     wait_for_answer(&site, FORD, UNKNOWN, "cannot read");
 }
+
+#[test]
+fn a_logger_that_sends_part_of_its_history_again_hides_no_flood() {
+    let site = Site::start();
+    let rule =
+        |name, keys| format!("[[rule]]\nname = '{name}'\ngauges = {{ gauge-0 = 0 }}\nabove = 3\n{keys}\n");
+    let (level, sum) = ("kind = 'level'", "kind = 'rain'\ntake = 'sum'\nwindow = '1h'");
+    let rules = [rule("plain", level), rule("held", "kind = 'level'\nhold = '10m'"), rule("sum", sum)];
+    site.write("rules.toml", &format!("sender = 'a@b'\n{}", rules.concat()));
+    let (start_s, mut logged) = (Clocks::now().time_ms / 1_000, 0);
+    let row = |time_s: u64, value: u32| format!("{time_s},{value},{value}\n");
+    let history = String::from_iter((3..20).rev().map(|step| row(start_s - 300 * step, 0)));
+    let mut log = |rows: &str, states: &[&str]| {
+        site.run("gauge --key sensors/0.key --spool spool --columns time,level,rain", rows);
+        logged += rows.lines().count();
+        for state in states {
+            let fresh = |it: &State| it.index == logged as u64 && it.stale.is_none();
+            let read = || serde_json::from_slice(&fs::read(site.path(state)).ok()?).ok().filter(fresh);
+            eventually(|| format!("index {logged} in {state}"), read);
+        }
+    };
+    let ask = |words| site.output(&format!("gate {words}"), "").status.code();
+
+    let _early = site.spawn("follow --rules rules.toml --state early");
+    log(&(history.clone() + &row(start_s - 60, 4)), &["early"]);
+    let mut late = site.spawn("follow --rules rules.toml --state late --from end");
+    late.wait_for("fresh");
+    log(&history, &["early", "late"]);
+    let at_late = ask("plain --state late");
+    log(&row(Clocks::now().time_ms / 1_000 + 1, 0), &["early", "late"]);
+    assert_eq!([at_late, ask("held --state early"), ask("sum --state early")], [Some(UNKNOWN); 3]);
+    assert_eq!([ask("plain --state early"), ask("plain --state late")], [Some(CLEAR); 2]);
+}
+
+#[test]
+fn asking_for_help_by_mistake_is_not_clear() {
+    let site = Site::laid_out();
+    let code = |words| site.output(words, "").status.code();
+    assert_eq!([code("gate ford-high -h broker"), code("gate --help")], [Some(2), Some(0)]);
+}
+
+#[test]
+fn two_followers_cannot_share_a_state_file() {
+    let site = Site::start();
+    let follow = "follow --rules rules.toml --state state";
+    let mut first = site.spawn(follow);
+    first.wait_for("fresh");
+    let mut second = site.spawn(follow);
+    second.wait_for("another follower");
+    assert_eq!(second.exit_code(), Some(1));
+    drop(first);
+    site.spawn(follow).wait_for("fresh");
+}
