@@ -82,8 +82,33 @@ slow down when their answers do. These are single runs, on four nodes unless it 
 | 256 kbit/s, to 31 nodes | 2,000 | 20 | about 40 s |
 | 64 kbit/s | 500 | 0 | 31 s: half of each small page is its proof |
 
+## A stranger's trial
+
+Someone who had read nothing else wired a gate from the document, with four nodes, Mosquitto and a file for a pin. It worked at the first try.
+Then they tried to get *clear* out of it during a flood.
+
+Crashes and replays gave none. In eight floods on 46,000 entries there were 326 random steps: killing, pausing and healing nodes, the broker and the follower; old bookmarks and other
+`--from`; old, retained and forged states, and those of a follower with other rules and its own secret. From 5 s into a flood, none of 3,265 answers was *clear*. The latest came
+after 3.3 s, and after 2.8 s on links of 16 to 512 kbit/s. Floods dated a day ahead or behind gave *alert*. These did give a false *clear*, and each now has a test in `cli/gates.rs`:
+
+| How | The cause | The mend |
+|---|---|---|
+| A logger sent part of its history again, and went on with live readings. An hour's rain lost a cloudburst, and a `hold` of 10 minutes took none | The old readings refilled the window, and the step over the flood was shorter than `silent_after` | A gauge that skips the newest time it has given is in doubt until its window and hold have passed |
+| The same, at a follower that began with `--from end` in the flood, as the service does | It had not seen the flood's reading, so older ones looked like news | A late follower believes no *low* that is dated before its start |
+| A second follower with other rules was given the same `--state`. The first died as they raced for the draft file, and 60 answers of 60 were *clear* | Nothing claimed the file | A lock. The second waits 3 s, in case it is a replacement, and then stops |
+| `tidewatch gate RULE … -h HOST`, as one types for Mosquitto's tools, pulsed the relay for ever | Help exits with 0 | It exits with 2 among other arguments, and the script wants the word too |
+
+After the mends, the same attacks gave *unknown* or *alert*, and so did all 2,881 answers of eight more floods under random faults.
+
+The first mend could have gone into the window, by keeping the time that it jumped back from. But that knows no clock, so a second replay or one wild date would have defeated it.
+As it is, only the answer changes. The documents still depend on the log alone, and so an old low reading can still write an all-clear while the gate says *unknown*.
+
+The document also sent the reader to buy an off-delay timer. Those stay on while their input does, and the script can die in the middle of a pulse. It made the secret readable by
+everyone, and it opened with a promise whose three exceptions came two pages later. The generated rivers had checked the answers only; they now check the documents too.
+
 ## What is left
 
 - A flood that silences its gauges while they are low is *clear* for `silent_after`.
-- A gate on another machine depends on its clock. The documents say how.
+- A gate on another machine depends on its clock, and on the follower's never having been ahead. The documents say how.
+- Two followers that are given the same secret can speak for each other.
 - No real relay was wired, and the service file was checked by `systemd-analyze verify` and not run.
