@@ -43,3 +43,8 @@ later than that, nearly all work is for clients that have left. The profile show
 - A quarter of the HTTP thread went on searching the pieces in memory for entries that were older than all of them. Each piece now has the
   filter of its sensors that the index already kept.
 - The HTTP thread checked a request's signatures in one batch, and the protocol's thread then checked each again alone, at 43 µs. It now uses a batch too.
+
+That has not ended the collapse. With both changes and a release build, one run saved its backlog of 65,476 in 29.8 s, and the next saved its own in about
+6 s. The machine was a virtual one, whose host was taking up to half of its processor time. In the bad run even `/readyz` took 0.6 s at the median, so the wait was
+no longer at the disk. What is missing is a way to shed load in the HTTP server: it shares its time evenly, so under overload all answers come late, where
+finishing the requests that it has begun would get some gauges out of the backlog for good. That has not been built.

@@ -42,3 +42,18 @@ In `hamlet`, 4 seeds of 12 had missed the limit, the worst with a p99 of 13.6 s.
 | Remember the link's rate across a restart | 0.15 s sooner at 7 nodes, which is not worth a new record in the journal |
 | Send the last requests or fragments twice | No gain |
 | One piece for each peer at a time | No clear gain, and a slower catch-up |
+
+## A thousand nodes
+
+Before the fetch was changed, but with debts in bytes, `regroup` at 1,000 real nodes saved its first reading after 25 s. The links fell idle after seven, while
+the last laggards waited on dead sources with ever more patience. In `rejoin-surge`, the nodes of one machine that lost most large datagrams fetched 6,000 entries a second, and took four minutes. A simulated
+laggard at 50% loss now takes 3.9 s, where it took 7.3.
+
+Two more changes came from those traces. A fetch had counted a peer as up for 3 s after it was heard, but in a stall peers have nothing to say. And a node needs every last answer of a bare quorum,
+while a lost one waited its turn among all the dead. Peers that are known to be up are now greeted at each retry. Of 467 simulated nodes, 1 was still asking after a second, where 8 had been.
+
+## What is left
+
+At 7 nodes, three simulated seeds of `regroup` save a first reading after 2.2 to 2.8 s, and the rest in 8.5 to 9.5 s, which misses the limit of 8. A large valley cannot resume in 3 s, even with
+no laggard. Asking takes a second, the fence holds for two, and only then do nodes begin to replace the authors that did not come back. The fence guards against a rollback that nobody has seen,
+so we left it alone. A complaint binds a node to nothing, so the dead authors could be dismissed behind it. That has not been built.

@@ -46,3 +46,6 @@ as a node that stopped for a full disk after there was room again.
 
 An echo and a seal vote each wait for the sync that is under way, and then for their own. That is four syncs at worst, and the median wait in
 `slow-quorum` is just that. To begin a second sync beside the first would look good in the simulator, but a disk that is slow does one at a time.
+
+The tail misses six syncs at the full load: 7.4 s with timers that voted nil, and 13 to 16 s since authors are elected. Most of that is the wait for a place in a vertex. With three rounds in flight and
+slow syncs there are under two rounds a second, and three vertices of 48 kB then carry little more than the gauges sign. With seven lanes the p99 is 3.9 s, and with a quarter of the gauges 4.6 s.
