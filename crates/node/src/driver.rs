@@ -155,7 +155,7 @@ impl Driver {
             .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         // After a datagram more are likely to follow, and the thread is not woken for each. Only the disk
         // may cut that rest short, since votes wait for it.
-        let (rest, now) = (self.rest.duration(), self.network.clock.now());
+        let (rest, now) = (self.rest.duration(self.bridge.lag()), self.network.clock.now());
         let (due, sources) = match received && !rest.is_zero() {
             true => (Time::ZERO, 1),
             false => (self.engine.deadline().min(transport.deadline().unwrap_or(Time::MAX)), watched.len()),

@@ -1,7 +1,8 @@
 //! How long the protocol's thread lets input pile up between two wake-ups.
 //!
-//! A wake-up costs about 30 µs whatever it finds, and every rest adds to every hop. So the rest is short while there
-//! is a core to spare, and grows when the thread has to queue for one: see `journal/cpu.md`.
+//! A wake-up costs about 30 µs whatever it finds, and every rest adds to every hop. So the rest grows only when
+//! the log is slow and the thread has to queue for a core. Either sign alone would cost time: liars can slow the log
+//! while cores are idle, and a busy machine can still keep up. See `journal/cpu.md`.
 
 use std::time::Duration;
 
@@ -14,22 +15,28 @@ const NODES_MIN: usize = 32;
 /// The rest grows by so many times the thread's usual wait for a core, and by so many least rests at most.
 const STRETCH: u32 = 4;
 
-/// That wait is a moving average over about this many sleeps.
+/// The log counts as slow when rounds take this many paces to reach it. In fair weather they take one or two.
+const SLOW_PACES: u32 = 3;
+
+/// The wait for a core is a moving average over about this many sleeps.
 const SLEEPS_AVERAGED: u32 = 16;
 
 pub(crate) struct Rest {
     least: Duration,
+    slow_lag: Duration,
     oversleep: Duration,
 }
 
 impl Rest {
     pub(crate) fn new(charter: &Charter) -> Self {
-        Self { least: wake_gap(charter), oversleep: Duration::ZERO }
+        let slow_lag = Duration::from_millis(charter.pace_ms.into()) * SLOW_PACES;
+        Self { least: wake_gap(charter), slow_lag, oversleep: Duration::ZERO }
     }
 
-    /// The least time from one wake-up to the next.
-    pub(crate) fn duration(&self) -> Duration {
-        self.least + self.oversleep.min(self.least) * STRETCH
+    /// The least time from one wake-up to the next, given the engine's lag.
+    pub(crate) fn duration(&self, lag: Duration) -> Duration {
+        let stretch = if lag > self.slow_lag { STRETCH } else { 0 };
+        self.least + self.oversleep.min(self.least) * stretch
     }
 
     /// Notes how long after its timer the thread got to run. One long pause counts no more than a short one.
@@ -56,16 +63,17 @@ mod tests {
     }
 
     #[test]
-    fn the_rest_grows_within_a_bound_while_cores_are_short_and_then_shrinks() {
+    fn the_rest_grows_within_a_bound_only_while_cores_are_short_and_the_log_is_slow() {
         let (mut large, mut small, ms) = (rest(1000), rest(4), Duration::from_millis);
         large.overslept(ms(60_000));
-        assert_eq!(large.duration(), ms(4));
+        assert_eq!(large.duration(ms(1000)), ms(4));
         for _ in 0..200 {
             large.overslept(ms(50));
             small.overslept(ms(50));
         }
-        assert_eq!((large.duration(), small.duration()), (ms(10), ms(0)));
+        assert_eq!((large.duration(ms(1000)), small.duration(ms(1000))), (ms(10), ms(0)));
+        assert_eq!(large.duration(ms(400)), ms(2));
         (0..400).for_each(|_| large.overslept(ms(0)));
-        assert_eq!(large.duration(), ms(2));
+        assert_eq!(large.duration(ms(1000)), ms(2));
     }
 }
