@@ -2,7 +2,7 @@
 
 A node of the full valley cost about 65 ms of CPU a second. The target is 3.5 times the cost of batch-checking the
 readings, which came to 48 ms. A first search found about 1.5 ms of the difference. [A second](#the-second-search), with
-a finer measure, found about 6.
+a finer measure, found about 6. [A third](#the-third-search) was on CPUs without AVX-512, where a node costs about 105 ms, and found about 12.
 
 The stand-in was `tidewatch drill` on a shortened `valley.toml` with `--nodes 40 --pace-ms 250`. It has the full load of
 readings and rounds, but each node serves 25 times as many gauges, and certificates have few signers.
@@ -118,3 +118,77 @@ The yardstick fell too, to 10.1 ms, so the ratio to it is worse, though the node
 The simulator's prices stay. It charges 10 µs for a reading in a batch, which is now twice too much, but nothing for
 hashing, coding or bookkeeping, and too little for a wake-up. Its total was 47 ms where real nodes took 63, so
 lowering that price would only make it less true, and every simulated drill easier.
+
+## The third search
+
+Full machines are [about half of the miss under liars](slots-or-lottery.md), and `valley` at 400 nodes on 32 cores had a p99 of 9 to 26 s. We wanted 40 ms a second
+for a node, and 3 s for that valley. **We reached neither.** All drills below ran on 32 virtual cores of an AMD EPYC without AVX-512, at a pace of 200 ms, for 20 s.
+
+We expected to find wasted work, and counted it in the simulator at 200 nodes. There was little. For each node and second:
+
+| Scenario | Votes signed | Pairings | Of those, to measure the margin | Headers checked | Readings checked | Steps | Datagrams sent |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `valley` | 10 | 10 | 0 | 25 | 1,971 | 298 | 696 |
+| `starve` | 7 | 8 | 0.2 | 20 | 2,276 | 397 | 1,705 |
+| `lurking-authors` | 15 | 12 | 1.2 at most | 16 | 2,209 | 483 | 2,210 |
+| `bare-quorum` | 13 | 24 | 0.4 at most | 26 | 2,162 | 357 | 1,104 |
+
+Then nine variants ran side by side in one `valley` of 162 nodes with no crashes, 18 nodes each, six times. Each figure is the median of the six runs, for the whole
+process, without each variant's busiest third. The runs differ by up to 3 ms, but the variants move together.
+
+| Variant | CPU, ms/s | Saves | Kept |
+|---|--:|--:|---|
+| As it was | 105.5 | | |
+| Readings checked in four lanes of AVX2 | 95.0 | 10.5 | yes |
+| That, with short entries inline and keys decompressed only when needed | 93.5 | 1.5 | yes |
+| Those, with huge pages for the heap | 93.2 | 0.3 | no |
+| ... with a heap that is never trimmed | 93.6 | none | no |
+| ... with larger thread caches in the allocator | 94.7 | none, and 12 MB more | no |
+| ... with `mimalloc` | 95.1 | none | no |
+| ... with 0.5 ms of timer slack | 92.7 | 0.8 | no: it makes every timer late |
+| ... with a rest of 4 ms between steps, not 2 | 89.3 | 4.2 | only on a full machine |
+
+**The allocator was a wrong guess once more.** The second search turned inline entries down because they were sized for the longest reading. Now only those of up to
+four measurements are inline. The kernel takes about 15 ms of what is left.
+
+### Readings without AVX-512
+
+Such a CPU ran `curve25519-dalek`'s own batch code. We first planned four lanes of 32-bit multiplications, but a count of instructions promised only a sixth off,
+since the library already uses those. Tables of each key's multiples promised a third, for 9 MB and a new algorithm. We chose a third way: two fused
+multiply-adds of floats give both halves of a 51-bit product exactly. That keeps the limbs of the AVX-512 code, so the field, the points, the buckets and all their tests are shared,
+and only 200 lines of vector operations are new.
+
+| µs for each reading's share of the sum, best of 60, on one CPU that has both | In a batch of 8 | 16 | 32 | 90 | 180 | 350 |
+|---|--:|--:|--:|--:|--:|--:|
+| `curve25519-dalek`, AVX2 | 18.7 | 16.9 | 14.3 | 18.1 | 12.5 | 11.4 |
+| Four lanes, fused multiply-add | 28.7 | 18.4 | 11.6 | 9.8 | 6.8 | 6.2 |
+| Eight lanes, IFMA | 9.7 | 6.3 | 4.0 | 3.2 | 2.3 | 2.0 |
+
+Batches of under 16 readings stay with the library. **An acceptance by this code is final, so it must be trusted too.** It rests on one bound: two limbs must have a product
+below 2^103, and a carried limb is below 2^51 + 2^18. The tests try limbs up to that bound, and products whose lower half is a tie in rounding, against big integers.
+
+### Resting longer on a full machine
+
+[Earlier trials](full-machines.md#longer-rests-good-on-a-full-machine-bad-under-attack) stretched the rest with the log's lag alone, which liars can raise on an idle machine.
+We tried the thread's own wait for a core again, measured as how late its timers wake it: the rest grows by four times that, from 2 ms to 10 at most. Runs alternate, and waits are in ms.
+
+| Case | Rest of 2 ms: p50 / p99 | Stretched: p50 / p99 | CPU, ms/s |
+|---|---|---|---|
+| `lurking-authors`, 220 nodes | 5,725 / 10,033; 4,407 / 8,123; 1,789 / 3,599 | 3,766 / 6,707; 2,468 / 7,338; 1,311 / 3,075 | 103 to 111, and 96 to 103 |
+| `valley`, 400 | 8,886 / 17,298; 5,440 / 10,199; 7,895 / 14,274 | 6,013 / 10,609; 4,339 / 7,972; 2,732 / 6,339 | 69 to 75 for both: all that there is |
+| `valley`, 400, on another machine | 2,714 / 6,626; 3,753 / 8,796; 2,975 / 6,911 | 2,572 / 6,436; 1,348 / 3,967; 2,300 / 5,952 | 77, and 74 |
+| `valley`, 220 | 400 / 627; 393 / 593; 396 / 607 | **424 / 642; 404 / 633; 438 / 728** | 93 to 95, and 87 to 94 |
+| `valley`, 100 | 285 / 599; 280 / 549; 286 / 576 | 288 / 619; 284 / 558; 287 / 462 | 106 to 114, and 103 to 107 |
+
+The first two rows ran an early draft of the ordering with secret successors, while the host withheld up to a tenth of the cores' time. The rest are `2bda9ee` against `2989d93`.
+It won all nine pairs on a full machine, but cost 11 to 42 ms of the median on one that was 60% busy, and fair weather comes first. So the rest now grows only when **both** signs
+are there: the thread waits for a core, and rounds take over three paces to reach the log.
+
+### What else we learned
+
+- **We blamed the drill's starved gauges for the waits at 400 nodes, and were wrong.** Given priority over the nodes, the drill took 3 cores in place of 1.5, and the p99 went from
+  8 to 16 s up to 20 to 49 s. We take that for the gauges' repeated requests, which a starved drill sends fewer of. That was before hedged requests. The drill stays as it was.
+- Batch scheduling with timer slack gave a p99 of 8.6 to 18 s there, against 8.7 to 26: no clear gain.
+- The valley of 400 is jammed from its first second. The machine has about 66 ms a second for each node, and a healthy node needs 93.
+
+The simulator's prices stay. It charges 10 µs for a reading in a batch, which is now about right without AVX-512, and its total is still well below a real node's.
