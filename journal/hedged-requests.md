@@ -1,4 +1,81 @@
 # Hedged requests
 
-A gauge whose own node lies lost 0.75 s at p99. The client's 1,315 lines of judging nodes are replaced by
-[hedged requests](../docs/gauges.md#which-nodes-it-asks).
+## The problem
+
+A gauge whose own node lies lost 0.75 s at p99, whatever the ordering, and single readings waited 12 s. The client had 1,315 lines for
+judging nodes: cures, trials, excuses, witnesses and two kinds of doubt, each added for one trace. No other client could have copied them.
+They are replaced by [one paragraph](../docs/gauges.md#which-nodes-it-asks) and 780 lines. We had aimed at 650. What remains is mostly not
+judgement: it repeats what was lost, keeps the window over a backlog, and checks answers.
+
+Figures are simulated unless marked. `lying-homes.toml` is cut to 61 nodes and 600 gauges, with five lanes and a pace of 200 ms as in a
+valley of 1,000. All but the last table were taken before authors were elected by ticket.
+
+## Why the plain rule is not enough
+
+The plain rule is to ask others once the wait is longer than usual, and to stay with whoever answers first. It fails in two ways.
+
+**A censor answers first.** It drops the reading, sees the copy come into the log, and is nearest with a true receipt. So it keeps its gauge,
+which pays a timeout for every reading. Something must still tell whether the copy did the work. The nodes that get a copy say how long a round takes,
+and no copy is saved sooner than that, so one comparison does it.
+
+**The first reading decides the p99.** In a minute a gauge signs 30 readings. If a third of the gauges lose a whole timeout once, that is already 1.1%
+of all readings. So a node that has not yet proved itself is hedged *before* its receipt is due, after 0.3 s. This also makes mistakes cheap: a liar that
+is not found out costs 0.3 s a reading, and a correct node that is doubted costs two requests.
+
+## What we tried
+
+Each row builds on the last. The p99 is in ms, for seeds 1 and 2.
+
+| Policy | p99 | Longest | Requests a reading | What the trace showed |
+|---|--:|--:|--:|---|
+| The old one | 1,317, 1,129 | 5,020 | 1.5 | |
+| The old one, with every gauge wired to a correct node | 681, 717 | 1,501 | 1.0 | |
+| One early copy, and trust after one timely receipt | 1,322, 1,250 | 5,974 | 1.9 | Liars won trust with entries that another node already had, or by a fellow's false lag |
+| Trust after two | 1,322, 1,181 | 4,554 | 2.0 | The one copy went to a liar a third of the time, and that alone was 1% of the readings |
+| Two early copies | 1,077, 843 | 2,233 | 2.3 | Gauges hopped between correct nodes, since who answers first is chance, and one lag of zero could convict |
+| Trust and blame need both lags to agree; being second is no reason to move | 1,293, 835 | 3,433 | 2.1 | A timeout of four lags grew in fair weather, until a node that held readings for 1 s was never late |
+| **The timeout grows only toward waits that were seen** | 1,066, 877 | 3,259 | 2.0 | |
+
+Three more things failed.
+
+- **Early copies on thin links.** In `hamlet` a quarter of the readings were hedged early, most of them just as a node had died, and three seeds of eight
+  missed 3 s. Once the timeout has nearly doubled there are no early copies now. Over 24 seeds the median p99 is 2,323 ms against the old policy's 2,322, and two seeds miss with either.
+- **A timeout that grows by a quarter at a time** took a seventh of `hamlet`'s readings to learn the link. It grows by a half.
+- **Keeping a trusted node while the log is slow, though another answered first.** A node that had been cut off kept its gauges, and the timeout grew
+  besides. The test of laggards caught it, with a wait of 1.8 s against its limit of 1.5. It is 0.94 s now.
+
+The node needed one change. Its lag used to fade to nothing between quick rounds, which would have made correct nodes look late. It now stays at the last round's time.
+
+## What it measures
+
+Seeds 1 to 3, in ms.
+
+| | Old | New |
+|---|--:|--:|
+| `lying-homes`: p99 | 1,317, 1,129, 1,159 | 1,066, 877, 1,023 |
+| above that of the gauges at correct nodes in the same run | 545, 439, 182 | 149, 176, 94 |
+| above a run with every gauge at a correct node, under the old policy | 636, 412, 122 | **385**, 160, −14 |
+| the longest wait | 2,451, 5,020, 2,974 | 3,259, 1,857, 2,228 |
+| `valley` at 60 nodes: p99 | 424, 432, 414 | 436, 439, 427 |
+| requests a reading | 1.33, 1.33, 1.23 | 1.28, 1.28, 1.19 |
+| `survivors` at 61 nodes: p99 | 591, 593, 593 | 566, 607, 592 |
+
+`valley` lost 10 ms, which we put down to asking later for a receipt that may have been lost. That request now goes sooner.
+
+With that, and with authors elected by ticket:
+
+| | p99 | Added by lying homes | Longest | Requests a reading |
+|---|--:|--:|--:|--:|
+| `lying-homes` at 61 nodes, two seeds | 622, 633 | 158, 172 | 1,616, 2,158 | 1.7, 1.8 |
+| On 10 real nodes with 200 gauges, three seeds | 829, 847, 897 | 112, 92, 139 | 2,082, 1,858, 1,883 | 1.7, 1.6, 1.7 |
+| `valley` at 60 nodes, two seeds | 422, 434 | | 722, 751 | 1.37, 1.38 |
+
+Three real runs of 16 nodes at once, just before that election, filled their four cores, and two of them missed: p99s of 6.5 and 4.2 s, and longest waits of 11.6 and 7.1 s.
+
+## What is left
+
+- Under liars a gauge sends more than it did: 1.7 to 2.4 requests a reading, against 1.5.
+- Every gauge sends its first two readings three times. In a valley whose gauges all start at once, on full machines, that is load at a bad moment.
+- A node that earns trust and then drops a reading costs a whole timeout once. If the next nodes are liars who call the log stalled, the waits double, and three
+  such in a row pass 5 s. A gauge cannot tell that from a real stall, in which it must not send more.
+- No act of the drills refuses readings. Only the client's scripted tests cover a node that does.

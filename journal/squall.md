@@ -1,0 +1,62 @@
+# A surge as the links turn slow
+
+After a quiet minute the gauges report 75 times as often, just as the links become slow and lossy. Readings then waited 3 to 11 s, and the
+valley took ten seconds to settle. `scenarios/squall.toml` shows it. Figures are simulated, and are the worst p99 of any 10 s, in seconds.
+
+## Where the time went
+
+We guessed that an idle link has proved too low a rate. It had not: authors had proved 340 to 500 kB/s while idle. Two switches split the cause.
+All links lose 20%; *far* is 80 to 150 ms one way, and *cellular* is 30 to 70 ms with losses in bursts.
+
+| One seed | Far, 7 nodes | 31 | Cellular at 10 Mbit/s, 7 | 31 | Far at 10 Mbit/s, 7 | 31 |
+|---|--:|--:|--:|--:|--:|--:|
+| As it was | 11.5 | 5.0 | 4.6 | 5.0 | 4.0 | 5.4 |
+| No queue is ever believed | 2.5 | 5.1 | 1.3 | 4.1 | 2.5 | 5.7 |
+| A fixed rate of 5 MB/s | 1.7 | 2.0 | 1.3 | 1.3 | 2.1 | 3.8 |
+
+**At seven nodes, [the controller](congestion-control.md) took the slower path for a queue of its own.** It is meant to find that out with a second survey, and to undo
+the cut. A trace of the rates showed three ways in which it did not.
+
+1. The second survey used the threshold of the moment, which grows with the round trip. The slower path had just raised it to about the delay itself, so the
+   delay seemed to have drained. The survey now asks whether two thirds of the *first survey's* delay remain.
+2. With a few replies lost, the second survey never ended, and the next cut overwrote the rate that was to be restored. Ordinary probes now count toward it.
+3. Where there was a true queue as well, the path's part was counted as waiting, which showed 740 kB/s on a link of 1,250. What remains after the draining is now taken off.
+
+In each case the gain then had to climb back from 0.85, by 0.005 a probe. Those were the ten seconds.
+
+**At 31 nodes there was a second cause.** Every node undid its cut within half a second, and yet the log stood still for 5 s. Of the slowest readings' 4.7 s, 1.6
+went on spreading and 2.1 on dismissals and anchors. Timers that follow the old round trip run out before a vertex can cross the new one. We did not trace why a high fixed
+rate avoids that. The election of authors by ticket has since replaced that code.
+
+## What we tried
+
+These runs have 5 to 8 quiet seconds, and the old election of authors. `hamlet` shows what each cure costs on links that really are full.
+
+| Cure | Cellular, 7 nodes, two seeds | `hamlet`: median p99, and seeds over 3 s |
+|---|--:|--:|
+| None | 3.2, 4.4 | 2.40, 3 of 32 |
+| The first two mends | 3.1, 2.9 | 2.39, 3 of 32 |
+| Those, and a cut of only 30% until the second survey confirms it | 3.1, 3.0 | 2.32, 4 of 24, the worst at 13 s |
+| That, and a gain that climbs ever faster | 2.1, 2.3 | 2.62, **11 of 24** |
+| That, but faster only after a link's first queue | | 2.62, 4 of 24 |
+| **All three mends, and nothing else** | 1.5, 1.6 | 2.42, 4 of 32 |
+
+A quicker climb only hid the wrong measurement, and overran thin links. Mending the measurement did better on both.
+
+## What still misses
+
+These are on far links, with authors elected by ticket, after 10 quiet seconds. The limit is 3 s.
+
+| | Readings a second | Worst p99 of any 10 s |
+|---|--:|--:|
+| 7 real nodes, three seeds | 300 | 1.8, 2.0, 1.9 |
+| 7 simulated nodes, two seeds | 2,000 | **3.9, 3.7** |
+| 31 simulated nodes, two seeds | 2,000 | **4.3, 4.4** |
+| 7 real nodes and their gauges on four cores | 1,000 and 2,000 | **over 12, and falling behind** |
+
+In the simulated tails, offers take 0.7 to 1.9 s, and spreading and echoes 0.8 to 2.2 s. Dismissals take 0.5 s at most. These gauges have never had a receipt,
+so each [sends its first readings three times](hedged-requests.md), just as the surge begins. Before the election by ticket, twelve runs without early copies had a mean of 2.4 s,
+against 2.6 s with them.
+
+On four cores the gauges and the HTTP threads took half of the processors' time. The old sending policy and ordering fell behind there too, though less: after 10 s of the surge,
+2,900 readings waited, against 4,300 and 5,400 now. We have not run it on machines with room to spare, nor at 100 nodes.
