@@ -1,30 +1,35 @@
 //! Whom an attacker would strike. This is all that the plan knows of the protocol's roles.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{Charter, Head, NodeId, Round};
-use tidewatch_protocol::Status;
+use tidewatch_proof::{Charter, NodeId, Round};
 use tidewatch_protocol::schedule::{Schedule, first_authors};
-use tidewatch_protocol::vote::{Stage, Statement, Term};
+use tidewatch_protocol::vote::{Lane, Statement, Term};
+use tidewatch_protocol::{SlotState, Status};
 
 use crate::scenario::Choice;
-
-/// The rounds whose aggregators a strike is aimed at: the present one and the next.
-const ROUNDS_AHEAD: Round = 2;
 
 /// What any node tells anyone of where the valley stands. The newer of two is the greater.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PublicState {
     round: Round,
     terms: Vec<Term>,
+    /// The oldest open slot of a lane that has an author, or failing that, a slot of the next round.
+    awaited: (Round, Lane),
     authors: Vec<NodeId>,
 }
 
 impl From<Status> for PublicState {
-    fn from(Status { round, terms, authors, .. }: Status) -> Self {
-        Self { round, terms, authors: authors.into_iter().flatten().collect() }
+    fn from(Status { round, sealed_round, terms, authors, dag, .. }: Status) -> Self {
+        let awaited = dag.iter().filter(|shown| shown.round > sealed_round).find_map(|shown| {
+            let is_awaited =
+                |&lane: &usize| shown.slots[lane].state == SlotState::Open && authors[lane].is_some();
+            Some((shown.round, (0..authors.len()).find(is_awaited)? as Lane))
+        });
+        let awaited = awaited.unwrap_or((round + 1, 0));
+        Self { round, terms, awaited, authors: authors.into_iter().flatten().collect() }
     }
 }
 
@@ -37,38 +42,23 @@ impl PublicState {
         }
     }
 
-    /// Ranks nodes by how soon they will matter: the authors, then in turn the collectors of a complaint and the
-    /// aggregators of each round's echoes and seal. The collectors of a vote are unknown until its statement is, which
-    /// for a complaint is at once. One lane is enough to hold up the log. A node may be named more than once.
+    /// Ranks the authors first, and then the nodes that could certify the complaints against one of them.
+    ///
+    /// Successors are secret, but the log waits for every lane's dismissal, and anyone can work out the way of a
+    /// complaint. So the whole strike goes to one complaint, and holds it up for as many attempts as it can.
     fn next_nodes(&self, charter: Charter) -> Vec<NodeId> {
-        let mut schedule = Schedule::new(charter);
-        let mut successions: Vec<Vec<NodeId>> = Vec::new();
-        for round in self.round..self.round + ROUNDS_AHEAD {
-            let term = self.terms.first().copied().unwrap_or(0);
-            let route = schedule.route(&Statement::Dismiss { lane: 0, term, round });
-            let mut tried = match route.groups() {
-                1 => Vec::from_iter(
-                    (0..charter.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt)),
-                ),
-                _ => Vec::from_iter(route.collectors(0..charter.nodes)),
-            };
-            let mut seen = BTreeSet::new();
-            tried.retain(|&node| seen.insert(node));
-            successions.push(tried);
-
-            let echo = Statement::Slots { stage: Stage::Echo, round, choices: Vec::new() };
-            for statement in [echo, Statement::Seal(Head { round, size: 0, root: [0; 32] })] {
-                let route = schedule.route(&statement);
-                let voters = (0..charter.nodes as u16).map(NodeId);
-                let one_of_each_group =
-                    BTreeMap::from_iter(voters.map(|voter| (route.group_number(voter), voter)));
-                successions.push(
-                    one_of_each_group.into_values().flat_map(|voter| route.aggregators(voter, 0)).collect(),
-                );
-            }
+        let (round, lane) = self.awaited;
+        let term = self.terms.get(usize::from(lane)).copied().unwrap_or(0);
+        let route = Schedule::new(charter).route(&Statement::Dismiss { lane, term, round });
+        let mut ranking = self.authors.clone();
+        match route.groups() {
+            1 => ranking.extend((0..charter.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt))),
+            // No attempt uses the third and fourth samples.
+            _ => ranking.extend(route.collectors(0..2).chain(route.collectors(4..charter.nodes))),
         }
-        let at_place = |place| successions.iter().filter_map(move |nodes: &Vec<_>| nodes.get(place).copied());
-        self.authors.iter().copied().chain((0..charter.nodes).flat_map(at_place)).collect()
+        let mut seen = BTreeSet::new();
+        ranking.retain(|&node| seen.insert(node));
+        ranking
     }
 }
 
