@@ -84,6 +84,7 @@ In the order of their writing: the later ones revise the earlier.
 | [swarm-bugs](swarm-bugs.md) | What did random simulated runs find? |
 | [attack-review](attack-review.md) | What did reviewers find by reading as attackers? Which tests were changed, and are they as strict? |
 | [gossip-review](gossip-review.md) | What can liars do to the overlay and the congestion controller? |
+| [worst-liars](worst-liars.md) | Which strategy does most harm now that authors are elected, and which ones failed? |
 | [gate-review](gate-review.md) | What did a second attack on followers, alerts and commands find, and are the changed tests as strict? |
 | [independent-check](independent-check.md) | What did the black-box checker find, run by run? |
 | [comparing-with-cometbft](comparing-with-cometbft.md) | How was CometBFT given its best chance? |

@@ -42,10 +42,6 @@ impl Draft {
         Some(Self { vertex: Vertex { signed, body: borsh::from_slice(&bytes).ok()? }, coded })
     }
 
-    pub(super) fn new(vertex: Vertex, coded: Coded) -> Self {
-        Self { vertex, coded }
-    }
-
     /// Signs any body for any slot.
     pub(super) fn sign(kit: &Kit, seat: Seat, body: Body) -> Self {
         let (vertex, coded) = Vertex::build(seat, body, kit.status.shard_yield, &kit.charter, &*kit.keys);

@@ -143,7 +143,7 @@ fn aim_at_deadline(kit: &mut Kit, draft: &Draft) {
 }
 
 /// Twice as many correct nodes as a dismissal can do without, since some will complain all the same.
-fn favourites(kit: &Kit) -> Vec<NodeId> {
+pub(super) fn favourites(kit: &Kit) -> Vec<NodeId> {
     let needed = Statement::Dismiss { lane: 0, term: 0, round: 1 }.signers_needed(&kit.charter);
     let spared = kit.band.correct().len().saturating_sub(needed);
     kit.band.correct().iter().copied().take(2 * spared + 1).collect()

@@ -16,6 +16,7 @@ mod equivocate;
 mod false_clock;
 mod flood;
 mod forge;
+mod hoard;
 mod kit;
 mod late;
 mod lockstep;

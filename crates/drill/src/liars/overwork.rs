@@ -28,7 +28,7 @@ pub(super) struct Overwork {
 
 impl Overwork {
     /// Sends a vote to every correct member of the liar's group, once.
-    pub(super) fn show(&mut self, kit: &mut Kit, message: &Message) {
+    fn show(&mut self, kit: &mut Kit, message: &Message) {
         let Message::Vote(statement, _) = message else { return };
         if self.shown.contains(statement) {
             return;

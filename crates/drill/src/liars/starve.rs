@@ -104,7 +104,7 @@ impl Starve {
     }
 
     /// Pads the engine's vertex, and hands it to the fellows that relay it.
-    pub(super) fn write(&mut self, kit: &mut Kit, draft: &Draft) -> Draft {
+    fn write(&mut self, kit: &mut Kit, draft: &Draft) {
         let header = draft.header();
         let (vertex, coded) =
             Vertex::build(header.seat(), self.pad(kit, draft), SHARD_YIELD, &kit.charter, &*kit.keys);
@@ -124,7 +124,6 @@ impl Starve {
             }
         }
         kit.lied();
-        Draft::new(vertex, coded)
     }
 
     /// Fills a body to the limit with entries that the log has already, and will pass over.
