@@ -5,61 +5,64 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{Charter, Entry, SensorId};
-use tidewatch_protocol::Time;
+use tidewatch_proof::{Charter, Entry, Round, SensorId};
+use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vertex::{body_bytes_max, sort_key};
 
-/// The entries that are kept.
-const WITHHELD_MAX: usize = 4096;
+/// The entries that are kept of each kind.
+const KEPT_MAX: usize = 4096;
 
-/// The filler becomes waste within a few rounds, so it is saved for when nodes have nearly lost their patience.
-const FILLER_AFTER: Time = Time::from_secs(1);
+type Entries = BTreeMap<(SensorId, u64, bool), Entry>;
 
 /// The entries that have been offered to any of the lying authors.
+#[derive(Default)]
 pub(super) struct Hoard {
-    since: Time,
-    /// The first to come. They keep vertices crowded until sensors have signed enough entries that run ahead.
-    filler: BTreeMap<SensorId, Entry>,
-    withheld: BTreeMap<(SensorId, u64, bool), Entry>,
+    /// Those of half the sensors, whose first entries are never carried.
+    withheld: Entries,
+    /// Those of the rest. Until enough entries run ahead, these two quarters take turns to keep vertices crowded.
+    /// A turn ends before its entries are ordered, and would count as waste.
+    fillers: [Entries; 2],
+    /// The filler that was last carried.
+    carried: Option<usize>,
 }
 
 impl Hoard {
-    pub(super) fn new(now: Time) -> Self {
-        Self { since: now, filler: BTreeMap::new(), withheld: BTreeMap::new() }
-    }
-
-    pub(super) fn add(&mut self, charter: &Charter, entry: &Entry) {
-        if !is_crowded(charter, self.filler.values()) {
-            self.filler.entry(entry.sensor()).or_insert_with(|| entry.clone());
-        } else if self.withheld.len() < WITHHELD_MAX && !self.filler.contains_key(&entry.sensor()) {
-            self.withheld.insert(sort_key(entry), entry.clone());
+    pub(super) fn add(&mut self, entry: &Entry) {
+        let kept = self.fillers.get_mut(entry.sensor().index() % 4).unwrap_or(&mut self.withheld);
+        if kept.len() < KEPT_MAX {
+            kept.insert(sort_key(entry), entry.clone());
         }
     }
 
-    /// The entries of a vertex: all but each sensor's first, as far as they fit.
-    pub(super) fn padding(&self, charter: &Charter, now: Time) -> Vec<Entry> {
+    /// The entries for a round's vertex. There are none if they could not make it crowded.
+    pub(super) fn padding(&mut self, charter: &Charter, round: Round) -> Vec<Entry> {
+        let turn = (round / OVERLAP % 2) as usize;
+        if let Some(spent) = self.carried.take_if(|carried| *carried != turn) {
+            self.fillers[spent].clear();
+        }
         let withheld = Vec::from_iter(self.withheld.values());
-        let ahead = withheld.chunk_by(|a, b| a.sensor() == b.sensor()).flat_map(|run| &run[1..]);
-        let (mut padding, mut bytes) = (Vec::new(), Entry::BYTES_MAX);
-        for &entry in ahead {
+        let mut padding = Vec::new();
+        for run in withheld.chunk_by(|a, b| a.sensor() == b.sensor()) {
+            padding.extend(run[1..].iter().copied());
+        }
+        if !is_crowded(charter, &padding) {
+            padding.extend(self.fillers[turn].values());
+            if !is_crowded(charter, &padding) {
+                return Vec::new();
+            }
+            self.carried = Some(turn);
+        }
+        let mut bytes = Entry::BYTES_MAX;
+        padding.retain(|entry| {
             bytes += entry.bytes().len();
-            if bytes <= body_bytes_max(charter) {
-                padding.push(entry.clone());
-            }
-        }
-        if now > self.since + FILLER_AFTER && is_crowded(charter, self.filler.values()) {
-            for entry in self.filler.values() {
-                if !is_crowded(charter, &padding) {
-                    padding.push(entry.clone());
-                }
-            }
-        }
-        padding.sort_by_key(sort_key);
-        padding
+            bytes <= body_bytes_max(charter)
+        });
+        padding.sort_by_key(|entry| sort_key(entry));
+        padding.into_iter().cloned().collect()
     }
 }
 
 /// A quarter of the largest body counts as crowded at any pace.
-fn is_crowded<'a>(charter: &Charter, entries: impl IntoIterator<Item = &'a Entry>) -> bool {
-    entries.into_iter().map(|entry| entry.bytes().len()).sum::<usize>() >= body_bytes_max(charter) / 4
+fn is_crowded(charter: &Charter, entries: &[&Entry]) -> bool {
+    entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() >= body_bytes_max(charter) / 4
 }

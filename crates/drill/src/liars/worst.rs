@@ -58,8 +58,8 @@ impl Trick for Worst {
                 if !kit.band.is_liar(from) {
                     kit.status.authors.clone().into_iter().flatten().for_each(|to| kit.send(to, message));
                 }
-                let hoard = self.hoard.get_or_insert_with(|| Hoard::new(kit.now));
-                entries.iter().for_each(|entry| hoard.add(&kit.charter, entry));
+                let hoard = self.hoard.get_or_insert_default();
+                entries.iter().for_each(|entry| hoard.add(entry));
             }
             Message::Plea(_) => {}
             _ => return true,
@@ -90,11 +90,11 @@ impl Trick for Worst {
 
     /// Shows the favourites a header, so that they wait their longest, and hands the shards to the fellows that relay them.
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
+        let seat = draft.header().seat();
         self.hoard.take_if(|_| !holds_every_lane(kit));
-        let padding = self.hoard.as_ref().map(|hoard| hoard.padding(&kit.charter, kit.now));
+        let padding = self.hoard.as_mut().map(|hoard| hoard.padding(&kit.charter, seat.slot.round));
         let body =
             Body { edges: draft.body().edges, entries: padding.unwrap_or_else(|| draft.entries().to_vec()) };
-        let seat = draft.header().seat();
         let (Vertex { signed, .. }, coded) = Vertex::build(seat, body, SHARD_YIELD, &kit.charter, &*kit.keys);
         let header = Message::Header(signed.clone());
         favourites(kit).repeat(HEADER_COPIES).into_iter().for_each(|to| kit.send(to, &header));
