@@ -54,6 +54,26 @@ fn no_author_is_blamed_over_a_sensor_whose_entries_are_being_logged() {
     assert!(!dismisses(1));
 }
 
+/// Complaints add up only if they name one round, and each node sees a wrong at a moment of its own.
+#[test]
+fn nodes_that_were_wronged_at_different_times_sign_the_same_complaint() {
+    let last_complaints = [0, 1, 2].map(|later| {
+        let mut node = Puppet::serving(JOINED);
+        for round in NEXT..NEXT + 40 {
+            if round == NEXT + later {
+                node.submit(reading(0, 1)).unwrap();
+            }
+            node.seal_round(round, &[], &[]);
+        }
+        node.said.iter().rev().find_map(|(_, said)| match *said {
+            Message::Vote(Statement::Dismiss { lane: 0, term: 0, round }, _) => Some(round),
+            _ => None,
+        })
+    });
+    assert!(last_complaints[0] >= Some(NEXT + 40), "it must name a round that is not sealed");
+    assert_eq!(last_complaints, [last_complaints[0]; 3]);
+}
+
 /// Each decoy is logged at once, so the node never sees a wrong, and has no turn left for the victim's plea.
 #[test]
 fn pleas_that_keep_coming_cost_an_author_its_lane() {

@@ -58,6 +58,7 @@ fn a_node_that_holds_every_vertex_complains_only_after_a_long_wait_for_their_cer
     let stuck_ms = node.status().patience.stuck_ms;
     let waited_ms = wait_until(&mut node, |node| node.has_signed(&DISMISSAL));
     assert_eq!(waited_ms / 10, stuck_ms / 10);
+    assert!(waited_ms < 2000, "the promise of 3 s must leave time for the dismissal");
 }
 
 #[test]

@@ -13,17 +13,19 @@ use tidewatch_store::{MemoryDisk, Store};
 
 type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
-/// A node that claims the next term holds no slot, so no dismissal could stop it.
+/// A node that claims another term, or another node's, holds no slot, so no dismissal could stop it.
 #[test]
 fn a_vertex_from_out_of_office_is_not_relayed() -> Outcome<()> {
-    assert_ne!(Relay::new()?.relayed(0, 0.6)?, 0);
-    assert_eq!(Relay::new()?.relayed(1, 0.6)?, 0);
+    assert_ne!(Relay::new()?.relayed(0.6)?, 0);
+    for claim in [(1, 1), (0, 1), (1, 0)] {
+        assert_eq!(Relay::new()?.relayed_for(claim, 0.6)?, 0, "{claim:?}");
+    }
     Ok(())
 }
 
 #[test]
 fn needless_parity_is_not_relayed() -> Outcome<()> {
-    assert_eq!(Relay::new()?.relayed(0, 0.01)?, Relay::new()?.relayed(0, 0.35)?);
+    assert_eq!(Relay::new()?.relayed(0.01)?, Relay::new()?.relayed(0.35)?);
     Ok(())
 }
 
@@ -32,7 +34,7 @@ fn needless_parity_is_not_relayed() -> Outcome<()> {
 fn a_node_that_sees_no_vote_of_its_own_certified_still_relays() -> Outcome<()> {
     let mut relay = Relay::new()?;
     relay.leave_out()?;
-    assert_eq!(relay.relayed(0, 0.6)?, Relay::new()?.relayed(0, 0.6)?);
+    assert_eq!(relay.relayed(0.6)?, Relay::new()?.relayed(0.6)?);
     Ok(())
 }
 
@@ -89,9 +91,14 @@ impl Relay {
         Ok(())
     }
 
-    /// The shards that it passes on, when a term's author hands it all of a vertex coded for this yield.
-    fn relayed(&mut self, term: Term, shard_yield: f64) -> Outcome<usize> {
-        let author = first_authors(&self.charter)[term as usize];
+    /// The shards that it passes on, when the author in office hands it all of a vertex coded for this yield.
+    fn relayed(&mut self, shard_yield: f64) -> Outcome<usize> {
+        self.relayed_for((0, 0), shard_yield)
+    }
+
+    /// The same when the first author of any lane claims a term of the first lane.
+    fn relayed_for(&mut self, (term, lane): (Term, usize), shard_yield: f64) -> Outcome<usize> {
+        let author = first_authors(&self.charter)[lane];
         let entries: Vec<Entry> = (1..400).map(|number| reading(0, number)).collect();
         let (body, keys) = (Puppet::body(1, &entries), &*self.keys[author.index()]);
         let (vertex, coded) =

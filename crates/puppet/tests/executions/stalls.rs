@@ -2,7 +2,7 @@
 
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{Puppet, complaint, head, reading, slot};
+use tidewatch_puppet::{CHARTER, Puppet, complaint, head, reading, slot};
 
 use crate::{FAILED, JOINED, NEXT, dismiss_all, entered, has_complained, wait_until, written};
 
@@ -18,6 +18,34 @@ fn a_node_that_has_restarted_gives_up_orphans_without_waiting_for_their_authors(
     assert!(!has_complained(&node, 0) && !has_complained(&node, 1));
     node.wait_ms(node.status().patience.together_ms + 1);
     assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
+}
+
+/// The dismissal may need its complaint. It joins nobody, so the rest wait for its fence and its shortest timer.
+#[test]
+fn a_node_that_has_restarted_complains_of_a_silent_author_one_timer_after_its_fence_lifts() {
+    let mut node = entered();
+    node.power_cut();
+    node.welcome(JOINED);
+    node.certify(Statement::Seal(head(JOINED, &[])));
+    wait_until(&mut node, |node| node.status().fence.is_none());
+    node.wait_ms(node.status().patience.silent_ms + 1);
+    assert!(node.has_signed(&complaint(slot(NEXT, 0), 0)));
+}
+
+/// Two liars can time their dismissals so that some nodes give up one lane first, some the other, and some both at once.
+#[test]
+fn nodes_that_gave_up_two_lanes_at_different_times_come_to_sign_one_statement() {
+    for (first, is_apart) in [(0, true), (1, true), (0, false)] {
+        let mut node = entered();
+        let together_ms = node.status().patience.together_ms + 1;
+        (0..CHARTER.lanes).for_each(|lane| _ = node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
+        node.dismiss(slot(NEXT, first));
+        node.wait_ms(if is_apart { together_ms } else { 0 });
+        node.dismiss(slot(NEXT, 1 - first));
+        node.wait_ms(together_ms);
+        let choices = vec![(0, None), (1, None)];
+        assert!(node.has_signed(&Statement::Slots { stage: Stage::Ready, round: NEXT, choices }));
+    }
 }
 
 /// A later term can start sooner than a rival certificate had let the term before it start. Some slots are then no
