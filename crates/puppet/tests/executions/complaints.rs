@@ -36,16 +36,23 @@ fn a_node_that_has_complained_still_echoes_the_vertex() {
 /// Whatever it has seen of the authors, and however long it has waited. Only a dismissal makes all nodes give up at once.
 #[test]
 fn no_vote_is_nil_without_a_dismissal() {
-    for versions in 0..=2 {
+    for (headers, versions) in [(0, 0), (0, 1), (0, 2), (2, 0), (2, 1)] {
         let mut node = entered();
         node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+        for sensor in 0..headers {
+            node.hear(node.peers()[0], &Message::Header(version(0, sensor).1)).unwrap();
+        }
         for sensor in 0..versions {
             node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(sensor, 1)]));
         }
         node.wait_ms(30_000);
-        assert!(node.has_signed(&DISMISSAL), "{versions} versions");
+        assert!(node.has_signed(&DISMISSAL), "{headers} headers, {versions} versions");
         for (stage, lane) in [(Stage::Echo, 0), (Stage::Echo, 1), (Stage::Ready, 0), (Stage::Ready, 1)] {
-            assert_ne!(node.vote(stage, slot(NEXT, lane)), Some(None), "{versions} versions");
+            assert_ne!(
+                node.vote(stage, slot(NEXT, lane)),
+                Some(None),
+                "{headers} headers, {versions} versions"
+            );
         }
     }
 }

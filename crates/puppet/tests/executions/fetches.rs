@@ -139,6 +139,8 @@ fn a_seal_vote_after_a_fetch_waits_for_one_checkpoint_only() {
 fn a_seal_vote_after_a_lost_fetch_waits_for_the_vertices_that_replace_it() {
     let log = [reading(0, 1)];
     let (mut node, seal) = (fetched_and_not_checkpointed(&log), Statement::Seal(head(NEXT + 1, &log)));
+    // The echoes of a further round have the journal synced.
+    node.commit_round(NEXT + 2, &[]);
     node.power_cut();
     node.disk().syncs_left = Some(0);
     node.disk().checkpoints_left = Some(0);
