@@ -184,6 +184,16 @@ The first two rows ran an early draft of the ordering with secret successors, wh
 It won all nine pairs on a full machine, but cost 11 to 42 ms of the median on one that was 60% busy, and fair weather comes first. So the rest now grows only when **both** signs
 are there: the thread waits for a core, and rounds take over three paces to reach the log.
 
+**That last form has shown no gain of its own.** We ran it against no stretch at `bf447d2`, with the new ordering, and not under liars:
+
+| Case | Rest of 2 ms: p50 / p99 | Stretched on both signs: p50 / p99 |
+|---|---|---|
+| `valley`, 400 | 3,978 / 9,121; 5,308 / 9,158; 1,788 / 4,943 | 6,034 / 10,927; 2,279 / 5,962; 2,420 / 6,361 |
+| `valley`, 220, for 13 s | 411 / 623; 444 / 716; 413 / 658 | 450 / 724; 412 / 658; 424 / 703 |
+
+In the second row both should behave alike, so the machine's own noise is as large as the price that we saw before. The rule stays for now, on ten pairs won of twelve
+and on the CPU saved under liars. If runs under liars do not bear it out, it should go.
+
 ### What else we learned
 
 - **We blamed the drill's starved gauges for the waits at 400 nodes, and were wrong.** Given priority over the nodes, the drill took 3 cores in place of 1.5, and the p99 went from
