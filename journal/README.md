@@ -36,6 +36,7 @@ In the order of their writing: the later ones revise the earlier.
 | [splits](splits.md) | How did one lying author stall 1,000 nodes, and why did two cures fail? |
 | [complaints](complaints.md) | What if a timer only complains, and casts no binding vote? |
 | [playing-for-time](playing-for-time.md) | Why was a valley slow with correct authors, when its liars only dawdled? |
+| [tickets-and-timeouts](tickets-and-timeouts.md) | How does an eviction become cheap, and who follows a dismissed author? It replaces most timers of the entries above. |
 
 ## Clients and backlogs
 
