@@ -143,9 +143,10 @@ pub fn sort_key(entry: &Entry) -> (SensorId, u64, bool) {
     (entry.sensor(), entry.number(), entry.is_gap())
 }
 
-/// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes.
+/// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes. A quick pace gets
+/// the room of 200 ms, since slow links or disks stretch any round that far.
 pub fn body_bytes_max(charter: &Charter) -> usize {
-    (1536 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
+    (1536 * charter.pace_ms.max(200) as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
 }
 
 /// An author on a thin link allows its vertices less room, but not less than this.
