@@ -26,8 +26,10 @@ pub(crate) struct Ballot {
     /// When the round closed, unless an orphan was then holding up the seals.
     pub(crate) closed_at: Option<Time>,
     orphans: Lanes,
-    /// When the node had echoed in every lane that needs it, or last found another orphan after that.
-    echoed_at: Option<Time>,
+    /// When the node had echoed in every lane that needs it.
+    pub(crate) echoed_at: Option<Time>,
+    /// The same, or when it last found another orphan after that.
+    waiting_since: Option<Time>,
     /// Whether the echoes have had their time together.
     is_apart: bool,
     /// When it had readied in every lane that needs it.
@@ -42,39 +44,32 @@ impl Ballot {
             closed_at: None,
             orphans: 0,
             echoed_at: None,
+            waiting_since: None,
             is_apart: false,
             readied_at: None,
         }
-    }
-
-    pub(crate) fn echoed_at(&self) -> Option<Time> {
-        self.echoed_at
     }
 
     /// Casts whichever votes can be decided now.
     pub(crate) fn vote(&mut self, cx: &mut Context, dag: &Dag, spread: &Spread, safety: &mut Safety) {
         let (orphans, open) = (dag.orphans(self.round), dag.known_in(self.round).open(cx.charter.lanes));
         if std::mem::replace(&mut self.orphans, orphans) != orphans {
-            self.echoed_at = None;
+            self.waiting_since = None;
         }
-        self.is_apart = self.is_apart || orphans != 0 && open != 0 && self.is_due_apart(cx, self.echoed_at);
-        let Some(opened_at) = self.opened_at else { return };
-        for slot in dag.slots(self.round) {
-            let (is_orphan, is_open) = (orphans >> slot.lane & 1 == 1, open >> slot.lane & 1 == 1);
-            if safety.vote(Stage::Echo, slot).is_none() {
-                let is_echoed = |&(digest, vertex): &(_, &Vertex)| {
-                    dag.certified(slot) == Some(digest)
-                        || dag.is_in_office(vertex.header())
-                            && spread.sighting(dag, slot) != Sighting::Lie
-                            && has_outwaited_rivals(cx, dag, slot.lane, opened_at)
-                };
-                let vertex = dag.justified_vertices(slot).find(is_echoed).map(|(digest, _)| digest);
-                if vertex.is_some() || is_orphan {
-                    safety.cast(dag, &mut cx.wal, Stage::Echo, slot, vertex);
-                }
-            }
-            let is_decided = dag.certified(slot).is_some() || is_orphan && is_open && self.is_apart;
-            if is_decided && safety.vote(Stage::Ready, slot).is_none() {
+        if let Some(opened_at) = self.opened_at {
+            self.echo(cx, dag, spread, safety, opened_at);
+        }
+        let has_echoed = |slot| safety.vote(Stage::Echo, slot).is_some();
+        if open != 0 && (open & !orphans == 0 || dag.slots(self.round).all(has_echoed)) {
+            self.echoed_at.get_or_insert(cx.now);
+            // The wait begins once the node's own disk has let its echoes go.
+            self.waiting_since.take_if(|_| !safety.has_synced_echoes(&cx.wal, self.round));
+            let since = *self.waiting_since.get_or_insert(cx.now);
+            self.is_apart |= orphans != 0 && cx.is_due(since + cx.timers.together());
+        }
+        for slot in dag.slots(self.round).filter(|_| self.opened_at.is_some()) {
+            let is_given_up = self.is_apart && (open & orphans) >> slot.lane & 1 == 1;
+            if (is_given_up || dag.certified(slot).is_some()) && safety.vote(Stage::Ready, slot).is_none() {
                 safety.cast(dag, &mut cx.wal, Stage::Ready, slot, dag.certified(slot));
             }
         }
@@ -93,10 +88,6 @@ impl Ballot {
         let mut due = Vec::new();
         if open != 0 {
             due.extend(self.statement(safety, Stage::Echo, all));
-            if !due.is_empty() || open & !orphans == 0 {
-                let echoed_at = *self.echoed_at.get_or_insert(cx.now);
-                _ = orphans != 0 && self.is_due_apart(cx, Some(echoed_at));
-            }
             if self.is_apart {
                 due.extend(self.statement(safety, Stage::Echo, all & !orphans));
                 due.extend(self.statement(safety, Stage::Ready, open & orphans));
@@ -110,7 +101,7 @@ impl Ballot {
             let since = *self.readied_at.get_or_insert(cx.now) + hold;
             if cx.is_due(since) {
                 due.push(together);
-                if undecided & orphans != 0 && self.is_due_apart(cx, Some(since)) {
+                if undecided & orphans != 0 && cx.is_due(since + cx.timers.together()) {
                     due.extend(self.statement(safety, Stage::Ready, undecided & !orphans));
                 }
             }
@@ -140,7 +131,7 @@ impl Ballot {
             // The vertex is here, so only a long wait shows that nodes differ, unless they had two authors to choose from.
             let wait = if spread.has_rival(dag, slot) { cx.timers.together() } else { cx.timers.stuck() };
             // Another lane may keep it from signing. If nodes lack different lanes, none is dismissed without this.
-            return cx.is_due(self.echoed_at.unwrap_or(opened_at + cx.timers.late()) + wait);
+            return cx.is_due(self.waiting_since.unwrap_or(opened_at + cx.timers.late()) + wait);
         }
         let began_at = opened_at + if dag.is_new_term(lane) { cx.timers.canvass() } else { Time::ZERO };
         let is_heard = |author| cx.peers.is_heard_since(author, began_at + cx.timers.silent() / 2);
@@ -156,8 +147,23 @@ impl Ballot {
         (lanes != 0).then_some(Statement::Slots { stage, round, choices })
     }
 
-    fn is_due_apart(&self, cx: &mut Context, together_at: Option<Time>) -> bool {
-        together_at.is_some_and(|at| cx.is_due(at + cx.timers.together()))
+    /// Echoes each vertex that is certified or is its author's only one, and nil in the orphans that have no such vertex.
+    fn echo(&self, cx: &mut Context, dag: &Dag, spread: &Spread, safety: &mut Safety, opened_at: Time) {
+        for slot in dag.slots(self.round) {
+            if safety.vote(Stage::Echo, slot).is_some() {
+                continue;
+            }
+            let is_echoed = |&(digest, vertex): &(_, &Vertex)| {
+                dag.certified(slot) == Some(digest)
+                    || dag.is_in_office(vertex.header())
+                        && spread.sighting(dag, slot) != Sighting::Lie
+                        && has_outwaited_rivals(cx, dag, slot.lane, opened_at)
+            };
+            let vertex = dag.justified_vertices(slot).find(is_echoed).map(|(digest, _)| digest);
+            if vertex.is_some() || self.orphans >> slot.lane & 1 == 1 {
+                safety.cast(dag, &mut cx.wal, Stage::Echo, slot, vertex);
+            }
+        }
     }
 }
 

@@ -127,6 +127,12 @@ impl Safety {
         self.rounds.get(&slot.round)?.slots.get(&(stage, slot.lane)).map(|&(choice, _)| choice)
     }
 
+    /// Whether all its echoes in a round would survive a power cut.
+    pub(crate) fn has_synced_echoes(&self, wal: &Wal, round: Round) -> bool {
+        let mut votes = self.rounds.get(&round).into_iter().flat_map(|cast| &cast.slots);
+        votes.all(|(&(stage, _), &(_, position))| stage != Stage::Echo || wal.has_synced(position))
+    }
+
     /// Whether it has voted for a head in this round.
     pub(crate) fn has_head(&self, round: Round) -> bool {
         self.rounds.get(&round).is_some_and(|cast| cast.head.is_some())

@@ -54,8 +54,9 @@ pub(crate) struct Timers {
     round_trip: Time,
     /// How long the last two seals took. One alone may have spanned an outage.
     sealings: [Time; 2],
-    /// How long a quorum lately took to echo what this node did. That includes its syncs.
-    voting: Time,
+    /// How long a quorum took to echo the last few rounds after this node had. That includes its syncs. One outage
+    /// or one liar can hold up three rounds, and so there are four.
+    votings: [Time; 4],
     doublings: u32,
     doubled_at: Time,
     barren_since: Time,
@@ -71,7 +72,7 @@ impl Timers {
             samples: VecDeque::new(),
             round_trip: FIRST_GUESS,
             sealings: [Time::ZERO; 2],
-            voting: Time::ZERO,
+            votings: [Time::ZERO; 4],
             doublings: 0,
             doubled_at: now,
             barren_since: now,
@@ -122,13 +123,13 @@ impl Timers {
 
     /// From its echoes of a round until it complains that they have brought no certificate.
     pub(crate) fn stuck(&self) -> Time {
-        (self.late() + self.together()) * 2
+        (self.late() + self.votings.into_iter().fold(self.together(), Time::max)) * 2
     }
 
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
     /// disks are, but its votes do.
     pub(crate) fn together(&self) -> Time {
-        (self.retry() * TOGETHER_RETRIES).max(self.voting)
+        (self.retry() * TOGETHER_RETRIES).max(self.votings.into_iter().fold(Time::MAX, Time::min))
     }
 
     /// Until a rival's ticket would have come. It doubles with the waits for a slot, or a node that underrates the round
@@ -160,7 +161,8 @@ impl Timers {
 
     /// Notes how long after this node's echoes of a round their first certificate came.
     pub(crate) fn voted(&mut self, took: Time) {
-        self.voting = took.min(VOTING_MAX).max(self.voting * 3 / 4);
+        self.votings.rotate_right(1);
+        self.votings[0] = took.min(VOTING_MAX);
     }
 
     /// Notes how long after its round's closing a seal came.

@@ -133,25 +133,33 @@ impl Machine {
                 self.courier.review();
             }
         }
-        let (was_closed, lanes) = (self.dag.is_closed(round), usize::from(cx.charter.lanes));
-        let is_together = matches!(certificate.statement(), Statement::Slots { stage: Stage::Echo, choices, .. } if choices.len() == lanes);
-        self.dag.add_certificate(certificate);
-        // An author charges itself once it has seen all that the voters had seen when its vertex came.
-        let vertices = self.dag.slots(round).filter_map(|slot| self.dag.certified_vertex(slot));
-        for own in
-            vertices.filter(|held| held.header().author == cx.me && !was_closed && self.dag.is_closed(round))
+        if let Statement::Slots { stage: Stage::Echo, choices, .. } = certificate.statement()
+            && choices.len() == usize::from(cx.charter.lanes)
+            && let Some(at) = self.voter.ballot(round).and_then(|ballot| ballot.echoed_at)
         {
-            self.blame.charge(cx, &self.dag, &self.ledger, own);
-        }
-        let Some(ballot) = self.voter.ballot(round) else { return };
-        if let Some(at) = ballot.echoed_at().filter(|_| is_together) {
             cx.timers.voted(cx.now - at);
         }
-        if let Some(at) = ballot.opened_at.filter(|_| !was_closed && self.dag.is_closed(round)) {
+        let was_closed = self.dag.is_closed(round);
+        self.dag.add_certificate(certificate);
+        if !was_closed && self.dag.is_closed(round) {
+            self.on_closed(round);
+        }
+    }
+
+    fn on_closed(&mut self, round: Round) {
+        let (cx, dag) = (&mut self.cx, &self.dag);
+        // An author charges itself now, having seen all that the voters had seen when its vertex came.
+        let vertices = dag.slots(round).filter_map(|slot| dag.certified_vertex(slot));
+        for own in vertices.filter(|held| held.header().author == cx.me) {
+            self.blame.charge(cx, dag, &self.ledger, own);
+        }
+        if let Some(ballot) = self.voter.ballot(round)
+            && let Some(opened_at) = ballot.opened_at
+        {
             cx.timers.closed(cx.now);
             // Orphans are ended by timers, and say nothing of how long rounds and seals need.
-            ballot.closed_at = (self.dag.orphans(self.dag.sealed() + 1) == 0).then_some(cx.now);
-            self.pace.closed(round, ballot.closed_at.map_or(Time::ZERO, |closed_at| closed_at - at));
+            ballot.closed_at = (dag.orphans(dag.sealed() + 1) == 0).then_some(cx.now);
+            self.pace.closed(round, ballot.closed_at.map_or(Time::ZERO, |at| at - opened_at));
         }
     }
 

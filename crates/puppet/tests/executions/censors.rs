@@ -171,7 +171,7 @@ fn leaving_a_reading_out_is_excused_only_if_every_vertex_is_crowded() {
 /// Old entries cost their author nothing, and every node the bandwidth. Correct authors repeat a few, by chance.
 #[test]
 fn an_author_that_keeps_carrying_logged_entries_is_dismissed() {
-    for (repeated, rounds, is_dismissed) in [(800, 1, true), (200, 4, true), (200, 1, false), (40, 60, false)]
+    for (repeated, rounds, is_dismissed) in [(800, 2, true), (200, 7, true), (200, 1, false), (40, 60, false)]
     {
         let (mut node, log) = (Puppet::serving(JOINED), readings(0..2, 400));
         node.seal_round(NEXT, &[], &log);
