@@ -48,3 +48,6 @@ That has not ended the collapse. With both changes and a release build, one run 
 6 s. The machine was a virtual one, whose host was taking up to half of its processor time. In the bad run even `/readyz` took 0.6 s at the median, so the wait was
 no longer at the disk. What is missing is a way to shed load in the HTTP server: it shares its time evenly, so under overload all answers come late, where
 finishing the requests that it has begun would get some gauges out of the backlog for good. That has not been built.
+
+A whole plain audit on those seven cores, with a third of their time taken, did not collapse, and **missed one check**. Its backlog of 58,976 was saved in 7.8 s, and new readings had a p99 of
+1.6 s. But receipts came 4.3 s after their seals at p99, where 3 are allowed. We have not traced that.
