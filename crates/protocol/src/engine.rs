@@ -13,7 +13,7 @@ use crate::Keys;
 pub type Time = Duration;
 
 /// The most that a payload may hold, so that with its link header it fits 1,200 bytes.
-pub const PAYLOAD_BYTES_MAX: usize = 1200 - crate::link::OVERHEAD_BYTES;
+pub const PAYLOAD_BYTES_MAX: usize = 1200 - crate::wire::link::OVERHEAD_BYTES;
 
 /// All that a node is given at its start, apart from its disk.
 #[derive(Clone)]
@@ -227,7 +227,7 @@ pub struct SlotStatus {
     /// The sealed round that the vertex builds on.
     pub base: Option<Round>,
     /// The round in which that vertex links slots, and their lanes as bits.
-    pub links: Option<(Round, crate::vote::Lanes)>,
+    pub links: Option<(Round, crate::wire::vote::Lanes)>,
 }
 
 /// The strongest certificate that a slot holds.

@@ -3,57 +3,34 @@
 //!
 //! An entry goes through the modules in this order:
 //!
-//! 1. `pool`, `courier`: it waits at the node that took it, and is offered to a lane's author.
-//! 2. `author`, [`vertex`]: it is batched into a vertex.
-//! 3. [`coding`], `spread`, `batch`: the vertex reaches everyone as coded shards, and is checked.
-//! 4. `voter`, `ballot`, `safety`: everyone echoes and readies it, or gives it up.
-//! 5. `aggregation`: the votes become certificates.
-//! 6. `dag`, [`order`]: each node decides alone which vertices are kept.
-//! 7. `ledger`: their entries are put in order, sealed by a last vote, and appended to the log.
+//! 1. `mempool`: it waits at the node that took it, is forwarded to a lane's author, and is batched into a [`vertex`].
+//! 2. `broadcast`: the vertex reaches everyone as coded shards, and is checked.
+//! 3. `liveness` chooses when each node echoes and readies the vertex, and `safety` records and signs those votes.
+//! 4. `aggregation`: the votes become certificates.
+//! 5. `safety` again: each node decides alone which vertices are kept ([`order`]), and votes to seal the result.
 //!
-//! `pace`, `timers` and `blame` keep that moving, and `fetch` and `rejoin` bring a node back to it. `peers` and
-//! `outbox` decide what is sent to whom, and how fast.
-//! The public modules are the wire format, for tools that speak it.
+//! `machine` calls them in turn. `sync` brings a node back after an absence, and `peers` decides what is sent to whom,
+//! and how fast. The public modules are the wire format and the rules that tools need in order to speak it.
 
 mod aggregation;
-mod assembly;
-mod author;
-mod ballot;
-mod batch;
-mod blame;
-pub mod coding;
+mod broadcast;
 mod context;
-mod courier;
-mod dag;
-pub mod election;
 mod engine;
-mod erasure;
-mod fetch;
 mod keys;
-mod lag;
-mod ledger;
-pub mod link;
+mod liveness;
 mod machine;
-pub mod message;
-pub mod order;
-mod outbox;
-mod pace;
+mod mempool;
 mod peers;
-mod pool;
-mod rejoin;
-mod run;
 mod safety;
-pub mod schedule;
-mod spread;
 mod storage;
-mod timers;
-mod turnout;
-pub mod vertex;
-pub mod vote;
-mod voter;
-mod wal;
+mod sync;
+mod wire;
 
 pub use engine::*;
 pub use keys::*;
+pub use liveness::election;
 pub use machine::Machine;
+pub use peers::schedule;
+pub use safety::order;
 pub use storage::*;
+pub use wire::{coding, link, message, vertex, vote};

@@ -23,10 +23,10 @@ pub(crate) use self::tally::Check;
 use self::track::Track;
 pub(crate) use self::wariness::Wariness;
 use crate::context::Context;
-use crate::dag::Dag;
-use crate::message::Message;
 use crate::safety::Safety;
-use crate::vote::{Certificate, Statement, Sum};
+use crate::safety::dag::Dag;
+use crate::wire::message::Message;
+use crate::wire::vote::{Certificate, Statement, Sum};
 use crate::{Rejected, Time};
 
 /// A statement that nobody has voted for in this long is forgotten.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use tidewatch_proof::{NodeId, Signers, VoteSignature};
 
 use crate::context::Context;
-use crate::vote::{Certificate, Statement, Sum};
+use crate::wire::vote::{Certificate, Statement, Sum};
 
 /// Whether the sender of a sum has verified it, and so answers for it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

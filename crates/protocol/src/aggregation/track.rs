@@ -4,9 +4,9 @@ use tidewatch_proof::{NodeId, VoteSignature};
 
 use super::tally::{Check, Tally};
 use crate::context::Context;
-use crate::message::Message;
-use crate::schedule::Route;
-use crate::vote::{Certificate, Statement, Sum};
+use crate::peers::schedule::Route;
+use crate::wire::message::Message;
+use crate::wire::vote::{Certificate, Statement, Sum};
 use crate::{Rejected, Time};
 
 /// An aggregator that lacks more than this share of its live group shows its sum to its fellows.

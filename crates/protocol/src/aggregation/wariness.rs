@@ -9,7 +9,7 @@
 
 use super::Check;
 use crate::Time;
-use crate::message::Message;
+use crate::wire::message::Message;
 
 const WARY_FOR: Time = Time::from_secs(600);
 

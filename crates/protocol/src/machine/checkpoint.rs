@@ -9,8 +9,8 @@ use tidewatch_proof::Round;
 use super::Machine;
 use crate::Time;
 use crate::context::Context;
-use crate::election::Election;
-use crate::wal::{Position, Record};
+use crate::liveness::election::Election;
+use crate::safety::wal::{Position, Record};
 
 /// The time from the end of one checkpoint to the beginning of the next.
 const PAUSE: Time = Time::from_secs(4);

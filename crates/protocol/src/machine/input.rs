@@ -4,15 +4,15 @@ use tidewatch_proof::{Entry, NodeId, Round};
 
 use super::Machine;
 use crate::aggregation::{self, Check};
-use crate::courier::Courier;
-use crate::election::Ticket;
-use crate::fetch;
-use crate::message::Message;
+use crate::liveness::election::Ticket;
+use crate::mempool::forwarder::Forwarder;
 use crate::peers::probe;
-use crate::schedule::ONE_HOP_NODES_MAX;
-use crate::vertex::Vertex;
-use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
-use crate::wal::Record;
+use crate::peers::schedule::ONE_HOP_NODES_MAX;
+use crate::safety::wal::Record;
+use crate::sync::fetch;
+use crate::wire::message::Message;
+use crate::wire::vertex::Vertex;
+use crate::wire::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
 use crate::{Refusal, Rejected, Time};
 
 impl Machine {
@@ -22,7 +22,7 @@ impl Machine {
         match message {
             Message::Vote(statement, signature) => {
                 self.turnout.on_vote(cx, dag, from, &statement, &signature);
-                self.spread.contest(cx, from, &statement);
+                self.broadcast.contest(cx, from, &statement);
                 if self.aggregation.admits(cx, dag, horizon, from, &statement)? {
                     self.aggregation.on_vote(cx, from, statement, signature)?;
                 }
@@ -32,10 +32,10 @@ impl Machine {
             Message::Warning(ms) => cx.wariness.on_warning(ms, cx.now),
             Message::Certificate(sum) => self.on_certificate(from, sum)?,
             Message::Shard(hop, signed, shard) => {
-                self.spread.on_shard(cx, (dag, window), from, (hop, signed, shard))?
+                self.broadcast.on_shard(cx, (dag, window), from, (hop, signed, shard))?
             }
-            Message::Header(signed) => self.spread.on_header(cx, (dag, window), signed)?,
-            Message::Want(want) => self.spread.on_want(cx, dag, from, want)?,
+            Message::Header(signed) => self.broadcast.on_header(cx, (dag, window), signed)?,
+            Message::Want(want) => self.broadcast.on_want(cx, dag, from, want)?,
             Message::Ticket(ticket) => self.on_ticket(from, ticket)?,
             Message::Offer(entries) => {
                 if let Some(next) = self.next_own_round() {
@@ -47,7 +47,7 @@ impl Machine {
                     )?;
                 }
             }
-            Message::Taken(round, taken) => Courier::on_taken(&mut self.pool, entered, from, round, &taken),
+            Message::Taken(round, taken) => Forwarder::on_taken(&mut self.pool, entered, from, round, &taken),
             Message::Plea(entry) => self.on_plea(entry)?,
             Message::Probe(asked) => probe::answer(&mut self.cx, &self.dag, from, &asked)?,
             Message::Probed { nonce, clock_us } => self.prober.on_probed(&mut self.cx, from, nonce, clock_us),
@@ -81,7 +81,7 @@ impl Machine {
             return Err(Refusal::AlreadyLogged);
         }
         admitted?;
-        self.courier.hurry(sensor);
+        self.forwarder.hurry(sensor);
         self.pool.insert(entry, last, true, self.cx.now);
         Ok(())
     }
@@ -130,7 +130,7 @@ impl Machine {
             }
             &Statement::Dismiss { lane, .. } => {
                 self.blame.new_term(lane);
-                self.courier.review();
+                self.forwarder.review();
             }
         }
         if let Statement::Slots { stage: Stage::Echo, choices, .. } = certificate.statement()
@@ -170,23 +170,23 @@ impl Machine {
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));
         cx.peers.heard(ticket.holder, cx.now);
         self.dag.add_ticket(ticket);
-        self.courier.review();
+        self.forwarder.review();
     }
 
     /// Checks the vertices that have become whole, and keeps the valid ones. Their edges are judged when
     /// they are echoed, since the certificates for them may come later.
     pub(super) fn check_vertices(&mut self) {
-        for vertex in self.spread.finish() {
+        for vertex in self.broadcast.finish() {
             match vertex.is_well_formed(&self.cx.charter) {
                 true => self.batch.add(vertex, self.cx.now),
-                false => self.spread.condemn(&vertex),
+                false => self.broadcast.condemn(&vertex),
             }
         }
         let vertices = self.batch.take(&mut self.cx, &self.dag);
         let all_signed = vertices.len() > 1 && !self.has_forgery(&vertices);
         for vertex in vertices {
             if !all_signed && self.has_forgery(std::slice::from_ref(&vertex)) {
-                self.spread.condemn(&vertex);
+                self.broadcast.condemn(&vertex);
                 continue;
             }
             self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);

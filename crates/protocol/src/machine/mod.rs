@@ -14,27 +14,27 @@ use tidewatch_proof::{Entry, Head, NodeId, Round};
 
 use self::checkpoint::Checkpoints;
 use crate::aggregation::Aggregation;
-use crate::author::Author;
-use crate::batch::{Batch, Verified};
-use crate::blame::Blame;
+use crate::broadcast::Broadcast;
+use crate::broadcast::batch::{Batch, Verified};
 use crate::context::Context;
-use crate::courier::Courier;
-use crate::dag::Dag;
-use crate::fetch::{ENTRY_BYTES_USUAL, Fetch};
-use crate::lag::Lag;
-use crate::ledger::Ledger;
-use crate::message::Message;
-use crate::order::OVERLAP;
-use crate::pace::Pace;
+use crate::liveness::blame::Blame;
+use crate::liveness::lag::Lag;
+use crate::liveness::pace::Pace;
+use crate::liveness::voter::Voter;
+use crate::mempool::Mempool;
+use crate::mempool::author::Author;
+use crate::mempool::forwarder::Forwarder;
 use crate::peers::probe::Prober;
-use crate::pool::Pool;
-use crate::rejoin::{Memory, Rejoin};
+use crate::peers::turnout::Turnout;
 use crate::safety::Safety;
-use crate::spread::Spread;
-use crate::turnout::Turnout;
-use crate::vote::{Certificate, Statement};
-use crate::voter::Voter;
-use crate::wal::Record;
+use crate::safety::dag::Dag;
+use crate::safety::ledger::Ledger;
+use crate::safety::order::OVERLAP;
+use crate::safety::wal::Record;
+use crate::sync::fetch::{ENTRY_BYTES_USUAL, Fetch};
+use crate::sync::rejoin::{Memory, Rejoin};
+use crate::wire::message::Message;
+use crate::wire::vote::{Certificate, Statement};
 use crate::{Engine, Phase, Recovered, Refusal, Rejected, Setup, Status, Storage, Time, Wire};
 
 /// A correct node.
@@ -44,10 +44,10 @@ pub struct Machine {
     dag: Dag,
     ledger: Ledger,
 
-    pool: Pool,
-    courier: Courier,
+    pool: Mempool,
+    forwarder: Forwarder,
     author: Author,
-    spread: Spread,
+    broadcast: Broadcast,
     batch: Batch,
     verified: Verified,
 
@@ -80,7 +80,7 @@ impl Machine {
     ) -> io::Result<Self> {
         let mut cx = Context::new(&setup, now);
         let (mut dag, mut safety) = (Dag::new(&setup.charter), Safety::default());
-        let (mut ledger, mut spread) = (Ledger::new(&setup.charter, &*storage), Spread::new());
+        let (mut ledger, mut broadcast) = (Ledger::new(&setup.charter, &*storage), Broadcast::new());
         let (mut memory, records) = match recovered {
             Recovered::Sound(records) => (Memory::Above(0), records),
             Recovered::Lost => (Memory::Lost, Vec::new()),
@@ -93,7 +93,7 @@ impl Machine {
             match Record::decode(&record)? {
                 Record::Vote(stage, slot, choice) => safety.recall(stage, slot, choice),
                 Record::Vertex(vertex) if vertex.header().slot.round > dag.floor() => {
-                    spread.recall(&vertex, now);
+                    broadcast.recall(&vertex, now);
                     dag.add_vertex(vertex);
                 }
                 Record::Certificate(sum) if dag.is_news(&sum.statement) => {
@@ -121,8 +121,8 @@ impl Machine {
             fetch: Fetch::default(),
             turnout: Turnout::new(&setup.charter),
             checkpoints: Checkpoints::new(&mut cx, storage.frontier().size(), ledger.applied()),
-            pool: Pool::default(),
-            courier: Courier::default(),
+            pool: Mempool::default(),
+            forwarder: Forwarder::default(),
             batch: Batch::default(),
             verified: Verified::new(),
             aggregation: Aggregation::default(),
@@ -136,7 +136,7 @@ impl Machine {
             storage,
             dag,
             ledger,
-            spread,
+            broadcast,
             safety,
         })
     }

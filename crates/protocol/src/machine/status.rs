@@ -3,7 +3,7 @@
 use tidewatch_proof::Round;
 
 use super::Machine;
-use crate::vote::{Certificate, Slot};
+use crate::wire::vote::{Certificate, Slot};
 use crate::{Patience, RoundStatus, SlotState, SlotStatus, Status, Time};
 
 const ROUNDS_SHOWN: Round = 24;
@@ -41,7 +41,7 @@ impl Machine {
                 stuck_ms: cx.timers.stuck().as_millis() as u64,
                 together_ms: cx.timers.together().as_millis() as u64,
             },
-            shard_yield: self.spread.shard_yield(false),
+            shard_yield: self.broadcast.shard_yield(false),
             send_rate: cx.congestion.rate(),
             dag: shown.map(round_status).collect(),
         }

@@ -26,7 +26,7 @@ const GAIN_STEP: f64 = 0.005;
 const RAISE_MAX: f64 = 1.1;
 
 /// The IP and UDP headers and the link tag, which take their share of a link too.
-const HEADER_BYTES: usize = 28 + crate::link::OVERHEAD_BYTES;
+const HEADER_BYTES: usize = 28 + crate::wire::link::OVERHEAD_BYTES;
 
 /// A measurement looks back this far for the start of a queue. No more than this is ever owed to the link, either.
 const HISTORY: Time = Time::from_secs(1);

@@ -4,8 +4,11 @@
 //! at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
 pub(crate) mod congestion;
+pub(crate) mod outbox;
 pub(crate) mod probe;
+pub mod schedule;
 pub(crate) mod shares;
+pub(crate) mod turnout;
 
 use std::collections::VecDeque;
 

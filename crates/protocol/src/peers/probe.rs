@@ -14,10 +14,10 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::context::Context;
-use crate::dag::Dag;
-use crate::election::Election;
-use crate::message::{Message, Probe};
-use crate::vote::{ROUND_MAX, Statement};
+use crate::liveness::election::Election;
+use crate::safety::dag::Dag;
+use crate::wire::message::{Message, Probe};
+use crate::wire::vote::{ROUND_MAX, Statement};
 use crate::{Rejected, Time};
 
 /// The pause between probes when all is well.

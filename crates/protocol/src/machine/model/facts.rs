@@ -7,8 +7,8 @@ use borsh::BorshSerialize;
 use tidewatch_proof::{Charter, Head, Round};
 
 use super::sensor;
-use crate::order::OVERLAP;
-use crate::vote::{Choice, Slot, Stage, Statement};
+use crate::safety::order::OVERLAP;
+use crate::wire::vote::{Choice, Slot, Stage, Statement};
 
 /// A set of slots, with one bit for each slot's sensor.
 pub(super) type Slots = u64;

@@ -19,11 +19,11 @@ use tidewatch_proof::{
 };
 
 use crate::Keys;
-use crate::coding::Shape;
-use crate::message::encode;
-use crate::order::Edges;
-use crate::vertex::{Body, Header, SignedHeader, Vertex};
-use crate::vote::{Slot, Statement, Sum};
+use crate::safety::order::Edges;
+use crate::wire::coding::Shape;
+use crate::wire::message::encode;
+use crate::wire::vertex::{Body, Header, SignedHeader, Vertex};
+use crate::wire::vote::{Slot, Statement, Sum};
 
 /// The correct nodes are 0, 1 and 2.
 const CORRECT: usize = 3;
@@ -48,7 +48,7 @@ fn vertex(charter: &Charter, slot: Slot, edges: Edges, variant: u64) -> Vertex {
     let header = Header {
         slot,
         term: 0,
-        author: crate::schedule::first_authors(charter)[usize::from(slot.lane)],
+        author: crate::peers::schedule::first_authors(charter)[usize::from(slot.lane)],
         body: blake3::hash(&bytes).into(),
         shape: Shape::choose(bytes.len(), 1.0),
         shards: Default::default(),

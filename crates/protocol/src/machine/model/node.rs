@@ -9,11 +9,11 @@ use tidewatch_proof::{Charter, NodeId, Round, SensorId};
 use super::disk::Disk;
 use super::facts::{Decisions, Slots, Vote, only, up_to};
 use super::{LIAR, TrustingKeys};
-use crate::message::{Answer, Hello, Message};
-use crate::order::{Verdict, decide};
-use crate::pace::Pace;
-use crate::vertex::Vertex;
-use crate::vote::{Choice, Slot, Stage, Statement, Sum};
+use crate::liveness::pace::Pace;
+use crate::safety::order::{Verdict, decide};
+use crate::wire::message::{Answer, Hello, Message};
+use crate::wire::vertex::Vertex;
+use crate::wire::vote::{Choice, Slot, Stage, Statement, Sum};
 use crate::{Machine, Phase, Setup, Time};
 
 /// One thing that can happen to a node.

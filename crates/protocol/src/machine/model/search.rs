@@ -19,10 +19,10 @@ use super::facts::{Decisions, Vote, check_ready};
 use super::node::{Node, Step};
 use super::{CORRECT, charter, vertex, with_liar};
 use crate::Machine;
-use crate::message::encode;
-use crate::order::{Edges, Known};
-use crate::vertex::Vertex;
-use crate::vote::{Slot, Stage};
+use crate::safety::order::{Edges, Known};
+use crate::wire::message::encode;
+use crate::wire::vertex::Vertex;
+use crate::wire::vote::{Slot, Stage};
 
 /// The edges that a vertex of round 4 can have: it omits round 1, links it, or builds on its seal.
 const OMIT: Edges = Edges { base: 0, links: None };

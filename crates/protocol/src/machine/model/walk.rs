@@ -14,10 +14,10 @@ use super::facts::{Decisions, Vote, check_ready};
 use super::node::{Node, Step};
 use super::{CORRECT, LIAR, charter, vertex, with_liar};
 use crate::Machine;
-use crate::message::{Answer, Message};
-use crate::order::{Edges, OVERLAP, Verdict, decide};
-use crate::vertex::Vertex;
-use crate::vote::{Certificate, Slot, Stage, Statement, all_lanes};
+use crate::safety::order::{Edges, OVERLAP, Verdict, decide};
+use crate::wire::message::{Answer, Message};
+use crate::wire::vertex::Vertex;
+use crate::wire::vote::{Certificate, Slot, Stage, Statement, all_lanes};
 
 const ROUNDS: Round = 16;
 const STEPS: usize = 1500;

@@ -1,0 +1,150 @@
+//! One vertex on its way in: its shards until there are enough, then the whole code to serve others from.
+
+use std::collections::BTreeMap;
+
+use crate::wire::coding::{self, Coded, Shard};
+use crate::wire::message::encode;
+use crate::wire::vertex::{SignedHeader, Vertex};
+use crate::wire::vote::Digest;
+use crate::{Rejected, Time};
+
+pub(crate) struct Assembly {
+    /// A header whose signature has been checked.
+    pub(crate) signed: SignedHeader,
+    pub(crate) digest: Digest,
+    pub(crate) first_at: Time,
+    /// When the last shard came that was of use.
+    pub(crate) latest_at: Time,
+    /// The shards that came unasked, by their proper route.
+    pub(crate) pushed: Bits,
+    /// Those of them that came before the node would have asked for repair.
+    pub(crate) timely: Bits,
+    /// Whether they came straight from the author.
+    pub(crate) is_direct: bool,
+    /// The shards that this node has passed on to other groups.
+    pub(crate) fed: Bits,
+    state: State,
+}
+
+enum State {
+    Partial(BTreeMap<u16, Shard>),
+    Whole(Coded),
+    /// The author signed shards that are not one codeword, or a body that is not valid.
+    Broken,
+}
+
+impl Assembly {
+    pub(crate) fn new(signed: SignedHeader, now: Time) -> Self {
+        Self {
+            digest: signed.header.digest(),
+            signed,
+            first_at: now,
+            latest_at: now,
+            pushed: Bits::default(),
+            timely: Bits::default(),
+            is_direct: false,
+            fed: Bits::default(),
+            state: State::Partial(BTreeMap::new()),
+        }
+    }
+
+    /// The assembly of a vertex that this node wrote, or read from its journal.
+    pub(crate) fn whole(vertex: &Vertex, coded: Option<Coded>, now: Time) -> Self {
+        let coded = coded.unwrap_or_else(|| Coded::encode(vertex.header().shape, &encode(&vertex.body)));
+        Self { state: State::Whole(coded), ..Self::new(vertex.signed.clone(), now) }
+    }
+
+    pub(crate) fn add(&mut self, shard: Shard, now: Time) -> Result<(), Rejected> {
+        let header = &self.signed.header;
+        if let State::Partial(shards) = &mut self.state
+            && !shards.contains_key(&shard.index)
+        {
+            if !shard.is_in(header.shape, &header.shards) {
+                return Err(Rejected::Forged);
+            }
+            shards.insert(shard.index, shard);
+            self.latest_at = now;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn shard(&self, index: u16) -> Option<Shard> {
+        match &self.state {
+            State::Partial(shards) => shards.get(&index).cloned(),
+            State::Whole(coded) => coded.shard(index),
+            State::Broken => None,
+        }
+    }
+
+    /// How many more shards it takes, and which are held. `None` if no more are of use.
+    pub(crate) fn shortfall(&self) -> Option<(usize, impl Iterator<Item = u16>)> {
+        let State::Partial(shards) = &self.state else { return None };
+        Some((
+            usize::from(self.signed.header.shape.needed).saturating_sub(shards.len()),
+            shards.keys().copied(),
+        ))
+    }
+
+    pub(crate) fn is_broken(&self) -> bool {
+        matches!(self.state, State::Broken)
+    }
+
+    pub(crate) fn condemn(&mut self) {
+        self.state = State::Broken;
+    }
+
+    /// Rebuilds the vertex, once, when there are shards enough. It is coded again and compared, so
+    /// that whatever one node rebuilds and echoes, every node rebuilds from any shards.
+    pub(crate) fn finish(&mut self) -> Option<Vertex> {
+        let header = &self.signed.header;
+        let State::Partial(shards) = &self.state else { return None };
+        if shards.len() < usize::from(header.shape.needed) {
+            return None;
+        }
+        let bytes = coding::decode(header.shape, shards.values());
+        self.state = State::Broken;
+        let bytes = bytes.filter(|bytes| blake3::hash(bytes) == header.body)?;
+        let coded =
+            Some(Coded::encode(header.shape, &bytes)).filter(|coded| coded.root() == header.shards)?;
+        let body = borsh::from_slice(&bytes).ok()?;
+        self.state = State::Whole(coded);
+        Some(Vertex { signed: self.signed.clone(), body })
+    }
+}
+
+/// A set of shard indices.
+#[derive(Default)]
+pub(crate) struct Bits(pub(crate) Vec<u8>);
+
+impl Bits {
+    /// Returns whether the index is new.
+    pub(crate) fn insert(&mut self, index: u16) -> bool {
+        let is_new = !self.contains(index);
+        let byte = usize::from(index / 8);
+        self.0.resize(self.0.len().max(byte + 1), 0);
+        self.0[byte] |= 1 << (index % 8);
+        is_new
+    }
+
+    pub(crate) fn contains(&self, index: u16) -> bool {
+        self.0.get(usize::from(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
+    }
+
+    pub(crate) fn last(&self) -> Option<u16> {
+        (0..self.0.len() as u16 * 8).rfind(|&index| self.contains(index))
+    }
+
+    pub(crate) fn count(&self) -> u32 {
+        self.0.iter().map(|byte| byte.count_ones()).sum()
+    }
+}
+
+impl FromIterator<u16> for Bits {
+    fn from_iter<I: IntoIterator<Item = u16>>(indices: I) -> Self {
+        let mut bits = Self::default();
+        for index in indices {
+            bits.insert(index);
+        }
+        bits
+    }
+}

@@ -1,0 +1,92 @@
+//! Whole vertices that wait to have their signatures checked together, which costs less.
+//!
+//! A round's echo needs all its lanes, so the early ones lose nothing by waiting. They go when only one
+//! is still missing. That one then finds no work before it, and the echo is as early as ever.
+
+use tidewatch_proof::Entry;
+
+use crate::Time;
+use crate::context::Context;
+use crate::safety::dag::Dag;
+use crate::wire::vertex::Vertex;
+use crate::wire::vote::Slot;
+
+/// With fewer lanes, waiting saves no more than its wake-ups cost.
+const LANES_MIN: u8 = 4;
+
+/// The sensors whose last verified entry is remembered. Any more share places.
+const VERIFIED_MAX: usize = 4096;
+
+/// Each sensor's last entry in a valid vertex or request. The entries of a vertex that is given up come again in another, and
+/// verifying them again would add to the overload that sank the first.
+pub(crate) struct Verified(Vec<Option<Entry>>);
+
+impl Verified {
+    pub(crate) fn new() -> Self {
+        Self(vec![None; VERIFIED_MAX])
+    }
+
+    pub(crate) fn insert(&mut self, entry: &Entry) {
+        self.0[entry.sensor().index() % VERIFIED_MAX] = Some(entry.clone());
+    }
+
+    /// Whether this very entry, signature and all, has been verified.
+    pub(crate) fn contains(&self, entry: &Entry) -> bool {
+        self.0[entry.sensor().index() % VERIFIED_MAX].as_ref() == Some(entry)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Batch {
+    vertices: Vec<Vertex>,
+    opened_at: Time,
+}
+
+impl Batch {
+    pub(crate) fn add(&mut self, vertex: Vertex, now: Time) {
+        if self.vertices.is_empty() {
+            self.opened_at = now;
+        }
+        self.vertices.push(vertex);
+    }
+
+    /// The vertices to check now. None waits longer than a quarter of the pace.
+    pub(crate) fn take(&mut self, cx: &mut Context, dag: &Dag) -> Vec<Vertex> {
+        let is_missing = |&slot: &Slot| {
+            dag.vertices(slot).next().is_none()
+                && !dag.is_omittable(slot)
+                && self.vertices.iter().all(|held| held.header().slot != slot)
+        };
+        let is_needed = |held: &Vertex| {
+            let slot = held.header().slot;
+            dag.certified(slot).is_some() || dag.slots(slot.round).filter(is_missing).count() <= 1
+        };
+        let may_wait = cx.charter.lanes >= LANES_MIN && !self.vertices.iter().any(is_needed);
+        if self.vertices.is_empty() || may_wait && !cx.is_due(self.opened_at + cx.timers.pace() / 4) {
+            return Vec::new();
+        }
+        self.vertices.drain(..).filter(|held| held.header().slot.round > dag.floor()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Kind, Measurement, Payload, Reading, SensorId};
+
+    use super::*;
+
+    #[test]
+    fn a_verified_entry_vouches_for_no_other_value_signature_or_sensor() {
+        let entry = |sensor, value, signature| {
+            let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value }];
+            let reading = Reading { sensor: SensorId(sensor), number: 1, time_ms: 0, measurements };
+            Entry::new(&Payload::Reading(reading), [signature; 64]).unwrap()
+        };
+        let mut verified = Verified::new();
+        verified.insert(&entry(0, 0, 0));
+        assert!(verified.contains(&entry(0, 0, 0)));
+        for other in [entry(0, 1, 0), entry(0, 0, 1), entry(VERIFIED_MAX as u32, 0, 0)] {
+            assert!(!verified.contains(&other));
+        }
+    }
+}

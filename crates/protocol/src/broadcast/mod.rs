@@ -1,0 +1,286 @@
+//! How a vertex reaches everyone.
+//!
+//! It is pushed as shards, each by its own way ([`relay`]). A dead or lying relay thus costs each
+//! receiver one shard, which parity covers. The author sets the parity by the share of shards that
+//! reach it, and whoever still falls short asks random peers for the rest ([`repair`]). This file
+//! keeps what arrives, and catches an author that signs two headers.
+
+mod assembly;
+pub(crate) mod batch;
+mod relay;
+mod repair;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use tidewatch_proof::{NodeId, Round};
+
+pub(crate) use self::relay::{FIRST_RELAYS, is_direct};
+use crate::broadcast::assembly::Assembly;
+use crate::context::Context;
+use crate::peers::schedule::sample_size;
+use crate::safety::dag::Dag;
+use crate::wire::coding::{Coded, Shard, total_for};
+use crate::wire::message::{Hop, Message};
+use crate::wire::vertex::{SignedHeader, Vertex};
+use crate::wire::vote::{Slot, Stage, Statement};
+use crate::{Rejected, Time};
+
+/// The yield is measured over about this many shards. One vertex counts for a tenth of them at most, since its
+/// author chooses how many it has, and how many of them arrive.
+const YIELD_SHARDS: f64 = 150.0;
+const YIELD_SHARDS_EACH_MAX: f64 = YIELD_SHARDS / 10.0;
+const YIELD_MIN: f64 = 0.36;
+
+/// Below this yield the links count as lossy.
+const YIELD_CLEAN: f64 = 0.95;
+
+pub(crate) struct Broadcast {
+    slots: BTreeMap<Slot, Arrival>,
+    /// Slots that have had a shard since the last step.
+    stirred: Vec<Slot>,
+    /// Pairs of headers that one author signed for one slot, until peers have been told.
+    untold: Vec<[SignedHeader; 2]>,
+    /// Of relayed vertices, and of those that came straight from their authors, up to round `measured`.
+    yields: [Yield; 2],
+    measured: Round,
+}
+
+/// Decaying sums of the shards that arrived and that were pushed.
+#[derive(Clone, Copy)]
+struct Yield {
+    arrived: f64,
+    pushed: f64,
+}
+
+/// What has come for one slot: a vertex for each author that has held it, and the certified one.
+#[derive(Default)]
+struct Arrival {
+    assemblies: Vec<Assembly>,
+    /// The authors that signed two vertices here.
+    equivocated: BTreeSet<NodeId>,
+    /// The requests for repair since one last brought a shard.
+    fruitless: u32,
+    asked_at: Time,
+}
+
+/// What a node has seen of an author in a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sighting {
+    Nothing,
+    Header,
+    /// Two vertices, or an invalid one.
+    Lie,
+}
+
+impl Broadcast {
+    pub(crate) fn new() -> Self {
+        Self {
+            slots: BTreeMap::new(),
+            stirred: Vec::new(),
+            untold: Vec::new(),
+            yields: [Yield { arrived: 6.0, pushed: 10.0 }; 2],
+            measured: 0,
+        }
+    }
+
+    /// The share of pushed shards that lately reached this node.
+    pub(crate) fn shard_yield(&self, is_direct: bool) -> f64 {
+        let Yield { arrived, pushed } = self.yields[usize::from(is_direct)];
+        (arrived / pushed).clamp(YIELD_MIN, 1.0)
+    }
+
+    /// Sends this node's own vertex on its way.
+    pub(crate) fn push(&mut self, cx: &mut Context, vertex: &Vertex, coded: Coded, is_direct: bool) {
+        let mut assembly = Assembly::whole(vertex, Some(coded), cx.now);
+        relay::launch(cx, &mut assembly, is_direct);
+        self.slots.entry(vertex.header().slot).or_default().assemblies.push(assembly);
+    }
+
+    /// Takes back a vertex from the journal, to serve its shards.
+    pub(crate) fn recall(&mut self, vertex: &Vertex, now: Time) {
+        self.slots
+            .entry(vertex.header().slot)
+            .or_default()
+            .assemblies
+            .push(Assembly::whole(vertex, None, now));
+    }
+
+    pub(crate) fn on_shard(
+        &mut self,
+        cx: &mut Context,
+        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        from: NodeId,
+        (hop, signed, shard): (Hop, SignedHeader, Shard),
+    ) -> Result<(), Rejected> {
+        let (slot, index) = (signed.header.slot, shard.index);
+        if !signed.header.fits(&cx.charter) || index >= signed.header.shape.total {
+            return Err(Rejected::Malformed);
+        }
+        if !rounds.contains(&slot.round) {
+            return Ok(());
+        }
+        let shard_yield = self.shard_yield(false);
+        let Some(assembly) = self.slots.entry(slot).or_default().admit(cx, dag, signed, &mut self.untold)?
+        else {
+            return Ok(());
+        };
+        assembly.add(shard, cx.now)?;
+        // Only a vertex that can be echoed is worth everyone's bandwidth, and only with the parity that it needs.
+        if dag.is_in_office(&assembly.signed.header) && index < worth_pushing(assembly, shard_yield) {
+            relay::pass_on(cx, assembly, index, hop, from);
+        }
+        if !self.stirred.contains(&slot) {
+            self.stirred.push(slot);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn on_header(
+        &mut self,
+        cx: &mut Context,
+        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        signed: SignedHeader,
+    ) -> Result<(), Rejected> {
+        let slot = signed.header.slot;
+        if !signed.header.fits(&cx.charter) {
+            return Err(Rejected::Malformed);
+        }
+        if rounds.contains(&slot.round) {
+            self.slots.entry(slot).or_default().admit(cx, dag, signed, &mut self.untold)?;
+        }
+        Ok(())
+    }
+
+    /// Tells random peers, once, of two headers for one slot. Each does the same. It waits until the round has begun,
+    /// since peers drop what is too far ahead.
+    pub(crate) fn denounce(&mut self, cx: &mut Context, entered: Round) {
+        for pair in self.untold.extract_if(.., |pair| pair[0].header.slot.round <= entered) {
+            let peers = cx.pick_peers(sample_size(cx.charter.nodes));
+            for signed in pair {
+                cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed));
+            }
+        }
+    }
+
+    /// Shows this node's header to a peer that votes for another vertex. So an author is found out even
+    /// if it told each node only one story.
+    pub(crate) fn contest(&self, cx: &mut Context, voter: NodeId, statement: &Statement) {
+        let Statement::Slots { stage: Stage::Echo, round, ref choices } = *statement else { return };
+        for &(lane, choice) in choices {
+            if let Some(arrival) = self.slots.get(&Slot { round, lane })
+                && let Some(held) = arrival.assemblies.last().filter(|_| arrival.equivocated.is_empty())
+                && choice.is_some_and(|digest| arrival.assemblies.iter().all(|held| held.digest != digest))
+            {
+                _ = cx.reply(voter, [Message::Header(held.signed.clone())]);
+            }
+        }
+    }
+
+    /// The vertices that have become whole. Their bodies are still unchecked.
+    pub(crate) fn finish(&mut self) -> Vec<Vertex> {
+        let mut whole = Vec::new();
+        for slot in self.stirred.drain(..) {
+            let assemblies =
+                self.slots.get_mut(&slot).into_iter().flat_map(|arrival| &mut arrival.assemblies);
+            whole.extend(assemblies.filter_map(Assembly::finish));
+        }
+        whole
+    }
+
+    /// Notes that a vertex failed its checks.
+    pub(crate) fn condemn(&mut self, vertex: &Vertex) {
+        let held =
+            self.slots.get_mut(&vertex.header().slot).into_iter().flat_map(|arrival| &mut arrival.assemblies);
+        held.filter(|held| held.signed.header == *vertex.header()).for_each(Assembly::condemn);
+    }
+
+    /// What has been seen of a slot's present author.
+    pub(crate) fn sighting(&self, dag: &Dag, slot: Slot) -> Sighting {
+        let Some(arrival) = self.slots.get(&slot) else { return Sighting::Nothing };
+        match arrival.find(dag, None) {
+            Some(held) if held.is_broken() || arrival.equivocated.contains(&held.signed.header.author) => {
+                Sighting::Lie
+            }
+            Some(_) => Sighting::Header,
+            None => Sighting::Nothing,
+        }
+    }
+
+    /// Whether a node that has since lost the election has written in a slot too.
+    pub(crate) fn has_rival(&self, dag: &Dag, slot: Slot) -> bool {
+        let (office, held) = (dag.office(slot.lane), self.slots.get(&slot));
+        let mut headers =
+            held.into_iter().flat_map(|arrival| &arrival.assemblies).map(|held| &held.signed.header);
+        headers.any(|header| header.term == office.term && Some(header.author) != office.author)
+    }
+
+    /// Measures the yield on the certified vertices of a round whose shards have had time to arrive.
+    pub(crate) fn measure(&mut self, cx: &mut Context, dag: &Dag, round: Round) {
+        if round <= self.measured || !dag.is_closed(round) {
+            return;
+        }
+        self.measured = round;
+        for slot in dag.slots(round) {
+            let held =
+                dag.certified(slot).and_then(|certified| self.slots.get(&slot)?.find(dag, Some(certified)));
+            // Shards leave in order, so those past the last to arrive may be late, or never sent, rather than lost.
+            let Some((held, last)) = held.and_then(|held| Some((held, held.timely.last()?))) else {
+                continue;
+            };
+            let Yield { arrived, pushed } = &mut self.yields[usize::from(held.is_direct)];
+            let counted = f64::from(last).min(YIELD_SHARDS_EACH_MAX);
+            let memory = 1.0 - counted / YIELD_SHARDS;
+            *arrived =
+                *arrived * memory + counted * f64::from(held.timely.count() - 1) / f64::from(last.max(1));
+            *pushed = *pushed * memory + counted;
+            cx.lossy = *arrived < *pushed * YIELD_CLEAN;
+        }
+    }
+
+    pub(crate) fn prune(&mut self, floor: Round) {
+        self.untold.retain(|pair| pair[0].header.slot.round > floor);
+        while self.slots.first_key_value().is_some_and(|(slot, _)| slot.round <= floor) {
+            self.slots.pop_first();
+        }
+    }
+}
+
+impl Arrival {
+    /// The assembly for a header, begun if the header is its author's first, or is the certified one.
+    fn admit(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        signed: SignedHeader,
+        untold: &mut Vec<[SignedHeader; 2]>,
+    ) -> Result<Option<&mut Assembly>, Rejected> {
+        let header = &signed.header;
+        if let Some(at) = self.assemblies.iter().position(|held| held.signed.header == *header) {
+            return Ok(self.assemblies.get_mut(at));
+        }
+        let is_certified = dag.certified(header.slot) == Some(header.digest());
+        if !is_certified && (!dag.is_in_office(header) || self.equivocated.contains(&header.author)) {
+            return Ok(None);
+        }
+        if !cx.keys.check_header(header.author, &header.message(&cx.charter), &signed.signature) {
+            return Err(Rejected::Forged);
+        }
+        if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.seat() == header.seat()) {
+            if self.equivocated.insert(header.author) {
+                untold.push([rival.signed.clone(), signed.clone()]);
+            }
+            if !is_certified {
+                return Ok(None);
+            }
+        }
+        self.assemblies.push(Assembly::new(signed, cx.now));
+        Ok(self.assemblies.last_mut())
+    }
+}
+
+/// The shards of a vertex that would be needed if the yield were a good deal worse than it is here.
+fn worth_pushing(assembly: &Assembly, shard_yield: f64) -> u16 {
+    let shape = assembly.signed.header.shape;
+    shape.total.min(total_for(shape.needed.into(), shard_yield * 0.7) as u16)
+}

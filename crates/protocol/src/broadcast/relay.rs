@@ -1,0 +1,86 @@
+//! A shard's way: from the author to the relays of two groups, from those to the relay of every other group, and
+//! from each relay to its group. Relays pass a shard on as it comes, without waiting for the vertex.
+
+use rand::seq::IteratorRandom;
+use tidewatch_proof::{NodeId, Round};
+
+use crate::broadcast::assembly::Assembly;
+use crate::context::Context;
+use crate::peers::schedule::Group;
+use crate::wire::message::{Hop, Message};
+use crate::wire::vertex::Header;
+
+/// Each shard starts from this many relays, so that one faulty node does not lose it for everyone.
+pub(crate) const FIRST_RELAYS: usize = 2;
+
+/// Whether an author should send a body of this size to everyone itself, which saves a hop in a valley of one group.
+pub(crate) fn is_direct(cx: &mut Context, round: Round, bytes: usize) -> bool {
+    cx.schedule.layout(round).groups().len() == 1 && is_quick(cx, 2 * bytes * cx.peers.active())
+}
+
+/// Starts each shard of this node's own vertex on its way. The author alone knows in which groups, so where there
+/// are more than two, nobody can attack the first relays in advance.
+pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool) {
+    let Header { slot, shape, .. } = assembly.signed.header;
+    let layout = cx.schedule.layout(slot.round);
+    // With one group, one lost datagram costs everyone the shard, so it goes twice if the link has room.
+    let is_doubled = layout.groups().len() == 1
+        && cx.lossy
+        && is_quick(cx, usize::from(shape.total) * shape.shard_bytes());
+    for index in 0..shape.total {
+        if is_direct {
+            send(cx, assembly, index, Hop::Push, active_members(cx, layout.group_of(cx.me)));
+            continue;
+        }
+        let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
+        let relays =
+            groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_active(it)));
+        send(cx, assembly, index, Hop::Feed, Vec::from_iter(relays).repeat(1 + usize::from(is_doubled)));
+    }
+}
+
+/// Plays this node's part on a shard's route. It judges for itself what that part is, and plays it once, so
+/// nobody can use it to multiply traffic.
+pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
+    let Header { slot, author, .. } = assembly.signed.header;
+    let layout = cx.schedule.layout(slot.round);
+    let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
+    let relay = relay_of(layout.group_of(cx.me));
+    if hop == Hop::Push && (from == relay || from == author) {
+        assembly.pushed.insert(index);
+        if cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness() {
+            assembly.timely.insert(index);
+        }
+        assembly.is_direct |= from == author;
+    }
+    // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.
+    let is_stale = assembly.shortfall().is_none() && cx.now > assembly.latest_at + cx.timers.retry();
+    if relay != cx.me || !matches!(hop, Hop::Feed | Hop::Port) || is_stale {
+        return;
+    }
+    if hop == Hop::Feed && from == author && assembly.fed.insert(index) {
+        let relays = Vec::from_iter(layout.groups().map(relay_of));
+        send(cx, assembly, index, Hop::Port, relays);
+    }
+    if assembly.pushed.insert(index) {
+        assembly.timely.insert(index);
+        let mut members = active_members(cx, layout.group_of(cx.me));
+        members.retain(|&member| member != author);
+        send(cx, assembly, index, Hop::Push, members);
+    }
+}
+
+/// Whether this node can send so many bytes in half the time that a hop takes.
+fn is_quick(cx: &Context, bytes: usize) -> bool {
+    bytes as f64 <= cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0
+}
+
+fn active_members(cx: &Context, group: Group) -> Vec<NodeId> {
+    group.members().filter(|&member| cx.is_active(member)).collect()
+}
+
+fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<NodeId>) {
+    if let Some(shard) = assembly.shard(index) {
+        cx.outbox.send_all(to, &Message::Shard(hop, assembly.signed.clone(), shard));
+    }
+}

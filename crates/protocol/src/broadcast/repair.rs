@@ -1,0 +1,154 @@
+//! Asking random peers for the shards that did not come, and answering those who ask.
+//!
+//! A node asks many peers for a little each. More than a third of all nodes hold a certified vertex and are
+//! correct, so nothing that its author and the other liars do can keep it from a node for more than a few round trips.
+
+use std::ops::RangeInclusive;
+
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+use tidewatch_proof::{NodeId, Round};
+
+use super::{Arrival, Broadcast};
+use crate::broadcast::assembly::{Assembly, Bits};
+use crate::context::Context;
+use crate::peers::outbox::Reply;
+use crate::peers::schedule::sample_size;
+use crate::safety::dag::Dag;
+use crate::wire::message::{Hop, Message, Want};
+use crate::wire::vote::{Choice, Slot, Stage, Topic};
+use crate::{Rejected, Time};
+
+/// Slots under repair at once. The oldest go first, since the log waits for them.
+const REPAIR_SLOTS_MAX: usize = 24;
+
+/// Whoever echoed a vertex had it on disk, and must not compete with those who lack it. But disks are lost, so such a
+/// peer is served too once the vertex is this old.
+const SIGNERS_WAIT: Time = Time::from_secs(2);
+
+impl Broadcast {
+    /// Asks for what is missing in these rounds. `awaited` names slots worth asking for unseen.
+    pub(crate) fn repair(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        rounds: RangeInclusive<Round>,
+        awaited: &[Slot],
+    ) {
+        let mut short = Vec::new();
+        for slot in rounds.flat_map(|round| dag.slots(round)) {
+            let is_certified = dag.certified(slot).is_some();
+            let is_moot =
+                !is_certified && (dag.is_omittable(slot) || dag.orphans(slot.round) >> slot.lane & 1 == 1);
+            let is_expected = is_certified || awaited.contains(&slot);
+            if !is_moot && (is_expected || self.slots.contains_key(&slot)) {
+                let due_at = self.slots.entry(slot).or_default().due_at(cx, dag, slot, is_expected);
+                short.extend(due_at.map(|at| (slot, at)));
+            }
+        }
+        short.truncate(REPAIR_SLOTS_MAX);
+        if !short.iter().map(|&(_, at)| at).min().is_some_and(|at| cx.is_due(at)) {
+            return;
+        }
+        // Requests that are nearly due go now, to the same peers, and so share their datagrams.
+        let holders = dag.certifier(short[0].0).map(|certificate| &certificate.sum().signers);
+        let is_source = |&peer: &NodeId| {
+            peer != cx.me && holders.map_or(cx.peers.is_active(peer, cx.now), |it| it.contains(peer))
+        };
+        let mut peers =
+            cx.peers.all().filter(is_source).choose_multiple(&mut cx.rng, 2 * sample_size(cx.charter.nodes));
+        if peers.is_empty() {
+            peers.push(cx.pick_peer());
+        }
+        peers.shuffle(&mut cx.rng);
+        let soon = cx.now + cx.timers.retry() / 3;
+        for (slot, _) in short.into_iter().filter(|&(_, at)| at <= soon) {
+            self.slots.entry(slot).or_default().ask(cx, dag, slot, &peers);
+        }
+        cx.after(Time::ZERO);
+    }
+
+    pub(crate) fn on_want(
+        &self,
+        cx: &mut Context,
+        dag: &Dag,
+        from: NodeId,
+        want: Want,
+    ) -> Result<(), Rejected> {
+        let Some(assembly) = self.slots.get(&want.slot).and_then(|arrival| arrival.find(dag, want.digest))
+        else {
+            return Ok(());
+        };
+        // A peer that has seen no header may have missed the author's ticket too.
+        if want.digest.is_none() && dag.is_new_term(want.slot.lane) {
+            cx.reply(from, dag.election(want.slot.lane).ticket().cloned().map(Message::Ticket))?;
+        }
+        let has_echoed = dag.certifier(want.slot).is_some_and(|it| {
+            it.statement().topic() == Topic::Slots(Stage::Echo, want.slot.round)
+                && it.sum().signers.contains(from)
+        });
+        if has_echoed && cx.now < assembly.first_at + SIGNERS_WAIT {
+            return Ok(());
+        }
+        let (shape, held) = (assembly.signed.header.shape, Bits(want.held));
+        // The peer asks a whole sample, and may not know how large the vertex is.
+        let part = shape.needed.div_ceil(sample_size(cx.charter.nodes) as u16 / 3);
+        let count = usize::from(want.count.min(part));
+        cx.admit(from, Reply::Repair, count * shape.shard_bytes())?;
+        // Several peers are asked at once. Each starts somewhere else, so that they seldom overlap.
+        let first = cx.rng.random_range(0..shape.total);
+        let lacking = (first..shape.total).chain(0..first).filter(|&index| !held.contains(index));
+        let shards = lacking.filter_map(|index| assembly.shard(index)).take(count);
+        cx.serve(
+            from,
+            Reply::Repair,
+            0,
+            shards.map(|shard| Message::Shard(Hop::Repair, assembly.signed.clone(), shard)),
+        );
+        Ok(())
+    }
+}
+
+impl Arrival {
+    /// The assembly with this digest, or with none given, that of the author in office.
+    pub(super) fn find(&self, dag: &Dag, digest: Choice) -> Option<&Assembly> {
+        let is_it =
+            |held: &&Assembly| digest.map_or(dag.is_in_office(&held.signed.header), |it| it == held.digest);
+        self.assemblies.iter().find(is_it)
+    }
+
+    /// When to ask for shards, if any are missing. That is once the push should be over.
+    fn due_at(&self, cx: &Context, dag: &Dag, slot: Slot, is_expected: bool) -> Option<Time> {
+        let (retry, certified) = (cx.timers.retry(), dag.certified(slot));
+        let pushed_at = match self.find(dag, certified) {
+            Some(held) if held.shortfall().is_none() => return None,
+            // Shards that keep coming put the request off, but not for long, since a liar can drip them.
+            Some(held) => {
+                (held.latest_at + retry / 2).clamp(held.first_at + retry, held.first_at + retry * 5)
+            }
+            None if is_expected => Time::ZERO,
+            None => return None,
+        };
+        let pause = retry * self.fruitless.div_ceil(4).min(8);
+        Some(if certified.is_some() { Time::ZERO } else { pushed_at }.max(self.asked_at + pause))
+    }
+
+    /// Asks as many of these peers as it takes.
+    fn ask(&mut self, cx: &mut Context, dag: &Dag, slot: Slot, peers: &[NodeId]) {
+        let certified = dag.certified(slot);
+        let assembly = self.find(dag, certified);
+        let is_fruitful = assembly.is_some_and(|held| held.latest_at > self.asked_at);
+        let sample = sample_size(cx.charter.nodes);
+        let unknown = if certified.is_some() { 4 * sample } else { 1 };
+        let missing = assembly.and_then(Assembly::shortfall).map_or(unknown, |(missing, _)| missing.max(1));
+        // Under half of the requests succeed among liars, and a third if they have starved many nodes.
+        let shards = if certified.is_some() { 4 * missing + sample } else { 2 * missing + sample / 2 };
+        let peers = &peers[..shards.min(peers.len())];
+        let held: Bits =
+            assembly.and_then(Assembly::shortfall).into_iter().flat_map(|(_, held)| held).collect();
+        let digest = assembly.map(|held| held.digest).or(certified);
+        let count = shards.div_ceil(peers.len()).min(missing) as u16;
+        cx.outbox.send_all(peers.iter().copied(), &Message::Want(Want { slot, digest, count, held: held.0 }));
+        (self.fruitless, self.asked_at) = (if is_fruitful { 1 } else { self.fruitless + 1 }, cx.now);
+    }
+}

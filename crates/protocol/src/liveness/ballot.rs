@@ -1,0 +1,175 @@
+//! When this node votes in one round, and which of its votes it signs together.
+//!
+//! A vote for nil cannot be taken back, and where every correct node is needed, one such vote sinks a slot. So no
+//! timer casts one. A timer only makes the node *complain*, and it still echoes the vertex if that comes. It votes nil
+//! only in an *orphan*, a slot whose author has been dismissed, and all nodes learn of a dismissal at about one moment.
+//!
+//! Every certificate costs every node a pairing, so a node signs all lanes of a round *together*. If a round with
+//! orphans then finds no quorum, nodes differ in the orphans. The node signs the other lanes *apart* from them, and
+//! readies nil in the orphans that are still open. Every correct node comes to sign just those two statements.
+
+use tidewatch_proof::Round;
+
+use crate::Time;
+use crate::broadcast::{Broadcast, Sighting};
+use crate::context::Context;
+use crate::safety::Safety;
+use crate::safety::dag::Dag;
+use crate::wire::vertex::Vertex;
+use crate::wire::vote::{Lane, Lanes, Slot, Stage, Statement, all_lanes, each_lane};
+
+/// The timers of one round.
+pub(crate) struct Ballot {
+    round: Round,
+    /// When the node became free to cast new votes here.
+    pub(crate) opened_at: Option<Time>,
+    /// When the round closed, unless an orphan was then holding up the seals.
+    pub(crate) closed_at: Option<Time>,
+    orphans: Lanes,
+    /// When the node had echoed in every lane that needs it.
+    pub(crate) echoed_at: Option<Time>,
+    /// The same, or when it last found another orphan after that.
+    waiting_since: Option<Time>,
+    /// Whether the echoes have had their time together.
+    is_apart: bool,
+    /// When it had readied in every lane that needs it.
+    readied_at: Option<Time>,
+}
+
+impl Ballot {
+    pub(crate) fn new(round: Round) -> Self {
+        Self {
+            round,
+            opened_at: None,
+            closed_at: None,
+            orphans: 0,
+            echoed_at: None,
+            waiting_since: None,
+            is_apart: false,
+            readied_at: None,
+        }
+    }
+
+    /// Casts whichever votes can be decided now.
+    pub(crate) fn vote(&mut self, cx: &mut Context, dag: &Dag, broadcast: &Broadcast, safety: &mut Safety) {
+        let (orphans, open) = (dag.orphans(self.round), dag.known_in(self.round).open(cx.charter.lanes));
+        if std::mem::replace(&mut self.orphans, orphans) != orphans {
+            self.waiting_since = None;
+        }
+        if let Some(opened_at) = self.opened_at {
+            self.echo(cx, dag, broadcast, safety, opened_at);
+        }
+        let has_echoed = |slot| safety.vote(Stage::Echo, slot).is_some();
+        if open != 0 && (open & !orphans == 0 || dag.slots(self.round).all(has_echoed)) {
+            self.echoed_at.get_or_insert(cx.now);
+            // The wait begins once the node's own disk has let its echoes go.
+            self.waiting_since.take_if(|_| !safety.has_synced_echoes(&cx.wal, self.round));
+            let since = *self.waiting_since.get_or_insert(cx.now);
+            self.is_apart |= orphans != 0 && cx.is_due(since + cx.timers.together());
+        }
+        for slot in dag.slots(self.round).filter(|_| self.opened_at.is_some()) {
+            let is_given_up = self.is_apart && (open & orphans) >> slot.lane & 1 == 1;
+            if (is_given_up || dag.certified(slot).is_some()) && safety.vote(Stage::Ready, slot).is_none() {
+                safety.cast(dag, &mut cx.wal, Stage::Ready, slot, dag.certified(slot));
+            }
+        }
+    }
+
+    /// The statements that this node should be sending now. Its readies wait for `hold`, since a seal makes them needless.
+    pub(crate) fn statements(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        safety: &Safety,
+        hold: Option<Time>,
+    ) -> Vec<Statement> {
+        let (known, all) = (dag.known_in(self.round), all_lanes(cx.charter.lanes));
+        let (open, orphans) = (known.open(cx.charter.lanes), self.orphans);
+        let mut due = Vec::new();
+        if open != 0 {
+            due.extend(self.statement(safety, Stage::Echo, all));
+            if self.is_apart {
+                due.extend(self.statement(safety, Stage::Echo, all & !orphans));
+                due.extend(self.statement(safety, Stage::Ready, open & orphans));
+            }
+            return due;
+        }
+        let undecided = known.certified & !known.committed & !known.passed;
+        if let Some(hold) = hold
+            && let Some(together) = self.statement(safety, Stage::Ready, undecided)
+        {
+            let since = *self.readied_at.get_or_insert(cx.now) + hold;
+            if cx.is_due(since) {
+                due.push(together);
+                if undecided & orphans != 0 && cx.is_due(since + cx.timers.together()) {
+                    due.extend(self.statement(safety, Stage::Ready, undecided & !orphans));
+                }
+            }
+        }
+        due
+    }
+
+    /// Whether the author of a slot has failed it.
+    pub(crate) fn has_failed(
+        &self,
+        cx: &mut Context,
+        dag: &Dag,
+        broadcast: &Broadcast,
+        safety: &Safety,
+        lane: Lane,
+    ) -> bool {
+        let (slot, election) = (Slot { round: self.round, lane }, dag.election(lane));
+        let Some(opened_at) = self.opened_at.filter(|_| self.orphans >> lane & 1 == 0) else { return false };
+        let sighting = broadcast.sighting(dag, slot);
+        if sighting == Sighting::Lie || self.round >= election.end() {
+            return true;
+        }
+        if dag.known_in(self.round).open(cx.charter.lanes) >> lane & 1 == 0 {
+            return false;
+        }
+        if safety.vote(Stage::Echo, slot).is_some() {
+            // The vertex is here, so only a long wait shows that nodes differ, unless they had two authors to choose from.
+            let wait = if broadcast.has_rival(dag, slot) { cx.timers.together() } else { cx.timers.stuck() };
+            // Another lane may keep it from signing. If nodes lack different lanes, none is dismissed without this.
+            return cx.is_due(self.waiting_since.unwrap_or(opened_at + cx.timers.late()) + wait);
+        }
+        let began_at = opened_at + if dag.is_new_term(lane) { cx.timers.canvass() } else { Time::ZERO };
+        let is_heard = |author| cx.peers.is_heard_since(author, began_at + cx.timers.silent() / 2);
+        let is_alive = sighting == Sighting::Header || election.author(self.round).is_some_and(is_heard);
+        cx.is_due(began_at + if is_alive { cx.timers.late() } else { cx.timers.silent() })
+    }
+
+    /// This node's votes in these lanes, if there are any and it has cast them all.
+    fn statement(&self, safety: &Safety, stage: Stage, lanes: Lanes) -> Option<Statement> {
+        let round = self.round;
+        let vote = |lane| Some((lane, safety.vote(stage, Slot { round, lane })?));
+        let choices = each_lane(lanes).map(vote).collect::<Option<Vec<_>>>()?;
+        (lanes != 0).then_some(Statement::Slots { stage, round, choices })
+    }
+
+    /// Echoes each vertex that is certified or is its author's only one, and nil in the orphans that have no such vertex.
+    fn echo(&self, cx: &mut Context, dag: &Dag, broadcast: &Broadcast, safety: &mut Safety, opened_at: Time) {
+        for slot in dag.slots(self.round) {
+            if safety.vote(Stage::Echo, slot).is_some() {
+                continue;
+            }
+            let is_echoed = |&(digest, vertex): &(_, &Vertex)| {
+                dag.certified(slot) == Some(digest)
+                    || dag.is_in_office(vertex.header())
+                        && broadcast.sighting(dag, slot) != Sighting::Lie
+                        && has_outwaited_rivals(cx, dag, slot.lane, opened_at)
+            };
+            let vertex = dag.justified_vertices(slot).find(is_echoed).map(|(digest, _)| digest);
+            if vertex.is_some() || self.orphans >> slot.lane & 1 == 1 {
+                safety.cast(dag, &mut cx.wal, Stage::Echo, slot, vertex);
+            }
+        }
+    }
+}
+
+/// Whether any better ticket than the author's would have arrived by now. A liar could otherwise show a poor ticket
+/// and a vertex at once, and have some nodes echo it before they hear of the winner.
+fn has_outwaited_rivals(cx: &mut Context, dag: &Dag, lane: Lane, opened_at: Time) -> bool {
+    let ticket = dag.election(lane).ticket().filter(|_| dag.is_new_term(lane));
+    ticket.is_none_or(|it| cx.is_due(opened_at + cx.timers.turn(it.rank(&cx.charter)) + cx.timers.gossip()))
+}

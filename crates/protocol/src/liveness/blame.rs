@@ -1,0 +1,185 @@
+//! Getting rid of bad authors. The complaints of nearly a quorum are a dismissal, which ends a term;
+//! no grudge outlasts it.
+//!
+//! A node complains of an author whose slot failed, and of all of them when every lane keeps leaving out
+//! an entry that the log could take, and then *pleads* that entry to random peers, so that they can
+//! see the same for themselves.
+//!
+//! Censors can keep peers from seeing it: they can drown a plea in their own, or carry just what is
+//! pleaded. Either way pleas keep coming, so that alone gets one lane a new author every few seconds.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{Entry, Round, SensorId};
+
+use crate::Time;
+use crate::aggregation::Aggregation;
+use crate::context::Context;
+use crate::mempool::Mempool;
+use crate::safety::Safety;
+use crate::safety::dag::Dag;
+use crate::safety::ledger::{Ledger, Logged, Room};
+use crate::wire::message::Message;
+use crate::wire::vertex::{Vertex, body_bytes_max, crowded_bytes};
+use crate::wire::vote::{Lane, Slot, Statement};
+
+/// An entry has been wronged when it is left out for this long, and for this many rounds with room for it.
+const WRONGED_AFTER: Time = Time::from_secs(2);
+const WRONGED_ROUNDS: u32 = 8;
+
+/// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.
+const OWED_ENTRIES_MAX: usize = 16;
+
+/// Pleas that go on for this long, with no pause as long, cost an author its lane. Liars can plead
+/// without cause, so this is also how often they can have a correct author dismissed.
+const UNREST_FOR: Time = Time::from_secs(5);
+
+/// A crowded round counts this many times less, since its authors may be honest.
+const CROWDED_DISCOUNT: u32 = 8;
+
+/// The peers that a plea is passed to, and the least time between two pleas that a node takes up.
+const PLEA_PEERS: usize = 6;
+const PLEA_PAUSE: Time = Time::from_millis(250);
+
+/// A correct author may repeat an entry of a vertex that it has not seen yet, but seldom one that is sealed.
+const SEALED_WASTE_WEIGHT: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Blame {
+    /// The complaint that this node is sending against each lane.
+    standing: BTreeMap<Lane, Statement>,
+    /// The bytes that each lane's author has spent on entries that were logged already, less an allowance for each round.
+    wasted: BTreeMap<Lane, usize>,
+    grievances: BTreeMap<SensorId, Grievance>,
+    plea_at: Time,
+    /// The first and the latest of the pleas that have kept coming under these authors.
+    unrest: Option<(Time, Time)>,
+}
+
+/// How long a sensor has been passed over. Any entries of its that are logged count, whichever wait here.
+struct Grievance {
+    last: u64,
+    /// The number that ends it.
+    owed: u64,
+    since: Time,
+    /// Only rounds after this one could have carried it.
+    entered: Round,
+    weight: u32,
+}
+
+impl Blame {
+    /// Notes that a lane has a new author, who gets a fresh hearing.
+    pub(crate) fn new_term(&mut self, lane: Lane) {
+        self.wasted.remove(&lane);
+        self.grievances.clear();
+        self.unrest = None;
+    }
+
+    /// Complains of a slot's author, in place of any earlier complaint against it.
+    pub(crate) fn complain(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        safety: &Safety,
+        aggregation: &mut Aggregation,
+        Slot { round, lane }: Slot,
+    ) {
+        let office = dag.office(lane);
+        if round < office.start {
+            return;
+        }
+        let complaint = Statement::Dismiss { lane, term: office.term, round };
+        aggregation.cast(cx, dag, safety, &complaint);
+        if let Some(earlier) =
+            self.standing.insert(lane, complaint.clone()).filter(|earlier| *earlier != complaint)
+        {
+            aggregation.withdraw(&earlier);
+        }
+    }
+
+    /// Charges an author for the entries of its new vertex that earlier rounds have ordered already.
+    pub(crate) fn charge(&mut self, cx: &Context, dag: &Dag, ledger: &Ledger, vertex: &Vertex) {
+        let Slot { round, lane } = vertex.header().slot;
+        if round < dag.office(lane).start || round <= ledger.foreseen() {
+            return;
+        }
+        let repeated =
+            vertex.body.entries.iter().filter(|entry| entry.number() <= ledger.last_foreseen(entry.sensor()));
+        let cost = repeated.map(|entry| {
+            entry.bytes().len() * if ledger.has_passed(entry) { SEALED_WASTE_WEIGHT } else { 1 }
+        });
+        let wasted = self.wasted.entry(lane).or_default();
+        *wasted = (*wasted + cost.sum::<usize>()).saturating_sub(crowded_bytes(&cx.charter));
+    }
+
+    /// Whether a lane's author has lately gone over its allowance. A correct one then writes small vertices until it has not.
+    pub(crate) fn has_wasted(&self, lane: Lane) -> bool {
+        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 0)
+    }
+
+    /// Whether it has gone over by more than two of the largest vertices, and so should lose the lane.
+    pub(crate) fn is_wasteful(&self, cx: &Context, lane: Lane) -> bool {
+        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * body_bytes_max(&cx.charter))
+    }
+
+    /// Weighs a logged round against the entries that this node answers for. Returns whether one has
+    /// been wronged, having pleaded it.
+    pub(crate) fn weigh(
+        &mut self,
+        cx: &mut Context,
+        pool: &Mempool,
+        ledger: &Ledger,
+        entered: Round,
+        &Logged { round, room, .. }: &Logged,
+    ) -> bool {
+        let weight = match room {
+            Room::NoVertex => 0,
+            Room::Crowded => 1,
+            Room::Plenty => CROWDED_DISCOUNT,
+        };
+        let mut earlier = std::mem::take(&mut self.grievances);
+        let mut wronged = None;
+        for (sensor, run) in pool.runs() {
+            let last = ledger.last(sensor);
+            let Some(next) = run.chain(last).next().filter(|held| held.is_mine) else { continue };
+            let owed = last.saturating_add(run.chain(last).take(OWED_ENTRIES_MAX).count() as u64);
+            let fresh = Grievance { last, owed, since: cx.now, entered, weight: 0 };
+            let stands = |held: &Grievance| last < held.owed && (last == held.last || room != Room::Crowded);
+            let mut grievance = Grievance { last, ..earlier.remove(&sensor).filter(stands).unwrap_or(fresh) };
+            grievance.weight += if round > grievance.entered { weight } else { 0 };
+            if grievance.weight >= WRONGED_ROUNDS * CROWDED_DISCOUNT
+                && cx.now >= grievance.since + WRONGED_AFTER
+            {
+                wronged = Some(next.entry.clone());
+            }
+            self.grievances.insert(sensor, grievance);
+        }
+        if let Some(entry) = &wronged
+            && self.hears_pleas(cx.now)
+        {
+            self.plead(cx, entry.clone());
+        }
+        wronged.is_some()
+    }
+
+    /// The lane to dismiss because pleas keep coming. One correct author is enough to end them, so lanes take turns.
+    pub(crate) fn scapegoat(&self, cx: &Context, dag: &Dag) -> Option<Lane> {
+        self.unrest
+            .filter(|&(first, latest)| latest >= first + UNREST_FOR && cx.now < latest + UNREST_FOR)?;
+        let dismissals: u64 = (0..cx.charter.lanes).map(|lane| u64::from(dag.office(lane).term)).sum();
+        Some((dismissals % u64::from(cx.charter.lanes)) as Lane)
+    }
+
+    /// Whether the node may take up another plea. Each costs every node some work, so they are rationed.
+    pub(crate) fn hears_pleas(&self, now: Time) -> bool {
+        now >= self.plea_at
+    }
+
+    pub(crate) fn plead(&mut self, cx: &mut Context, entry: Entry) {
+        self.plea_at = cx.now + PLEA_PAUSE;
+        let unrest = self.unrest.filter(|&(_, latest)| cx.now < latest + UNREST_FOR);
+        self.unrest = Some((unrest.map_or(cx.now, |(first, _)| first), cx.now));
+        let peers = cx.pick_peers(PLEA_PEERS);
+        cx.outbox.send_all(peers, &Message::Plea(entry));
+    }
+}

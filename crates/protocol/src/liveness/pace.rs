@@ -1,0 +1,73 @@
+//! When to enter the next round.
+//!
+//! Nodes share no clock, yet a round is only as quick as its last author. So a part of each period is
+//! the time that the last round took to close here. All nodes see a round close at about one moment:
+//! one that entered early waits longer next time, one that entered late less, and they fall into step.
+
+use tidewatch_proof::Round;
+
+use crate::Time;
+use crate::context::Context;
+use crate::safety::dag::Dag;
+use crate::safety::order::OVERLAP;
+use crate::wire::vertex::unsealed_rounds_max;
+
+/// Slow seals lengthen the pace no further than this. Liars can slow the seals, and longer rounds would drift apart.
+const SLOWED_PACE_MAX: Time = Time::from_millis(400);
+
+pub(crate) struct Pace {
+    entered: Round,
+    entered_at: Time,
+    /// The newest round that has closed, and how long it took.
+    closed: Round,
+    closing_took: Time,
+}
+
+impl Pace {
+    pub(crate) fn new(entered: Round, now: Time) -> Self {
+        Self { entered, entered_at: now, closed: 0, closing_took: Time::ZERO }
+    }
+
+    /// The highest round entered.
+    pub(crate) fn entered(&self) -> Round {
+        self.entered
+    }
+
+    /// Notes that a round closed, this long after it was entered.
+    pub(crate) fn closed(&mut self, round: Round, took: Time) {
+        if round > self.closed {
+            (self.closed, self.closing_took) = (round, took);
+        }
+    }
+
+    /// Enters the next round if the one that it builds on is closed, and it is time or others are ahead.
+    pub(crate) fn enter(&mut self, cx: &mut Context, dag: &Dag) -> Option<Round> {
+        if dag.sealed() > self.entered {
+            (self.entered, self.entered_at) = (dag.sealed(), cx.now);
+        }
+        let next = self.entered + 1;
+        let earlier = next.saturating_sub(OVERLAP);
+        // The log waits for an anchor, and candidates for a term should all start their turns together.
+        let is_anchor = dag.known_in(earlier).passed != 0 && dag.may_need_anchor(earlier);
+        let is_claimed = dag.elections().iter().any(|it| it.office().start >= next && it.ticket().is_some());
+        let may_enter = dag.is_closed(earlier)
+            && (dag.top() >= next
+                || is_anchor
+                || is_claimed
+                || cx.is_due(self.entered_at + self.period(cx, dag)));
+        may_enter.then(|| {
+            (self.entered, self.entered_at) = (next, cx.now);
+            next
+        })
+    }
+
+    /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
+    pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
+        // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
+        let pace = (cx.timers.sealing() * 3 / 2).min(SLOWED_PACE_MAX).max(cx.timers.pace());
+        // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
+        let period = pace * 4 / 5 + self.closing_took.min(cx.timers.silent() * 2) / 4;
+        let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
+        period.mul_f64(1.0 + excess as f64 / 16.0)
+    }
+}

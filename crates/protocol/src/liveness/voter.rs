@@ -1,0 +1,101 @@
+//! This node's part in the rounds that are not sealed: it keeps a [`Ballot`] for each, and sends what they find due.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::Round;
+
+use crate::Time;
+use crate::aggregation::Aggregation;
+use crate::broadcast::Broadcast;
+use crate::context::Context;
+use crate::liveness::ballot::Ballot;
+use crate::safety::Safety;
+use crate::safety::dag::Dag;
+use crate::safety::order::OVERLAP;
+use crate::wire::vote::{Lane, Slot, Stage, Statement};
+
+/// Retries that a seal gets, before the readies behind it are signed.
+const SEAL_RETRIES: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Voter {
+    ballots: BTreeMap<Round, Ballot>,
+    /// The statements about slots that it is sending.
+    sending: Vec<Statement>,
+}
+
+impl Voter {
+    /// Keeps a ballot for each unsealed round up to `entered`, and starts the timers of those that the node may vote in.
+    pub(crate) fn open(&mut self, dag: &Dag, safety: &Safety, entered: Round, now: Time) {
+        self.ballots.retain(|&round, _| round > dag.sealed());
+        for round in dag.sealed() + 1..=entered {
+            let ballot = self.ballots.entry(round).or_insert_with(|| Ballot::new(round));
+            ballot.opened_at = safety.may_vote(dag, round).then(|| ballot.opened_at.unwrap_or(now));
+        }
+    }
+
+    pub(crate) fn ballot(&mut self, round: Round) -> Option<&mut Ballot> {
+        self.ballots.get_mut(&round)
+    }
+
+    /// Casts the votes that can be decided now.
+    pub(crate) fn vote(&mut self, cx: &mut Context, dag: &Dag, broadcast: &Broadcast, safety: &mut Safety) {
+        self.ballots.values_mut().for_each(|ballot| ballot.vote(cx, dag, broadcast, safety));
+    }
+
+    /// Sends the statements that are due, and stops sending those that others have replaced. The order is known or
+    /// foreseen up to round `foreseen`.
+    pub(crate) fn send(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        safety: &Safety,
+        aggregation: &mut Aggregation,
+        foreseen: Round,
+    ) {
+        let mut due = Vec::new();
+        for (&round, ballot) in &mut self.ballots {
+            // No seal can come before an anchor is committed, so an anchor's readies leave at once.
+            let mut earlier = (dag.sealed() + 1..=round).rev().step_by(OVERLAP as usize).skip(1);
+            let hold = match earlier.any(|earlier| dag.may_need_anchor(earlier)) {
+                true => Some(Time::ZERO),
+                false => (round <= foreseen).then(|| cx.timers.retry() * SEAL_RETRIES),
+            };
+            due.extend(ballot.statements(cx, dag, safety, hold));
+        }
+        self.sending.iter().filter(|old| !due.contains(old)).for_each(|old| aggregation.withdraw(old));
+        due.iter().for_each(|statement| aggregation.cast(cx, dag, safety, statement));
+        self.sending = due;
+    }
+
+    /// The oldest slot of a lane that its author has failed. Open slots come first: complaints add up only if they
+    /// name one round, and every node comes to see an open slot fail, while a lie in a closed one may be known to few.
+    pub(crate) fn failed(
+        &self,
+        cx: &mut Context,
+        dag: &Dag,
+        broadcast: &Broadcast,
+        safety: &Safety,
+        lane: Lane,
+    ) -> Option<Slot> {
+        let failed =
+            self.ballots.iter().filter(|(_, ballot)| ballot.has_failed(cx, dag, broadcast, safety, lane));
+        let is_closed = |slot: &Slot| !dag.known_in(slot.round).is_open(Stage::Echo, lane);
+        failed.map(|(&round, _)| Slot { round, lane }).min_by_key(is_closed)
+    }
+
+    /// The slots whose vertices should have begun to arrive.
+    pub(crate) fn awaited(&self, cx: &mut Context, dag: &Dag, safety: &Safety) -> Vec<Slot> {
+        let mut awaited = Vec::new();
+        for (&round, ballot) in &self.ballots {
+            let mut missing =
+                dag.slots(round).filter(|&slot| safety.vote(Stage::Echo, slot).is_none()).peekable();
+            if missing.peek().is_some()
+                && ballot.opened_at.is_some_and(|at| cx.is_due(at + cx.timers.awaited()))
+            {
+                awaited.extend(missing);
+            }
+        }
+        awaited
+    }
+}

@@ -1,0 +1,148 @@
+//! An author's work: taking offers, and writing a vertex. It only batches entries, and orders nothing.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use tidewatch_proof::{Entry, NodeId, Round, SensorId};
+
+use crate::broadcast::FIRST_RELAYS;
+use crate::context::Context;
+use crate::liveness::election::Ticket;
+use crate::mempool::{Mempool, Outlook};
+use crate::safety::dag::Dag;
+use crate::safety::ledger::Ledger;
+use crate::safety::order::Edges;
+use crate::wire::message::{Message, encode};
+use crate::wire::vertex::{Body, body_bytes_max, crowded_bytes, unsealed_rounds_max};
+use crate::wire::vote::{Lane, Slot};
+use crate::{Rejected, Time};
+
+/// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
+const BATCH_ENTRIES: usize = 256;
+
+/// The bytes on a link for each byte of a vertex, if no shard is lost: with headers, Merkle paths and spare shards.
+const CODING_COST: f64 = 1.5;
+
+/// The share of a link that vertices may take.
+const LINK_SHARE: f64 = 0.8;
+
+#[derive(Default)]
+pub(crate) struct Author {
+    offered: Vec<(NodeId, Entry)>,
+    /// This node's ticket for each lane's latest term.
+    tickets: BTreeMap<Lane, Ticket>,
+    /// When it last showed one.
+    shown_at: Option<Time>,
+}
+
+impl Author {
+    /// This node's ticket for a new term, if it is the best known and its turn has come. The term's first round
+    /// began at `opened_at`. A ticket stays secret until then, so that an attacker has little time to use it.
+    pub(crate) fn stand(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        lane: Lane,
+        opened_at: Time,
+    ) -> Option<Ticket> {
+        let term = dag.office(lane).term;
+        if self.tickets.get(&lane).is_none_or(|ticket| ticket.term != term) {
+            self.tickets.insert(lane, Ticket::draw(&cx.charter, &*cx.keys, cx.me, lane, term));
+        }
+        let ticket = &self.tickets[&lane];
+        // A node that is running late would unseat an author whose vertex is on its way.
+        let is_fit = cx.timers.lateness() < cx.timers.retry() || dag.office(lane).author.is_none();
+        let is_due = is_fit
+            && dag.election(lane).is_won_by(ticket)
+            && cx.is_due(opened_at + cx.timers.turn(ticket.rank(&cx.charter)));
+        is_due.then(|| {
+            self.shown_at = Some(cx.now);
+            ticket.clone()
+        })
+    }
+
+    /// Whether the offers that its last ticket called for have had time to come.
+    pub(crate) fn has_canvassed(&self, cx: &mut Context) -> bool {
+        self.shown_at.is_none_or(|at| cx.is_due(at + cx.timers.canvass()))
+    }
+
+    /// Takes entries for the vertex of round `next`.
+    pub(crate) fn on_offer(
+        &mut self,
+        cx: &mut Context,
+        (pool, ledger): (&mut Mempool, &Ledger),
+        from: NodeId,
+        (next, entries): (Round, Vec<Entry>),
+    ) -> Result<(), Rejected> {
+        if entries.is_empty() {
+            return Err(Rejected::Malformed);
+        }
+        if entries.iter().any(|entry| entry.sensor().index() >= cx.charter.sensors) {
+            return Err(Rejected::Forged);
+        }
+        let taken = entries.iter().map(|entry| (entry.sensor(), entry.number())).collect();
+        for entry in entries {
+            let last = ledger.last(entry.sensor());
+            let is_new = entry.number() > last
+                && !pool.holds(&entry)
+                && self.offered.iter().all(|(_, held)| *held != entry);
+            if is_new && pool.admits_offer(&entry, last) {
+                self.offered.push((from, entry));
+            }
+            if self.offered.len() >= BATCH_ENTRIES {
+                self.check_offers(cx, pool, ledger);
+            }
+        }
+        // The reply is much shorter than the offer, so a liar gains nothing by asking for it.
+        cx.outbox.send(from, &Message::Taken(next, taken));
+        Ok(())
+    }
+
+    /// The body of this node's vertex for a slot, unless it lacks the certificates for its edges.
+    pub(crate) fn write(
+        &mut self,
+        cx: &mut Context,
+        (dag, pool, ledger): (&Dag, &mut Mempool, &Ledger),
+        slot: Slot,
+        room: usize,
+    ) -> Option<Body> {
+        let edges = Edges::choose(dag, slot.round, dag.sealed())?;
+        let mut body = Body { edges, entries: Vec::new() };
+        self.check_offers(cx, pool, ledger);
+        if slot.round - edges.base <= unsealed_rounds_max(&cx.charter) {
+            // A random start gives every sensor its turn. Authors may hold the same backlog, so each
+            // favours the sensors whose own lane this is.
+            let first = SensorId(cx.rng.random_range(0..cx.charter.sensors.max(1) as u32));
+            let lanes = u64::from(cx.charter.lanes);
+            let is_own = |sensor: SensorId| u64::from(sensor.0) % lanes == u64::from(slot.lane);
+            let room = room.saturating_sub(encode(&body).len());
+            body.entries = pool.pick(&Outlook::new(dag, ledger), (first, is_own), room);
+        }
+        Some(body)
+    }
+
+    /// Moves the offers with valid signatures to the pool, and bans whoever sent the others.
+    fn check_offers(&mut self, cx: &mut Context, pool: &mut Mempool, ledger: &Ledger) {
+        let offered = std::mem::take(&mut self.offered);
+        let entries: Vec<_> = offered.iter().map(|(_, entry)| entry.clone()).collect();
+        let all_valid = cx.keys.check_entries(&entries);
+        for (from, entry) in offered {
+            let last = ledger.last(entry.sensor());
+            if !all_valid
+                && (cx.peers.is_banned(from, cx.now) || !cx.keys.check_entries(std::slice::from_ref(&entry)))
+            {
+                cx.peers.ban(from, cx.now);
+            } else if pool.admits_offer(&entry, last) {
+                pool.insert(entry, last, false, cx.now);
+            }
+        }
+    }
+}
+
+/// The size of a vertex for a round of this length. Links are taken to be like the author's own, which carries the
+/// vertex to its first relays, and a relay's part of every lane. So longer rounds are fuller.
+pub(crate) fn room(cx: &Context, period: Time, shard_yield: f64) -> usize {
+    let cost = CODING_COST / shard_yield * (usize::from(cx.charter.lanes) + FIRST_RELAYS) as f64;
+    let bytes = cx.congestion.rate() * LINK_SHARE * period.as_secs_f64() / cost;
+    (bytes as usize).clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter))
+}

@@ -1,0 +1,287 @@
+//! Getting a client's entries to an author.
+//!
+//! A sensor keeps to one lane, so that its entries travel in order. An entry moves to another lane only when its author
+//! has been dismissed, or has shown a vertex that leaves it out. The node then shuns that author for a while. An entry
+//! never moves because a vertex is slow: the log waits for that vertex anyway, and two lanes would carry the entry
+//! just when the valley is busiest. Only the log tells the node that it is done.
+//!
+//! An author can carry no entry before its predecessor. So only a run's first entry chooses an author
+//! and judges it. The rest follow, and one lost datagram costs one repeat, not a change of lane.
+//!
+//! Offers from the whole valley converge on a few authors, so repeats are rationed: they follow the
+//! rate at which entries come in, never the size of a backlog.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use tidewatch_proof::{Entry, NodeId, Round, SensorId};
+
+use crate::context::Context;
+use crate::mempool::run::{Offer, Waiting};
+use crate::mempool::{Mempool, Outlook};
+use crate::safety::dag::Dag;
+use crate::safety::ledger::Ledger;
+use crate::wire::message::Message;
+use crate::wire::vertex::{SENSOR_ENTRIES_MAX, Vertex};
+use crate::wire::vote::{Lane, Slot};
+use crate::{PAYLOAD_BYTES_MAX, Time};
+
+/// The pause between repeats doubles after this many go unanswered.
+const SENDS_PER_DOUBLING: u32 = 6;
+
+/// How long an author is shunned for leaving an entry out: if it may have had a reason, and if it had none.
+const SHUN_EXCUSED: Time = Time::from_millis(600);
+const SHUN_CENSOR: Time = Time::from_secs(60);
+
+/// Further rounds that an author gets while its vertices are crowded, unless another lane has far more room.
+const CROWDED_ROUNDS: Round = 4;
+
+/// Entries offered in one pass.
+const PASS_ENTRIES_MAX: usize = 512;
+
+/// A sensor's offers run ahead of the vertices by what the log takes of it in this many rounds, within a range. So a
+/// backlog gathers speed for as long as authors have room, and once they do not, it is offered no faster than it is carried.
+const AHEAD_ROUNDS: usize = 8;
+const AHEAD_MIN: usize = 2 * SERVED_ENTRIES;
+const AHEAD_MAX: usize = 4 * SENSOR_ENTRIES_MAX;
+
+/// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next.
+const SERVED_ENTRIES: usize = 16;
+
+/// The repeats that each new entry earns, and those that the whole valley earns each second besides.
+const REPEATS_PER_ENTRY: f64 = 2.0;
+const VALLEY_REPEATS_PER_S: f64 = 6000.0;
+
+/// The repeats that a node can save up beyond those of its waiting entries.
+const REPEATS_SAVED_MAX: f64 = 32.0;
+
+#[derive(Default)]
+pub(crate) struct Forwarder {
+    /// Sensors with an entry that has not been looked at.
+    fresh: BTreeSet<SensorId>,
+    /// When the last review was, plus a pause for its work.
+    rested_at: Time,
+    shunned: BTreeMap<NodeId, Time>,
+    /// The entries that may be offered again, as of when.
+    repeats: f64,
+    repeats_at: Time,
+}
+
+/// One look at the waiting entries.
+struct Pass<'a> {
+    dag: &'a Dag,
+    entered: Round,
+    /// The next round's, by lane. A lane has none until its new author shows its ticket.
+    authors: Vec<Option<NodeId>>,
+    /// The slots whose vertices are overdue.
+    awaited: &'a [Slot],
+    parcels: BTreeMap<NodeId, Vec<Entry>>,
+    room: usize,
+}
+
+impl Forwarder {
+    /// Notes that a client has handed in an entry of this sensor.
+    pub(crate) fn hurry(&mut self, sensor: SensorId) {
+        self.fresh.insert(sensor);
+    }
+
+    /// Has all waiting entries looked at now, since a lane has a new author.
+    pub(crate) fn review(&mut self) {
+        self.rested_at = Time::ZERO;
+    }
+
+    pub(crate) fn on_taken(
+        pool: &mut Mempool,
+        entered: Round,
+        from: NodeId,
+        round: Round,
+        taken: &[(SensorId, u64)],
+    ) {
+        for &(sensor, number) in taken {
+            let offers = pool.run_mut(sensor).into_iter().flat_map(|run| run.offers_mut(number));
+            for offer in offers.filter(|offer| offer.author == from) {
+                offer.unanswered = 0;
+                offer.taken_for.get_or_insert(round.clamp(entered, entered + 2));
+            }
+        }
+    }
+
+    /// Offers new entries at once, and now and then reviews all the others.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        pool: &mut Mempool,
+        (dag, ledger): (&Dag, &Ledger),
+        entered: Round,
+        awaited: &[Slot],
+    ) {
+        let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));
+        let pause = cx.timers.retry() * 3 / 4;
+        if pool.len() > 0 && !cx.outbox.is_offering() && cx.is_due(self.rested_at + pause) {
+            sensors = pool.runs().map(|(sensor, _)| sensor).collect();
+            let first = cx.rng.random_range(0..sensors.len().max(1));
+            sensors.rotate_left(first);
+            self.shunned.retain(|_, until| cx.now < *until);
+            // The pause grows with the work, so that reviews never take more than a sliver of the time.
+            let work = Time::from_micros(20 * sensors.len() as u64 + 2 * pool.len() as u64);
+            self.rested_at = cx.after(pause + work) - pause;
+        }
+        let authors = || dag.slots(entered + 1).map(|slot| dag.author(slot));
+        if sensors.is_empty() || authors().any(|author| author == Some(cx.me)) {
+            return;
+        }
+        let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
+        let mut pass =
+            Pass { dag, entered, authors, awaited, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
+        self.earn(cx, pool.len());
+        for sensor in sensors {
+            if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
+                let ahead = (AHEAD_ROUNDS * run.per_round()).clamp(AHEAD_MIN, AHEAD_MAX);
+                let chain = run.chain_mut(outlook.last(sensor)).take(ahead);
+                self.offer(cx, &mut pass, ledger.last(sensor), chain);
+            }
+        }
+        pass.parcels.into_iter().for_each(|(author, entries)| send(cx, author, &entries));
+    }
+
+    /// Offers those of a sensor's entries that are due. The log has those up to `logged`.
+    fn offer<'a>(
+        &mut self,
+        cx: &Context,
+        pass: &mut Pass,
+        logged: u64,
+        chain: impl Iterator<Item = &'a mut Waiting>,
+    ) {
+        let mut before = None;
+        for held in chain {
+            let may_send = held.offer.is_none() || self.repeats >= 1.0;
+            let way = match before {
+                None if may_send => self.way(cx, pass, held),
+                Some(before) if follow(cx, pass.entered, before, held) && may_send => {
+                    Some((before.lane, before.author))
+                }
+                _ => None,
+            };
+            if let Some((lane, author)) = way {
+                self.repeats += if held.offer.is_none() { REPEATS_PER_ENTRY } else { -1.0 };
+                let repeated = held.offer.filter(|offer| offer.author == author && offer.taken_for.is_none());
+                let (due, unanswered) =
+                    repeated.map_or((pass.entered + 2, 1), |offer| (offer.due, offer.unanswered + 1));
+                held.offer = Some(Offer {
+                    lane,
+                    author,
+                    sent_at: cx.now,
+                    due,
+                    unanswered,
+                    taken_for: None,
+                    spent: logged,
+                });
+                pass.parcels.entry(author).or_default().push(held.entry.clone());
+                pass.room -= 1;
+            }
+            let is_placed =
+                held.offer.is_some_and(|offer| pass.authors[usize::from(offer.lane)] == Some(offer.author));
+            if pass.room == 0 || !is_placed {
+                return;
+            }
+            before = held.offer;
+        }
+    }
+
+    fn earn(&mut self, cx: &Context, waiting: usize) {
+        let elapsed = cx.now - std::mem::replace(&mut self.repeats_at, cx.now);
+        let earned = elapsed.as_secs_f64() * VALLEY_REPEATS_PER_S / cx.charter.nodes as f64;
+        self.repeats = (self.repeats + earned).min(REPEATS_SAVED_MAX + REPEATS_PER_ENTRY * waiting as f64);
+    }
+
+    /// Where to offer the first entry that no vertex carries, if anywhere now. Shuns an author that has failed it.
+    fn way(&mut self, cx: &Context, pass: &Pass, held: &mut Waiting) -> Option<(Lane, NodeId)> {
+        let Some(offer) =
+            held.offer.filter(|offer| pass.authors[usize::from(offer.lane)] == Some(offer.author))
+        else {
+            return self.lane_for(cx, pass, held);
+        };
+        let vertex_in = |round| pass.dag.likely_vertex(Slot { round, lane: offer.lane });
+        let round = offer.taken_for.unwrap_or(offer.due);
+        let Some(vertex) = vertex_in(round) else {
+            // The rounds far behind the seal are forgotten, so their vertices will not come.
+            let is_lost = offer.taken_for.is_none() && cx.now >= repeat_at(cx, offer)
+                || round <= pass.dag.floor()
+                || pass.dag.is_omittable(Slot { round, lane: offer.lane });
+            if is_lost && round <= pass.dag.sealed() {
+                held.offer = Some(Offer { due: pass.entered + 2, ..offer });
+            }
+            return is_lost.then_some((offer.lane, offer.author));
+        };
+        let carried = vertex.entries_of(held.entry.sensor());
+        let served = carried
+            .iter()
+            .map(Entry::number)
+            .filter(|&number| offer.spent < number && number < held.entry.number());
+        if let Some(spent) = served.skip(SERVED_ENTRIES - 1).last() {
+            held.offer = Some(Offer { taken_for: Some(round + 1), spent, ..offer });
+            return None;
+        }
+        let is_crowded = vertex.is_crowded(&cx.charter);
+        if is_crowded && offer.taken_for.is_some() {
+            let size = |vertex: &Vertex| vertex.header().shape.bytes;
+            let mut others = pass.dag.slots(round).filter_map(|slot| pass.dag.likely_vertex(slot));
+            let last =
+                round + if others.any(|other| 2 * size(other) < size(vertex)) { 1 } else { CROWDED_ROUNDS };
+            if vertex_in(last).is_none() && last > pass.dag.sealed() {
+                return None;
+            }
+        }
+        // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.
+        let is_censor = offer.taken_for.is_some() && !is_crowded && !carried.contains(&held.entry);
+        let shunned = self.shunned.entry(offer.author).or_default();
+        *shunned = (cx.now + if is_censor { SHUN_CENSOR } else { SHUN_EXCUSED }).max(*shunned);
+        held.offer = Some(Offer { taken_for: Some(round), ..offer });
+        self.lane_for(cx, pass, held)
+    }
+
+    /// The lane that can carry an entry soonest, of those whose authors are neither shunned nor overdue. Among equals
+    /// that is the sensor's own, and then an order that spreads a failed lane's sensors over the rest. `None` while the
+    /// chosen lane waits for its author's ticket.
+    fn lane_for(&self, cx: &Context, pass: &Pass, held: &Waiting) -> Option<(Lane, NodeId)> {
+        let (sensor, lanes) = (held.entry.sensor().index(), pass.authors.len());
+        let others = (0..lanes - 1).map(|turn| sensor + 1 + (sensor / lanes + turn) % (lanes - 1));
+        let faults = |&lane: &Lane| {
+            let (author, election) = (pass.authors[usize::from(lane)], pass.dag.election(lane));
+            let shunned_until = author
+                .and_then(|author| self.shunned.get(&author))
+                .map_or(cx.now, |&until| until.max(cx.now));
+            let is_overdue =
+                pass.awaited.iter().any(|slot| slot.lane == lane) || pass.entered + 1 >= election.end();
+            (shunned_until, is_overdue, election.office().start.max(pass.entered + 1))
+        };
+        let lane =
+            [sensor].into_iter().chain(others).map(|lane| (lane % lanes) as Lane).min_by_key(faults)?;
+        Some((lane, pass.authors[usize::from(lane)]?))
+    }
+}
+
+/// Whether an entry should be sent after its predecessor. Its author's word does not fall due before that one's.
+fn follow(cx: &Context, entered: Round, before: Offer, held: &mut Waiting) -> bool {
+    let Some(offer) = held.offer.as_mut().filter(|offer| offer.author == before.author) else { return true };
+    offer.lane = before.lane;
+    let Some(round) = &mut offer.taken_for else { return cx.now >= repeat_at(cx, *offer) };
+    *round = before.taken_for.unwrap_or(entered + 1).max(*round);
+    false
+}
+
+fn repeat_at(cx: &Context, offer: Offer) -> Time {
+    offer.sent_at + cx.timers.retry() * (1 << (offer.unanswered / SENDS_PER_DOUBLING).min(4))
+}
+
+fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {
+    let largest = entries.iter().map(|entry| entry.bytes().len()).max().unwrap_or(1);
+    let per_datagram = (PAYLOAD_BYTES_MAX - 5) / largest;
+    for chunk in entries.chunks(per_datagram) {
+        let offer = Message::Offer(chunk.to_vec());
+        cx.outbox.send(author, &offer);
+        if cx.lossy && entries.len() <= per_datagram {
+            cx.outbox.send_copy([author], &offer);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Entries that wait for the log: those that clients handed to this node, and those offered to it as an author.
+
+pub(crate) mod author;
+pub(crate) mod forwarder;
+mod run;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewatch_proof::{Entry, SensorId};
+
+use crate::mempool::run::Run;
+use crate::safety::dag::Dag;
+use crate::safety::ledger::{Ledger, in_order};
+use crate::wire::vertex::{SENSOR_ENTRIES_MAX, Vertex};
+use crate::{Refusal, Time};
+
+/// The most entries that wait at a node, and the most of one sensor.
+const ENTRIES_MAX: usize = 65_536;
+const RUN_ENTRIES_MAX: usize = 4096;
+
+/// Once the pool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
+const FAIR_RUN_ENTRIES: usize = 8;
+
+/// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
+const AHEAD_MAX: u64 = 512;
+
+/// The turns by which a lane favours its own sensors.
+const HEAD_START: usize = 2;
+
+/// How often all entries are looked at, for those that have waited in vain.
+const EXPIRE_EVERY: Time = Time::from_secs(2);
+
+/// Sensors remembered as having signed two payloads for one number.
+const EQUIVOCATORS_MAX: usize = 256;
+
+/// Entries with valid signatures, by sensor and in order.
+#[derive(Default)]
+pub(crate) struct Mempool {
+    runs: BTreeMap<SensorId, Run>,
+    len: usize,
+    expire_at: Time,
+    pub(crate) equivocators: BTreeSet<SensorId>,
+}
+
+/// The vertices that are on their way to the log, round by round. They tell what need not be sent again.
+pub(crate) struct Outlook<'a> {
+    ledger: &'a Ledger,
+    rounds: Vec<Vec<&'a Vertex>>,
+}
+
+impl<'a> Outlook<'a> {
+    pub(crate) fn new(dag: &'a Dag, ledger: &'a Ledger) -> Self {
+        let likely = |round| dag.slots(round).filter_map(|slot| dag.likely_vertex(slot)).collect();
+        Self { ledger, rounds: dag.rounds_after(ledger.foreseen()).map(likely).collect() }
+    }
+
+    /// What the sensor's last number will be if they are all kept.
+    pub(crate) fn last(&self, sensor: SensorId) -> u64 {
+        let by_round =
+            self.rounds.iter().map(|round| in_order(round.iter().flat_map(|held| held.entries_of(sensor))));
+        let follow = |last, entry: &Entry| if entry.follows(last) { entry.number() } else { last };
+        by_round.flatten().fold(self.ledger.last_foreseen(sensor), follow)
+    }
+}
+
+impl Mempool {
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether this very entry is here, and so has a valid signature.
+    pub(crate) fn holds(&self, entry: &Entry) -> bool {
+        self.runs.get(&entry.sensor()).and_then(|run| run.rival(entry)) == Some(entry)
+    }
+
+    pub(crate) fn runs(&self) -> impl Iterator<Item = (SensorId, &Run)> {
+        self.runs.iter().map(|(&sensor, run)| (sensor, run))
+    }
+
+    pub(crate) fn run_mut(&mut self, sensor: SensorId) -> Option<&mut Run> {
+        self.runs.get_mut(&sensor)
+    }
+
+    /// When the oldest entry came that this node answers for, and that the log could take next.
+    pub(crate) fn waiting_since(&self, ledger: &Ledger) -> Option<Time> {
+        let next = self.runs().filter_map(|(sensor, run)| run.chain(ledger.last(sensor)).next());
+        next.filter(|held| held.is_mine).map(|held| held.since).min()
+    }
+
+    /// Whether there is room for an entry of a sensor whose last number is `last`.
+    pub(crate) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
+        let run = self.runs.get(&entry.sensor());
+        let (held, reach) = run.map_or((0, last), |run| (run.len(), run.reach(last)));
+        let room = if self.len < ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
+        if run.is_some_and(|run| run.rival(entry).is_some()) || reach == last && entry.follows(last) {
+            Ok(())
+        } else if entry.number() > reach + AHEAD_MAX && !entry.follows(reach) {
+            Err(Refusal::TooFarAhead { next: reach + 1 })
+        } else if held >= room || self.len >= ENTRIES_MAX {
+            Err(Refusal::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The same for an offer. It may run further ahead, as its predecessors may still be unchecked,
+    /// or on their way in another lane.
+    pub(crate) fn admits_offer(&self, entry: &Entry, last: u64) -> bool {
+        match self.admits(entry, last) {
+            Err(Refusal::TooFarAhead { .. }) => {
+                let held = self.runs.get(&entry.sensor()).map_or(0, Run::len);
+                entry.number() <= last + RUN_ENTRIES_MAX as u64
+                    && held < RUN_ENTRIES_MAX
+                    && self.len < ENTRIES_MAX / 2
+            }
+            admitted => admitted.is_ok(),
+        }
+    }
+
+    /// Adds an admitted entry with a valid signature.
+    pub(crate) fn insert(&mut self, entry: Entry, last: u64, is_mine: bool, now: Time) {
+        let run = self.runs.entry(entry.sensor()).or_default();
+        let rival = run.rival(&entry);
+        self.len += usize::from(rival.is_none());
+        if rival.is_some_and(|rival| rival.payload_bytes() != entry.payload_bytes())
+            && self.equivocators.len() < EQUIVOCATORS_MAX
+        {
+            self.equivocators.insert(entry.sensor());
+        }
+        run.insert(entry, last, is_mine, now);
+    }
+
+    /// Drops what has been logged, and now and then what has waited in vain.
+    pub(crate) fn sweep(&mut self, ledger: &Ledger, now: Time) {
+        let is_thorough = now >= self.expire_at;
+        if is_thorough {
+            self.expire_at = now + EXPIRE_EVERY;
+        }
+        self.runs.retain(|&sensor, run| {
+            run.drop_logged(ledger.last(sensor));
+            if is_thorough {
+                run.drop_expired(ledger.last(sensor), now);
+            }
+            run.len() > 0
+        });
+        self.len = self.runs.values().map(Run::len).sum();
+    }
+
+    /// The entries for a vertex: every sensor's next, starting from `first`, then every sensor's second, and so on
+    /// until the room is used. The sensors that `is_own` names get a start of two turns on the others.
+    pub(crate) fn pick(
+        &self,
+        outlook: &Outlook,
+        (first, is_own): (SensorId, impl Fn(SensorId) -> bool),
+        mut bytes_left: usize,
+    ) -> Vec<Entry> {
+        let runs = self.runs.range(first..).chain(self.runs.range(..first));
+        let chain_of = |(&sensor, run)| Run::chain(run, outlook.last(sensor)).take(SENSOR_ENTRIES_MAX);
+        let (own, others): (Vec<_>, Vec<_>) = runs.partition(|(sensor, _)| is_own(**sensor));
+        let (mut chains, mut picked) = (Vec::from_iter(own.into_iter().map(chain_of)), Vec::new());
+        for turn in 0.. {
+            if turn == HEAD_START {
+                chains.splice(..0, others.iter().copied().map(chain_of));
+            } else if turn > HEAD_START && chains.is_empty() {
+                break;
+            }
+            chains.retain_mut(|chain| {
+                let next =
+                    chain.next().map(|held| &held.entry).filter(|entry| entry.bytes().len() <= bytes_left);
+                next.inspect(|entry| bytes_left -= entry.bytes().len())
+                    .inspect(|&entry| picked.push(entry))
+                    .is_some()
+            });
+        }
+        in_order(picked.into_iter()).into_iter().cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Kind, Measurement, Payload, Reading};
+
+    use super::*;
+
+    fn reading(number: u64) -> Entry {
+        let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
+        let reading = Reading { sensor: SensorId(0), number, time_ms: 0, measurements };
+        Entry::new(&Payload::Reading(reading), [0; 64]).unwrap()
+    }
+
+    #[test]
+    fn an_offer_may_run_a_whole_backlog_ahead_but_no_further() {
+        let pool = Mempool::default();
+        assert_eq!(pool.admits(&reading(1024), 0), Err(Refusal::TooFarAhead { next: 1 }));
+        assert!(pool.admits_offer(&reading(1024), 0));
+        assert!(!pool.admits_offer(&reading(RUN_ENTRIES_MAX as u64 + 1), 0));
+    }
+}

@@ -1,0 +1,148 @@
+//! One sensor's waiting entries. A run may be thousands long, so nothing that is done often walks all of it.
+
+use std::borrow::Borrow;
+use std::collections::BTreeMap;
+use std::ops::Bound::{self, Excluded, Included};
+
+use tidewatch_proof::{Entry, NodeId, Round};
+
+use crate::Time;
+use crate::wire::vote::Lane;
+
+/// An entry that cannot be logged yet, or that no client waits for here, is dropped after this long.
+const EXPIRY: Time = Time::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Run {
+    entries: BTreeMap<Key, Waiting>,
+    /// The number up to which the log could take these entries, one after another.
+    reach: u64,
+    /// Whether this node answers for any of them, or lately did.
+    has_mine: bool,
+    /// The most entries that a round has logged lately.
+    per_round: usize,
+}
+
+/// An entry's last number, and whether it is a gap.
+type Key = (u64, bool);
+
+pub(crate) struct Waiting {
+    pub(crate) entry: Entry,
+    /// Whether this node answers for getting it to an author.
+    pub(crate) is_mine: bool,
+    pub(crate) offer: Option<Offer>,
+    pub(crate) since: Time,
+}
+
+/// Where an entry was last sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Offer {
+    pub(crate) lane: Lane,
+    pub(crate) author: NodeId,
+    pub(crate) sent_at: Time,
+    /// The first round whose vertex should carry the entry, even if the author does not reply.
+    pub(crate) due: Round,
+    /// Sends since the author's last reply.
+    pub(crate) unanswered: u32,
+    /// The round in which the author said that it would carry the entry.
+    pub(crate) taken_for: Option<Round>,
+    /// The sensor's entries up to this number are logged, or have excused the author once already.
+    pub(crate) spent: u64,
+}
+
+impl Run {
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(crate) fn per_round(&self) -> usize {
+        self.per_round
+    }
+
+    pub(crate) fn has_mine(&self) -> bool {
+        self.has_mine
+    }
+
+    /// The entry that is held in this one's place.
+    pub(crate) fn rival(&self, entry: &Entry) -> Option<&Entry> {
+        self.entries.get(&key(entry)).map(|held| &held.entry)
+    }
+
+    /// The offers of the reading and the gap that end at a number.
+    pub(crate) fn offers_mut(&mut self, number: u64) -> impl Iterator<Item = &mut Offer> {
+        self.entries.range_mut((number, false)..=(number, true)).filter_map(|(_, held)| held.offer.as_mut())
+    }
+
+    /// How far the log could go with these entries, from `last` on.
+    pub(crate) fn reach(&self, last: u64) -> u64 {
+        if last <= self.reach { self.reach } else { self.walk(last) }
+    }
+
+    /// The entries that the log would take, one after another, from `last` on.
+    pub(crate) fn chain(&self, last: u64) -> impl Iterator<Item = &Waiting> {
+        follow(self.entries.range(self.span(last)).map(|(_, held)| held), last)
+    }
+
+    pub(crate) fn chain_mut(&mut self, last: u64) -> impl Iterator<Item = &mut Waiting> {
+        follow(self.entries.range_mut(self.span(last)).map(|(_, held)| held), last)
+    }
+
+    /// Adds an entry of a sensor whose last number is `last`. Of two readings for one number, the first stays.
+    /// Of two gaps that end at one, the longer does, since the log takes it whenever it would the other.
+    pub(crate) fn insert(&mut self, entry: Entry, last: u64, is_mine: bool, now: Time) {
+        self.reach = self.reach(last);
+        let extends = entry.follows(self.reach);
+        let new = || Waiting { entry: entry.clone(), is_mine, offer: None, since: now };
+        let held = self.entries.entry(key(&entry)).or_insert_with(new);
+        held.is_mine |= is_mine;
+        if entry.first_number() < held.entry.first_number() {
+            (held.entry, held.offer, held.since) = (entry, None, now);
+        }
+        self.has_mine |= is_mine;
+        if extends {
+            self.reach = self.walk(self.reach);
+        }
+    }
+
+    /// Drops the entries up to the log's last number. It is called once for each round.
+    pub(crate) fn drop_logged(&mut self, last: u64) {
+        let before = self.entries.len();
+        while let Some(logged) = self.entries.first_entry().filter(|first| first.key().0 <= last) {
+            logged.remove();
+        }
+        self.reach = self.reach(last);
+        self.per_round = (before - self.entries.len()).max(self.per_round * 7 / 8);
+    }
+
+    /// Drops the entries that have waited in vain.
+    pub(crate) fn drop_expired(&mut self, last: u64, now: Time) {
+        let reach = self.reach(last);
+        self.entries
+            .retain(|&(number, _), held| now < held.since + EXPIRY || held.is_mine && number <= reach);
+        self.reach = self.walk(last);
+        self.has_mine = self.entries.values().any(|held| held.is_mine);
+    }
+
+    /// Where the chain from `last` lies. Past the reach, its end is not known.
+    fn span(&self, last: u64) -> (Bound<Key>, Bound<Key>) {
+        (Excluded((last, true)), Included((if last <= self.reach { self.reach } else { u64::MAX }, true)))
+    }
+
+    fn walk(&self, last: u64) -> u64 {
+        let later = self.entries.range((last, true)..).map(|(_, held)| held);
+        follow(later, last).last().map_or(last, |held| held.entry.number())
+    }
+}
+
+fn follow<W: Borrow<Waiting>>(run: impl Iterator<Item = W>, mut last: u64) -> impl Iterator<Item = W> {
+    run.filter(move |held| {
+        let entry = &held.borrow().entry;
+        let follows = entry.follows(last);
+        last = if follows { entry.number() } else { last };
+        follows
+    })
+}
+
+fn key(entry: &Entry) -> Key {
+    (entry.number(), entry.is_gap())
+}

@@ -1,0 +1,242 @@
+//! The only way out of a node. It packs messages into datagrams, and sends them in order of worth, no faster
+//! than the [congestion controller](crate::peers::congestion) allows.
+//!
+//! Votes, certificates and requests are small, and everything else waits for them, so they leave at once, though
+//! they count against the rate. Then come shards, then offers, then replies to peers' requests. Each of those leaves
+//! only while the link's queue is shorter than its own limit, so a vote never has more than the longest of these
+//! limits before it. History may go first for a part of the link, or a busy valley would never let a laggard catch up.
+//! Repairs may not: they would delay the shards that are being pushed, and so call for more repairs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewatch_proof::NodeId;
+
+use crate::peers::congestion::Congestion;
+use crate::wire::message::Message;
+use crate::{PAYLOAD_BYTES_MAX, Time, Wire};
+
+/// The longest queue on the link that a shard, an offer and a reply may join.
+const LINK_QUEUE_MAX: [Time; 3] = [Time::from_millis(30), Time::from_millis(15), Time::from_millis(5)];
+
+/// The part of the link for which history goes first.
+const HISTORY_SHARE: f64 = 1.0 / 3.0;
+
+/// A datagram that has waited this long is dropped. Whoever still needs it has asked again.
+const STALE_AFTER: Time = Time::from_secs(1);
+
+/// The replies that may wait. Beyond that, the peer that has lately had most goes unanswered.
+const REPLIES_MAX: usize = 256;
+
+/// Messages that have not left yet.
+pub(crate) struct Outbox {
+    me: NodeId,
+    /// The messages that leave at once, and second copies of some, which are no use in the datagram of the first.
+    urgent: Vec<(NodeId, Arc<[u8]>)>,
+    copies: Vec<(NodeId, Arc<[u8]>)>,
+    shards: VecDeque<Datagram>,
+    offers: VecDeque<Datagram>,
+    /// In the order of their places in the [fair queue](crate::peers::shares).
+    replies: BTreeMap<(Time, NodeId, Reply), VecDeque<Datagram>>,
+    /// When the outbox was last flushed, which is as good as the present for telling what is stale.
+    flushed_at: Time,
+    is_backlogged: bool,
+    /// From when history has had less than its part of the link.
+    history_at: Time,
+}
+
+/// What a peer has asked for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reply {
+    Repair,
+    /// The part of the log that starts at this index.
+    History(u64),
+}
+
+struct Datagram {
+    to: NodeId,
+    payload: Arc<[u8]>,
+    queued_at: Time,
+}
+
+impl Outbox {
+    pub(crate) fn new(me: NodeId, now: Time) -> Self {
+        let (urgent, copies, shards, offers, replies) = Default::default();
+        Self {
+            me,
+            urgent,
+            copies,
+            shards,
+            offers,
+            replies,
+            flushed_at: now,
+            is_backlogged: false,
+            history_at: now,
+        }
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, message: &Message) {
+        self.send_all([to], message);
+    }
+
+    /// Sends to each of these nodes but this one. Shards go in a datagram each, since parity only helps against
+    /// losses that are apart.
+    pub(crate) fn send_all(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
+        let (payload, me) = (encode(message), self.me);
+        let letters = to.into_iter().filter(|&to| to != me).map(|to| (to, payload.clone()));
+        let datagram = |(to, payload)| Datagram { to, payload, queued_at: Time::MAX };
+        match message {
+            Message::Shard(..) => self.shards.extend(letters.map(datagram)),
+            Message::Offer(_) => self.offers.extend(letters.map(datagram)),
+            _ => self.urgent.extend(letters),
+        }
+    }
+
+    /// Sends a message again, in another datagram.
+    pub(crate) fn send_copy(&mut self, to: impl IntoIterator<Item = NodeId>, message: &Message) {
+        let payload = encode(message);
+        self.copies.extend(to.into_iter().filter(|&to| to != self.me).map(|to| (to, payload.clone())));
+    }
+
+    /// Queues the datagrams of one reply at its place.
+    pub(crate) fn reply(&mut self, to: NodeId, place: Time, kind: Reply, payloads: Vec<Vec<u8>>) {
+        let datagram = |payload: Vec<u8>| Datagram { to, payload: payload.into(), queued_at: Time::MAX };
+        self.replies.entry((place, to, kind)).or_default().extend(payloads.into_iter().map(datagram));
+        if self.replies.len() > REPLIES_MAX {
+            self.replies.pop_last();
+        }
+    }
+
+    /// Whether such a reply to this peer is waiting for the link. Its next request may only be a repeat of that one.
+    pub(crate) fn is_replying_to(&self, peer: NodeId, kind: Reply) -> bool {
+        let is_waiting = |reply: &VecDeque<Datagram>| {
+            reply.front().is_some_and(|first| first.queued_at <= self.flushed_at)
+        };
+        self.replies
+            .iter()
+            .any(|(&(_, to, its_kind), reply)| (to, its_kind) == (peer, kind) && is_waiting(reply))
+    }
+
+    /// About how much history waits for the link.
+    pub(crate) fn history_bytes(&self) -> usize {
+        let history = self.replies.iter().filter(|((.., kind), _)| *kind != Reply::Repair);
+        history.map(|(_, reply)| reply.len() * PAYLOAD_BYTES_MAX).sum()
+    }
+
+    /// Whether the last flush left anything waiting for the link.
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+
+    /// Whether offers are waiting for the link.
+    pub(crate) fn is_offering(&self) -> bool {
+        !self.offers.is_empty()
+    }
+
+    /// Sends all that the link has room for. Returns when it will have room for more, if any is left.
+    /// A node whose steps come `late` queues that much more, or its link would stand idle between them.
+    pub(crate) fn flush(
+        &mut self,
+        now: Time,
+        late: Time,
+        link: &mut Congestion,
+        wire: &mut dyn Wire,
+    ) -> Option<Time> {
+        self.flushed_at = now;
+        for letters in [&mut self.urgent, &mut self.copies] {
+            letters.sort_by_key(|&(to, _)| to);
+            for run in letters.chunk_by(|a, b| a.0 == b.0) {
+                for payload in pack(run.iter().map(|(_, message)| message)) {
+                    link.on_sent(payload.len(), now);
+                    wire.send(run[0].0, &payload);
+                }
+            }
+            letters.clear();
+        }
+        let [shard, offer, reply] = LINK_QUEUE_MAX.map(|limit| limit + late);
+        self.history_at = self.history_at.max(now.saturating_sub(shard));
+        for (_, queue) in self.replies.iter_mut().filter(|((.., kind), _)| *kind != Reply::Repair) {
+            while let Some(Datagram { to, payload, .. }) =
+                queue.pop_front_if(|_| self.history_at.max(link.clear_at(shard)) <= now)
+            {
+                self.history_at += link.on_sent(payload.len(), now).div_f64(HISTORY_SHARE);
+                wire.send(to, &payload);
+            }
+        }
+        let queues = [(&mut self.shards, shard), (&mut self.offers, offer)];
+        let queues = queues.into_iter().chain(self.replies.values_mut().map(|queue| (queue, reply)));
+        let mut next_at = None;
+        for (queue, limit) in queues {
+            queue.iter_mut().rev().take_while(|new| new.queued_at > now).for_each(|new| new.queued_at = now);
+            while queue.pop_front_if(|old| old.queued_at + STALE_AFTER < now).is_some() {}
+            while let Some(Datagram { to, payload, .. }) = queue.pop_front_if(|_| link.clear_at(limit) <= now)
+            {
+                link.on_sent(payload.len(), now);
+                wire.send(to, &payload);
+            }
+            next_at = next_at.or((!queue.is_empty()).then(|| link.clear_at(limit / 2)));
+        }
+        self.replies.retain(|_, queue| !queue.is_empty());
+        self.is_backlogged = next_at.is_some();
+        wire.flush();
+        next_at
+    }
+}
+
+/// Puts encoded messages in as few datagrams as their order allows.
+fn pack(messages: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<Vec<u8>> {
+    let mut payloads: Vec<Vec<u8>> = Vec::new();
+    for message in messages {
+        let message = message.as_ref();
+        match payloads.last_mut().filter(|last| last.len() + message.len() <= PAYLOAD_BYTES_MAX) {
+            Some(last) => last.extend_from_slice(message),
+            None => payloads.push(message.to_vec()),
+        }
+    }
+    payloads
+}
+
+fn encode(message: &Message) -> Arc<[u8]> {
+    let bytes = message.encode();
+    assert!(bytes.len() <= PAYLOAD_BYTES_MAX, "a message must fit a datagram");
+    bytes.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUSY: NodeId = NodeId(1);
+    const LAGGARD: NodeId = NodeId(2);
+
+    impl Wire for [usize; 3] {
+        fn send(&mut self, to: NodeId, payload: &[u8]) {
+            self[to.index()] += payload.len();
+        }
+    }
+
+    /// The parts of the link that two peers get in a second, if there is always more for both.
+    fn parts(late_ms: u64) -> [f64; 2] {
+        let (mut outbox, mut link, mut bytes) =
+            (Outbox::new(NodeId(0), Time::ZERO), Congestion::new(), [0; 3]);
+        let shard = || Datagram { to: BUSY, payload: [0; 1000].into(), queued_at: Time::MAX };
+        outbox.shards.extend(std::iter::repeat_with(shard).take(200));
+        outbox.reply(LAGGARD, Time::ZERO, Reply::History(0), vec![vec![0; 1000]; 200]);
+        for ms in (0..=1000).step_by(1 + late_ms as usize) {
+            outbox.flush(Time::from_millis(ms), Time::from_millis(late_ms), &mut link, &mut bytes);
+        }
+        [BUSY, LAGGARD].map(|peer| bytes[peer.index()] as f64 / link.rate())
+    }
+
+    #[test]
+    fn a_laggard_gets_a_third_of_a_link_that_shards_would_fill() {
+        let [busy, laggard] = parts(0);
+        assert!((0.6..0.7).contains(&busy) && (0.3..0.4).contains(&laggard), "{busy}, {laggard}");
+    }
+
+    #[test]
+    fn a_process_that_seldom_runs_still_fills_its_link() {
+        let used: f64 = parts(249).iter().sum();
+        assert!((0.9..1.3).contains(&used), "{used}");
+    }
+}

@@ -1,0 +1,255 @@
+//! Who does what: groups and samples, which every node draws alike from the network's identity.
+//!
+//! Nothing here bears on safety. A bad draw costs time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewatch_proof::{Charter, NodeId, Round};
+
+use crate::wire::message::encode;
+use crate::wire::vote::{Slot, Stage, Statement, Topic};
+
+/// One node can hear from this many, or send to them, in less time than a further hop would take. So up to this
+/// size votes are aggregated in one level, and this is also how many nodes a new certificate is sent to.
+pub(crate) const ONE_HOP_NODES_MAX: usize = 128;
+
+/// Smaller groups would spend more on reaching their relays than they save.
+const GROUP_NODES_MIN: usize = 24;
+
+/// The collectors in one sample.
+const COLLECTORS: usize = 6;
+
+/// Layouts kept ready. An evicted one is drawn again.
+const LAYOUTS_MAX: usize = 24;
+
+/// The draws of one valley.
+#[derive(Debug, Clone)]
+pub struct Schedule {
+    charter: Charter,
+    layouts: BTreeMap<u64, Arc<Layout>>,
+}
+
+impl Schedule {
+    /// The schedule of a valley.
+    pub fn new(charter: Charter) -> Self {
+        Self { charter, layouts: BTreeMap::new() }
+    }
+
+    /// The groups and samples of a round.
+    pub fn layout(&mut self, round: Round) -> Arc<Layout> {
+        if self.layouts.len() > LAYOUTS_MAX {
+            self.layouts.pop_first();
+        }
+        let draw = || Arc::new(Layout::new(shuffle(&self.charter, "round", round)));
+        Arc::clone(self.layouts.entry(round).or_insert_with(draw))
+    }
+
+    /// The way that a statement's votes take.
+    pub fn route(&mut self, statement: &Statement) -> Route {
+        let layout = self.layout(statement.topic().round());
+        let turn = match statement.topic() {
+            Topic::Slots(Stage::Echo, _) => 0,
+            Topic::Slots(Stage::Ready, _) | Topic::Dismiss(_) => 1,
+            Topic::Seal(_) => 2,
+        };
+        let [a, b, c, d, ..] = *blake3::hash(&encode(statement)).as_bytes();
+        let first_collector = u32::from_le_bytes([a, b, c, d]) as usize % self.charter.nodes;
+        let groups = if self.charter.nodes <= ONE_HOP_NODES_MAX { 1 } else { layout.groups };
+        Route { layout, groups, turn, first_collector }
+    }
+}
+
+/// One shuffle of the valley, dealt out in turn into about √n groups.
+#[derive(Debug)]
+pub struct Layout {
+    order: Vec<NodeId>,
+    place: Vec<u16>,
+    groups: usize,
+}
+
+impl Layout {
+    fn new(order: Vec<NodeId>) -> Self {
+        let mut place = vec![0; order.len()];
+        for (at, node) in (0..).zip(&order) {
+            place[node.index()] = at;
+        }
+        let groups = (order.len() / GROUP_NODES_MIN).clamp(1, order.len().isqrt());
+        Self { order, place, groups }
+    }
+
+    /// All the groups.
+    pub fn groups(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
+        (0..self.groups).map(|number| self.group(number, self.groups))
+    }
+
+    /// A node's group.
+    pub fn group_of(&self, node: NodeId) -> Group<'_> {
+        self.group(usize::from(self.place[node.index()]), self.groups)
+    }
+
+    /// The peers to which a node forwards each new certificate. They lie at the same offsets in the shuffle for
+    /// all nodes, so every node hears from equally many, which independent samples would not give.
+    pub fn neighbours(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        self.offsets().map(move |offset| self.after(node, offset))
+    }
+
+    /// One offset from each equal part of the shuffle, which also serves as the source of randomness.
+    /// The first is 1, since offsets with a common factor would split the valley into parts.
+    fn offsets(&self) -> impl Iterator<Item = usize> + '_ {
+        let peers = self.order.len() - 1;
+        let count = sample_size(self.order.len()).min(peers);
+        let bound = move |part: usize| part * peers / count;
+        let draw = move |part: usize| self.order[part].index() % (bound(part + 1) - bound(part));
+        (0..count).map(move |part| if part == 0 { 1 } else { 1 + bound(part) + draw(part) })
+    }
+
+    fn after(&self, node: NodeId, offset: usize) -> NodeId {
+        self.order[(usize::from(self.place[node.index()]) + offset) % self.order.len()]
+    }
+
+    fn group(&self, place: usize, groups: usize) -> Group<'_> {
+        Group { order: &self.order[place % groups..], step: groups }
+    }
+}
+
+/// The members of one group.
+#[derive(Debug, Clone, Copy)]
+pub struct Group<'a> {
+    order: &'a [NodeId],
+    step: usize,
+}
+
+impl<'a> Group<'a> {
+    /// How many they are.
+    pub fn size(self) -> usize {
+        self.order.len().div_ceil(self.step)
+    }
+
+    /// All of them.
+    pub fn members(self) -> impl Iterator<Item = NodeId> + 'a {
+        self.order.iter().step_by(self.step).copied()
+    }
+
+    /// The member that hands a shard to the others: the first that is live, from the shard's own place on.
+    pub fn relay(self, slot: Slot, index: u16, is_live: impl Fn(NodeId) -> bool) -> NodeId {
+        let first = usize::from(index) + usize::from(slot.lane) * 11;
+        let mut candidates = (first..first + self.size()).map(|rank| self.member(rank));
+        candidates.find(|&member| is_live(member)).unwrap_or(self.member(first))
+    }
+
+    fn member(self, rank: usize) -> NodeId {
+        self.order[rank % self.size() * self.step]
+    }
+}
+
+/// The way of one statement's votes: to aggregators in the voter's group, and from them to collectors.
+#[derive(Debug, Clone)]
+pub struct Route {
+    layout: Arc<Layout>,
+    groups: usize,
+    /// Which of a round's three topics this is. Each burdens different aggregators.
+    turn: usize,
+    /// It comes from the statement's hash, so the collectors of votes for vertices are unknown until those are.
+    first_collector: usize,
+}
+
+impl Route {
+    /// The number of groups. With one, the aggregators make the certificate themselves.
+    pub fn groups(&self) -> usize {
+        self.groups
+    }
+
+    /// The number of a node's group.
+    pub fn group_number(&self, node: NodeId) -> usize {
+        usize::from(self.layout.place[node.index()]) % self.groups
+    }
+
+    /// A node's group.
+    pub fn group_of(&self, node: NodeId) -> Group<'_> {
+        self.layout.group(self.group_number(node), self.groups)
+    }
+
+    /// The aggregators of a voter's attempt, counted from 0. Two attempts in three go to the group's first
+    /// sample, where voters meet however often each has tried. The rest go through its other samples in turn.
+    pub fn aggregators(&self, voter: NodeId, attempt: usize) -> impl Iterator<Item = NodeId> + '_ {
+        let group = self.group_of(voter);
+        let others = group.size().div_ceil(self.sample_size()) - 1;
+        self.sample(group, if attempt % 3 < 2 || others == 0 { 0 } else { 1 + attempt / 3 % others })
+    }
+
+    /// The sample that an aggregator belongs to.
+    pub fn fellows(&self, aggregator: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let group = self.group_of(aggregator);
+        let rank = usize::from(self.layout.place[aggregator.index()]) / self.groups;
+        self.sample(group, (rank + group.size() - self.first_rank(group)) % group.size() / self.sample_size())
+    }
+
+    /// The collectors in these samples, counted from 0. The samples go through the whole valley, and round again.
+    pub fn collectors(&self, samples: Range<usize>) -> impl Iterator<Item = NodeId> + '_ {
+        let ranks = samples.start * COLLECTORS..samples.end * COLLECTORS;
+        ranks.map(|rank| self.layout.order[(self.first_collector + rank) % self.layout.order.len()])
+    }
+
+    fn sample<'a>(&self, group: Group<'a>, number: usize) -> impl Iterator<Item = NodeId> + use<'a> {
+        let (size, first) = (self.sample_size(), self.first_rank(group));
+        (number * size..group.size().min((number + 1) * size)).map(move |rank| group.member(first + rank))
+    }
+
+    fn first_rank(&self, group: Group) -> usize {
+        self.turn * group.size() / 3
+    }
+
+    fn sample_size(&self) -> usize {
+        sample_size(self.layout.order.len())
+    }
+}
+
+/// Each lane's author in its first term. They write from the first round on, so there is nothing to keep secret.
+pub fn first_authors(charter: &Charter) -> Vec<NodeId> {
+    let (order, lanes) = (shuffle(charter, "rota", 0), usize::from(charter.lanes));
+    (0..lanes).map(|lane| order[lane * charter.nodes / lanes]).collect()
+}
+
+/// The peers that a message goes to at once. With a third of them faulty and a fifth of the datagrams lost, each
+/// fails a little less than half the time, so all of them fail for fewer than one node in every 4n.
+pub fn sample_size(nodes: usize) -> usize {
+    nodes.ilog2() as usize + 2
+}
+
+/// Fisher and Yates, spelled out because every build on every machine must draw the same order.
+fn shuffle(charter: &Charter, purpose: &str, draw: u64) -> Vec<NodeId> {
+    let mut noise = vec![0; 4 * charter.nodes];
+    let seed = charter.message(purpose, &draw.to_le_bytes());
+    blake3::Hasher::new().update(&seed).finalize_xof().fill(&mut noise);
+    let mut order: Vec<_> = (0..charter.nodes as u16).map(NodeId).collect();
+    for (last, word) in noise.as_chunks().0.iter().enumerate() {
+        let pick = (u64::from(u32::from_le_bytes(*word)) * (last as u64 + 1)) >> 32;
+        order.swap(last, pick as usize);
+    }
+    order
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_forwarded_certificate_can_reach_every_node_in_every_round() {
+        for nodes in 4..=40 {
+            let charter = Charter { network: [1; 32], epoch: 0, nodes, sensors: 1, lanes: 1, pace_ms: 100 };
+            let mut schedule = Schedule::new(charter);
+            for round in 0..200 {
+                let layout = schedule.layout(round);
+                let (mut reached, mut senders) = (BTreeSet::from([NodeId(0)]), vec![NodeId(0)]);
+                while let Some(sender) = senders.pop() {
+                    senders.extend(layout.neighbours(sender).filter(|&node| reached.insert(node)));
+                }
+                assert_eq!(reached.len(), nodes, "round {round}");
+            }
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! All that a node knows to be certified: recent rounds with their vertices, the newest seal, and the terms.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{Charter, NodeId, Round};
+
+use crate::liveness::election::{Election, Office, Ticket};
+use crate::safety::order::{Edges, Known, OVERLAP, View};
+use crate::wire::vertex::{Header, Vertex};
+use crate::wire::vote::{Certificate, Choice, Digest, Lane, Lanes, Slot, Statement};
+
+/// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
+const DISTRUST_ROUNDS: Round = 64;
+
+/// Certificates and checked vertices. It only gains knowledge, apart from pruning behind the seal.
+pub(crate) struct Dag {
+    lanes: u8,
+    /// Rounds up to this one are forgotten.
+    floor: Round,
+    rounds: BTreeMap<Round, Level>,
+    seal: Option<Certificate>,
+    sealed: Round,
+    elections: Vec<Election>,
+    /// For each lane, the round up to which its author is distrusted.
+    distrusted: Vec<Round>,
+    /// Counts changes, so that the ordering rule runs only when its answer may be new.
+    version: u64,
+}
+
+/// One round.
+#[derive(Default)]
+struct Level {
+    known: Known,
+    certified: BTreeMap<Lane, Digest>,
+    certificates: Vec<Certificate>,
+    vertices: Vec<(Digest, Vertex)>,
+}
+
+impl Dag {
+    pub(crate) fn new(charter: &Charter) -> Self {
+        let lanes = charter.lanes;
+        Self {
+            lanes,
+            floor: 0,
+            rounds: BTreeMap::new(),
+            seal: None,
+            sealed: 0,
+            elections: Election::first(charter),
+            distrusted: vec![0; lanes.into()],
+            version: 0,
+        }
+    }
+
+    /// Whether a certificate for this statement would say something new.
+    pub(crate) fn is_news(&self, statement: &Statement) -> bool {
+        match statement {
+            Statement::Slots { stage, round, choices } => {
+                *round > self.floor && self.known_in(*round).is_news(*stage, choices)
+            }
+            Statement::Seal(head) => head.round > self.sealed,
+            &Statement::Dismiss { lane, term, round } => self.election(lane).is_news(term, round),
+        }
+    }
+
+    /// Whether votes for this statement are still worth sending.
+    pub(crate) fn is_open(&self, statement: &Statement) -> bool {
+        match *statement {
+            Statement::Dismiss { lane, term, round } => {
+                term >= self.office(lane).term && round + OVERLAP > self.sealed
+            }
+            _ => statement.topic().round() > self.sealed && self.is_news(statement),
+        }
+    }
+
+    /// Adds a certificate that is news.
+    pub(crate) fn add_certificate(&mut self, certificate: Certificate) {
+        self.version += 1;
+        match certificate.statement() {
+            Statement::Slots { stage, round, choices } => {
+                choices
+                    .iter()
+                    .for_each(|&(lane, choice)| self.distrust(Slot { round: *round, lane }, choice));
+                let level = self.rounds.entry(*round).or_default();
+                level.known.add(*stage, choices);
+                for (lane, digest) in choices.iter().filter_map(|&(lane, choice)| Some((lane, choice?))) {
+                    level.certified.entry(lane).or_insert(digest);
+                }
+                level.certificates.push(certificate);
+            }
+            Statement::Seal(head) => {
+                self.sealed = head.round;
+                self.seal = Some(certificate);
+            }
+            &Statement::Dismiss { lane, .. } => {
+                self.distrusted[usize::from(lane)] = 0;
+                self.elections[usize::from(lane)].dismiss(certificate);
+            }
+        }
+    }
+
+    /// Adds a valid ticket that wins its term.
+    pub(crate) fn add_ticket(&mut self, ticket: Ticket) {
+        self.elections[usize::from(ticket.lane)].elect(ticket);
+    }
+
+    /// Adds a vertex whose entries have been checked.
+    pub(crate) fn add_vertex(&mut self, vertex: Vertex) {
+        self.version += 1;
+        let level = self.rounds.entry(vertex.header().slot.round).or_default();
+        level.vertices.push((vertex.header().digest(), vertex));
+    }
+
+    pub(crate) fn prune(&mut self, floor: Round) {
+        if floor > self.floor {
+            self.floor = floor;
+            self.rounds = self.rounds.split_off(&(floor + 1));
+        }
+    }
+
+    pub(crate) fn floor(&self) -> Round {
+        self.floor
+    }
+
+    pub(crate) fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The round of the newest seal.
+    pub(crate) fn sealed(&self) -> Round {
+        self.sealed
+    }
+
+    pub(crate) fn seal(&self) -> Option<&Certificate> {
+        self.seal.as_ref()
+    }
+
+    /// The highest round with any certificate.
+    pub(crate) fn top(&self) -> Round {
+        let highest = self.rounds.iter().rev().find(|(_, level)| !level.certificates.is_empty());
+        highest.map_or(0, |(&round, _)| round).max(self.sealed)
+    }
+
+    pub(crate) fn election(&self, lane: Lane) -> &Election {
+        &self.elections[usize::from(lane)]
+    }
+
+    /// By lane.
+    pub(crate) fn elections(&self) -> &[Election] {
+        &self.elections
+    }
+
+    pub(crate) fn office(&self, lane: Lane) -> Office {
+        self.election(lane).office()
+    }
+
+    /// Who may write a slot, as the terms stand.
+    pub(crate) fn author(&self, slot: Slot) -> Option<NodeId> {
+        self.election(slot.lane).author(slot.round)
+    }
+
+    /// Whether a header is by its slot's author. Any other may be a decoy that nobody will echo.
+    pub(crate) fn is_in_office(&self, header: &Header) -> bool {
+        header.term == self.office(header.slot.lane).term && self.author(header.slot) == Some(header.author)
+    }
+
+    /// Whether a lane's term has yet to bring a certified vertex.
+    pub(crate) fn is_new_term(&self, lane: Lane) -> bool {
+        let start = self.office(lane).start;
+        self.sealed < start
+            && self.rounds.range(start..).all(|(_, level)| level.known.certified >> lane & 1 == 0)
+    }
+
+    /// The lanes of a round whose authors have been dismissed. A quorum's nil shows that too, even if the dismissal
+    /// is unknown here, or has given way to one of a later term that names an earlier round.
+    pub(crate) fn orphans(&self, round: Round) -> Lanes {
+        let dismissed = (0..self.lanes).filter(|&lane| round < self.office(lane).start);
+        dismissed.fold(self.known_in(round).omittable(), |set, lane| set | 1 << lane)
+    }
+
+    /// Whether some nodes may have readied nil in a slot of this round that is not decided yet.
+    pub(crate) fn may_need_anchor(&self, round: Round) -> bool {
+        let known = self.known_in(round);
+        round > self.sealed && (known.passed | self.orphans(round)) & !known.empty & !known.committed != 0
+    }
+
+    pub(crate) fn known_in(&self, round: Round) -> Known {
+        self.known(round).unwrap_or_default()
+    }
+
+    pub(crate) fn is_closed(&self, round: Round) -> bool {
+        round <= self.sealed || self.known_in(round).is_closed(self.lanes)
+    }
+
+    /// Whether a slot is empty or passed.
+    pub(crate) fn is_omittable(&self, slot: Slot) -> bool {
+        self.known_in(slot.round).omittable() >> slot.lane & 1 == 1
+    }
+
+    pub(crate) fn certificates(&self, round: Round) -> &[Certificate] {
+        self.rounds.get(&round).map_or(&[], |level| &level.certificates)
+    }
+
+    /// The certificates that make votes for this statement needless.
+    pub(crate) fn settling(&self, statement: &Statement) -> Vec<&Certificate> {
+        match statement {
+            Statement::Slots { stage, round, choices } if *round > self.sealed => {
+                let mut shown = Known::default();
+                let needed = |held: &&Certificate| {
+                    let Statement::Slots { stage: its_stage, choices: its_choices, .. } = held.statement()
+                    else {
+                        return false;
+                    };
+                    let before = shown;
+                    shown.add(*its_stage, its_choices);
+                    choices
+                        .iter()
+                        .any(|&(lane, _)| before.is_open(*stage, lane) && !shown.is_open(*stage, lane))
+                };
+                self.certificates(*round).iter().filter(needed).collect()
+            }
+            Statement::Slots { .. } | Statement::Seal(_) => self.seal.iter().collect(),
+            Statement::Dismiss { lane, .. } => {
+                self.election(*lane).dismissal().into_iter().chain(&self.seal).collect()
+            }
+        }
+    }
+
+    /// The newest certificate after round `after` that bears this node's vote in a slot.
+    pub(crate) fn vote_of(&self, node: NodeId, after: Round) -> Option<&Certificate> {
+        let levels = self.rounds.iter().rev().take_while(|&(&round, _)| round > after);
+        levels.flat_map(|(_, level)| &level.certificates).find(|held| held.sum().signers.contains(node))
+    }
+
+    pub(crate) fn certified(&self, slot: Slot) -> Choice {
+        self.rounds.get(&slot.round)?.certified.get(&slot.lane).copied()
+    }
+
+    /// The first certificate for a slot's vertex.
+    pub(crate) fn certifier(&self, slot: Slot) -> Option<&Certificate> {
+        let vote = (slot.lane, Some(self.certified(slot)?));
+        let has_vote = |held: &&Certificate| matches!(held.statement(), Statement::Slots { choices, .. } if choices.contains(&vote));
+        self.certificates(slot.round).iter().find(has_vote)
+    }
+
+    /// The vertices held for a slot, in the order of their arrival.
+    pub(crate) fn vertices(&self, slot: Slot) -> impl Iterator<Item = (Digest, &Vertex)> {
+        let all = self.rounds.get(&slot.round).into_iter().flat_map(|level| &level.vertices);
+        all.filter(move |(_, vertex)| vertex.header().slot == slot).map(|(digest, vertex)| (*digest, vertex))
+    }
+
+    /// Those of them whose edges the certificates here justify.
+    pub(crate) fn justified_vertices(&self, slot: Slot) -> impl Iterator<Item = (Digest, &Vertex)> {
+        self.vertices(slot)
+            .filter(move |(_, held)| held.body.edges.are_justified(self, slot.round, self.sealed))
+    }
+
+    pub(crate) fn certified_vertex(&self, slot: Slot) -> Option<&Vertex> {
+        let certified = self.certified(slot)?;
+        self.vertices(slot).find(|&(digest, _)| digest == certified).map(|(_, vertex)| vertex)
+    }
+
+    /// The vertex that a slot will probably keep. It is a guess, and steers only what is offered again.
+    pub(crate) fn likely_vertex(&self, slot: Slot) -> Option<&Vertex> {
+        if self.is_omittable(slot) {
+            return None;
+        }
+        match self.certified(slot) {
+            Some(_) => self.certified_vertex(slot),
+            None if slot.round <= self.distrusted[usize::from(slot.lane)] => None,
+            None => self.shown(slot).map(|(_, vertex)| vertex),
+        }
+    }
+
+    /// The rounds after `round` of which anything is held.
+    pub(crate) fn rounds_after(&self, round: Round) -> impl Iterator<Item = Round> + '_ {
+        self.rounds.range(round + 1..).map(|(&round, _)| round)
+    }
+
+    /// The slots of a round, by lane.
+    pub(crate) fn slots(&self, round: Round) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.lanes).map(move |lane| Slot { round, lane })
+    }
+
+    /// The vertex that the author in office has shown this node.
+    fn shown(&self, slot: Slot) -> Option<(Digest, &Vertex)> {
+        self.vertices(slot).find(|(_, held)| self.is_in_office(held.header()))
+    }
+
+    /// Distrusts an author that showed this node one vertex and a quorum another. If it lies to few, it is
+    /// never dismissed, and could go on seeming to carry whatever they wait for.
+    fn distrust(&mut self, slot: Slot, certified: Choice) {
+        if self.shown(slot).zip(certified).is_some_and(|((shown, _), certified)| shown != certified) {
+            self.distrusted[usize::from(slot.lane)] = slot.round + DISTRUST_ROUNDS;
+        }
+    }
+}
+
+impl View for Dag {
+    fn lanes(&self) -> u8 {
+        self.lanes
+    }
+
+    fn known(&self, round: Round) -> Option<Known> {
+        self.rounds.get(&round).map(|level| level.known)
+    }
+
+    fn edges(&self, slot: Slot) -> Option<Edges> {
+        self.certified_vertex(slot).map(|vertex| vertex.body.edges)
+    }
+}

@@ -1,0 +1,271 @@
+//! From the DAG to the sealed log.
+//!
+//! Rounds that are ordered but not yet sealed stay in memory, in the *tail*: first those that the rule
+//! has decided, then those that are only foreseen, which a later decision may undo. The tail needs no
+//! sync of its own. The journal holds the vertices and certificates that it came from, and a restart
+//! derives it again. So the log on disk holds sealed entries only, and is never cut back.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Charter, Entry, Hash, Head, Round, Seal, SensorId};
+
+use crate::safety::dag::Dag;
+use crate::safety::order::{Verdict, decide, foresee, lane_order};
+use crate::wire::vertex::{Vertex, sort_key};
+use crate::wire::vote::{Lanes, Slot};
+use crate::{Log, Time};
+
+/// Seals kept while the tail has yet to reach them. The newest is always among them.
+const SEALS_MAX: usize = 64;
+
+pub(crate) struct Ledger {
+    /// The round of the log's own seal.
+    applied: Round,
+    /// The round up to which the tail is decided.
+    decided: Round,
+    tail: VecDeque<Ordered>,
+    /// Each sensor's last number in the log, and after the tail.
+    last: Vec<u64>,
+    last_foreseen: Vec<u64>,
+    /// The lanes kept in rounds that were sealed before a restart, and then lost from the log.
+    recalled: BTreeMap<Round, Lanes>,
+    /// Seals ahead of the log, and when each became known.
+    seals: VecDeque<(Seal, Time)>,
+    /// Whether the log can only go on by fetching: it stands between two seals, or the tail is wrong.
+    adrift: bool,
+    dag_version: Option<u64>,
+}
+
+/// One round of the tail.
+struct Ordered {
+    kept: Lanes,
+    room: Room,
+    entries: Vec<Entry>,
+    leaves: Vec<Hash>,
+    /// The tree after this round.
+    frontier: Frontier,
+    head: Head,
+}
+
+/// A round that has just reached the log.
+pub(crate) struct Logged {
+    pub(crate) round: Round,
+    pub(crate) kept: Lanes,
+    pub(crate) room: Room,
+}
+
+/// How much room the roomiest of a round's kept vertices had left.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Room {
+    NoVertex,
+    Crowded,
+    Plenty,
+}
+
+impl Ledger {
+    pub(crate) fn new(charter: &Charter, log: &dyn Log) -> Self {
+        let head = log.seal().map(|seal| seal.head);
+        let applied = head.map_or(0, |head| head.round);
+        let last: Vec<_> =
+            (0..charter.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect();
+        Self {
+            applied,
+            decided: applied,
+            tail: VecDeque::new(),
+            last_foreseen: last.clone(),
+            last,
+            recalled: BTreeMap::new(),
+            seals: VecDeque::new(),
+            adrift: log.frontier().size() != head.map_or(0, |head| head.size),
+            dag_version: None,
+        }
+    }
+
+    /// Starts again from a log that has been fetched up to a seal.
+    pub(crate) fn rebase(&mut self, charter: &Charter, log: &dyn Log, now: Time) {
+        let seals = std::mem::take(&mut self.seals);
+        *self = Self::new(charter, log);
+        seals.into_iter().for_each(|(seal, _)| self.add_seal(seal, now));
+    }
+
+    /// The round up to which the log is sealed.
+    pub(crate) fn applied(&self) -> Round {
+        self.applied
+    }
+
+    /// The round up to which the order is known.
+    pub(crate) fn decided(&self) -> Round {
+        self.decided
+    }
+
+    /// The round up to which it is known or foreseen.
+    pub(crate) fn foreseen(&self) -> Round {
+        self.applied + self.tail.len() as Round
+    }
+
+    /// A sensor's last number in the log.
+    pub(crate) fn last(&self, sensor: SensorId) -> u64 {
+        self.last[sensor.index()]
+    }
+
+    /// Whether the log holds an entry's number already. The entry may be unchecked.
+    pub(crate) fn has_passed(&self, entry: &Entry) -> bool {
+        self.last.get(entry.sensor().index()).is_some_and(|&last| entry.number() <= last)
+    }
+
+    /// A sensor's last number after the tail.
+    pub(crate) fn last_foreseen(&self, sensor: SensorId) -> u64 {
+        self.last_foreseen[sensor.index()]
+    }
+
+    /// The log's head after a round of the tail.
+    pub(crate) fn head(&self, round: Round) -> Option<Head> {
+        self.ordered(round).map(|ordered| ordered.head)
+    }
+
+    /// The lanes that a round of the tail keeps.
+    pub(crate) fn kept(&self, round: Round) -> Option<Lanes> {
+        self.ordered(round).map(|ordered| ordered.kept)
+    }
+
+    /// Takes back from the journal how a round was logged.
+    pub(crate) fn recall(&mut self, round: Round, kept: Lanes) {
+        if round > self.applied {
+            self.recalled.insert(round, kept);
+        }
+    }
+
+    /// Whether the log can only go on by fetching.
+    pub(crate) fn is_adrift(&self) -> bool {
+        self.adrift
+    }
+
+    /// Notes that fetched entries have been appended to the log, so that the tail no longer follows it.
+    pub(crate) fn cast_off(&mut self) {
+        self.undo_from(self.applied + 1);
+        (self.decided, self.adrift) = (self.applied, true);
+    }
+
+    /// Since when a seal has been known that the log has not reached.
+    pub(crate) fn behind_since(&self) -> Option<Time> {
+        self.seals.front().map(|&(_, at)| if self.adrift { Time::ZERO } else { at })
+    }
+
+    /// Takes a seal that is newer than all before.
+    pub(crate) fn add_seal(&mut self, seal: Seal, now: Time) {
+        if seal.head.round > self.applied {
+            if self.seals.len() == SEALS_MAX {
+                self.seals.pop_back();
+            }
+            self.seals.push_back((seal, now));
+        }
+    }
+
+    /// Brings the tail into line with the DAG, as far as the kept vertices are here.
+    pub(crate) fn update(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log) {
+        if self.adrift || self.dag_version.replace(dag.version()) == Some(dag.version()) {
+            return;
+        }
+        for round in self.decided + 1.. {
+            let follows_decided = round == self.decided + 1;
+            let decided = follows_decided
+                .then(|| self.recalled.get(&round).copied().or_else(|| decide_all(dag, round)));
+            let kept = decided.flatten().or_else(|| foresee(dag, round));
+            if self.kept(round).is_some_and(|earlier| Some(earlier) != kept) {
+                self.undo_from(round);
+            }
+            let is_ordered =
+                round <= self.foreseen() || kept.is_some_and(|kept| self.extend(charter, dag, log, kept));
+            if !is_ordered {
+                return;
+            }
+            self.decided += Round::from(decided.flatten().is_some());
+        }
+    }
+
+    /// Moves the tail into the log, as far as seals agree with it.
+    pub(crate) fn apply(&mut self, log: &mut dyn Log) -> io::Result<Vec<Logged>> {
+        let mut logged = Vec::new();
+        while let Some((seal, _)) = self.seals.front()
+            && let Some(head) = self.head(seal.head.round)
+        {
+            if head != seal.head {
+                // A wrong guess is undone by the rule. A wrong decision takes a bug, or more than f
+                // liars, and the quorum's log wins.
+                if head.round <= self.decided {
+                    self.cast_off();
+                }
+                break;
+            }
+            for Ordered { kept, room, entries, leaves, head, .. } in
+                self.tail.drain(..(head.round - self.applied) as usize)
+            {
+                log.append(&entries, &leaves)?;
+                entries.iter().for_each(|entry| self.last[entry.sensor().index()] = entry.number());
+                self.recalled.remove(&head.round);
+                logged.push(Logged { round: head.round, kept, room });
+            }
+            log.publish(seal.clone())?;
+            (self.applied, self.decided, self.dag_version) = (head.round, self.decided.max(head.round), None);
+            self.seals.pop_front();
+        }
+        Ok(logged)
+    }
+
+    fn ordered(&self, round: Round) -> Option<&Ordered> {
+        self.tail.get(round.checked_sub(self.applied + 1)? as usize)
+    }
+
+    /// Adds the next round to the tail, unless a vertex that it keeps is missing.
+    fn extend(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
+        let round = self.foreseen() + 1;
+        let lanes = lane_order(round, charter.lanes).filter(|lane| kept >> lane & 1 == 1);
+        let Some(vertices) =
+            lanes.map(|lane| dag.certified_vertex(Slot { round, lane })).collect::<Option<Vec<_>>>()
+        else {
+            return false;
+        };
+        let mut entries = Vec::new();
+        for entry in in_order(vertices.iter().flat_map(|vertex| &vertex.body.entries)) {
+            let last = &mut self.last_foreseen[entry.sensor().index()];
+            if entry.follows(*last) {
+                *last = entry.number();
+                entries.push(entry.clone());
+            }
+        }
+        let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
+        let mut frontier = self.tail.back().map_or(log.frontier(), |ordered| &ordered.frontier).clone();
+        leaves.iter().for_each(|&leaf| frontier.push(leaf));
+        let head = Head { round, size: frontier.size(), root: frontier.root() };
+        let room = |vertex: &&Vertex| if vertex.is_crowded(charter) { Room::Crowded } else { Room::Plenty };
+        let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
+        self.tail.push_back(Ordered { kept, room, entries, leaves, frontier, head });
+        true
+    }
+
+    fn undo_from(&mut self, round: Round) {
+        self.tail.truncate((round - self.applied - 1) as usize);
+        self.last_foreseen.clone_from(&self.last);
+        for entry in self.tail.iter().flat_map(|ordered| &ordered.entries) {
+            self.last_foreseen[entry.sensor().index()] = entry.number();
+        }
+    }
+}
+
+/// A round's entries in the log's order. The sort is stable, so ties go to the earlier slot.
+pub(crate) fn in_order<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<&'a Entry> {
+    let mut keyed: Vec<_> = entries.map(|entry| (sort_key(entry), entry)).collect();
+    keyed.sort_by_key(|&(key, _)| key);
+    keyed.into_iter().map(|(_, entry)| entry).collect()
+}
+
+/// The lanes that the rule keeps in a round, once it has decided them all.
+fn decide_all(dag: &Dag, round: Round) -> Option<Lanes> {
+    decide(dag, round).into_iter().try_fold(0, |kept, (lane, verdict)| match verdict {
+        Verdict::Keep => Some(kept | 1 << lane),
+        Verdict::Skip => Some(kept),
+        Verdict::Wait => None,
+    })
+}

@@ -1,0 +1,10 @@
+//! What the promises about the log rest on: this node's votes and their write-ahead log, the certified DAG, the ordering
+//! rule, and the sealed log. Nothing here sets a timer.
+
+pub(crate) mod dag;
+pub(crate) mod ledger;
+pub mod order;
+mod votes;
+pub(crate) mod wal;
+
+pub(crate) use self::votes::Safety;

@@ -1,0 +1,201 @@
+//! The ordering rule, which every node runs alone on the certificates that it happens to hold.
+//!
+//! A committed slot is kept and an empty one is skipped. Any other slot is in doubt, and takes as its
+//! *anchor* the first slot of a later round that is not skipped. If the anchor is kept, the slot is
+//! kept exactly when the anchor links it. If the anchor is undecided, so is the slot.
+//!
+//! Two nodes cannot differ. No vertex may omit a committed slot or link an empty one, so an anchor
+//! never contradicts a certificate; and by induction from the later rounds, both find the same anchor.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::Round;
+
+use crate::wire::vote::{Choice, Lane, Lanes, Slot, Stage, all_lanes};
+
+/// Rounds in flight at once. Round r builds on round r - 3, so there are three interleaved DAGs.
+pub const OVERLAP: Round = 3;
+
+/// Which lanes of a round hold each kind of certificate.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Known {
+    /// A quorum echoed a vertex: it is the slot's only one, and a correct node holds it.
+    pub certified: Lanes,
+    /// A quorum echoed nil: the slot will never have a vertex.
+    pub empty: Lanes,
+    /// A quorum readied the vertex: no later vertex can omit it.
+    pub committed: Lanes,
+    /// A quorum readied nil: later vertices may omit the slot, though it may be certified too.
+    pub passed: Lanes,
+}
+
+impl Known {
+    /// Takes in what a certificate says.
+    pub fn add(&mut self, stage: Stage, choices: &[(Lane, Choice)]) {
+        for &(lane, choice) in choices {
+            let bit = 1 << lane;
+            match (stage, choice) {
+                (Stage::Echo, Some(_)) => self.certified |= bit,
+                (Stage::Echo, None) => self.empty |= bit,
+                (Stage::Ready, Some(_)) => {
+                    self.certified |= bit;
+                    self.committed |= bit;
+                }
+                (Stage::Ready, None) => self.passed |= bit,
+            }
+        }
+    }
+
+    /// Whether a certificate of this stage could still say something new about the lane.
+    pub fn is_open(&self, stage: Stage, lane: Lane) -> bool {
+        let settled = match stage {
+            Stage::Echo => self.certified | self.empty,
+            Stage::Ready => self.committed | self.passed | self.empty,
+        };
+        settled >> lane & 1 == 0
+    }
+
+    /// Whether a certificate for these votes would say something new.
+    pub fn is_news(&self, stage: Stage, choices: &[(Lane, Choice)]) -> bool {
+        choices.iter().any(|&(lane, _)| self.is_open(stage, lane))
+    }
+
+    /// The lanes that a later vertex may leave out.
+    pub fn omittable(&self) -> Lanes {
+        self.empty | self.passed
+    }
+
+    /// The lanes that a later vertex can neither link nor leave out yet.
+    pub fn open(&self, lanes: u8) -> Lanes {
+        all_lanes(lanes) & !self.certified & !self.omittable()
+    }
+
+    /// Whether every slot can be linked or omitted, so that the next round can be built.
+    pub fn is_closed(&self, lanes: u8) -> bool {
+        self.open(lanes) == 0
+    }
+}
+
+/// A vertex's edges. Going back from its round in steps of [`OVERLAP`], it omits every slot until it
+/// comes to `links` or to `base`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Edges {
+    /// A sealed round. The vertex says nothing about slots at or below it.
+    pub base: Round,
+    /// The newest round in which it links anything, and the lanes that it links there.
+    pub links: Option<(Round, Lanes)>,
+}
+
+impl Edges {
+    /// The edges of a new vertex, which link all that is certified. `None` while a round is not closed.
+    pub fn choose(view: &impl View, round: Round, base: Round) -> Option<Self> {
+        for earlier in rounds_before(round, base) {
+            let known = view.known(earlier).filter(|known| known.is_closed(view.lanes()))?;
+            if known.certified != 0 {
+                return Some(Self { base, links: Some((earlier, known.certified)) });
+            }
+        }
+        Some(Self { base, links: None })
+    }
+
+    /// Whether the certificates in view justify every link and every omission of a vertex in `round`.
+    /// The viewer's own seal, `sealed`, vouches for `base` and excuses nothing above it.
+    pub fn are_justified(&self, view: &impl View, round: Round, sealed: Round) -> bool {
+        if self.base > sealed {
+            return false;
+        }
+        for earlier in rounds_before(round, self.base) {
+            let Some(known) = view.known(earlier) else { return false };
+            let linked = self.linked(earlier);
+            if linked & !known.certified != 0 || linked | known.omittable() != all_lanes(view.lanes()) {
+                return false;
+            }
+            if linked != 0 {
+                return true;
+            }
+        }
+        self.links.is_none()
+    }
+
+    fn linked(&self, round: Round) -> Lanes {
+        self.links.filter(|&(linked, _)| linked == round).map_or(0, |(_, lanes)| lanes)
+    }
+}
+
+/// What one node knows of the DAG.
+pub trait View {
+    /// The lanes in a round.
+    fn lanes(&self) -> u8;
+    /// The certificates held for a round, or `None` if there is nothing.
+    fn known(&self, round: Round) -> Option<Known>;
+    /// The edges of the slot's certified vertex, if that is held.
+    fn edges(&self, slot: Slot) -> Option<Edges>;
+}
+
+/// What becomes of a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// Its entries go to the log.
+    Keep,
+    /// They do not.
+    Skip,
+    /// This node cannot tell yet.
+    Wait,
+}
+
+/// The verdict on each slot of a round, in the round's order.
+pub fn decide(view: &impl View, round: Round) -> Vec<(Lane, Verdict)> {
+    let later = (round..).step_by(OVERLAP as usize).map_while(|round| Some((round, view.known(round)?)));
+    let mut verdicts: Vec<_> = lane_order(round, view.lanes()).map(|lane| (lane, Verdict::Wait)).collect();
+    let mut anchor = None;
+    for (round, known) in later.collect::<Vec<_>>().into_iter().rev() {
+        let judged = |lane| (lane, judge(Slot { round, lane }, known, anchor));
+        verdicts = lane_order(round, view.lanes()).map(judged).collect();
+        match verdicts.iter().find(|(_, verdict)| *verdict != Verdict::Skip) {
+            Some(&(lane, Verdict::Keep)) => anchor = view.edges(Slot { round, lane }),
+            Some(_) => anchor = None,
+            None => {}
+        }
+    }
+    verdicts
+}
+
+/// The lanes that a round will keep if nothing goes wrong: all that are certified. `None` unless the
+/// rest are empty, and none is passed.
+///
+/// This is a guess, which a quorum can make true. If q nodes have each readied all these vertices,
+/// none of the slots can ever be passed. No vertex may then omit them, so the rule can only keep them.
+pub fn foresee(view: &impl View, round: Round) -> Option<Lanes> {
+    let known = view.known(round)?;
+    let is_plain =
+        known.certified | known.empty == all_lanes(view.lanes()) && known.certified & known.passed == 0;
+    is_plain.then_some(known.certified)
+}
+
+/// The order of a round's slots. It rotates, so that no lane is always the first anchor.
+pub fn lane_order(round: Round, lanes: u8) -> impl Iterator<Item = Lane> {
+    let first = (round / OVERLAP % Round::from(lanes)) as Lane;
+    (0..lanes).map(move |place| (first + place) % lanes)
+}
+
+/// `anchor` is `None` while the slot's anchor is undecided, or its vertex is not held.
+fn judge(slot: Slot, known: Known, anchor: Option<Edges>) -> Verdict {
+    let bit = 1 << slot.lane;
+    if known.committed & bit != 0 {
+        return Verdict::Keep;
+    }
+    if known.empty & bit != 0 {
+        return Verdict::Skip;
+    }
+    match anchor {
+        // An anchor's silence below its base is no omission. The seal that it names settles the slot.
+        Some(edges) if edges.base >= slot.round => Verdict::Wait,
+        Some(edges) if edges.linked(slot.round) & bit != 0 => Verdict::Keep,
+        Some(_) => Verdict::Skip,
+        None => Verdict::Wait,
+    }
+}
+
+fn rounds_before(round: Round, base: Round) -> impl Iterator<Item = Round> {
+    std::iter::successors(round.checked_sub(OVERLAP), |round| round.checked_sub(OVERLAP))
+        .take_while(move |&round| round > base)
+}

@@ -1,0 +1,125 @@
+//! The write-ahead log: records on their way to the journal, and how many of them are durable.
+//!
+//! Nothing waits for the disk but what rests on a record, such as a vote. Its owner keeps the record's
+//! [`Position`], and asks at each step whether that is durable. Records become durable in order, so all that was
+//! recorded before it is then durable too. One sync runs at a time, and the next takes all that came meanwhile.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Head, Round};
+
+use crate::Journal;
+use crate::liveness::election::Ticket;
+use crate::sync::rejoin::Memory;
+use crate::wire::message::encode;
+use crate::wire::vertex::Vertex;
+use crate::wire::vote::{Choice, Lanes, Slot, Stage, Sum};
+
+/// Records are synced once they take this much memory, though nothing waits for them.
+const UNSYNCED_BYTES_USUAL_MAX: usize = 512 << 10;
+
+/// A disk that falls this far behind is taken as failed. That is about five minutes of the full valley.
+const UNSYNCED_BYTES_MAX: usize = 64 << 20;
+
+/// What the journal holds.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// A vote of this node's, which it must never contradict.
+    Vote(Stage, Slot, Choice),
+    /// A vertex that it has checked.
+    Vertex(Vertex),
+    /// A certificate that it has checked.
+    Certificate(Sum),
+    /// How much of its past this journal can speak for.
+    Memory(Memory),
+    /// The lanes that a sealed round kept. They may only have been foreseen, so the rule alone would not tell.
+    Kept(Round, Lanes),
+    /// The head that this node has voted to seal for a round.
+    Head(Head),
+    /// The best ticket that it has seen for a term.
+    Ticket(Ticket),
+}
+
+impl Record {
+    /// The journal has checked these bytes against damage, so if they make no record, another version wrote them.
+    pub(crate) fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let advice = "the journal was written by another version of Tidewatch, and this one cannot read it. Start \
+                      that version again. Or move the data folder aside, and the node will rejoin as after a lost \
+                      disk: see \"When a disk fails\" in docs/operating.md before you do that on several nodes";
+        borsh::from_slice(bytes).map_err(|_| io::Error::new(io::ErrorKind::InvalidData, advice))
+    }
+}
+
+/// How many records had been made since the node's start. The default stands for those recalled from the
+/// journal, which are durable.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position(u64);
+
+#[derive(Default)]
+pub(crate) struct Wal {
+    /// The records since the last sync began, and their bytes.
+    records: Vec<(Round, Vec<u8>)>,
+    bytes: usize,
+    end: Position,
+    /// The furthest position that anything waits for.
+    wanted: Position,
+    /// How far the sync that is under way reaches.
+    syncing: Option<Position>,
+    durable: Position,
+}
+
+impl Wal {
+    /// Journals a record until `round` is pruned.
+    pub(crate) fn record(&mut self, round: Round, record: &Record) -> Position {
+        let record = encode(record);
+        self.bytes += record.len();
+        self.records.push((round, record));
+        self.end.0 += 1;
+        self.end
+    }
+
+    /// Whether the records up to a position would survive a power cut. If not, they will be synced, and the
+    /// node will be stepped when they are.
+    pub(crate) fn is_durable(&mut self, position: Position) -> bool {
+        self.want(position);
+        self.has_synced(position)
+    }
+
+    /// The same, but it asks for no sync.
+    pub(crate) fn has_synced(&self, position: Position) -> bool {
+        position <= self.durable
+    }
+
+    /// Has the records up to a position synced as soon as the disk is free.
+    pub(crate) fn want(&mut self, position: Position) {
+        self.wanted = self.wanted.max(position);
+    }
+
+    /// Finds out whether the sync that was under way has ended. Returns whether more is durable than before.
+    pub(crate) fn poll(&mut self, journal: &mut dyn Journal) -> io::Result<bool> {
+        // It is asked even if no sync is under way, since its own work between syncs can fail too.
+        let has_ended = journal.poll_sync()?;
+        let Some(position) = self.syncing.filter(|_| has_ended) else { return Ok(false) };
+        (self.durable, self.syncing) = (position, None);
+        Ok(true)
+    }
+
+    /// Begins a sync if one is wanted and none is under way. Returns whether it has ended already.
+    pub(crate) fn sync(&mut self, journal: &mut dyn Journal) -> io::Result<bool> {
+        if self.bytes > UNSYNCED_BYTES_MAX {
+            let advice =
+                "a sync has not ended for minutes. Check the disk and the kernel's log, then start again";
+            return Err(io::Error::new(io::ErrorKind::TimedOut, advice));
+        }
+        if self.syncing.is_some() || self.wanted <= self.durable && self.bytes < UNSYNCED_BYTES_USUAL_MAX {
+            return Ok(false);
+        }
+        for (round, record) in self.records.drain(..) {
+            journal.record(round, &record)?;
+        }
+        journal.begin_sync()?;
+        (self.syncing, self.bytes) = (Some(self.end), 0);
+        self.poll(journal)
+    }
+}

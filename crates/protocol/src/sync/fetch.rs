@@ -1,0 +1,495 @@
+//! Catch-up and mending: pieces of the log, from many peers at once, each checked against a seal as it
+//! arrives. A liar can therefore only be slow, and a slow peer is dropped. A peer that cannot serve a piece says so.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use rand::seq::SliceRandom;
+use tidewatch_proof::merkle::verify_range;
+use tidewatch_proof::{Entry, Hash, Head, NodeId, Seal};
+
+use crate::context::Context;
+use crate::peers::outbox::Reply;
+use crate::wire::message::{Fragment, Message, Span, encode};
+use crate::{Log, PAYLOAD_BYTES_MAX, PIECE_ENTRIES, Rejected, Time};
+
+/// The bytes of a piece in one datagram.
+const FRAGMENT_BYTES: usize = 1144;
+
+/// Pieces asked for and not yet appended, which bounds memory.
+const PIECES_MAX: usize = 128;
+
+/// The pieces that are on the wire at least, and at most.
+const WINDOW_MIN: usize = 2;
+const WINDOW_MAX: usize = 64;
+
+/// First fragments that all take this much longer than two of the quickest have waited in a queue.
+const QUEUE_MAX: Time = Time::from_millis(50);
+
+/// The most first fragments whose delays are compared.
+const DELAYS_MAX: usize = 8;
+
+/// The size of an entry with two measurements, for guesses.
+pub(crate) const ENTRY_BYTES_USUAL: u64 = 100;
+
+/// What a request is charged beyond its reply, since even one fragment costs reading its piece.
+const READING_COST_BYTES: usize = 4096;
+
+/// The random peers, and the proven ones, among which a piece's source is chosen.
+const RANDOM_CANDIDATES: usize = 8;
+const PROVEN_CANDIDATES: usize = 4;
+
+/// How many pieces' worth may be asked of one peer at a time, which is the burst of its [share](crate::peers::shares).
+/// In a small valley a share is much of a link, so a proven peer is asked for more until it declines.
+const PEER_PIECES_MAX: f64 = 2.0;
+const PROVEN_PIECES_MAX: f64 = 4.0;
+
+/// The retries for which a peer that declines a piece is left alone. It may only be busy.
+const DECLINED_RETRIES: u32 = 1;
+
+/// The same for one that fails a piece, as honest peers do when requests are lost. This doubles each time in a row.
+const FAILED_RETRIES: u32 = 8;
+const BACKOFF_MAX: Time = Time::from_secs(3);
+
+/// A target that no peer serves for this long gives way to the newest seal.
+const STALE_AFTER: Time = Time::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Fetch {
+    /// The seal that the log is being fetched up to.
+    target: Option<Seal>,
+    progress_at: Time,
+    /// The pieces that follow the log, in order.
+    pieces: VecDeque<Piece>,
+    mending: Option<Piece>,
+    window: Window,
+    sources: Sources,
+}
+
+/// What is known of the peers that pieces may come from.
+#[derive(Default)]
+struct Sources {
+    /// Those that have served a piece, latest first.
+    proven: VecDeque<NodeId>,
+    /// Those that have declined or failed one, and served none since.
+    backoffs: BTreeMap<NodeId, Backoff>,
+}
+
+#[derive(Default)]
+struct Backoff {
+    length: Time,
+    until: Time,
+}
+
+/// How many pieces' worth may be on the wire, which keeps this node's downlink full and its queue short. As in TCP
+/// Vegas, it grows with each piece that begins to arrive while there is no queue, and shrinks while there is one.
+struct Window {
+    pieces: usize,
+    quickest: Time,
+    /// How long the latest first fragments took, newest first. A far or busy peer, or a lost request, delays one of
+    /// them. Only a queue on this node's own link delays them all.
+    delays: VecDeque<Time>,
+}
+
+struct Piece {
+    span: Span,
+    root: Hash,
+    /// The peers that have timed out on it, and those in a row that have sent none of it.
+    failures: u32,
+    misses: u32,
+    /// What has come so far. It is kept when the piece goes to another peer.
+    fragments: Vec<Option<Vec<u8>>>,
+    /// Whether some of that came from an earlier peer, so that nobody can be blamed if it is false.
+    is_mixed: bool,
+    state: State,
+}
+
+enum State {
+    Unassigned,
+    Asked(Transfer),
+    Checked(Vec<Entry>, Vec<Hash>),
+}
+
+struct Transfer {
+    peer: NodeId,
+    has_answered: bool,
+    /// When it was first asked.
+    since: Time,
+    /// The same, or when its peer last sent a fragment of any piece.
+    heard_at: Time,
+    ask_at: Time,
+}
+
+impl Fetch {
+    pub(crate) fn target(&self) -> Option<Head> {
+        self.target.as_ref().map(|seal| seal.head)
+    }
+
+    /// Whether there is no target, or one that nobody serves.
+    pub(crate) fn needs_target(&self, now: Time) -> bool {
+        self.target.is_none() || now >= self.progress_at + STALE_AFTER
+    }
+
+    /// Fetches the log up to this seal. Pieces that have begun to arrive stay good, as the tree only grows.
+    pub(crate) fn aim(&mut self, seal: Seal, now: Time) {
+        for piece in self
+            .pieces
+            .iter_mut()
+            .filter(|piece| piece.fragments.is_empty() && !matches!(piece.state, State::Checked(..)))
+        {
+            if piece.span.size != seal.head.size {
+                (piece.span.size, piece.root, piece.state) =
+                    (seal.head.size, seal.head.root, State::Unassigned);
+            }
+        }
+        (self.target, self.progress_at) = (Some(seal), now);
+    }
+
+    /// Gives up the target, since the log has moved on without it.
+    pub(crate) fn cancel(&mut self) {
+        self.target = None;
+        self.pieces.clear();
+    }
+
+    /// Appends what has arrived and asks for more. Returns whether the log has just reached its target.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        log: &mut dyn Log,
+        newest: Option<Head>,
+    ) -> io::Result<bool> {
+        self.mend(log, newest)?;
+        while let Some(Piece { state: State::Checked(entries, leaves), .. }) = self.pieces.front() {
+            log.append(entries, leaves)?;
+            self.pieces.pop_front();
+            self.progress_at = cx.now;
+        }
+        let frontier = log.frontier();
+        let is_reached =
+            |seal: &mut Seal| seal.head.size == frontier.size() && seal.head.root == frontier.root();
+        if let Some(seal) = self.target.take_if(is_reached) {
+            log.publish(seal)?;
+            return Ok(true);
+        }
+        self.plan(log.frontier().size());
+        self.ask(cx);
+        Ok(false)
+    }
+
+    pub(crate) fn on_fragment(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        fragment: Fragment,
+    ) -> Result<(), Rejected> {
+        // A peer sends one piece after another, so it is not silent on those that wait their turn.
+        for piece in self.pieces.iter_mut().chain(&mut self.mending) {
+            if let State::Asked(transfer) = &mut piece.state
+                && transfer.peer == from
+            {
+                transfer.heard_at = cx.now;
+            }
+        }
+        let mut pieces = self.pieces.iter_mut().chain(&mut self.mending);
+        let Some(piece) = pieces.find(|piece| piece.span == fragment.span && piece.peer() == Some(from))
+        else {
+            return Ok(());
+        };
+        if fragment.count == 0 {
+            self.sources.on_declined(cx, from);
+            piece.unassign();
+            return Ok(());
+        }
+        if let State::Asked(transfer) = &piece.state
+            && !transfer.has_answered
+        {
+            // It may answer any of the requests. Timed from the latest, it could never seem late.
+            self.window.on_first_fragment(cx.now - transfer.since, cx.timers.lateness());
+        }
+        piece.add(cx, fragment)?;
+        if let State::Checked(entries, _) = &piece.state {
+            cx.shares.add_data(entries.iter().map(|entry| entry.bytes().len() as u64).sum());
+            self.sources.on_served(from);
+        }
+        Ok(())
+    }
+
+    fn mend(&mut self, log: &mut dyn Log, newest: Option<Head>) -> io::Result<()> {
+        match &self.mending {
+            Some(Piece { span, state: State::Checked(entries, _), .. }) => {
+                log.mend(span.start, entries)?;
+                self.mending = None;
+            }
+            Some(_) => {}
+            None => {
+                let damage = log.damage().zip(newest).filter(|(range, head)| range.end <= head.size);
+                self.mending = damage.map(|(range, head)| Piece::new(range.start, range.end, head));
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens further pieces, as far as the window allows.
+    fn plan(&mut self, log_size: u64) {
+        let Some(head) = self.target() else { return };
+        loop {
+            let start = self.pieces.back().map_or(log_size, |piece| piece.span.end);
+            let in_flight: f64 = self.pieces.iter().map(Piece::missing).sum();
+            let has_room = self.pieces.len() < PIECES_MAX && in_flight + 1.0 <= self.window.pieces as f64;
+            if start >= head.size || !has_room {
+                return;
+            }
+            let end = piece_end(start).min(head.size);
+            self.pieces.push_back(Piece::new(start, end, head));
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context) {
+        if self.pieces.is_empty() && self.mending.is_none() {
+            return;
+        }
+        let mut loads = BTreeMap::new();
+        for piece in self.pieces.iter_mut().chain(&mut self.mending) {
+            if let Some(failed) = piece.expire(cx) {
+                self.sources.on_failed(cx, failed);
+            }
+            piece.peer().into_iter().for_each(|peer| *loads.entry(peer).or_default() += piece.missing());
+            piece.ask(cx);
+        }
+        let pieces = self.mending.iter_mut().chain(&mut self.pieces);
+        for piece in pieces.filter(|piece| matches!(piece.state, State::Unassigned)) {
+            let Some(peer) = self.sources.choose(cx, piece, self.target.as_ref(), &loads) else {
+                cx.after(cx.timers.retry() / 2);
+                return;
+            };
+            *loads.entry(peer).or_default() += piece.missing();
+            let (since, heard_at, ask_at) = (cx.now, cx.now, cx.now);
+            piece.state = State::Asked(Transfer { peer, has_answered: false, since, heard_at, ask_at });
+            piece.ask(cx);
+        }
+    }
+}
+
+/// Sends a peer the fragments of a piece whose bits are set, if it is here and the peer's share allows. Otherwise it
+/// declines, with a fragment of none, so that the peer need not wait to find out.
+pub(crate) fn serve(
+    cx: &mut Context,
+    log: &mut dyn Log,
+    from: NodeId,
+    span: Span,
+    wanted: u128,
+) -> Result<(), Rejected> {
+    if span.start >= span.end || span.end > span.size || span.end > piece_end(span.start) {
+        return Err(Rejected::Malformed);
+    }
+    let kind = Reply::History(span.start);
+    let whole = ((span.end - span.start) * ENTRY_BYTES_USUAL) as usize;
+    let bytes = whole.saturating_sub(wanted.count_zeros() as usize * FRAGMENT_BYTES);
+    let declined = || [Message::Fragment(Fragment { span, index: 0, count: 0, bytes: Vec::new() })];
+    // A piece that queues for long is asked of another peer meanwhile, and then wastes the link and the share. But
+    // a peer that has had nothing lately goes to the front, so that liars who fill the queue cannot shut it out.
+    let rate = cx.congestion.rate();
+    let would_queue = bytes > PAYLOAD_BYTES_MAX
+        && cx.outbox.history_bytes() as f64 > rate * cx.timers.retry().as_secs_f64()
+        && cx.shares.has_backlog(from, rate, cx.now);
+    if would_queue || cx.admit(from, kind, bytes).is_err() {
+        if !cx.outbox.is_replying_to(from, kind) {
+            cx.reply(from, declined())?;
+        }
+        return Err(Rejected::OverBudget);
+    }
+    let Some(piece) = log.piece(span.start..span.end, span.size) else {
+        cx.serve(from, kind, READING_COST_BYTES, std::iter::empty());
+        return cx.reply(from, declined());
+    };
+    let bytes = encode(&piece);
+    let count = bytes.len().div_ceil(FRAGMENT_BYTES) as u8;
+    let parts = (0..).zip(bytes.chunks(FRAGMENT_BYTES)).filter(|(index, _)| wanted >> index & 1 == 1);
+    let fragments = parts.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
+    cx.serve(from, kind, READING_COST_BYTES, fragments.map(Message::Fragment));
+    Ok(())
+}
+
+impl Sources {
+    /// A peer for a piece, or `None` if those worth asking are all busy. `loads` is what each has yet to send.
+    ///
+    /// Each peer gives only its share, so first tries go round the seal's signers, who held its log. A retry holds
+    /// up all that follows, so it goes to a peer that has just served a piece.
+    fn choose(
+        &self,
+        cx: &mut Context,
+        piece: &Piece,
+        target: Option<&Seal>,
+        loads: &BTreeMap<NodeId, f64>,
+    ) -> Option<NodeId> {
+        let mut candidates = cx.pick_peers(RANDOM_CANDIDATES);
+        candidates.extend(&self.proven);
+        candidates.shuffle(&mut cx.rng);
+        // In a stall most peers have nothing to say, so a sign of life counts until the valley goes on without them.
+        let seems_up =
+            |&peer: &NodeId| cx.peers.is_heard_since(peer, Time::ZERO) && !cx.peers.is_gone(peer, cx.now);
+        if candidates.iter().any(seems_up) {
+            candidates.retain(seems_up);
+        }
+        let load = |peer| loads.get(&peer).copied().unwrap_or(0.0);
+        let is_free = |peer| self.backoffs.get(&peer).is_none_or(|backoff| backoff.until <= cx.now);
+        let room = |peer| if self.proven.contains(&peer) { PROVEN_PIECES_MAX } else { PEER_PIECES_MAX };
+        candidates.retain(|&peer| is_free(peer) && load(peer) + piece.missing() <= room(peer));
+        candidates.into_iter().min_by_key(|&peer| {
+            let is_proven = self.proven.contains(&peer);
+            let has_signed = target.is_some_and(|seal| seal.signers.contains(peer));
+            let preference = if piece.failures > 0 { !is_proven } else { load(peer) > 0.0 || is_proven };
+            (!has_signed && !is_proven, self.backoffs.contains_key(&peer), preference)
+        })
+    }
+
+    fn on_served(&mut self, peer: NodeId) {
+        self.proven.retain(|&other| other != peer);
+        self.proven.truncate(PROVEN_CANDIDATES - 1);
+        self.proven.push_front(peer);
+        self.backoffs.remove(&peer);
+    }
+
+    fn on_declined(&mut self, cx: &Context, peer: NodeId) {
+        let backoff = self.demote(peer);
+        backoff.until = backoff.until.max(cx.now + cx.timers.retry() * DECLINED_RETRIES);
+    }
+
+    fn on_failed(&mut self, cx: &Context, peer: NodeId) {
+        let backoff = self.demote(peer);
+        backoff.length = (backoff.length * 2).max(cx.timers.retry() * FAILED_RETRIES).min(BACKOFF_MAX);
+        backoff.until = cx.now + backoff.length;
+    }
+
+    fn demote(&mut self, peer: NodeId) -> &mut Backoff {
+        self.proven.retain(|&other| other != peer);
+        self.backoffs.entry(peer).or_default()
+    }
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { pieces: WINDOW_MIN, quickest: Time::MAX, delays: VecDeque::new() }
+    }
+}
+
+impl Window {
+    /// `lateness` is this node's own wait for the processor, which asking for less would not cure.
+    fn on_first_fragment(&mut self, took: Time, lateness: Time) {
+        self.delays.push_front(took);
+        self.delays.truncate(self.pieces.min(DELAYS_MAX));
+        let delay = self.delays.iter().fold(took, |least, &delay| least.min(delay));
+        // So few pieces make little queue, so if they are slow, the path is.
+        self.quickest = if self.pieces == WINDOW_MIN { delay } else { self.quickest.min(delay) };
+        let is_queued = delay > self.quickest * 2 + QUEUE_MAX + lateness;
+        self.pieces = if is_queued { self.pieces - 1 } else { WINDOW_MAX.min(self.pieces + 1) };
+    }
+}
+
+impl Piece {
+    fn new(start: u64, end: u64, head: Head) -> Self {
+        Self {
+            span: Span { start, end, size: head.size },
+            root: head.root,
+            failures: 0,
+            misses: 0,
+            fragments: Vec::new(),
+            is_mixed: false,
+            state: State::Unassigned,
+        }
+    }
+
+    fn peer(&self) -> Option<NodeId> {
+        if let State::Asked(transfer) = &self.state { Some(transfer.peer) } else { None }
+    }
+
+    /// The part of it that has yet to arrive.
+    fn missing(&self) -> f64 {
+        let missing = self.fragments.iter().filter(|fragment| fragment.is_none()).count();
+        match self.state {
+            State::Checked(..) => 0.0,
+            _ if self.fragments.is_empty() => 1.0,
+            _ => missing as f64 / self.fragments.len() as f64,
+        }
+    }
+
+    /// Gives up on a peer that lied, is silent or drips, and returns it. Failures give the next
+    /// peer longer, since the fault may be this node's own link.
+    fn expire(&mut self, cx: &mut Context) -> Option<NodeId> {
+        let State::Asked(transfer) = &self.state else { return None };
+        let patience = |retries| {
+            (cx.timers.retry() * retries + Time::from_millis(50)) * (1 + (self.failures / 2).min(8))
+        };
+        let ends_at = (transfer.since + patience(12)).min(transfer.heard_at + patience(4));
+        if !cx.peers.is_banned(transfer.peer, cx.now) && !cx.is_due(ends_at) {
+            return None;
+        }
+        let peer = transfer.peer;
+        if cx.peers.is_banned(peer, cx.now) {
+            self.fragments.clear();
+        }
+        self.failures += 1;
+        self.unassign();
+        Some(peer)
+    }
+
+    /// Frees the piece for another peer.
+    fn unassign(&mut self) {
+        if let State::Asked(Transfer { has_answered, .. }) = self.state {
+            self.misses = if has_answered { 0 } else { self.misses + 1 };
+        }
+        // Once nothing is kept, the piece can move to a newer target, in case nobody serves this one any more.
+        if self.misses > 3 {
+            self.fragments.clear();
+        }
+        (self.is_mixed, self.state) = (!self.fragments.is_empty(), State::Unassigned);
+    }
+
+    fn ask(&mut self, cx: &mut Context) {
+        if let State::Asked(transfer) = &mut self.state
+            && cx.is_due(transfer.ask_at)
+        {
+            let held = self.fragments.iter().enumerate().filter(|(_, fragment)| fragment.is_some());
+            let wanted = held.fold(u128::MAX, |wanted, (index, _)| wanted ^ 1 << index);
+            // A liar may have given a false count, and left only fragments to ask for that do not exist.
+            let wanted = wanted | u128::from(!transfer.has_answered);
+            cx.outbox.send(transfer.peer, &Message::Fetch(self.span, wanted));
+            transfer.ask_at = cx.after(cx.timers.retry() * 3 / 2);
+        }
+    }
+
+    fn add(&mut self, cx: &Context, fragment: Fragment) -> Result<(), Rejected> {
+        let State::Asked(transfer) = &mut self.state else { return Ok(()) };
+        if fragment.index >= fragment.count || u32::from(fragment.count) > u128::BITS {
+            return Err(Rejected::Forged);
+        }
+        if self.fragments.len() != usize::from(fragment.count) {
+            (self.fragments, self.is_mixed) = (vec![None; fragment.count.into()], false);
+        }
+        self.fragments[usize::from(fragment.index)] = Some(fragment.bytes);
+        (transfer.has_answered, transfer.ask_at) = (true, cx.now + cx.timers.retry() / 2);
+        if self.fragments.iter().any(Option::is_none) {
+            return Ok(());
+        }
+        let bytes = Vec::from_iter(std::mem::take(&mut self.fragments).into_iter().flatten()).concat();
+        match self.verify(&bytes) {
+            Some(checked) => self.state = checked,
+            None if self.is_mixed => (self.state, self.is_mixed) = (State::Unassigned, false),
+            None => return Err(Rejected::Forged),
+        }
+        Ok(())
+    }
+
+    fn verify(&self, bytes: &[u8]) -> Option<State> {
+        let (entries, proof): (Vec<Entry>, Vec<Hash>) = borsh::from_slice(bytes).ok()?;
+        let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
+        let Span { start, end, size } = self.span;
+        let is_proved =
+            leaves.len() as u64 == end - start && verify_range(start, &leaves, &proof, size, &self.root);
+        is_proved.then_some(State::Checked(entries, leaves))
+    }
+}
+
+fn piece_end(start: u64) -> u64 {
+    (start - start % PIECE_ENTRIES).saturating_add(PIECE_ENTRIES)
+}

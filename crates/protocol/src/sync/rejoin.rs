@@ -1,0 +1,249 @@
+//! What a node does at every start, before it votes or answers.
+//!
+//! It asks a quorum how far the valley has come, and catches up to the newest seal among the answers.
+//! If h is the highest round that they name, it cannot have voted above h + 3 before: entering a round
+//! takes a quorum's votes three rounds earlier, and two quorums share a correct node. So it casts no
+//! new vote up to h + 3, its *fence*.
+//!
+//! A node that trusts its journal knows its old votes, and the fence only guards against a rollback
+//! that it could not see. It lifts the fence if the valley stalls, or a blackout would never end. A
+//! node whose journal is lost never does.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::Rng;
+use tidewatch_proof::{NodeId, Round};
+
+use crate::context::Context;
+use crate::safety::dag::Dag;
+use crate::safety::order::OVERLAP;
+use crate::safety::wal::{Position, Record};
+use crate::wire::message::{Answer, Hello, Message};
+use crate::wire::vote::Topic;
+use crate::{Phase, Rejected, Time};
+
+/// A sound node lifts its fence after this long without a new seal.
+const STALL: Time = Time::from_secs(2);
+
+/// Hellos sent at a time, in turn. Half as many again go to peers that are known to be up.
+const HELLOS_MAX: usize = 160;
+
+/// How much of a node's past its journal can speak for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Memory {
+    /// It may have cast any vote, and forgotten.
+    Lost,
+    /// It remembers every vote above this round, and never votes at or below it.
+    Above(Round),
+}
+
+pub(crate) struct Rejoin {
+    memory: Memory,
+    /// Whether the operator has ordered this node to take its journal as sound, whatever it finds.
+    trusting: bool,
+    /// The journal held every vote above this round when the node started.
+    vouched: Round,
+    /// The fence that a stall may lift.
+    fence: Round,
+    /// When a quorum had answered. A stall counts from then, so it can pass while the node catches up.
+    answered_at: Time,
+    state: State,
+}
+
+enum State {
+    Asking(Asking),
+    CatchingUp { sealed: Round, height: Round },
+    Rejoining { height: Round },
+    Serving,
+}
+
+struct Asking {
+    nonce: [u8; 16],
+    answers: BTreeMap<NodeId, Answer>,
+    cursor: usize,
+    batches: u32,
+    ask_at: Time,
+}
+
+impl Rejoin {
+    pub(crate) fn new(cx: &mut Context, memory: Memory, trusting: bool, sealed: Round) -> Self {
+        let memory = if trusting { Memory::Above(0) } else { memory };
+        let vouched = if let Memory::Above(round) = memory { round.max(sealed) } else { Round::MAX };
+        let rejoin = Self {
+            memory,
+            trusting,
+            vouched,
+            fence: 0,
+            answered_at: cx.now,
+            state: State::Asking(Asking::new(cx)),
+        };
+        rejoin.record(cx, sealed);
+        rejoin
+    }
+
+    pub(crate) fn phase(&self) -> Phase {
+        match self.state {
+            State::Asking(_) => Phase::Asking,
+            State::CatchingUp { .. } => Phase::CatchingUp,
+            State::Rejoining { .. } => Phase::Rejoining,
+            State::Serving => Phase::Serving,
+        }
+    }
+
+    /// The round up to which no new vote is cast, or `None` while no vote is sent at all.
+    pub(crate) fn fence(&self) -> Option<Round> {
+        let Memory::Above(forgotten) = self.memory else { return None };
+        (self.phase() >= Phase::Rejoining).then_some(self.fence.max(forgotten))
+    }
+
+    /// Whether every vote that this node has forgotten is behind the seal.
+    pub(crate) fn is_sound(&self, sealed: Round) -> bool {
+        matches!(self.memory, Memory::Above(forgotten) if forgotten <= sealed)
+    }
+
+    /// Whether a vote of this node's in `round` that its journal lacks would show the journal to be old.
+    pub(crate) fn vouches_for(&self, round: Round) -> bool {
+        round > self.vouched && !self.trusting && self.phase() != Phase::Serving
+    }
+
+    /// Whether the votes on a topic were surely cast after this node's start, and so show who is live.
+    pub(crate) fn is_recent(&self, topic: Topic) -> bool {
+        match (&self.state, topic) {
+            (State::Serving, _) => true,
+            (State::Asking(_), _) | (_, Topic::Dismiss(..)) => false,
+            (
+                State::CatchingUp { height, .. } | State::Rejoining { height },
+                Topic::Slots(_, round) | Topic::Seal(round),
+            ) => round > *height,
+        }
+    }
+
+    /// Gives up the journal as old, and starts again as a lost node.
+    pub(crate) fn disown(&mut self, cx: &mut Context, sealed: Round) {
+        *self = Self::new(cx, Memory::Lost, false, sealed);
+    }
+
+    /// Journals what the journal can speak for. Only new votes rest on that, and their records come after it.
+    pub(crate) fn record(&self, cx: &mut Context, sealed: Round) -> Position {
+        let position = cx.wal.record(sealed + 1, &Record::Memory(self.memory));
+        cx.wal.want(position);
+        position
+    }
+
+    /// While asking: the answers that count, those needed, and the peers that have lost their journals.
+    pub(crate) fn progress(&self, cx: &Context, dag: &Dag) -> (usize, usize, usize) {
+        let State::Asking(asking) = &self.state else { return (0, 0, 0) };
+        let answers = asking.answers.values();
+        let lost = answers.clone().filter(|answer| !answer.sound).count();
+        (answers.filter(|answer| counts(answer, dag)).count(), self.answers_needed(cx), lost)
+    }
+
+    pub(crate) fn on_hello(
+        &self,
+        cx: &mut Context,
+        (dag, entered): (&Dag, Round),
+        from: NodeId,
+        hello: Hello,
+    ) -> Result<(), Rejected> {
+        let (sealed, top) = (dag.sealed(), dag.top());
+        let seal = dag.seal().filter(|_| sealed > hello.sealed);
+        let highest = dag.certificates(top).first().filter(|_| top > hello.top.max(sealed));
+        let forgotten = dag.vote_of(from, hello.voted);
+        let evidence = seal.into_iter().chain(highest).chain(forgotten);
+        let evidence = evidence.map(|held| Message::Certificate(held.sum().clone()));
+        let answer =
+            Answer { nonce: hello.nonce, sound: self.is_sound(sealed), sealed, height: entered.max(top) };
+        cx.reply(from, evidence.chain([Message::Answer(answer)]))
+    }
+
+    pub(crate) fn on_answer(&mut self, from: NodeId, answer: Answer) {
+        if let State::Asking(asking) = &mut self.state
+            && answer.nonce == asking.nonce
+        {
+            asking.answers.insert(from, answer);
+        }
+    }
+
+    /// `voted` is the newest round in which the node remembers voting, `applied` that of its log's seal.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        voted: Round,
+        applied: Round,
+        sealed_at: Time,
+    ) {
+        let needed = self.answers_needed(cx);
+        if let State::Asking(asking) = &mut self.state {
+            let counted = asking.answers.values().filter(|answer| counts(answer, dag));
+            if counted.clone().count() < needed {
+                return asking.ask(cx, dag, voted.max(self.vouched));
+            }
+            let height = counted.map(|answer| answer.height).fold(dag.top().max(voted), Round::max);
+            self.fence = height + OVERLAP;
+            if self.memory == Memory::Lost {
+                (self.memory, self.vouched) = (Memory::Above(self.fence), self.fence);
+                self.record(cx, dag.sealed());
+            }
+            self.state = State::CatchingUp { sealed: dag.sealed(), height };
+            self.answered_at = cx.now;
+        }
+        // A long catch-up leaves the node behind the seals that came meanwhile, so it goes on to those.
+        if let State::CatchingUp { sealed, height } = self.state
+            && applied >= sealed.max(dag.floor())
+        {
+            self.state = State::Rejoining { height };
+        }
+        // A receipt may exist for any round up to the height, though every copy of its seal is gone.
+        if matches!(self.state, State::Rejoining { height } if applied >= height.max(1)) {
+            self.state = State::Serving;
+        }
+        // A seal up to the height may come from old votes, and does not show that the valley goes on.
+        let progress_at = if dag.sealed() + OVERLAP > self.fence { sealed_at } else { Time::ZERO };
+        if self.phase() >= Phase::Rejoining
+            && self.fence > dag.sealed()
+            && cx.is_due(progress_at.max(self.answered_at) + STALL)
+        {
+            self.fence = 0;
+        }
+    }
+
+    fn answers_needed(&self, cx: &Context) -> usize {
+        cx.charter.quorum() - usize::from(self.memory != Memory::Lost)
+    }
+}
+
+impl Asking {
+    fn new(cx: &mut Context) -> Self {
+        let cursor = cx.rng.random_range(0..cx.charter.nodes);
+        Self { nonce: cx.rng.random(), answers: BTreeMap::new(), cursor, batches: 0, ask_at: cx.now }
+    }
+
+    /// Greets the next few peers whose answer is missing or does not count. A bare quorum needs every last
+    /// answer, so a peer that has been heard from does not wait for its turn among all that are down.
+    fn ask(&mut self, cx: &mut Context, dag: &Dag, voted: Round) {
+        if !cx.is_due(self.ask_at) {
+            return;
+        }
+        let nodes = cx.charter.nodes;
+        let peers = (self.cursor..self.cursor + nodes).map(|at| NodeId((at % nodes) as u16));
+        let open = peers.filter(|peer| !self.answers.get(peer).is_some_and(|answer| counts(answer, dag)));
+        let mut open = Vec::from_iter(open);
+        let later = open.split_off(open.len().min(HELLOS_MAX));
+        self.cursor = open.last().map_or(0, |peer| peer.index() + 1);
+        open.extend(later.into_iter().filter(|&peer| cx.peers.is_live(peer, cx.now)).take(HELLOS_MAX / 2));
+        let hello = Hello { nonce: self.nonce, sealed: dag.sealed(), top: dag.top(), voted };
+        cx.outbox.send_all(open, &Message::Hello(hello));
+        self.batches += 1;
+        let pause = cx.timers.retry() * (self.batches / 8).max(1);
+        self.ask_at = cx.after(pause.min(Time::from_millis(200)));
+    }
+}
+
+/// An answer counts once certificates bear it out, so a liar can raise the fence by three rounds at
+/// most. Only peers that remember their own votes count: where more than f have forgotten, those could make up
+/// a quorum that knows nothing of the newest receipts.
+fn counts(answer: &Answer, dag: &Dag) -> bool {
+    answer.sound && answer.sealed <= dag.sealed() && answer.height <= dag.top() + OVERLAP
+}

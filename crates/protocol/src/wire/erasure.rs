@@ -1,0 +1,104 @@
+//! The Reed-Solomon code, from `reed-solomon-simd`, with one step replaced.
+//!
+//! To decode, the library evaluates the polynomial that locates the erasures at all 65,536 points of
+//! its field. That takes 250 µs, twenty times the rest. A vertex has a few dozen shards, so evaluating
+//! it at their points alone is far cheaper.
+
+use reed_solomon_simd::engine::{
+    DefaultEngine, Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, tables,
+};
+use reed_solomon_simd::rate::{DefaultRateDecoder, RateDecoder};
+
+use crate::wire::coding::SHARDS_MAX;
+
+/// Above this many points the library's transform is quicker.
+const POINTS_MAX: usize = 512;
+
+/// The parity for these shards, which are of one even length.
+pub(crate) fn parity(data: &[Vec<u8>], count: usize) -> Vec<Vec<u8>> {
+    reed_solomon_simd::encode(data.len(), count, data).expect("a valid shape is within the code's limits")
+}
+
+/// The `needed` data shards end to end, from any that many of the `total`, each with its index.
+pub(crate) fn restore(needed: usize, total: usize, shards: &[(usize, &[u8])]) -> Option<Vec<u8>> {
+    let bytes = shards.first()?.1.len();
+    let mut decoder =
+        DefaultRateDecoder::new(needed, total - needed, bytes, FewPoints(DefaultEngine::new()), None).ok()?;
+    let mut data = vec![0; needed * bytes];
+    for &(index, shard) in shards {
+        match index.checked_sub(needed) {
+            Some(index) => decoder.add_recovery_shard(index, shard).ok()?,
+            None => {
+                decoder.add_original_shard(index, shard).ok()?;
+                data[index * bytes..][..bytes].copy_from_slice(shard);
+            }
+        }
+    }
+    for (index, shard) in decoder.decode().ok()?.restored_original_iter() {
+        data[index * bytes..][..bytes].copy_from_slice(shard);
+    }
+    Some(data)
+}
+
+struct FewPoints(DefaultEngine);
+
+impl Engine for FewPoints {
+    fn fft(&self, data: &mut ShardsRefMut, pos: usize, size: usize, truncated: usize, skew: usize) {
+        self.0.fft(data, pos, size, truncated, skew);
+    }
+
+    fn ifft(&self, data: &mut ShardsRefMut, pos: usize, size: usize, truncated: usize, skew: usize) {
+        self.0.ifft(data, pos, size, truncated, skew);
+    }
+
+    fn mul(&self, x: &mut [[u8; 64]], log_m: GfElement) {
+        self.0.mul(x, log_m);
+    }
+
+    /// Turns marks of erasure into the logarithm of ∏(x + e) over the erased points e other than x.
+    fn eval_poly(erasures: &mut [GfElement; GF_ORDER], truncated: usize) {
+        // With much parity the library marks all unused points as erased. The product over the whole
+        // field is 1, so dividing by the few unmarked points gives the same.
+        let is_inverted = truncated == GF_ORDER;
+        let points = if is_inverted { used_points(erasures) } else { truncated };
+        if points > POINTS_MAX {
+            return DefaultEngine::eval_poly(erasures, truncated);
+        }
+        let (log, modulus) = (&tables::get_exp_log().log, u32::from(GF_MODULUS));
+        let factors: Vec<_> = (0..points).filter(|&point| (erasures[point] == 1) != is_inverted).collect();
+        for (x, value) in erasures[..points].iter_mut().enumerate() {
+            let sum =
+                factors.iter().filter(|&&e| e != x).map(|&e| u32::from(log[x ^ e])).sum::<u32>() % modulus;
+            *value = if is_inverted { modulus - sum } else { sum } as GfElement;
+        }
+    }
+}
+
+/// A bound on the points that hold shards: they end with the last one received.
+fn used_points(erasures: &[GfElement; GF_ORDER]) -> usize {
+    erasures[..4 * SHARDS_MAX].iter().rposition(|&mark| mark == 0).map_or(0, |last| last + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn any_needed_shards_restore_the_data() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..2000 {
+            let needed =
+                if rng.random_ratio(1, 10) { rng.random_range(2..250) } else { rng.random_range(2..40) };
+            let total = rng.random_range(needed + 1..=4 * needed + 8);
+            let data: Vec<Vec<u8>> = (0..needed).map(|_| rng.random::<[u8; 6]>().to_vec()).collect();
+            let all = [data.clone(), parity(&data, total - needed)].concat();
+            let mut shards: Vec<_> = all.iter().map(Vec::as_slice).enumerate().collect();
+            shards.shuffle(&mut rng);
+            assert_eq!(restore(needed, total, &shards[..needed]), Some(data.concat()), "{needed} of {total}");
+            assert_eq!(restore(needed, total, &shards[..needed - 1]), None);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! What nodes say to each other. A datagram's payload is one or more messages, end to end, in Borsh.
+//!
+//! Every message is idempotent, and none is queued for resending: nodes repeat their present state.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Entry, Round, SensorId, VoteSignature};
+
+use crate::liveness::election::{Office, Ticket};
+use crate::safety::order::Known;
+use crate::wire::coding::Shard;
+use crate::wire::vertex::SignedHeader;
+use crate::wire::vote::{Choice, Slot, Statement, Sum};
+use crate::{PAYLOAD_BYTES_MAX, Rejected};
+
+/// One message.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// The sender's own vote, for an aggregator.
+    Vote(Statement, VoteSignature),
+    /// A group's votes, verified by the aggregator that sends them.
+    Sum(Sum),
+    /// A quorum's votes.
+    Certificate(Sum),
+    /// A shard of a vertex.
+    Shard(Hop, SignedHeader, Shard),
+    /// A request for shards.
+    Want(Want),
+    /// Entries for an author's next vertex.
+    Offer(Vec<Entry>),
+    /// An author's reply: it means to carry these (sensor, number) pairs in this round.
+    Taken(Round, Vec<(SensorId, u64)>),
+    /// An entry that every lane has been leaving out.
+    Plea(Entry),
+    /// A request for certificates that the sender lacks.
+    Probe(Probe),
+    /// The reply to a probe, which times it.
+    Probed {
+        /// The probe's nonce.
+        nonce: u64,
+        /// When it arrived, in microseconds since any moment that the sender keeps to.
+        clock_us: u64,
+    },
+    /// A starting node asks how far the valley has come.
+    Hello(Hello),
+    /// The reply to a hello.
+    Answer(Answer),
+    /// A request for the fragments of a piece whose bits are set.
+    Fetch(Span, u128),
+    /// Part of a piece of the log.
+    Fragment(Fragment),
+    /// A group's votes that their aggregator has not verified.
+    Draft(Sum),
+    /// The reply to a draft: votes are being forged, so check them for this many milliseconds.
+    Warning(u32),
+    /// A header that the receiver may know a rival of. Two for one slot show that their author lies.
+    Header(SignedHeader),
+    /// The best claim to a term that the sender knows.
+    Ticket(Ticket),
+}
+
+impl Message {
+    /// Reads all the messages of a payload.
+    pub fn decode_all(mut payload: &[u8]) -> Result<Vec<Self>, Rejected> {
+        if payload.len() > PAYLOAD_BYTES_MAX {
+            return Err(Rejected::Malformed);
+        }
+        let mut messages = Vec::new();
+        while !payload.is_empty() {
+            messages.push(Self::deserialize(&mut payload).map_err(|_| Rejected::Malformed)?);
+        }
+        Ok(messages)
+    }
+
+    /// The message as a payload, or as part of one.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+}
+
+/// Where a shard is on its way from the author to everyone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Hop {
+    /// From the author to a relay, which passes it to its group and to the relay of every other.
+    Feed,
+    /// From there to a relay, which passes it to its group.
+    Port,
+    /// To a member of the relay's group.
+    Push,
+    /// To a node that asked for it.
+    Repair,
+}
+
+/// A request for shards.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Want {
+    /// The slot.
+    pub slot: Slot,
+    /// The vertex, or `None` for whichever the peer has.
+    pub digest: Choice,
+    /// How many shards to send.
+    pub count: u16,
+    /// A bitmap of the shards not to send.
+    pub held: Vec<u8>,
+}
+
+/// What the sender knows, so that a peer can send it the rest.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Probe {
+    /// To be sent back.
+    pub nonce: u64,
+    /// The round of its newest seal.
+    pub sealed: Round,
+    /// Each lane's term.
+    pub offices: Vec<Office>,
+    /// The first round that it asks about.
+    pub from: Round,
+    /// Its certificates in that round and the following ones.
+    pub known: Vec<Known>,
+}
+
+/// A starting node's question, with what it knows already.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    /// Fresh at every start, so that an old answer cannot be replayed.
+    pub nonce: [u8; 16],
+    /// The round of its newest seal.
+    pub sealed: Round,
+    /// The round of its newest certificate.
+    pub top: Round,
+    /// The newest round in which it remembers voting.
+    pub voted: Round,
+}
+
+/// How far a node has come. The asker believes it only once it holds certificates that bear it out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    /// The hello's nonce.
+    pub nonce: [u8; 16],
+    /// Whether the sender remembers all its votes.
+    pub sound: bool,
+    /// The round of its newest seal.
+    pub sealed: Round,
+    /// The highest round that it has entered, voted in or seen certified.
+    pub height: Round,
+}
+
+/// A range of the log within one piece, and the tree that it is to be proved in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    /// The first index.
+    pub start: u64,
+    /// The index after the last.
+    pub end: u64,
+    /// The size of the tree.
+    pub size: u64,
+}
+
+/// Part of the Borsh encoding of a span's entries and their range proof, `(Vec<Entry>, Vec<Hash>)`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fragment {
+    /// The span.
+    pub span: Span,
+    /// Which part this is.
+    pub index: u8,
+    /// How many parts there are, or 0 if the sender declines to serve the span.
+    pub count: u8,
+    /// The bytes.
+    pub bytes: Vec<u8>,
+}
+
+pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("writing to memory cannot fail")
+}

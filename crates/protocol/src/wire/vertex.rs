@@ -1,0 +1,160 @@
+//! A vertex: one author's batch of entries for one slot, with its edges.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Charter, Entry, Hash, NodeId, NodeSignature, Round, SensorId};
+
+use crate::Keys;
+use crate::safety::order::Edges;
+use crate::wire::coding::{Coded, Shape, ShortHash};
+use crate::wire::message::encode;
+use crate::wire::vote::{Digest, ROUND_MAX, Slot, Term};
+
+/// The most entries of one sensor in a vertex.
+pub const SENSOR_ENTRIES_MAX: usize = 512;
+
+/// What an author signs. Every shard carries it, so a relay can check a shard before it has the rest.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    /// Where the vertex stands.
+    pub slot: Slot,
+    /// The term that entitles its author.
+    pub term: Term,
+    /// Its author.
+    pub author: NodeId,
+    /// The hash of its encoded body.
+    pub body: Hash,
+    /// How the body is cut into shards.
+    pub shape: Shape,
+    /// The root of the shards' Merkle tree.
+    pub shards: ShortHash,
+}
+
+/// A slot, and who claims it in which term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Seat {
+    /// The slot.
+    pub slot: Slot,
+    /// The term.
+    pub term: Term,
+    /// The node that writes it.
+    pub author: NodeId,
+}
+
+impl Header {
+    /// Its slot, term and author.
+    pub fn seat(&self) -> Seat {
+        Seat { slot: self.slot, term: self.term, author: self.author }
+    }
+
+    /// The vertex's identity.
+    pub fn digest(&self) -> Digest {
+        blake3::derive_key("tidewatch vertex digest", &encode(self))
+    }
+
+    /// The bytes that the author signs.
+    pub fn message(&self, charter: &Charter) -> Vec<u8> {
+        charter.message("vertex", &encode(self))
+    }
+
+    pub(crate) fn fits(&self, charter: &Charter) -> bool {
+        (1..ROUND_MAX).contains(&self.slot.round)
+            && self.slot.lane < charter.lanes
+            && self.author.index() < charter.nodes
+            && self.shape.is_valid()
+            && self.shape.bytes as usize <= body_bytes_max(charter)
+    }
+}
+
+/// A header with its author's signature.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHeader {
+    /// The header.
+    pub header: Header,
+    /// The signature.
+    pub signature: NodeSignature,
+}
+
+/// What a vertex holds.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Body {
+    /// The slots that it links and omits.
+    pub edges: Edges,
+    /// The entries, sorted by [`sort_key`].
+    pub entries: Vec<Entry>,
+}
+
+/// A whole vertex.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vertex {
+    /// Its header.
+    pub signed: SignedHeader,
+    /// Its body.
+    pub body: Body,
+}
+
+impl Vertex {
+    /// Codes and signs a body, with parity enough for the share of shards that is expected to arrive.
+    pub fn build(
+        Seat { slot, term, author }: Seat,
+        body: Body,
+        shard_yield: f64,
+        charter: &Charter,
+        keys: &dyn Keys,
+    ) -> (Self, Coded) {
+        let bytes = encode(&body);
+        let shape = Shape::choose(bytes.len(), shard_yield);
+        let coded = Coded::encode(shape, &bytes);
+        let header =
+            Header { slot, term, author, body: blake3::hash(&bytes).into(), shape, shards: coded.root() };
+        let signature = keys.sign_header(&header.message(charter));
+        (Self { signed: SignedHeader { header, signature }, body }, coded)
+    }
+
+    /// Its header.
+    pub fn header(&self) -> &Header {
+        &self.signed.header
+    }
+
+    /// The entries of one sensor.
+    pub(crate) fn entries_of(&self, sensor: SensorId) -> &[Entry] {
+        let entries = &self.body.entries;
+        let rest = &entries[entries.partition_point(|entry| entry.sensor() < sensor)..];
+        &rest[..rest.iter().take_while(|entry| entry.sensor() == sensor).count()]
+    }
+
+    /// Whether it keeps the limits that hold whatever its checker knows.
+    pub(crate) fn is_well_formed(&self, charter: &Charter) -> bool {
+        let Body { edges, entries } = &self.body;
+        let round = self.header().slot.round;
+        edges.base < round
+            && (entries.is_empty() || round - edges.base <= unsealed_rounds_max(charter))
+            && entries.is_sorted_by(|a, b| sort_key(a) < sort_key(b))
+            && entries.chunk_by(|a, b| a.sensor() == b.sensor()).all(|run| run.len() <= SENSOR_ENTRIES_MAX)
+    }
+
+    /// Whether its author may have left entries out for want of room.
+    pub(crate) fn is_crowded(&self, charter: &Charter) -> bool {
+        self.header().shape.bytes as usize + Entry::BYTES_MAX >= crowded_bytes(charter)
+    }
+}
+
+/// The order of entries in a vertex and in a round. A gap stands at its last number, after a reading.
+pub fn sort_key(entry: &Entry) -> (SensorId, u64, bool) {
+    (entry.sensor(), entry.number(), entry.is_gap())
+}
+
+/// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes. A quick pace gets
+/// the room of 200 ms, since slow links or disks stretch any round that far.
+pub fn body_bytes_max(charter: &Charter) -> usize {
+    (1536 * charter.pace_ms.max(200) as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
+}
+
+/// An author on a thin link allows its vertices less room, but not less than this.
+pub(crate) fn crowded_bytes(charter: &Charter) -> usize {
+    (384 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(8 << 10, 48 << 10)
+}
+
+/// A vertex further than this past its seal carries no entries, which bounds a node's memory.
+pub(crate) fn unsealed_rounds_max(charter: &Charter) -> Round {
+    Round::from(4000 / charter.pace_ms).clamp(16, 64)
+}

@@ -1,0 +1,231 @@
+//! What nodes sign, and the certificates that a quorum of signatures makes.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Charter, Hash, Head, Round, Seal, Signers, VoteSignature};
+
+use crate::{Keys, Rejected};
+
+/// One of a round's equal places for a vertex.
+pub type Lane = u8;
+
+/// A set of lanes, one bit each.
+pub type Lanes = u16;
+
+/// How many authors a lane has dismissed.
+pub type Term = u32;
+
+/// The identity of a vertex: the hash of its header.
+pub type Digest = Hash;
+
+/// What a vote is for: a vertex, or nil.
+pub type Choice = Option<Digest>;
+
+/// Rounds above this are refused, which keeps arithmetic on them clear of overflow.
+pub(crate) const ROUND_MAX: Round = 1 << 62;
+
+/// One lane in one round.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Slot {
+    /// The round, from 1.
+    pub round: Round,
+    /// The lane, from 0.
+    pub lane: Lane,
+}
+
+/// The two votes of Bracha's broadcast. A node casts each at most once in a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Stage {
+    /// "I have checked this vertex and hold it on disk."
+    Echo,
+    /// "I hold its echo certificate on disk."
+    Ready,
+}
+
+/// The message under a vote's signature.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Statement {
+    /// The signer's votes in some slots of one round. It means each of them alone, so a node may
+    /// sign one vote twice, singly and with its siblings, and either certificate proves it.
+    Slots {
+        /// Echo or ready.
+        stage: Stage,
+        /// The round.
+        round: Round,
+        /// The votes, in rising order of lane.
+        choices: Vec<(Lane, Choice)>,
+    },
+    /// The log as it stands after a round.
+    Seal(Head),
+    /// A timeout vote, or complaint: a lane's author should go.
+    Dismiss {
+        /// The lane.
+        lane: Lane,
+        /// The term to end.
+        term: Term,
+        /// The round that the author failed. The next term starts three rounds later.
+        round: Round,
+    },
+}
+
+/// The question that a statement answers. Statements on one topic travel together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    /// One stage of one round.
+    Slots(Stage, Round),
+    /// A round's seal.
+    Seal(Round),
+    /// The end of a term, for a failure in one round.
+    Dismiss(Round),
+}
+
+impl Topic {
+    /// The round that it concerns.
+    pub fn round(self) -> Round {
+        let (Self::Slots(_, round) | Self::Seal(round) | Self::Dismiss(round)) = self;
+        round
+    }
+}
+
+impl Statement {
+    /// The bytes that are signed.
+    pub fn message(&self, charter: &Charter) -> Vec<u8> {
+        match self {
+            Self::Seal(head) => head.message(charter),
+            _ => charter.message("vote", &crate::wire::message::encode(self)),
+        }
+    }
+
+    /// The question that this answers.
+    pub fn topic(&self) -> Topic {
+        match *self {
+            Self::Slots { stage, round, .. } => Topic::Slots(stage, round),
+            Self::Seal(head) => Topic::Seal(head.round),
+            Self::Dismiss { round, .. } => Topic::Dismiss(round),
+        }
+    }
+
+    /// The signers that its certificate needs. A dismissal bears only on progress. If it took every correct
+    /// node, an author could stay in office by serving one of them on time and all others late.
+    pub fn signers_needed(&self, charter: &Charter) -> usize {
+        charter.quorum() - if matches!(self, Self::Dismiss { .. }) { charter.faults() / 4 } else { 0 }
+    }
+
+    /// Whether its lanes and round exist in this valley.
+    pub(crate) fn fits(&self, charter: &Charter) -> bool {
+        match self {
+            Self::Slots { round, choices, .. } => {
+                (1..ROUND_MAX).contains(round)
+                    && choices.is_sorted_by(|a, b| a.0 < b.0)
+                    && choices.last().is_some_and(|&(lane, _)| lane < charter.lanes)
+            }
+            Self::Seal(head) => (1..ROUND_MAX).contains(&head.round),
+            Self::Dismiss { lane, term, round } => {
+                *lane < charter.lanes && *term < Term::MAX && (1..ROUND_MAX).contains(round)
+            }
+        }
+    }
+}
+
+/// Votes for one statement, added up. Nothing about it has been checked.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sum {
+    /// What was signed.
+    pub statement: Statement,
+    /// Who signed.
+    pub signers: Signers,
+    /// The sum of their signatures.
+    pub signature: VoteSignature,
+}
+
+impl Sum {
+    pub(crate) fn fits(&self, charter: &Charter) -> bool {
+        self.statement.fits(charter) && self.signers.fits(charter.nodes)
+    }
+}
+
+impl From<Seal> for Sum {
+    fn from(Seal { head, signers, signature }: Seal) -> Self {
+        Self { statement: Statement::Seal(head), signers, signature }
+    }
+}
+
+/// A sum known to hold valid votes from [as many as it needs](Statement::signers_needed).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Certificate(Sum);
+
+impl Certificate {
+    /// Checks a sum.
+    pub fn verify(sum: Sum, charter: &Charter, keys: &dyn Keys) -> Result<Self, Rejected> {
+        let valid = sum.fits(charter)
+            && sum.signers.count() >= sum.statement.signers_needed(charter)
+            && keys.check_votes(&sum.signers, &sum.statement.message(charter), &sum.signature);
+        if valid { Ok(Self(sum)) } else { Err(Rejected::Forged) }
+    }
+
+    /// Takes back a sum that this node verified before it wrote it to its own disk.
+    pub(crate) fn recall(sum: Sum) -> Self {
+        Self(sum)
+    }
+
+    /// The votes.
+    pub fn sum(&self) -> &Sum {
+        &self.0
+    }
+
+    /// What the quorum said.
+    pub fn statement(&self) -> &Statement {
+        &self.0.statement
+    }
+
+    /// This certificate as a seal, if it is one.
+    pub fn to_seal(&self) -> Option<Seal> {
+        let Statement::Seal(head) = self.0.statement else { return None };
+        Some(Seal { head, signers: self.0.signers.clone(), signature: self.0.signature })
+    }
+}
+
+/// Every lane of a round.
+pub(crate) fn all_lanes(lanes: u8) -> Lanes {
+    Lanes::MAX >> (Lanes::BITS - u32::from(lanes))
+}
+
+/// The lanes of a set, in rising order.
+pub(crate) fn each_lane(set: Lanes) -> impl Iterator<Item = Lane> {
+    (0..Lanes::BITS as Lane).filter(move |lane| set >> lane & 1 == 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewatch_proof::{NodeId, Valley};
+
+    use super::*;
+    use crate::RosterKeys;
+
+    /// Thirteen nodes are the fewest at which a dismissal needs less than a quorum.
+    #[test]
+    fn only_a_dismissal_is_certified_by_less_than_a_quorum() {
+        let Valley { roster, nodes, .. } = Valley::new([1; 32], 13, 1).unwrap();
+        let charter = roster.charter();
+        let keys = RosterKeys::new(Arc::new(roster), Valley::node_secret(&[1; 32], NodeId(0)));
+        let slots = |stage| Statement::Slots { stage, round: 1, choices: vec![(0, None)] };
+        let seal = Statement::Seal(Head { round: 1, size: 0, root: [0; 32] });
+        let dismissal = Statement::Dismiss { lane: 0, term: 0, round: 1 };
+        for (statement, needed) in
+            [(slots(Stage::Echo), 9), (slots(Stage::Ready), 9), (seal, 9), (dismissal, 8)]
+        {
+            let votes = Vec::from_iter(nodes.iter().map(|node| node.sign_vote(&statement.message(&charter))));
+            for count in [needed - 1, needed] {
+                let signers = Signers::of(charter.nodes, (0..count).map(NodeId));
+                let signature = VoteSignature::sum(&votes[..count.into()]).unwrap();
+                let sum = Sum { statement: statement.clone(), signers, signature };
+                assert_eq!(
+                    Certificate::verify(sum, &charter, &keys).is_ok(),
+                    count == needed,
+                    "{statement:?}"
+                );
+            }
+        }
+    }
+}
