@@ -63,7 +63,9 @@ impl Ballot {
         if open != 0 && (open & !orphans == 0 || dag.slots(self.round).all(has_echoed)) {
             self.echoed_at.get_or_insert(cx.now);
             // The wait begins once the node's own disk has let its echoes go.
-            self.waiting_since.take_if(|_| !safety.has_synced_echoes(&cx.wal, self.round));
+            if !safety.has_synced_echoes(&mut cx.wal, self.round) {
+                self.waiting_since = None;
+            }
             let since = *self.waiting_since.get_or_insert(cx.now);
             self.is_apart |= orphans != 0 && cx.is_due(since + cx.timers.together());
         }

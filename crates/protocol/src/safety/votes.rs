@@ -127,10 +127,10 @@ impl Safety {
         self.rounds.get(&slot.round)?.slots.get(&(stage, slot.lane)).map(|&(choice, _)| choice)
     }
 
-    /// Whether all its echoes in a round would survive a power cut.
-    pub(crate) fn has_synced_echoes(&self, wal: &Wal, round: Round) -> bool {
+    /// Whether all its echoes in a round would survive a power cut. If not, it has them synced, even if it cannot sign them.
+    pub(crate) fn has_synced_echoes(&self, wal: &mut Wal, round: Round) -> bool {
         let mut votes = self.rounds.get(&round).into_iter().flat_map(|cast| &cast.slots);
-        votes.all(|(&(stage, _), &(_, position))| stage != Stage::Echo || wal.has_synced(position))
+        votes.all(|(&(stage, _), &(_, position))| stage != Stage::Echo || wal.is_durable(position))
     }
 
     /// Whether it has voted for a head in this round.

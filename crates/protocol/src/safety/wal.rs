@@ -83,11 +83,6 @@ impl Wal {
     /// node will be stepped when they are.
     pub(crate) fn is_durable(&mut self, position: Position) -> bool {
         self.want(position);
-        self.has_synced(position)
-    }
-
-    /// The same, but it asks for no sync.
-    pub(crate) fn has_synced(&self, position: Position) -> bool {
         position <= self.durable
     }
 
