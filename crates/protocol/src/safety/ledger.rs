@@ -13,7 +13,7 @@ use tidewatch_proof::{Charter, Entry, Hash, Head, Round, Seal, SensorId};
 
 use crate::safety::dag::Dag;
 use crate::safety::order::{Verdict, decide, foresee, lane_order};
-use crate::wire::vertex::{Vertex, sort_key};
+use crate::wire::vertex::{Vertex, crowded_bytes, sort_key};
 use crate::wire::vote::{Lanes, Slot};
 use crate::{Log, Time};
 
@@ -239,7 +239,12 @@ impl Ledger {
         let mut frontier = self.tail.back().map_or(log.frontier(), |ordered| &ordered.frontier).clone();
         leaves.iter().for_each(|&leaf| frontier.push(leaf));
         let head = Head { round, size: frontier.size(), root: frontier.root() };
-        let room = |vertex: &&Vertex| if vertex.is_crowded(charter) { Room::Crowded } else { Room::Plenty };
+        // Entries that the log cannot take are padding, and excuse nothing.
+        let is_busy =
+            2 * entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() >= crowded_bytes(charter);
+        let room = |vertex: &&Vertex| {
+            if is_busy && vertex.is_crowded(charter) { Room::Crowded } else { Room::Plenty }
+        };
         let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
         self.tail.push_back(Ordered { kept, room, entries, leaves, frontier, head });
         true

@@ -151,21 +151,32 @@ fn a_forged_plea_is_not_passed_on_by_a_node_that_has_no_room_for_it() {
 /// A censor could otherwise fill its own vertex, and so excuse the censors in all the other lanes.
 #[test]
 fn leaving_a_reading_out_is_excused_only_if_every_vertex_is_crowded() {
-    let pleads = |crowded_lanes| {
-        let (mut node, log) = (Puppet::serving(JOINED), readings(1..2, 250));
-        node.submit(reading(0, 1)).unwrap();
-        for round in NEXT..NEXT + 30 {
-            node.wait_ms(CHARTER.pace_ms.into());
-            for lane in 0..CHARTER.lanes {
-                let body = Puppet::body(round, if lane < crowded_lanes { &log } else { &[] });
-                let digest = node.propose((slot(round, lane), 0), body);
-                node.certify_slot(Stage::Ready, slot(round, lane), Some(digest));
-            }
-            node.certify(Statement::Seal(head(round, &log)));
+    assert_eq!([1, 2].map(|lanes| pleads_in_a_crowd(lanes, true)), [true, false]);
+}
+
+/// Entries whose predecessor is withheld never count as waste, so censors could crowd every vertex with the same ones.
+#[test]
+fn entries_that_the_log_cannot_take_are_no_excuse_for_leaving_a_reading_out() {
+    assert!(pleads_in_a_crowd(2, false));
+}
+
+/// Whether a node pleads a reading that is left out while so many lanes are full of another sensor's.
+fn pleads_in_a_crowd(crowded_lanes: u8, is_logged: bool) -> bool {
+    const EACH: usize = 250;
+    let (mut node, log) = (Puppet::serving(JOINED), readings(1..2, 30 * EACH as u64));
+    node.submit(reading(0, 1)).expect("the reading is valid");
+    for (round, from) in (NEXT..).zip((0..log.len()).step_by(EACH)) {
+        let (crowd, size) = if is_logged { (&log[from..][..EACH], from + EACH) } else { (&log[1..=EACH], 0) };
+        node.wait_ms(CHARTER.pace_ms.into());
+        for lane in 0..CHARTER.lanes {
+            let body = Puppet::body(round, if lane < crowded_lanes { crowd } else { &[] });
+            let digest = node.propose((slot(round, lane), 0), body);
+            node.certify_slot(Stage::Ready, slot(round, lane), Some(digest));
         }
-        node.said.iter().any(|(_, message)| matches!(message, Message::Plea(_)))
-    };
-    assert_eq!([1, 2].map(pleads), [true, false]);
+        node.certify(Statement::Seal(head(round, &log[..size])));
+        assert_eq!(node.status().log_size, size as u64);
+    }
+    node.said.iter().any(|(_, message)| matches!(message, Message::Plea(_)))
 }
 
 /// Old entries cost their author nothing, and every node the bandwidth. Correct authors repeat a few, by chance.
