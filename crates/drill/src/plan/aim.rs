@@ -53,8 +53,11 @@ impl PublicState {
         let mut ranking = self.authors.clone();
         match route.groups() {
             1 => ranking.extend((0..charter.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt))),
-            // No attempt uses the third and fourth samples.
-            _ => ranking.extend(route.collectors(0..2).chain(route.collectors(4..charter.nodes))),
+            _ => ranking.extend(
+                route
+                    .collectors(0..2)
+                    .chain((2..).flat_map(|attempt| route.further_collectors(attempt)).take(charter.nodes)),
+            ),
         }
         let mut seen = BTreeSet::new();
         ranking.retain(|&node| seen.insert(node));

@@ -176,7 +176,7 @@ impl Track {
         if self.route.groups() > 1 {
             // Later attempts use a second sample of collectors, and their repeats go through all the others in turn.
             peers.extend(self.route.collectors(0..1 + usize::from(attempt > 1)));
-            peers.extend(self.route.collectors(2 * attempt..2 * attempt + 2).filter(|_| is_repeat));
+            peers.extend(self.route.further_collectors(attempt).filter(|_| is_repeat));
         }
         peers.retain(|&peer| attempt > 0 || cx.is_active(peer));
         cx.outbox

@@ -192,6 +192,14 @@ impl Route {
         ranks.map(|rank| self.layout.order[(self.first_collector + rank) % self.layout.order.len()])
     }
 
+    /// The collectors that a repeated sum goes to as well. Anyone can work them out and cut them off, so they double
+    /// from the third attempt to the fifth. Each attempt has new ones.
+    pub fn further_collectors(&self, attempt: usize) -> impl Iterator<Item = NodeId> + '_ {
+        let samples = 1 << attempt.min(4);
+        let first = samples * attempt.saturating_sub(3).max(1);
+        self.collectors(first..first + samples)
+    }
+
     fn sample<'a>(&self, group: Group<'a>, number: usize) -> impl Iterator<Item = NodeId> + use<'a> {
         let (size, first) = (self.sample_size(), self.first_rank(group));
         (number * size..group.size().min((number + 1) * size)).map(move |rank| group.member(first + rank))
@@ -236,6 +244,14 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn cutting_off_a_hundred_collectors_holds_up_a_complaint_for_four_attempts_at_most() {
+        let charter = Charter { network: [1; 32], epoch: 0, nodes: 1000, sensors: 1, lanes: 1, pace_ms: 100 };
+        let route = Schedule::new(charter).route(&Statement::Dismiss { lane: 0, term: 0, round: 1 });
+        let tried = BTreeSet::from_iter((2..5).flat_map(|attempt| route.further_collectors(attempt)));
+        assert!(tried.len() > 100);
+    }
 
     #[test]
     fn a_forwarded_certificate_can_reach_every_node_in_every_round() {
