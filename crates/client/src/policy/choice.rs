@@ -74,6 +74,12 @@ impl Choice {
         self.order.last().copied()
     }
 
+    /// Makes `node` the next to be picked.
+    pub(super) fn prefer(&mut self, node: NodeId) {
+        let at = self.order.iter().rposition(|&other| other == node).unwrap_or(0);
+        self.order[..=at].rotate_right(1);
+    }
+
     /// Scores the current node, and returns whether to leave it. It may not have been the first with the receipt.
     pub(super) fn score(&mut self, now: Duration, finding: Option<Finding>, is_first: bool) -> bool {
         (self.failures, self.replace_at) = (0, None);

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 /// The longest timeout, which leaves time for another node within the promised 3 s.
 const TIMEOUT_MAX: Duration = Duration::from_millis(1_800);
-/// Hedges that come a timeout apart. Their eight nodes are all liars once in 6,500. Later ones slow down.
-const EVEN_HEDGES: u32 = 4;
+/// Hedges that are followed by a plain timeout. After later ones it doubles.
+const EVEN_HEDGES: u32 = 2;
 
 /// What a receipt shows of the node that had the entry first. Liars give any lag, so trust and blame need all to agree.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,8 +25,10 @@ pub(super) enum Finding {
 
 #[derive(Default)]
 pub(super) struct Hedge {
+    /// The nodes that a hedge adds: two, or one in a valley that allows for a single liar.
+    copies: usize,
     timeout_min: Duration,
-    /// The timeout as of `since`. It shrinks as time passes, so that no node can go on hiding behind one slow spell.
+    /// It grows only toward waits that were seen, and shrinks with the first sign that the log is quick again.
     timeout: Duration,
     /// When nodes were last added or dropped. No wait is counted from before that.
     since: Duration,
@@ -36,29 +38,28 @@ pub(super) struct Hedge {
 }
 
 impl Hedge {
-    pub(super) fn new(pace: Duration) -> Self {
+    pub(super) fn new(faults: usize, pace: Duration) -> Self {
         let timeout = Duration::from_millis(400) + pace * 2;
-        Self { timeout_min: timeout, timeout, ..Self::default() }
+        Self { copies: faults.clamp(1, 2), timeout_min: timeout, timeout, ..Self::default() }
     }
 
     /// When to hedge an entry that went to the sensor's node at `sent`.
     pub(super) fn due(&self, sent: Duration, is_trusted: bool) -> Duration {
-        let even = if is_trusted && self.is_log_slow(true) { 1 } else { EVEN_HEDGES - 1 };
-        let timeout = self.timeout_at(sent) * (1 << self.hedges.saturating_sub(even).min(3));
+        let timeout = self.timeout * (1 << self.hedges.saturating_sub(EVEN_HEDGES).min(3));
         sent.max(self.since) + if is_trusted || self.hedges > 0 { timeout } else { self.early() }
     }
 
     /// Counts a hedge, and returns the number of nodes to add for it.
     pub(super) fn fire(&mut self, now: Duration, is_trusted: bool) -> usize {
-        (self.timeout, self.since, self.hedges) = (self.timeout_at(now), now, self.hedges + 1);
-        let is_sparing = self.is_log_slow(is_trusted) || self.hedges == 1 && self.is_always_slow();
-        if is_sparing || self.hedges > EVEN_HEDGES { 1 } else { 2 }
+        (self.since, self.hedges) = (now, self.hedges + 1);
+        if self.is_log_slow(is_trusted) { 1 } else { self.copies }
     }
 
     /// Takes the lag that a node with a copy has given. A stall outgrows what was said before the last hedge.
     pub(super) fn hear(&mut self, lag: Duration) {
         let (_, low, high) = self.lags.filter(|&(hedge, ..)| hedge == self.hedges).unwrap_or((0, lag, lag));
         self.lags = Some((self.hedges, low.min(lag), high.max(lag)));
+        self.shrink(lag * 3);
     }
 
     /// Whether copies would only add to the work of a slow log. A trusted node has the benefit of the doubt.
@@ -69,36 +70,34 @@ impl Hedge {
     /// Learns from the receipt of an entry that went to the sensor's node at `sent`. One that came along with a
     /// hedged entry shows nothing.
     pub(super) fn learn(&mut self, now: Duration, sent: Duration) -> Option<Finding> {
-        let Some((_, low, high)) = self.lags else {
-            return (self.hedges > 0 || sent >= self.since).then_some(Finding::Timely);
-        };
         let (wait, early) = (now - sent, self.early());
-        let fitting = (wait.min(self.timeout) * 3 / 2).min(low * 3).min(TIMEOUT_MAX);
+        let Some((_, low, high)) = self.lags else {
+            let is_own = self.hedges > 0 || sent >= self.since;
+            self.shrink((wait * 3).min(self.timeout * 63 / 64));
+            return is_own.then_some(Finding::Timely);
+        };
         if wait >= high + high.max(early) {
-            self.timeout = self.timeout.min(fitting);
             return Some(Finding::Late);
         }
-        self.timeout = self.timeout.max(fitting);
+        // Only a needless hedge makes the timeout grow. If the copy did the work, the wait says nothing of the log.
+        if now < self.since + low {
+            self.timeout = self.timeout.max((wait.min(self.timeout) * 3 / 2).min(low * 3).min(TIMEOUT_MAX));
+        }
         let slow = if wait < low * 2 { Finding::SlowLog } else { Finding::Disputed };
         Some(if wait < low + early && self.hedges <= 1 { Finding::Timely } else { slow })
     }
 
     /// Notes that the sensor is down to one node again.
     pub(super) fn end(&mut self, now: Duration) {
-        (self.timeout, self.since) = (self.timeout_at(now), now + Duration::from_nanos(1));
-        (self.hedges, self.lags) = (0, None);
+        (self.since, self.hedges, self.lags) = (now + Duration::from_nanos(1), 0, None);
     }
 
-    /// The wait for a node that is not trusted yet. Where the log is always slow, early copies cost more than they save.
+    /// The wait for a node that is not trusted yet.
     fn early(&self) -> Duration {
-        if self.is_always_slow() { self.timeout } else { self.timeout * 3 / 8 }
+        self.timeout * 3 / 8
     }
 
-    fn is_always_slow(&self) -> bool {
-        self.timeout > self.timeout_min * 7 / 4
-    }
-
-    fn timeout_at(&self, time: Duration) -> Duration {
-        self.timeout.saturating_sub(time.saturating_sub(self.since) / 128).max(self.timeout_min)
+    fn shrink(&mut self, seen: Duration) {
+        self.timeout = seen.clamp(self.timeout_min, self.timeout);
     }
 }

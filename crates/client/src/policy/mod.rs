@@ -17,7 +17,7 @@ use tidewatch_proof::{Charter, Entry, NodeId, Receipt};
 
 pub use self::action::{Action, Full, Refused, Request, RequestId, Trouble};
 use self::choice::Choice;
-use self::hedge::Hedge;
+use self::hedge::{Finding, Hedge};
 use self::route::{REPEAT_MAX, Route};
 use self::verdict::{Verdict, verdict};
 use crate::Verifier;
@@ -90,7 +90,7 @@ impl Submitter {
             open: BTreeMap::new(),
             requests: 0,
             choice: Choice::new(charter.nodes, home, seed),
-            hedge: Hedge::new(pace),
+            hedge: Hedge::new(charter.faults(), pace),
             round_trip: ROUND_TRIP_MIN,
             silences: 0,
             trouble: None,
@@ -328,6 +328,11 @@ impl Submitter {
         let is_left = self.choice.score(now, finding, first == self.node());
         let answering =
             Vec::from_iter(self.routes.iter().filter(|route| !route.is_silent()).map(|route| route.node));
+        // One of these got the entry saved, so early copies go to them again. A lone witness is drawn afresh each time.
+        if !self.choice.is_trusted() {
+            let late = (finding == Some(Finding::Late)).then_some(self.node());
+            answering.iter().filter(|&&node| Some(node) != late).for_each(|&node| self.choice.prefer(node));
+        }
         let others = answering.iter().copied().filter(|&node| node != self.node());
         let next = others.max_by_key(|&node| node == first);
         let is_gone = first != self.node() && !answering.contains(&self.node());
