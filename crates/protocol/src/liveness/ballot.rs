@@ -123,7 +123,9 @@ impl Ballot {
         let (slot, election) = (Slot { round: self.round, lane }, dag.election(lane));
         let Some(opened_at) = self.opened_at.filter(|_| self.orphans >> lane & 1 == 0) else { return false };
         let sighting = broadcast.sighting(dag, slot);
-        if sighting == Sighting::Lie || self.round >= election.end() {
+        // A complaint ends the whole term, so a candidate's lie counts only once it cannot lose the election.
+        let has_lied = sighting == Sighting::Lie && has_outwaited_rivals(cx, dag, lane, opened_at);
+        if has_lied || self.round >= election.end() {
             return true;
         }
         if dag.known_in(self.round).open(cx.charter.lanes) >> lane & 1 == 0 {
@@ -137,7 +139,7 @@ impl Ballot {
         }
         let began_at = opened_at + if dag.is_new_term(lane) { cx.timers.canvass() } else { Time::ZERO };
         let is_heard = |author| cx.peers.is_heard_since(author, began_at + cx.timers.silent() / 2);
-        let is_alive = sighting == Sighting::Header || election.author(self.round).is_some_and(is_heard);
+        let is_alive = sighting != Sighting::Nothing || election.author(self.round).is_some_and(is_heard);
         cx.is_due(began_at + if is_alive { cx.timers.late() } else { cx.timers.silent() })
     }
 

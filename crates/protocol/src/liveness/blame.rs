@@ -99,8 +99,11 @@ impl Blame {
 
     /// Charges an author for the entries of its new vertex that earlier rounds have ordered already.
     pub(crate) fn charge(&mut self, cx: &Context, dag: &Dag, ledger: &Ledger, vertex: &Vertex) {
-        let Slot { round, lane } = vertex.header().slot;
-        if round < dag.office(lane).start || round <= ledger.foreseen() {
+        let (header, Slot { round, lane }) = (vertex.header(), vertex.header().slot);
+        // The charge is the lane's, so a candidate that loses the election must not leave one to the winner.
+        let is_winners = dag.is_in_office(header) && !dag.is_new_term(lane)
+            || dag.certified(header.slot) == Some(header.digest());
+        if !is_winners || round < dag.office(lane).start || round <= ledger.foreseen() {
             return;
         }
         let repeated =

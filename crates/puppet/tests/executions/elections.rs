@@ -8,9 +8,9 @@ use tidewatch_protocol::election::Ticket;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, author, complaint, head, probe, slot, ticket};
+use tidewatch_puppet::{CHARTER, Puppet, author, complaint, head, probe, reading, shards, slot, ticket};
 
-use crate::{FAILED, JOINED, NEXT, entered, has_complained, wait_until};
+use crate::{FAILED, JOINED, NEXT, entered, has_complained, wait_until, written};
 
 /// A node that knows of a new term in the first lane, and has yet to enter its first round, which is the next.
 fn between_terms() -> Puppet {
@@ -126,6 +126,43 @@ fn a_vertex_under_a_poor_ticket_is_not_echoed_before_a_better_ticket_could_come(
         }
         node.wait_ms(node.status().patience.silent_ms);
         assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), (!is_beaten).then_some(Some(digest)));
+    }
+}
+
+/// Liars hold some ticket in nearly every term. They could otherwise end each term before its winner had written.
+#[test]
+fn a_lie_under_a_poor_ticket_ends_the_term_only_if_no_better_ticket_comes() {
+    for (ranks, is_beaten) in [(6.9..7.0, true), (0.0..0.01, false)] {
+        let mut node = between_terms();
+        show(&mut node, &claim(author(slot(NEXT, 0), 1), ranks)).unwrap();
+        for sensor in 0..2 {
+            node.propose((slot(NEXT, 0), 1), Puppet::body(NEXT, &[reading(sensor, 1)]));
+        }
+        wait_until(&mut node, |node| written(node, NEXT).is_some() || has_complained(node, 0));
+        assert_eq!((written(&node, NEXT).is_some(), has_complained(&node, 0)), (is_beaten, !is_beaten));
+    }
+}
+
+/// They could do the same with one vertex of old entries, which they complete before the winner's or after it.
+#[test]
+fn the_winner_is_not_charged_for_what_a_loser_wasted() {
+    for is_completed_late in [false, true] {
+        let (mut node, first) = (Puppet::serving(JOINED), slot(NEXT + 1, 0));
+        let log = Vec::from_iter((0..4).flat_map(|sensor| (1..=400).map(move |at| reading(sensor, at))));
+        node.seal_round(NEXT, &[], &log);
+        node.dismiss(slot(FAILED + 1, 0));
+        let (liar, (_, shards)) = (author(first, 1), shards((first, 1), Puppet::body(first.round, &log)));
+        let (early, late) = shards.split_at(if is_completed_late { 1 } else { shards.len() });
+        show(&mut node, &claim(liar, 6.9..7.0)).unwrap();
+        early.iter().for_each(|shard| node.hear(liar, shard).unwrap());
+        wait_until(&mut node, |node| written(node, first.round).is_some());
+        let own = node.said.iter().find_map(|(_, said)| match said {
+            Message::Shard(_, signed, _) if signed.header.author == node.me => Some(signed.header.digest()),
+            _ => None,
+        });
+        node.certify_slot(Stage::Echo, first, own);
+        late.iter().for_each(|shard| node.hear(liar, shard).unwrap());
+        assert!(!has_complained(&node, 0), "completed late: {is_completed_late}");
     }
 }
 
