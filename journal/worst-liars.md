@@ -1,3 +1,79 @@
 # The worst that liars can do to elected authors
 
-The rules for dismissal and election were replaced, so `worst` and `next:N` were written afresh, by someone who had not written those rules.
+When the rules for dismissal and election were [replaced](tickets-and-timeouts.md), `worst` and `next:N` were written afresh by someone who had not
+written those rules. **Both still take the p99 past 3 s in the simulator.** The reading also found a deadlock, which is mended.
+
+Unless said otherwise, a figure is of one simulated run of 24 or 30 s: 61 nodes, 20 liars that begin after 4 s, 20% loss, a pace of 200 ms, and 800
+readings a second. Differences of a few tenths of a second mean nothing. Times are the p50 and the p99, in seconds.
+
+## A vertex that is valid for some nodes only
+
+To save processor time, a node skipped the signature of any entry whose number it had sealed already. So an author could add a forged copy of a reading
+that was just being sealed. Nodes that had the seal echoed the vertex. The others found the forgery, and dropped the vertex for good. With the liars' echoes
+it would be certified, and from then on no seal could be made without the liars. We did not run the whole attack. An execution shows a node echoing the forgery.
+
+Every signature is now checked. Under `starve` that costs 0.6 ms/s of 31, because an author that pads with sealed entries is dismissed at once.
+
+## Keeping a lane, and slowing every round
+
+A dismissal can do without only f/4 correct nodes. So an author hands its vertex to twice that many *favourites*, and to nobody else. They never complain, and
+everyone else must ask them for it. The liars cast no votes, relay nothing, and drop their own gauges' readings. Here they are placed at random.
+
+| Strategy | p50, p99 | Kept |
+|---|--:|---|
+| The favourites get the vertex at once | 0.70, 2.3 | |
+| They get it when 85% of their wait is over | 0.72, 2.5 | Yes |
+| And replies to probes are held for three round trips | **1.17, 3.9** | Yes |
+| That, with the vertex at 75% | 1.15, 3.9 | |
+| That, with a quarter fewer favourites | 1.15, 3.9 | No: no gain, and less margin |
+| That, and the liars echo, so that rounds close before most nodes hold the vertex | 0.82, 2.7 | No |
+| That, and authors ignore all offers | 0.81, 3.6 | No: it loses them lanes |
+| That, and the liars complain of every correct author | 1.16, 4.1 | No: no clear gain |
+| That, and they ask the favourites for repairs | 1.08, 4.1 | No: no clear gain |
+| That, with `burst`, `overwork` and `false-clock` | 1.04, 4.1 | Yes: 21% more processor time, which real nodes feel |
+
+Each row that begins with "That" adds to the third. We did not trace why late replies to probes cost so much. The time shows under `spread`.
+
+Most of these authors are never dismissed, so the harm lasts as long as a term. The log itself is then only slow. Of a tail of 4.0 s, 2.6 s is `submit`:
+the gauges whose own nodes lie wait longer before they try another, because all nodes report a slow log.
+
+## Holding every lane, and censoring behind padding
+
+The first authors are public, so liars can begin in all lanes. An entry counts as waste only if the log has its number already. One whose predecessor is withheld
+is never logged, so it can pad any number of vertices, and crowded vertices excused their authors for 64 rounds in place of 8.
+
+| Strategy, with all lanes | p50, p99 | Longest stall |
+|---|--:|--:|
+| The `worst` that was written against the old rules | 0.27, 1.5 | 0.5 |
+| `lurk` | 0.75, 1.0 | 0.6 |
+| Favourites, and every reading carried | 0.76, 3.2 | 1.1 |
+| Favourites, and no reading carried | 0.75, 4.6 | 4.9 |
+| The present `worst`, on two seeds | 1.8, **12.4** and 7.7, **16.5** | 11.7 and 13.7 |
+| The same after the cure below, on the first seed | 1.1, 5.8 | 3.3 |
+
+Our first padding failed. A gauge signs its next reading only after 2 s, and by then the empty vertices had cost the authors their terms. The second filled that gap with
+one batch of true readings, and was dismissed early in three runs of four, probably for waste. The third shares all offers among the authors, and changes the batch every three rounds.
+
+**The cure** is that a round counts as crowded only if the log took half a crowded vertex of it. It is partial. Liars in all lanes can still fill their vertices
+with true readings and leave a few gauges out for 64 rounds. `worst` does not do that yet.
+
+## `next:N`
+
+Successors are secret now, but the log waits for every lane's dismissal, and the collectors of a complaint follow from its hash. The old choice shared its nodes among six
+votes. The new one cuts off the authors, and spends all the rest on one complaint, attempt by attempt. These runs last 7 s, with 300 nodes, 60 of them cut off afresh twice a second, and 15% loss.
+
+| | p50, p99 | Longest stall |
+|---|--:|--:|
+| The old choice | 1.1, 3.1 | 1.5 |
+| The new choice | 1.2, 3.9 | 3.2 |
+| The same, once the collectors double with each attempt | 1.0, 3.3 | 1.6 |
+
+With 160 nodes and 50 cut off the two were alike, at 5.7 s and 5.2 s, as hardly more than a quorum was left.
+
+## What did not work, or was not tried
+
+- **A ticket held back for 2 s** left the run exactly as it was, so no liar can have shown one in it. By reading, a late ticket gains a liar only the term that it would have won anyway.
+- **Hidden certificates** we tried only on paper. A correct node forwards any certificate that is news, so one that is shown to anybody is soon known to all.
+- **Liars that strike in turn** as each other's anchors pay a term for each strike, and win only one election in three. Keeping the lane seemed worth more, and we did not write it.
+- **Complaints split between rounds.** A node complains of its oldest open slot. An author could release its rounds one by one, each to other favourites, so that their repairs add up. This is untried.
+- **The yield** was not poisoned. The new vertices travel as repairs, which the yield does not count.
