@@ -156,6 +156,26 @@ fn a_censor_is_found_out_after_a_slow_spell_too() {
 }
 
 #[test]
+fn one_quick_receipt_ends_the_patience_that_a_slow_spell_taught() {
+    let mut world = settled_in(1);
+    for seal_ms in [1_200, 1_700, 250] {
+        world.seal_ms = seal_ms..seal_ms + 1;
+        world.report(1, 2_000);
+    }
+    world.acts[HOME.index()] = Act::Swallows;
+    world.report(1, 3_000);
+    assert!(world.waits()[13] < ms(1_250), "{:?}", world.waits());
+}
+
+#[test]
+fn early_copies_go_to_the_nodes_that_helped_last() {
+    let mut world = World::new(1);
+    world.report(2, 2_000);
+    let asked: BTreeSet<_> = world.sent.iter().map(|(_, request)| request.to).collect();
+    assert_eq!((world.sent.len(), asked.len()), (6, 3));
+}
+
+#[test]
 fn a_censor_is_found_out_in_a_quick_valley_too() {
     let mut world = World::paced(1, 25);
     (world.seal_ms, world.acts[HOME.index()]) = (40..60, Act::Censors);
