@@ -4,7 +4,7 @@
 
 A gauge whose own node lies lost 0.75 s at p99, whatever the ordering, and single readings waited 12 s. The client had 1,315 lines for
 judging nodes: cures, trials, excuses, witnesses and two kinds of doubt, each added for one trace. No other client could have copied them.
-They are replaced by [one paragraph](../docs/gauges.md#which-nodes-it-asks) and 780 lines. We had aimed at 650. What remains is mostly not
+They are replaced by [one paragraph](../docs/gauges.md#which-nodes-it-asks) and 790 lines. We had aimed at 650. What remains is mostly not
 judgement: it repeats what was lost, keeps the window over a backlog, and checks answers.
 
 Figures are simulated unless marked. `lying-homes.toml` is cut to 61 nodes and 600 gauges, with five lanes and a pace of 200 ms as in a
@@ -39,7 +39,7 @@ Each row builds on the last. The p99 is in ms, for seeds 1 and 2.
 Three more things failed.
 
 - **Early copies on thin links.** In `hamlet` a quarter of the readings were hedged early, most of them just as a node had died, and three seeds of eight
-  missed 3 s. Once the timeout has nearly doubled there are no early copies now. Over 24 seeds the median p99 is 2,323 ms against the old policy's 2,322, and two seeds miss with either.
+  missed 3 s. So we sent no early copies once the timeout had nearly doubled, a rule that we [later removed](#what-1000-real-nodes-showed). Over 24 seeds the median p99 is 2,323 ms against the old policy's 2,322, and two seeds miss with either.
 - **A timeout that grows by a quarter at a time** took a seventh of `hamlet`'s readings to learn the link. It grows by a half.
 - **Keeping a trusted node while the log is slow, though another answered first.** A node that had been cut off kept its gauges, and the timeout grew
   besides. The test of laggards caught it, with a wait of 1.8 s against its limit of 1.5. It is 0.94 s now.
@@ -72,10 +72,53 @@ With that, and with authors elected by ticket:
 
 Three real runs of 16 nodes at once, just before that election, filled their four cores, and two of them missed: p99s of 6.5 and 4.2 s, and longest waits of 11.6 and 7.1 s.
 
+## What 1,000 real nodes showed
+
+With every lying author gone and a median of 0.6 to 0.8 s, the p99 stayed at 1.9 s under `lurk`. In `ambush` it stayed at 3 to 4 s for
+15 s after a slow spell, and one reading waited 14.5 s.
+
+**Our first guess was wrong, at least in the simulator.** We thought that liars, being first with receipts, lured gauges from correct nodes. But 24 to 35%
+of the readings went first to a liar, which is no more than their share of the nodes. The slow readings had other things in common:
+
+- The timeout had grown to 1.8 s, in a slow spell or from waits that the liar itself caused, and took two minutes to shrink.
+- With so long a timeout, even an unproven node got all of it, and then only one other node was asked. A third of the time that was a liar: 1.8 + 1.8 s.
+- Early copies went to new nodes each time, so a gauge ran the risk of two liars, one in nine, with every reading.
+
+Now the timeout grows only if a hedge proves needless, as in TCP's Eifel algorithm, and one quick receipt or low lag cuts it back. An unproven node is
+always hedged early, and the copies go to the nodes that had the last ones.
+
+The table is simulated, with 46 nodes, 600 gauges, five lanes and a pace of 200 ms. The stall is `ambush` with half the nodes paused for 3 s,
+measured from 3 s after it ends. Times are in ms, for seeds 1 to 3.
+
+| | Before | After |
+|---|--:|--:|
+| `lurking-authors`: p99 | 1,009, 1,709, 1,683 | 1,075, 1,574, 1,440 |
+| requests a reading | 3.2, 3.1, 4.0 | **4.2, 3.8, 4.7** |
+| `lying-homes`: p99 | 952, 2,302, 618 | 925, 1,350, 644 |
+| added by lying homes | 283, 1,105, 99 | 244, 198, 110 |
+| the longest wait | 2,098, 5,828, 1,998 | 2,374, 4,279, 1,449 |
+| After a stall: p99 | 2,198, 3,321, 1,693 | 1,134, 1,880, 1,356 |
+| the longest wait | 6,013, 8,969, 7,885 | **5,460, 5,533, 5,534** |
+| `valley` at 60 nodes: requests a reading, two seeds | 1.23, 1.23 | 1.24, 1.24 |
+| `hamlet`, 24 seeds: the median p99 | 2,740 | 2,770 |
+| seeds over 3 s, and over 8 s | 6, 2 | **9, 3** |
+
+`hamlet` collapses in about one seed of ten with either policy, and we have not traced why. So few seeds cannot tell the two apart, but the new one may be worse there.
+
+We also tried these.
+
+| Option | Result |
+|---|---|
+| A timeout that grows with any wait that a lag excuses | A node that holds readings for 1 s was soon never late. The p99 under `lurk` was 1,633 for seed 2 |
+| Two early copies in `hamlet` too | 2.8 requests a reading against 2.1. With one liar at most, one copy is enough |
+| Asking the same lone node each time | A liar that calls the log stalled excused a censor for good. Its gauge fell behind, to 7.6 s |
+| No early copies once the timeout has nearly doubled, as before | Lying homes added 337 ms for seed 2, not 198. Six seeds of `hamlet` missed |
+| Hedging a reading at once if it grew late behind another | The longest wait after a stall was still 9 s |
+
 ## What is left
 
-- Under liars a gauge sends more than it did: 1.7 to 2.4 requests a reading, against 1.5.
+- Under liars a gauge sends more than it did: 1.7 to 2.4 requests a reading, against 1.5, and about 4 while they slow the log too.
 - Every gauge sends its first two readings three times. In a valley whose gauges all start at once, on full machines, that is load at a bad moment.
-- A node that earns trust and then drops a reading costs a whole timeout once. If the next nodes are liars who call the log stalled, the waits double, and three
-  such in a row pass 5 s. A gauge cannot tell that from a real stall, in which it must not send more.
+- A node that earns trust and then drops a reading costs a whole timeout once. If the next nodes are liars who call the log stalled, it asks them one at a time, and three
+  such in a row can pass 5 s. A gauge cannot tell that from a real stall, in which it must not send more.
 - No act of the drills refuses readings. Only the client's scripted tests cover a node that does.
