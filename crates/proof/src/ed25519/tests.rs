@@ -166,3 +166,27 @@ fn weights_with_a_run_of_ones_anywhere_are_added_up_exactly() {
         }
     }
 }
+
+/// Hashes never give a y near 0 or p, where decoding has its special cases. Each y visits every lane.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn encodings_at_the_ends_of_the_field_are_decoded_as_the_library_does() {
+    let mut points = 0;
+    for (low, middle, high) in
+        (0..=u8::MAX).flat_map(|low| [(low, 0, 0), (low, 0, 0x80), (low, 0xff, 0x7f), (low, 0xff, 0xff)])
+    {
+        let mut encoding = [middle; 32];
+        (encoding[0], encoding[31]) = (low, high);
+        let point = CompressedEdwardsY(encoding).decompress();
+        let opposite = (-point.unwrap_or_default()).compress().0;
+        points += usize::from(point.is_some());
+        let term = |weight: u8, encoding| Term { weight: weight.into(), encoding, key: None };
+        // With no weight, the verdict says whether it is a point. With some, whether it is the right one.
+        for (lane, weight) in (0..8).flat_map(|lane| [(lane, 0), (lane, 1)]) {
+            let mut terms = Vec::from_iter((0..lane).map(|_| term(0, &BASE.bytes)));
+            terms.extend([term(weight, &encoding), term(weight, &opposite)]);
+            assert!(wide::verdicts(&terms).all(|it| it == point.is_some()), "{encoding:?} in lane {lane}");
+        }
+    }
+    assert!((400..624).contains(&points), "about half of all encodings are points, not {points}");
+}

@@ -142,7 +142,8 @@ fn floats(&[a, b, c, d, e]: &[Vector; 5]) -> [__m256d; 5] {
     [float(a), float(b), float(c), float(d), float(e)]
 }
 
-/// Adds a × b to a column and the next, each half with its offset. The lower half is between -2^50 and 2^50.
+/// Adds a × b to a column and the next, each half with its offset. The lower half is between -2^50 and 2^50,
+/// since floats round to the nearest: Rust lets no code change that mode.
 #[inline]
 #[target_feature(enable = "avx2,fma")]
 fn add_halves(columns: &mut [Vector; 10], at: usize, a: __m256d, b: __m256d) {
