@@ -71,6 +71,8 @@ We traced twenty nodes in each run. From a slot's timeout to its round's closing
 - **The first rules could deadlock in four ways,** and livelock in one. A second person found them with the swarm and by reading. In each, some nodes waited for a lane that the others did not complain of. Each deadlock has an execution now.
 - **Two savings were deadlocks.** We skipped the signatures of entries whose numbers were sealed already, since those can never be appended. But nodes seal at different moments, so a forged
   copy made a vertex valid at some and broken at others. And we refused repair to whoever had echoed a vertex, forgetting that it may have lost its disk. Reading found the first, and the audit the second.
+- **A loser could end the winner's term.** The echo waited for better tickets, but complaints did not, and waste was charged to the lane. Liars hold a ticket that counts in nearly every
+  term. Showing it early, with two headers or one vertex of sealed entries, had every node complain before the winner had written, term after term. A reviewer found it by reading. Both ways have an execution, and no drill's liar plays them.
 - **A slow quorum was never measured,** because a dismissal restarted the clock that timed it, and the slowness caused the dismissal. `slow-quorum` took 13 to 16 s, and now takes 4.3 to 5.7 (four simulated seeds). Part of
   that was room: three lanes of 48 kB could not carry the load in rounds of 600 ms. Letting a full author offer its own readings to other lanes changed nothing, and was taken out.
 - **A round with orphans left the pace where the last slow round had put it.** Under the sniper every round has orphans, so rounds stayed half as long again as they needed to be.
