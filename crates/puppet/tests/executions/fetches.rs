@@ -3,8 +3,8 @@
 use tidewatch_proof::{Entry, NodeId, Round};
 use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_protocol::message::{Fragment, Message, Span};
-use tidewatch_protocol::vote::Statement;
-use tidewatch_puppet::{Puppet, head, piece, reading};
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{CHARTER, Puppet, head, piece, reading, slot};
 
 use crate::{JOINED, NEXT};
 
@@ -81,6 +81,8 @@ fn a_tail_is_dropped_once_a_piece_is_in_the_log() {
 fn a_saved_reading_outlives_a_power_cut_after_an_unanswered_fetch() {
     let (log, sealed) = ([reading(0, 1)], NEXT + 60);
     let mut node = fetching(&log, sealed);
+    // Long enough for the checkpoint that a fetch puts off, and too short for the one after it.
+    node.wait_ms(5000);
     (sealed..=sealed + 1).for_each(|round| node.commit_round(round, &[]));
     let newest = Statement::Seal(head(sealed + 1, &log));
     assert!(node.has_signed(&newest));
@@ -140,7 +142,10 @@ fn a_seal_vote_after_a_lost_fetch_waits_for_the_vertices_that_replace_it() {
     let log = [reading(0, 1)];
     let (mut node, seal) = (fetched_and_not_checkpointed(&log), Statement::Seal(head(NEXT + 1, &log)));
     // The echoes of a further round have the journal synced.
-    node.commit_round(NEXT + 2, &[]);
+    node.wait_ms(CHARTER.pace_ms.into());
+    (0..CHARTER.lanes)
+        .for_each(|lane| _ = node.propose((slot(NEXT + 2, lane), 0), Puppet::body(NEXT + 1, &[])));
+    assert!(node.vote(Stage::Echo, slot(NEXT + 2, 0)).is_some());
     node.power_cut();
     node.disk().syncs_left = Some(0);
     node.disk().checkpoints_left = Some(0);
