@@ -146,7 +146,7 @@ process, without each variant's busiest third. The runs differ by up to 3 ms, bu
 | ... with larger thread caches in the allocator | 94.7 | none, and 12 MB more | no |
 | ... with `mimalloc` | 95.1 | none | no |
 | ... with 0.5 ms of timer slack | 92.7 | 0.8 | no: it makes every timer late |
-| ... with a rest of 4 ms between steps, not 2 | 89.3 | 4.2 | only on a full machine |
+| ... with a rest of 4 ms between steps, not 2 | 89.3 | 4.2 | no: see below |
 
 **The allocator was a wrong guess once more.** The second search turned inline entries down because they were sized for the longest reading. Now only those of up to
 four measurements are inline. The kernel takes about 15 ms of what is left.
@@ -202,3 +202,5 @@ and on the CPU saved under liars. If runs under liars do not bear it out, it sho
 - The valley of 400 is jammed from its first second. The machine has about 66 ms a second for each node, and a healthy node needs 93.
 
 The simulator's prices stay. It charges 10 µs for a reading in a batch, which is now about right without AVX-512, and its total is still well below a real node's.
+
+We then ran that form under `lurking-authors` on 1,000 real nodes, for 25 s on two seeds. The p99 was 2,711 and 3,379 ms with it, and 2,775 and 2,240 without. **So the stretch is deleted.** Commit `ec9a26d` has it.

@@ -17,10 +17,12 @@ use utoipa::ToSchema;
 
 use crate::bridge::{Bridge, Request, Snapshot};
 use crate::diary::Diary;
-use crate::rest::Rest;
 use crate::strangers::Strangers;
 use crate::{Clock, Node, Transport};
 
+/// From this many nodes on, input piles up between steps. In a smaller valley a node gets so few
+/// datagrams that waiting would add delay to every hop, and save few wake-ups.
+const WAKE_GAP_NODES_MIN: usize = 32;
 /// The longest wait, so that the diary is kept even if the engine has nothing to do.
 const WAIT_MAX: Duration = Duration::from_secs(1);
 
@@ -48,7 +50,8 @@ pub(crate) struct Driver {
     log: Reader,
     bridge: Arc<Bridge>,
     diary: Diary,
-    rest: Rest,
+    /// The least time from one wake-up to the next.
+    wake_gap: Duration,
     announced_round: Round,
 }
 
@@ -85,7 +88,7 @@ impl Driver {
             log,
             bridge: node.bridge.clone(),
             diary: Diary::new(charter, node.clock.now()),
-            rest: Rest::new(&charter),
+            wake_gap: wake_gap(&charter),
             announced_round: 0,
         }
     }
@@ -149,21 +152,19 @@ impl Driver {
     }
 
     /// Sleeps until there is input or something is due. Returns whether a sync or a checkpoint has ended.
-    fn wait(&mut self, woken: Time, received: bool) -> io::Result<bool> {
+    fn wait(&self, woken: Time, received: bool) -> io::Result<bool> {
         let (transport, Bridge { bell, disk_bell, .. }) = (&self.network.transport, &*self.bridge);
         let mut watched = [disk_bell.as_fd(), bell.as_fd(), transport.socket()]
             .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         // After a datagram more are likely to follow, and the thread is not woken for each. Only the disk
         // may cut that rest short, since votes wait for it.
-        let (rest, now) = (self.rest.duration(self.bridge.lag()), self.network.clock.now());
-        let (due, sources) = match received && !rest.is_zero() {
+        let (due, sources) = match received && !self.wake_gap.is_zero() {
             true => (Time::ZERO, 1),
             false => (self.engine.deadline().min(transport.deadline().unwrap_or(Time::MAX)), watched.len()),
         };
-        let wait = due.max(woken + rest).saturating_sub(now).min(WAIT_MAX);
-        let timeout = Timespec::try_from(wait).map_err(io::Error::other)?;
-        match poll(&mut watched[..sources], Some(&timeout)) {
-            Ok(0) => self.rest.overslept(self.network.clock.now().saturating_sub(now + wait)),
+        let wait = due.max(woken + self.wake_gap).saturating_sub(self.network.clock.now()).min(WAIT_MAX);
+        let wait = Timespec::try_from(wait).map_err(io::Error::other)?;
+        match poll(&mut watched[..sources], Some(&wait)) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
@@ -213,4 +214,12 @@ impl Wire for Network {
     fn flush(&mut self) {
         self.transport.flush(self.clock.now());
     }
+}
+
+/// The least time from one wake-up of the protocol's thread to the next, in which input piles up.
+pub fn wake_gap(charter: &Charter) -> Duration {
+    if charter.nodes < WAKE_GAP_NODES_MIN {
+        return Duration::ZERO;
+    }
+    Duration::from_millis(charter.pace_ms.into()) / 100
 }
