@@ -75,12 +75,17 @@ impl Shares {
     ) -> Result<(), Rejected> {
         let burst = match request {
             Request::Certificates => CERTIFICATES_BURST_BYTES,
-            Request::Repair => HISTORY_BURST_BYTES.min(REPAIR_BURSTS_BYTES * self.share),
+            Request::Repair => self.repair_burst(),
             Request::Other => HISTORY_BURST_BYTES,
         };
         let Account { had, backlog, .. } = *self.account(peer, rate, now);
         let of_data = COPIES * self.data_bytes * self.share - had;
         if 2.0 * bytes as f64 <= burst + of_data.min(-backlog) { Ok(()) } else { Err(Rejected::OverBudget) }
+    }
+
+    /// The most bytes of shards that one reply can hold. It is half of what could be admitted on an idle account.
+    pub(crate) fn repair_bytes_max(&self) -> usize {
+        self.repair_burst() as usize / 4
     }
 
     /// Charges a peer for a reply, whose bytes count `weight` times against the rate. Returns the reply's place in the
@@ -96,6 +101,10 @@ impl Shares {
     /// Whether a peer has lately had more than its share of the rate.
     pub(crate) fn has_backlog(&mut self, peer: NodeId, rate: f64, now: Time) -> bool {
         self.account(peer, rate, now).backlog > PAYLOAD_BYTES_MAX as f64
+    }
+
+    fn repair_burst(&self) -> f64 {
+        HISTORY_BURST_BYTES.min(REPAIR_BURSTS_BYTES * self.share)
     }
 
     fn account(&mut self, peer: NodeId, rate: f64, now: Time) -> &mut Account {

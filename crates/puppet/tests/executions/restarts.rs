@@ -205,3 +205,18 @@ fn a_peer_that_echoed_a_vertex_and_lost_its_disk_gets_it_again_in_the_end() {
     });
     assert_eq!(served, [false, true]);
 }
+
+/// In a small valley a peer asks one node for all that it lacks. Refused for its size, it would ask the same for ever.
+#[test]
+fn a_request_for_more_shards_than_one_reply_may_hold_gets_some_of_them() {
+    let mut node = crate::entered();
+    let entries =
+        Vec::from_iter((0..4).flat_map(|sensor| (1..=300).map(move |number| reading(sensor, number))));
+    let place = slot(NEXT, 0);
+    let digest = Some(node.propose((place, 0), Puppet::body(NEXT, &entries)));
+    let (peer, want) = (node.peers()[0], Want { slot: place, digest, count: u16::MAX, held: Vec::new() });
+    node.said.clear();
+    assert_eq!(node.hear(peer, &Message::Want(want)), Ok(()));
+    node.wait_ms(100);
+    assert!(node.said.iter().any(|(to, message)| *to == peer && matches!(message, Message::Shard(..))));
+}
