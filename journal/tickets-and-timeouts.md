@@ -64,6 +64,10 @@ We traced twenty nodes in each run. From a slot's timeout to its round's closing
 | Padding authors stayed for 5 s | Their waste was counted when it was sealed, and they slowed the seals | It is counted as each vertex arrives |
 | Certificates for readies that nobody needed | Rounds that were waiting for an anchor fell back on their readies too | Only anchors, and rounds whose seal is overdue, send readies |
 
+With those cures, and [gauges that hedge](hedged-requests.md), runs of 25 s gave a p99 of 1.4 s for `padding` (7.5 before), 2.1 to 3.4 s for `lurking-authors`, 2.2 s for `sniper` and 2.7 s for `foresight`.
+[Performance](../docs/performance.md#elected-authors) has the whole scenarios. One run of `survivors` before these cures took 2.9 s: for three seconds after the kill, each certificate took one to two.
+Later runs took 0.9 to 1.1 s, and we did not find the cause.
+
 ## Our mistakes
 
 - **We measured on the wrong build for three rounds.** The quick build took 98 ms of processor a second where the release takes 73. On machines that are 85% busy, that is the difference between a queue that drains and one that does not.
@@ -83,3 +87,14 @@ We traced twenty nodes in each run. From a slot's timeout to its round's closing
 - A dead author's readings wait for its dismissal. The log was waiting for that anyway.
 - A successor is known for about 100 ms before its vertex has left. A sniper that strikes four times a second hits about one in three.
 - An author that has wasted its allowance limits itself, so that liars cannot have it dismissed by feeding it repeats. That holds for entries that are ordered, and not surely for those that are sealed, which count four times.
+
+## Still open
+
+- **An election can fail again and again where a node underrates the round trip.** In seed 300579 of the swarm at `b795da9`, four nodes save nothing for 45 s. One node's median round trip is 8 ms, while
+  the node that the quorum needs is 130 ms away. So it writes and echoes its own vertex before the better ticket comes. Another node waits 10 s each time before it complains, because one slow certificate has set its
+  *stuck* timer, and only new certificates bring that down. The waits of an election should follow the quorum's slowest member, and that sample should expire.
+- **An author that serves its favourites is never dismissed.** We sketched a complaint against a lane that is last by a wide margin, round after round. A liar would sit just under that margin, which saves
+  about 170 ms a round, and a correct author on a slow machine might not. It was not built.
+- **Liars that hold every lane can carry nothing for several seconds,** since censorship is counted in rounds and they also slow the rounds. That is the miss of `ambush`.
+- **Liars in office can strike in turn,** each as the anchor of the last. No drill does that yet.
+- **A quorum of 1,000 that restarts together loses its first election,** because the nodes that started last are still behind their fences. `regroup` took 11 s to its first seal.
