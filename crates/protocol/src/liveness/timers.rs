@@ -28,6 +28,9 @@ const STRAIN_MAX: Time = Time::from_millis(150);
 /// The slowest quorum that a node waits for without doubling its waits.
 const VOTING_MAX: Time = Time::from_secs(4);
 
+/// The most that one slow certificate counts for. It may be the first sign of a slow disk, or may have spanned an outage.
+const LONE_VOTING_MAX: Time = Time::from_secs(2);
+
 /// The most lateness of its own that a node allows for. It forgets that much in four times as long.
 const LATENESS_MAX: Time = Time::from_millis(500);
 
@@ -123,7 +126,8 @@ impl Timers {
 
     /// From its echoes of a round until it complains that they have brought no certificate.
     pub(crate) fn stuck(&self) -> Time {
-        (self.late() + self.votings.into_iter().fold(self.together(), Time::max)) * 2
+        let slowest = self.votings.into_iter().fold(Time::ZERO, Time::max).min(LONE_VOTING_MAX);
+        ((self.late() + self.together()) * 2).max(self.late() + slowest * 5 / 4)
     }
 
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
