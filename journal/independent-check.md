@@ -214,3 +214,74 @@ for good, and the Rust and Python clients ask again. But the API's document does
 
 After the last change to the pace, at `8bf6e88`, the plain run passed 25 of 25 and the run with power cuts 26 of 26, each made once. The worst stages had a p99 of
 1.3 and 1.4 s. Nothing had been mended, so that does not clear the miss above, and the longest wait for an old receipt was 51 s.
+
+## After the elections
+
+The ordering's liveness rules, the fetch, the look-up of old receipts, the gauges' client and the gate were all replaced. Someone who wrote none of them, nor the audit,
+then ran it three times plain and three times with power cuts, on a release build of `b795da9`. **One run of the six passed.** In none was a saved reading lost, a log forked, or a seal or echo
+signed before its sync. The faults that they show are not mended.
+
+Each run was made once, on eight cores, with up to four side by side and the same seed. *Steal* is the share of those cores' time that the host took from this virtual machine.
+
+| Run | Steal | Idle | Passed | Failed |
+|---|--:|--:|--:|---|
+| Plain 1 | 1% | 24% | 23 of 26 | `timely`: p99 303 s in the worst stage. `resumes`: 9.4 s. `recovers`: a backlog took 318 s, and receipts 314 s |
+| Plain 2 | 6% | 51% | 25 of 26 | `timely`: p99 10.4 s with authors cut off, and 9.0 s over the whole run |
+| Plain 3 | 6% | 51% | 26 of 26 | Nothing. The worst stage had a p99 of 1.3 s. The long outage's backlog took 5.1 s, and receipts 2.6 s |
+| `-power` 1 | 12% | 47% | 24 of 27 | `timely`: p99 80 s in the long outage. `resumes`: 5.2 s. `recovers`: its backlog took 88 s, and receipts 84 s |
+| `-power` 2 | 11% | 47% | 24 of 27 | `timely`: p99 101 s in the long outage. `resumes`: 5.4 s. `recovers`: its backlog took 108 s, and receipts 105 s |
+| `-power` 3 | 11% | 37% | 25 of 27 | `recovers`: receipts took 5.5 s. `tells-once`: 1 case of 382 |
+
+Both shares include the minutes in which the record was judged, so the cores were busier than that under load. By my mistake, plain 1 shared six of its cores with
+a swarm of simulations for its first five minutes. I then moved it to others.
+
+### What the six runs found
+
+**Old receipts still collapse.** In the first two runs with power cuts, every stage before the long outage had a p99 of 1.4 s or less. After it, hundreds of requests a second ran past the gauges' 1.25 s, with
+some tens of entries in each. In the first of them, `/readyz` meanwhile mostly answered in about 10 ms. So a busy HTTP thread, [the earlier explanation](old-receipts.md#the-disk-was-only-half-of-it), is not all of it,
+though it fits plain 1, where `/readyz` took 0.1 to 1 s.
+The code suggests another cause, which I have not tested. A submission first waits out `wait_ms` for its new entries, and only then looks for its old ones. That search has no deadline, and gives nothing until it has
+found them all, in up to 16 spans. A gauge that leaves loses all that was found, and comes back with more. It also means that a node does not answer after `wait_ms`, as [the API](../docs/api.md#submitting) says it does.
+
+**A pause can stop the log for 9 s, with no liar.** In plain 2, two nodes were woken after 6 s, and 0.2 s later two others were cut off. Five correct nodes were connected, and no seal came for 9.0 s.
+The timers would explain that length, though I have not shown that they did. A node that is paused between its echo and the certificate takes that vote to have lasted 4 s, the cap. It then
+waits twice the sum of that and *late* before it complains of a stuck round, and a bare quorum needs its complaint.
+
+**A proof was sent twice.** An entry was refused as `number_taken`, with the proof of its rival. The answer's next line repeated both, where the check wants `told`. Both lines were true. The node marks
+only saved entries as told, as it did before these changes, and no earlier run had shown it. The API's document speaks only of receipts, so either the node or the check may be the one to change. I changed neither.
+
+### The runs before those
+
+| Commit | Run | Steal | Result |
+|---|---|--:|---|
+| `8a8425c` | Plain, on 3 cores | 22% | 23 of 26. `timely`: p99 80 s, and 74 s even in the calm. `resumes`: 5.1 s. `recovers`: 64 s, and receipts 40 s |
+| `8a8425c` | `-power`, on 4 cores | 35% | **The valley stopped for good** on the way out of lost journals. I ended the run before its verdict |
+| `c68d7c6` with the cure, a quick build | `-power`, on 7 shared cores, with the gate beside it | 8% | 23 of 27. **`drains`: 253,549 readings never got a receipt**, and so `timely` and `recovers` failed. `resumes`: 7.1 s |
+| The same | `-nodes 4 -sensors 100 -hold 5s -doctor` | 5% | 26 of 26, and 35 of 35 lies caught, that for `recovers` among them |
+
+**The stop was a bug, and is mended** in `b795da9`. Rounds went on being committed, but the seal stayed at round 24. The same folders stopped again after a restart, and showed that the emptied nodes lacked vertices of
+about 100 kB. A node that has only four peers to ask wants all the missing shards from each, and a reply of over 80 kB was refused even to a peer that had been given nothing. Vertices had only
+just been allowed to grow so large in a small valley. A node now answers with as many shards as one reply may hold, and with that the same folders served within 12 s. My first guess, a deadlock
+that had been mended minutes before, was wrong.
+
+### The gate
+
+The audit never runs `tidewatch gate`, so a script outside the repository did, beside the audit's load and faults. A follower had 40 rules, each on one gauge whose level jumps at random, and was itself killed or paused
+for 1 to 9 s about twice a minute. The gate was asked up to 20 times a second, through the state file. An answer was *in a flood* if a seal over a high reading had been shown 5 s before, and no later low one was saved.
+A low one counted as saved from a second before any client saw its seal.
+
+| Beside | Answers | In a flood | Of those, `alert` | `unknown` | `clear` | `clear`, with every answer dated 10 s later |
+|---|--:|--:|--:|--:|--:|--:|
+| The run with power cuts at `c68d7c6` | 4,917 | 2,298 | 841 | 1,457 | **0** | 73 |
+| A seventh run at `b795da9`, plain | 6,663 | 1,611 | 737 | 874 | **0** | 243 |
+
+The last column shows that the check can fail. Its first version found 214 false answers, which were its own: it took the readings from the gauges' receipts, and in that run half of them never came. It now reads the final log.
+
+The seventh run was made for the gate, and is not one of the six. It had ten cores, a quieter machine and 2% steal, and passed 26 of 26. Rules on rises, sums and agreement, and gates over MQTT, were not tried.
+
+### The changes to the audit
+
+They only add. No limit, load, hold or seed was changed. The long outage is in both lists, and `recovers` allows 3 s at p99 for receipts and 15 s for the backlog. With `-power` its kills draw from the
+run's random numbers, so later stages meet other draws than before. Victims are still the authors first, of the lanes that have one.
+
+`recovers` has three blind spots. It skips a quorum that lasts 15 s or less. Nothing requires the backlog to hold receipts that have left the nodes' memory. And `audit/short` leaves it out, with the other promises about time.
