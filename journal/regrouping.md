@@ -54,6 +54,6 @@ while a lost one waited its turn among all the dead. Peers that are known to be 
 
 ## What is left
 
-At 7 nodes, three simulated seeds of `regroup` save a first reading after 2.2 to 2.8 s, and the rest in 8.5 to 9.5 s, which misses the limit of 8. A large valley cannot resume in 3 s, even with
+At 7 nodes, three simulated seeds of `regroup` save a first reading after 2.2 to 2.8 s, and the rest in 8.5 to 9.5 s, which misses the limit of 8. On real nodes it took 5.2 s and 12.7 s more at 220 nodes, and 11 s and 23 s more at 1,000, in one run each. A large valley cannot resume in 3 s, even with
 no laggard. Asking takes a second, the fence holds for two, and only then do nodes begin to replace the authors that did not come back. The fence guards against a rollback that nobody has seen,
 so we left it alone. A complaint binds a node to nothing, so the dead authors could be dismissed behind it. That has not been built.

@@ -83,16 +83,16 @@ Later runs took 0.9 to 1.1 s, and we did not find the cause.
 
 ## What it costs
 
-- A split that nobody can prove takes twice *late* and *together* to end, and then every author of the round is dismissed.
+- A split that nobody can prove takes the whole *stuck* timer to end, and then every author of the round is dismissed.
 - A dead author's readings wait for its dismissal. The log was waiting for that anyway.
 - A successor is known for about 100 ms before its vertex has left. A sniper that strikes four times a second hits about one in three.
 - An author that has wasted its allowance limits itself, so that liars cannot have it dismissed by feeding it repeats. That holds for entries that are ordered, and not surely for those that are sealed, which count four times.
 
 ## Still open
 
-- **An election can fail again and again where a node underrates the round trip.** In seed 300579 of the swarm at `b795da9`, four nodes save nothing for 45 s. One node's median round trip is 8 ms, while
-  the node that the quorum needs is 130 ms away. So it writes and echoes its own vertex before the better ticket comes. Another node waits 10 s each time before it complains, because one slow certificate has set its
-  *stuck* timer, and only new certificates bring that down. The waits of an election should follow the quorum's slowest member, and that sample should expire.
+- **An election can fail again and again where a node underrates the round trip.** In seed 300579 of the swarm at `b795da9`, one node's median round trip is 8 ms, while the node that the quorum needs is 130 ms away.
+  So it writes and echoes its own vertex before the better ticket comes. That seed stalled for 45 s, and the audit for 9 s, because one certificate that had spanned an outage set the *stuck* timer to over 8 s.
+  With that sample capped, in `fb3eb8d`, the seed stalls for 13 s. The waits of an election should follow the quorum's slowest member, and do not yet.
 - **An author that serves its favourites is never dismissed.** We sketched a complaint against a lane that is last by a wide margin, round after round. A liar would sit just under that margin, which saves
   about 170 ms a round, and a correct author on a slow machine might not. It was not built.
 - **Liars that hold every lane can carry nothing for several seconds,** since censorship is counted in rounds and they also slow the rounds. That is the miss of `ambush`.
