@@ -310,7 +310,13 @@ func (r run) awaitHealth() {
 
 // victims are the present authors, whose loss hurts most, and then nodes drawn at random.
 func (r run) victims(count int) (nodes []int) {
-	for _, node := range append(r.status(0).Protocol.Authors, r.random.Perm(len(r.nodes))...) {
+	var authors []int
+	for _, author := range r.status(0).Protocol.Authors {
+		if author != nil { // A lane has none during an election.
+			authors = append(authors, *author)
+		}
+	}
+	for _, node := range append(authors, r.random.Perm(len(r.nodes))...) {
 		if !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
 		}

@@ -172,7 +172,7 @@ func (v *Valley) signal(signal syscall.Signal, nodes []int) {
 func (v *Valley) status(node int) (status struct {
 	Condition string
 	Protocol  struct {
-		Authors     []int
+		Authors     []*int
 		JournalLost bool `json:"journal_lost"`
 	}
 }) {

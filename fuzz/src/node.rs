@@ -5,11 +5,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Entry, NodeId, Signers, VoteSignature};
-use tidewatch_protocol::message::{Answer, Fragment, Hello, Message, Probe, Span, Want};
-use tidewatch_protocol::order::Known;
+use tidewatch_protocol::message::{Answer, Fragment, Hello, Message, Span, Want};
 use tidewatch_protocol::vertex::Body;
 use tidewatch_protocol::vote::{Stage, Statement, Sum};
-use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, piece, reading, shards, slot};
+use tidewatch_puppet::{
+    CHARTER, Disk, Puppet, certificate, complaint, head, piece, probe, reading, shards, slot, ticket,
+};
 
 use crate::encode;
 
@@ -122,18 +123,13 @@ pub(crate) fn messages() -> Vec<Message> {
         Message::Answer(Answer { nonce: [1; 16], sound: true, sealed: 3, height: 4 }),
         Message::Vote(echo.clone(), VoteSignature([0; 48])),
         certificate(echo, &quorum),
-        certificate(Statement::Dismiss { lane: 1, term: 2 }, &quorum),
+        certificate(complaint(slot(1, 1), 2), &quorum),
+        Message::Ticket(ticket(1, 3, NodeId(1), 0.0..1.0)),
         Message::Want(Want { slot: slot(1, 0), digest: None, count: 2, held: vec![2] }),
         Message::Offer(vec![reading(1, 1)]),
         Message::Taken(4, vec![(reading(0, 2).sensor(), 2)]),
         Message::Plea(reading(2, 1)),
-        Message::Probe(Probe {
-            nonce: 1,
-            sealed: 0,
-            terms: vec![0, 0],
-            from: 1,
-            known: vec![Known::default()],
-        }),
+        probe(1, 0, 1..2),
         Message::Hello(Hello { nonce: [1; 16], sealed: 0, top: 0, voted: 0 }),
         Message::Fetch(span, 1),
         Message::Fragment(Fragment { span, index: 0, count: 1, bytes: vec![0; 8] }),

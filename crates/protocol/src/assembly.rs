@@ -13,9 +13,12 @@ pub(crate) struct Assembly {
     pub(crate) signed: SignedHeader,
     pub(crate) digest: Digest,
     pub(crate) first_at: Time,
+    /// When the last shard came that was of use.
     pub(crate) latest_at: Time,
     /// The shards that came unasked, by their proper route.
     pub(crate) pushed: Bits,
+    /// Those of them that came before the node would have asked for repair.
+    pub(crate) timely: Bits,
     /// Whether they came straight from the author.
     pub(crate) is_direct: bool,
     /// The shards that this node has passed on to other groups.
@@ -38,6 +41,7 @@ impl Assembly {
             first_at: now,
             latest_at: now,
             pushed: Bits::default(),
+            timely: Bits::default(),
             is_direct: false,
             fed: Bits::default(),
             state: State::Partial(BTreeMap::new()),

@@ -1,17 +1,20 @@
 //! An author's work: taking offers, and writing a vertex. It only batches entries, and orders nothing.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use tidewatch_proof::{Entry, NodeId, Round, SensorId};
 
 use crate::context::Context;
 use crate::dag::Dag;
+use crate::election::Ticket;
 use crate::ledger::Ledger;
 use crate::message::{Message, encode};
 use crate::order::Edges;
 use crate::pool::{Outlook, Pool};
 use crate::spread::FIRST_RELAYS;
 use crate::vertex::{Body, body_bytes_max, crowded_bytes, unsealed_rounds_max};
-use crate::vote::Slot;
+use crate::vote::{Lane, Slot};
 use crate::{Rejected, Time};
 
 /// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
@@ -26,9 +29,43 @@ const LINK_SHARE: f64 = 0.8;
 #[derive(Default)]
 pub(crate) struct Author {
     offered: Vec<(NodeId, Entry)>,
+    /// This node's ticket for each lane's latest term.
+    tickets: BTreeMap<Lane, Ticket>,
+    /// When it last showed one.
+    shown_at: Option<Time>,
 }
 
 impl Author {
+    /// This node's ticket for a new term, if it is the best known and its turn has come. The term's first round
+    /// began at `opened_at`. A ticket stays secret until then, so that an attacker has little time to use it.
+    pub(crate) fn stand(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        lane: Lane,
+        opened_at: Time,
+    ) -> Option<Ticket> {
+        let term = dag.office(lane).term;
+        if self.tickets.get(&lane).is_none_or(|ticket| ticket.term != term) {
+            self.tickets.insert(lane, Ticket::draw(&cx.charter, &*cx.keys, cx.me, lane, term));
+        }
+        let ticket = &self.tickets[&lane];
+        // A node that is running late would unseat an author whose vertex is on its way.
+        let is_fit = cx.timers.lateness() < cx.timers.reply() || dag.office(lane).author.is_none();
+        let is_due = is_fit
+            && dag.election(lane).is_won_by(ticket)
+            && cx.is_due(opened_at + cx.timers.turn(ticket.rank(&cx.charter)));
+        is_due.then(|| {
+            self.shown_at = Some(cx.now);
+            ticket.clone()
+        })
+    }
+
+    /// Whether the offers that its last ticket called for have had time to come.
+    pub(crate) fn has_canvassed(&self, cx: &mut Context) -> bool {
+        self.shown_at.is_none_or(|at| cx.is_due(at + cx.timers.canvass()))
+    }
+
     /// Takes entries for the vertex of round `next`.
     pub(crate) fn on_offer(
         &mut self,

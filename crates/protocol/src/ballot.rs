@@ -1,277 +1,169 @@
-//! What this node votes in one round, and when it gives up.
+//! When this node votes in one round, and which of its votes it signs together.
 //!
-//! A vote for nil cannot be taken back, and where every correct node is needed, one such vote sinks a
-//! slot. So a timer that runs out only makes the node *complain*, which binds it to nothing: it still
-//! echoes the vertex if that comes. It gives up once the complaints have dismissed the author and left
-//! the slot an *orphan*, and all nodes learn that at about one moment. A slow node thus delays a slot, and
-//! no more. Only much longer timers vote nil unasked, so that every slot closes whatever went wrong.
+//! A vote for nil cannot be taken back, and where every correct node is needed, one such vote sinks a slot. So no
+//! timer casts one. A timer only makes the node *complain*, and it still echoes the vertex if that comes. It votes nil
+//! only in an *orphan*, a slot whose author has been dismissed, and all nodes learn of a dismissal at about one moment.
+//!
+//! Every certificate costs every node a pairing, so a node signs all lanes of a round *together*. If a round with
+//! orphans then finds no quorum, nodes differ in the orphans. The node signs the other lanes *apart* from them, and
+//! readies nil in the orphans that are still open. Every correct node comes to sign just those two statements.
 
-use std::collections::BTreeMap;
-
-use tidewatch_proof::{Head, Round};
+use tidewatch_proof::Round;
 
 use crate::Time;
-use crate::aggregation::Aggregation;
 use crate::context::Context;
 use crate::dag::Dag;
-use crate::order::Known;
-use crate::signing::{Cues, Votes};
+use crate::safety::Safety;
 use crate::spread::{Sighting, Spread};
-use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Statement, Term, all_lanes};
-use crate::wal::{Position, Record};
+use crate::vote::{Lane, Lanes, Slot, Stage, Statement, all_lanes, each_lane};
 
-/// Retries that a seal gets, before the readies behind it are signed.
-const SEAL_RETRIES: u32 = 8;
-
-/// This node's part in one round.
-#[derive(Default)]
+/// The timers of one round.
 pub(crate) struct Ballot {
-    pub(crate) echo: Votes,
-    pub(crate) ready: Votes,
-    pub(crate) head: Option<Head>,
-    /// When it chose that head, if in this life.
+    round: Round,
+    /// When the node became free to cast new votes here.
+    pub(crate) opened_at: Option<Time>,
+    /// When it voted for the round's head, if in this life.
     pub(crate) head_at: Option<Time>,
-    /// The records of that head, and of the newest echo or ready.
-    pub(crate) head_record: Position,
-    vote_record: Position,
-    /// Statements that are due, and wait for their records to become durable.
-    pub(crate) held: Vec<(Position, Statement)>,
-    /// Set when the node becomes free to cast new votes here. Its timers run from then.
-    pub(crate) opening: Option<Opening>,
-    pub(crate) is_closed: bool,
-    /// Whether it has seen an echo certificate here, and so has measured how long the quorum took.
-    is_timed: bool,
-    /// The lanes whose authors it has blamed for this round.
-    blamed: Lanes,
-    /// When it found each orphan.
-    orphans: BTreeMap<Lane, Time>,
-    /// The lanes in which nodes may differ, and whether they probably do.
-    doubtful: Lanes,
-    is_split: bool,
-}
-
-pub(crate) struct Opening {
-    pub(crate) at: Time,
-    pub(crate) terms: Vec<Term>,
-}
-
-/// What a vote depends on.
-#[derive(Clone, Copy)]
-pub(crate) struct Sight<'a> {
-    pub(crate) dag: &'a Dag,
-    pub(crate) spread: &'a Spread,
-    /// The round up to which the order is known or foreseen.
-    pub(crate) foreseen: Round,
-}
-
-/// What a step of voting leaves for others to do.
-#[derive(Default)]
-pub(crate) struct Findings {
-    /// Slots whose author, in that term, has failed.
-    pub(crate) failed: Vec<(Slot, Term)>,
-    /// Slots whose vertex should have begun to arrive.
-    pub(crate) awaited: Vec<Slot>,
-}
-
-/// One slot, as it stands.
-#[derive(Clone, Copy)]
-struct Case {
-    slot: Slot,
-    opened_at: Time,
-    /// The first term that may have written it, and the present one.
-    terms: [Term; 2],
-    sightings: [Sighting; 2],
-    certified: Choice,
-    is_orphan: bool,
-    /// Whether it is an orphan that has had its time.
-    is_abandoned: bool,
-    is_lie: bool,
-    /// Whether so many have readied nil that the slot can never be committed.
-    is_forsaken: bool,
+    orphans: Lanes,
+    /// When the node had echoed in every lane that needs it, or last found another orphan after that.
+    echoed_at: Option<Time>,
+    /// Whether the echoes have had their time together.
+    is_apart: bool,
+    /// When it had readied in every lane that needs it.
+    readied_at: Option<Time>,
 }
 
 impl Ballot {
-    pub(crate) fn votes(&mut self, stage: Stage) -> &mut Votes {
-        if stage == Stage::Echo { &mut self.echo } else { &mut self.ready }
-    }
-
-    pub(crate) fn decide(&mut self, cx: &mut Context, stage: Stage, slot: Slot, choice: Choice) {
-        let earlier = self.votes(stage).choices.insert(slot.lane, choice);
-        assert!(earlier.is_none(), "a node votes once in each stage of a slot");
-        self.vote_record = cx.wal.record(slot.round, &Record::Vote(stage, slot, choice));
-    }
-
-    /// Tells the timers how long after this node's echoes the round's first echo certificate came.
-    pub(crate) fn time_quorum(&mut self, cx: &mut Context, known: Known) {
-        if self.is_timed || known.certified | known.empty == 0 {
-            return;
-        }
-        self.is_timed = true;
-        if let Some(echoed_at) = self.echo.complete_at() {
-            cx.timers.voted(cx.now - echoed_at);
+    pub(crate) fn new(round: Round) -> Self {
+        Self {
+            round,
+            opened_at: None,
+            head_at: None,
+            orphans: 0,
+            echoed_at: None,
+            is_apart: false,
+            readied_at: None,
         }
     }
 
-    /// Casts whichever votes can be decided now, and finds the authors that have failed.
-    pub(crate) fn consider(
+    pub(crate) fn echoed_at(&self) -> Option<Time> {
+        self.echoed_at
+    }
+
+    /// Casts whichever votes can be decided now.
+    pub(crate) fn vote(&mut self, cx: &mut Context, dag: &Dag, spread: &Spread, safety: &mut Safety) {
+        let (orphans, open) = (dag.orphans(self.round), dag.known_in(self.round).open(cx.charter.lanes));
+        if std::mem::replace(&mut self.orphans, orphans) != orphans {
+            self.echoed_at = None;
+        }
+        self.is_apart = self.is_apart || orphans != 0 && open != 0 && self.is_due_apart(cx, self.echoed_at);
+        let Some(opened_at) = self.opened_at else { return };
+        for slot in dag.slots(self.round) {
+            let (is_orphan, is_open) = (orphans >> slot.lane & 1 == 1, open >> slot.lane & 1 == 1);
+            if safety.vote(Stage::Echo, slot).is_none() {
+                let is_echoed = |&(digest, vertex): &(_, &crate::vertex::Vertex)| {
+                    dag.certified(slot) == Some(digest)
+                        || dag.is_in_office(vertex.header())
+                            && spread.sighting(dag, slot) != Sighting::Lie
+                            && has_outwaited_rivals(cx, dag, slot.lane, opened_at)
+                };
+                let vertex = dag.justified_vertices(slot).find(is_echoed).map(|(digest, _)| digest);
+                if vertex.is_some() || is_orphan {
+                    safety.cast(dag, &mut cx.wal, Stage::Echo, slot, vertex);
+                }
+            }
+            let is_decided = dag.certified(slot).is_some() || is_orphan && is_open && self.is_apart;
+            if is_decided && safety.vote(Stage::Ready, slot).is_none() {
+                safety.cast(dag, &mut cx.wal, Stage::Ready, slot, dag.certified(slot));
+            }
+        }
+    }
+
+    /// The statements that this node should be sending now. Its readies wait for `hold`, since a seal makes them needless.
+    pub(crate) fn statements(
         &mut self,
         cx: &mut Context,
-        (sight, gather): (Sight, &Aggregation),
-        round: Round,
-        findings: &mut Findings,
-    ) {
-        let known = sight.dag.known_in(round);
-        for slot in sight.dag.slots(round) {
-            let Some(case) = self.case(cx, (sight, gather), slot) else { return };
-            let bit = 1 << slot.lane;
-            self.doubtful |= if case.is_orphan || case.is_lie { bit } else { 0 };
-            self.is_split |= case.is_lie || case.is_abandoned && case.sightings[0] == Sighting::Header;
-            let mut failed = case.sightings[0] == Sighting::Lie || sight.dag.is_omittable(slot);
-            if !self.echo.choices.contains_key(&slot.lane) {
-                failed |= self.consider_echo(cx, (sight, gather), case, findings);
+        dag: &Dag,
+        safety: &Safety,
+        hold: Option<Time>,
+    ) -> Vec<Statement> {
+        let (known, all) = (dag.known_in(self.round), all_lanes(cx.charter.lanes));
+        let (open, orphans) = (known.open(cx.charter.lanes), self.orphans);
+        let mut due = Vec::new();
+        if open != 0 {
+            due.extend(self.statement(safety, Stage::Echo, all));
+            if !due.is_empty() || open & !orphans == 0 {
+                let echoed_at = *self.echoed_at.get_or_insert(cx.now);
+                _ = orphans != 0 && self.is_due_apart(cx, Some(echoed_at));
             }
-            if !self.ready.choices.contains_key(&slot.lane) && known.empty & bit == 0 {
-                failed |= self.consider_ready(cx, gather, case);
+            if self.is_apart {
+                due.extend(self.statement(safety, Stage::Echo, all & !orphans));
+                due.extend(self.statement(safety, Stage::Ready, open & orphans));
             }
-            failed |= is_in_limbo(cx, case, known);
-            if failed && self.blamed & bit == 0 && !self.is_bystander(slot.lane) {
-                self.blamed |= bit;
-                findings.failed.push((slot, case.terms[0]));
+            return due;
+        }
+        let undecided = known.certified & !known.committed & !known.passed;
+        if let Some(hold) = hold
+            && let Some(together) = self.statement(safety, Stage::Ready, undecided)
+        {
+            let since = *self.readied_at.get_or_insert(cx.now) + hold;
+            if cx.is_due(since) {
+                due.push(together);
+                if undecided & orphans != 0 && self.is_due_apart(cx, Some(since)) {
+                    due.extend(self.statement(safety, Stage::Ready, undecided & !orphans));
+                }
             }
         }
+        due
     }
 
-    /// The statements that should be signed now: they are due, and their votes would survive a power cut.
-    pub(crate) fn sign(&mut self, cx: &mut Context, sight: Sight, round: Round) -> Vec<Statement> {
-        let cues = Cues {
-            stage: Stage::Echo,
-            known: sight.dag.known_in(round),
-            opened_at: self.opening.as_ref().map_or(Time::ZERO, |opening| opening.at),
-            hold: Time::ZERO,
-            doubtful: self.doubtful,
-            is_split: self.is_split,
-        };
-        let hold = self.ready_hold(cx, sight, round);
-        for cues in [cues, Cues { stage: Stage::Ready, hold, is_split: false, ..cues }] {
-            for choices in self.votes(cues.stage).sign(cx, cues) {
-                self.held.push((self.vote_record, Statement::Slots { stage: cues.stage, round, choices }));
-            }
-        }
-        let durable = self.held.extract_if(.., |(record, _)| cx.wal.is_durable(*record));
-        durable.map(|(_, statement)| statement).collect()
-    }
-
-    fn case(&mut self, cx: &mut Context, (sight, gather): (Sight, &Aggregation), slot: Slot) -> Option<Case> {
-        let Opening { at, terms } = self.opening.as_ref()?;
-        let terms = [
-            sight.spread.first_term(sight.dag, slot, terms[usize::from(slot.lane)]),
-            sight.dag.term(slot.lane),
-        ];
-        let sightings = terms.map(|term| sight.spread.sighting(slot, term));
-        let mut case = Case {
-            slot,
-            opened_at: *at,
-            terms,
-            sightings,
-            certified: sight.dag.certified(slot),
-            is_orphan: terms[0] != terms[1] || sight.dag.is_orphan(slot),
-            is_lie: sightings.contains(&Sighting::Lie),
-            is_forsaken: gather.poll(Stage::Ready, slot).is_some_and(|poll| poll.is_lost(&cx.charter)),
-            is_abandoned: false,
-        };
-        if case.is_orphan {
-            let orphaned_at = *self.orphans.entry(slot.lane).or_insert(cx.now);
-            // A vertex may be on its way, if only the successor's, and a split costs more than waiting.
-            let may_come =
-                sightings.contains(&Sighting::Header) || orphaned_at < case.opened_at + cx.timers.silent();
-            let grace = if may_come { cx.timers.grace() } else { Time::ZERO };
-            case.is_abandoned = cx.is_due((case.opened_at + patience(cx, case)).max(orphaned_at + grace));
-        }
-        Some(case)
-    }
-
-    /// Whether a lane's vertex came, and another lane is the likely cause of whatever befell it.
-    fn is_bystander(&self, lane: Lane) -> bool {
-        self.doubtful != 0
-            && self.doubtful >> lane & 1 == 0
-            && self.echo.choices.get(&lane).is_some_and(Option::is_some)
-    }
-
-    /// Returns whether the author has failed.
-    fn consider_echo(
-        &mut self,
+    /// Whether the author of a slot has failed it.
+    pub(crate) fn has_failed(
+        &self,
         cx: &mut Context,
-        (Sight { dag, .. }, gather): (Sight, &Aggregation),
-        case: Case,
-        findings: &mut Findings,
+        dag: &Dag,
+        spread: &Spread,
+        safety: &Safety,
+        lane: Lane,
     ) -> bool {
-        let Case { slot, opened_at, terms, .. } = case;
-        let mut vertices = dag.vertices(slot).filter(|(_, vertex)| terms.contains(&vertex.header().term));
-        let sound = vertices.find(|(_, held)| held.body.edges.are_justified(dag, slot.round, dag.sealed()));
-        if let Some((digest, _)) = sound.filter(|_| !case.is_lie) {
-            self.decide(cx, Stage::Echo, slot, Some(digest));
+        let (slot, election) = (Slot { round: self.round, lane }, dag.election(lane));
+        let Some(opened_at) = self.opened_at.filter(|_| self.orphans >> lane & 1 == 0) else { return false };
+        let sighting = spread.sighting(dag, slot);
+        if sighting == Sighting::Lie || self.round >= election.end() {
+            return true;
+        }
+        if dag.known_in(self.round).open(cx.charter.lanes) >> lane & 1 == 0 {
             return false;
         }
-        let is_lost = case.is_lie
-            || case.is_forsaken
-            || gather.poll(Stage::Echo, slot).is_some_and(|poll| poll.is_lost(&cx.charter));
-        let is_late = cx.is_due(opened_at + patience(cx, case));
-        let is_moot = case.is_abandoned || is_late && case.certified.is_some();
-        if is_lost || is_moot || cx.is_due(opened_at + cx.timers.overdue()) {
-            self.decide(cx, Stage::Echo, slot, None);
-        } else if cx.is_due(opened_at + cx.timers.silent() / 2) {
-            findings.awaited.push(slot);
+        let is_new = dag.is_new_term(lane);
+        if safety.vote(Stage::Echo, slot).is_some() {
+            // The vertex is here, so only a long wait shows that nodes differ. They most likely do about a new author.
+            let wait = cx.timers.stuck() * if is_new { 1 } else { 2 };
+            // Another lane may keep it from signing. If nodes lack different lanes, none is dismissed without this.
+            return cx.is_due(self.echoed_at.unwrap_or(opened_at + cx.timers.late()) + wait);
         }
-        (is_lost || is_late) && case.certified.is_none()
+        let began_at = opened_at + if is_new { cx.timers.canvass() } else { Time::ZERO };
+        let is_heard = |author| cx.peers.is_heard_since(author, began_at + cx.timers.silent() / 2);
+        let is_alive = sighting == Sighting::Header || election.author(self.round).is_some_and(is_heard);
+        cx.is_due(began_at + if is_alive { cx.timers.late() } else { cx.timers.silent() })
     }
 
-    /// Returns whether the author has failed.
-    fn consider_ready(&mut self, cx: &mut Context, gather: &Aggregation, case: Case) -> bool {
-        let is_split = gather.poll(Stage::Echo, case.slot).is_some_and(|poll| poll.is_split(&cx.charter));
-        let patience = if is_split { cx.timers.split() } else { cx.timers.lapsed() };
-        let is_given_up = case.is_forsaken || cx.is_due(case.opened_at + patience);
-        let is_hopeless = case.is_orphan
-            && (case.is_lie || self.echo.outrun_at().is_some_and(|at| cx.is_due(at + cx.timers.grace() / 2)));
-        if case.certified.is_some() || is_given_up || is_hopeless {
-            self.decide(cx, Stage::Ready, case.slot, case.certified);
-        }
-        is_given_up && case.certified.is_none()
+    /// This node's votes in these lanes, if there are any and it has cast them all.
+    fn statement(&self, safety: &Safety, stage: Stage, lanes: Lanes) -> Option<Statement> {
+        let round = self.round;
+        let vote = |lane| Some((lane, safety.vote(stage, Slot { round, lane })?));
+        let choices = each_lane(lanes).map(vote).collect::<Option<Vec<_>>>()?;
+        (lanes != 0).then_some(Statement::Slots { stage, round, choices })
     }
 
-    /// How long a round's readies wait for the seal that would make them needless. None will come while an
-    /// earlier round's readies have been counted and left a slot in doubt.
-    fn ready_hold(&self, cx: &Context, sight: Sight, round: Round) -> Time {
-        let needs_anchor = |earlier: Round| {
-            let known = sight.dag.known_in(earlier);
-            known.committed | known.passed != 0
-                && known.committed | known.empty != all_lanes(cx.charter.lanes)
-        };
-        let is_doubtful = (sight.dag.sealed() + 1..round).any(needs_anchor)
-            || self.ready.choices.values().any(Option::is_none);
-        match (is_doubtful, round <= sight.foreseen) {
-            (true, _) => Time::ZERO,
-            (false, true) => cx.timers.retry() * SEAL_RETRIES,
-            (false, false) => cx.timers.retry() * SEAL_RETRIES / 2,
-        }
+    fn is_due_apart(&self, cx: &mut Context, together_at: Option<Time>) -> bool {
+        together_at.is_some_and(|at| cx.is_due(at + cx.timers.together()))
     }
 }
 
-/// How long a vertex may take. The short timers are only for an author that shows no sign of life.
-/// A successor writes at once or never.
-fn patience(cx: &Context, Case { slot, opened_at, terms, sightings, .. }: Case) -> Time {
-    let (author, halfway) = (cx.schedule.author(slot, terms[1]), cx.timers.silent() / 2);
-    let is_alive = sightings.contains(&Sighting::Header)
-        || terms[0] == terms[1] && cx.peers.is_heard_since(author, opened_at + halfway);
-    match is_alive {
-        true => cx.timers.late(),
-        false if cx.peers.is_gone(author, cx.now) => halfway,
-        false => cx.timers.silent(),
-    }
-}
-
-/// Whether a slot stays certified but not committed, while another of its round is. It makes all wait for an anchor.
-fn is_in_limbo(cx: &mut Context, case: Case, known: Known) -> bool {
-    known.committed != 0
-        && (known.certified & !known.committed) >> case.slot.lane & 1 == 1
-        && cx.is_due(case.opened_at + cx.timers.lapsed() + cx.timers.late())
+/// Whether any better ticket than the author's would have arrived by now. A liar could otherwise show a poor ticket
+/// and a vertex at once, and have some nodes echo it before they hear of the winner.
+fn has_outwaited_rivals(cx: &mut Context, dag: &Dag, lane: Lane, opened_at: Time) -> bool {
+    let ticket = dag.election(lane).ticket().filter(|_| dag.is_new_term(lane));
+    ticket.is_none_or(|it| cx.is_due(opened_at + cx.timers.turn(it.rank(&cx.charter)) + cx.timers.gossip()))
 }

@@ -14,14 +14,14 @@ use tidewatch_proof::{Entry, Round, SensorId};
 
 use crate::Time;
 use crate::aggregation::Aggregation;
-use crate::ballot::Sight;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::ledger::{Ledger, Logged, Room};
 use crate::message::Message;
 use crate::pool::Pool;
-use crate::spread::Sighting;
-use crate::vote::{Lane, Slot, Statement, Term, Topic};
+use crate::safety::Safety;
+use crate::vertex::{body_bytes_max, crowded_bytes};
+use crate::vote::{Lane, Slot, Statement};
 
 /// An entry has been wronged when it is left out for this long, and for this many rounds with room for it.
 const WRONGED_AFTER: Time = Time::from_secs(2);
@@ -41,10 +41,15 @@ const CROWDED_DISCOUNT: u32 = 8;
 const PLEA_PEERS: usize = 6;
 const PLEA_PAUSE: Time = Time::from_millis(250);
 
+/// An author is dismissed once it has wasted this many of the largest vertices on entries that were logged already.
+const WASTED_VERTICES_MAX: usize = 1;
+
 #[derive(Default)]
 pub(crate) struct Blame {
-    /// Until when the complaint against each term is repeated. A lone one is not repeated for ever.
-    standing: BTreeMap<(Lane, Term), Time>,
+    /// The complaint that this node is sending against each lane.
+    standing: BTreeMap<Lane, Statement>,
+    /// The bytes that each lane's author has spent on entries that were logged already, less an allowance for each round.
+    wasted: BTreeMap<Lane, usize>,
     grievances: BTreeMap<SensorId, Grievance>,
     plea_at: Time,
     /// The first and the latest of the pleas that have kept coming under these authors.
@@ -64,62 +69,54 @@ struct Grievance {
 
 impl Blame {
     /// Notes that a lane has a new author, who gets a fresh hearing.
-    pub(crate) fn new_term(&mut self) {
+    pub(crate) fn new_term(&mut self, lane: Lane) {
+        self.wasted.remove(&lane);
         self.grievances.clear();
         self.unrest = None;
     }
 
-    /// Complains of the author who failed a slot, if it is still in office.
+    /// Complains of a slot's author, in place of any earlier complaint against it.
     pub(crate) fn complain(
         &mut self,
         cx: &mut Context,
         dag: &Dag,
-        gather: &mut Aggregation,
-        entered: Round,
-        (slot, term): (Slot, Term),
+        safety: &Safety,
+        aggregation: &mut Aggregation,
+        Slot { round, lane }: Slot,
     ) {
-        let in_office = cx.author_in(dag, Slot { round: entered, ..slot });
-        if term == dag.term(slot.lane) && cx.schedule.author(slot, term) == in_office {
-            self.standing.insert((slot.lane, term), cx.now + cx.timers.overdue());
-            gather.cast(cx, dag, Statement::Dismiss { lane: slot.lane, term });
-        }
-    }
-
-    /// In a stall, complains of the authors that are inactive without waiting for their slots to fail.
-    /// Several dead nodes in a row on the rota then cost a round trip each, and not a timer.
-    pub(crate) fn complain_of_absent(
-        &mut self,
-        cx: &mut Context,
-        sight: Sight,
-        gather: &mut Aggregation,
-        entered: Round,
-    ) {
-        if !cx.timers.is_hasty() {
+        let office = dag.office(lane);
+        if round < office.start {
             return;
         }
-        for slot in sight.dag.slots(entered) {
-            let term = sight.dag.term(slot.lane);
-            if !cx.is_active(cx.schedule.author(slot, term))
-                && sight.spread.sighting(slot, term) == Sighting::Nothing
-            {
-                self.complain(cx, sight.dag, gather, entered, (slot, term));
-            }
+        let complaint = Statement::Dismiss { lane, term: office.term, round };
+        aggregation.cast(cx, dag, safety, &complaint);
+        if let Some(earlier) =
+            self.standing.insert(lane, complaint.clone()).filter(|earlier| *earlier != complaint)
+        {
+            aggregation.withdraw(&earlier);
         }
     }
 
-    /// Whether this node has a standing complaint against a term.
-    pub(crate) fn stands_against(&self, lane: Lane, term: Term) -> bool {
-        self.standing.contains_key(&(lane, term))
+    /// Charges the authors of a logged round for the old entries that they carried. Every node finds the same.
+    pub(crate) fn charge(&mut self, cx: &Context, dag: &Dag, logged: &Logged) {
+        for (lane, repeated) in
+            (0..).zip(&logged.repeated).filter(|&(lane, _)| logged.round >= dag.office(lane).start)
+        {
+            let wasted = self.wasted.entry(lane).or_default();
+            *wasted = (*wasted + repeated).saturating_sub(crowded_bytes(&cx.charter));
+        }
     }
 
-    /// Withdraws the complaints that have brought no dismissal.
-    pub(crate) fn step(&mut self, cx: &Context, gather: &mut Aggregation) {
-        self.standing.retain(|&(lane, term), until| {
-            if cx.now >= *until {
-                gather.withdraw(Topic::Dismiss(lane, term));
-            }
-            cx.now < *until
-        });
+    /// Whether a lane's author has lately gone over its allowance. A correct one then writes small vertices until it has not.
+    pub(crate) fn has_wasted(&self, lane: Lane) -> bool {
+        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 0)
+    }
+
+    /// Whether it has gone so far over that it should lose the lane.
+    pub(crate) fn is_wasteful(&self, cx: &Context, lane: Lane) -> bool {
+        self.wasted
+            .get(&lane)
+            .is_some_and(|&wasted| wasted > WASTED_VERTICES_MAX * body_bytes_max(&cx.charter))
     }
 
     /// Weighs a logged round against the entries that this node answers for. Returns whether one has
@@ -130,7 +127,7 @@ impl Blame {
         pool: &Pool,
         ledger: &Ledger,
         entered: Round,
-        Logged { round, room, .. }: Logged,
+        &Logged { round, room, .. }: &Logged,
     ) -> bool {
         let weight = match room {
             Room::NoVertex => 0,
@@ -166,7 +163,7 @@ impl Blame {
     pub(crate) fn scapegoat(&self, cx: &Context, dag: &Dag) -> Option<Lane> {
         self.unrest
             .filter(|&(first, latest)| latest >= first + UNREST_FOR && cx.now < latest + UNREST_FOR)?;
-        let dismissals: u64 = (0..cx.charter.lanes).map(|lane| u64::from(dag.term(lane))).sum();
+        let dismissals: u64 = (0..cx.charter.lanes).map(|lane| u64::from(dag.office(lane).term)).sum();
         Some((dismissals % u64::from(cx.charter.lanes)) as Lane)
     }
 

@@ -15,7 +15,7 @@ pub type ShortHash = [u8; 20];
 pub(crate) const SHARDS_MAX: usize = 1024;
 
 /// All of a shard's message but its path and its data.
-const FRAME_BYTES: usize = 149;
+const FRAME_BYTES: usize = 151;
 
 /// Standard deviations of spare shards. The few nodes that still fall short ask for more.
 const MARGIN: f64 = 2.0;

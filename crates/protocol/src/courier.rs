@@ -1,9 +1,9 @@
 //! Getting a client's entries to an author.
 //!
-//! A sensor keeps to one lane, so that its entries travel in order. If that lane's author does not
-//! reply, or leaves an entry out of the vertex that it promised, the node shuns it for a while and
-//! uses the next lane. It also leaves a lane that lags behind the others, before the slot is given up, so that the
-//! entry is saved when that stall ends and not a few rounds after. Only the log tells it that it is done.
+//! A sensor keeps to one lane, so that its entries travel in order. An entry moves to another lane only when its author
+//! has been dismissed, or has shown a vertex that leaves it out. The node then shuns that author for a while. An entry
+//! never moves because a vertex is slow: the log waits for that vertex anyway, and two lanes would carry the entry
+//! just when the valley is busiest. Only the log tells the node that it is done.
 //!
 //! An author can carry no entry before its predecessor. So only a run's first entry chooses an author
 //! and judges it. The rest follow, and one lost datagram costs one repeat, not a change of lane.
@@ -22,18 +22,18 @@ use crate::ledger::Ledger;
 use crate::message::Message;
 use crate::pool::{Outlook, Pool};
 use crate::run::{Offer, Waiting};
-use crate::vertex::SENSOR_ENTRIES_MAX;
+use crate::vertex::{SENSOR_ENTRIES_MAX, Vertex};
 use crate::vote::{Lane, Slot};
 use crate::{PAYLOAD_BYTES_MAX, Time};
 
-/// Unanswered sends after which an author is taken to be gone.
-const SENDS_MAX: u32 = 3;
+/// The pause between repeats doubles after this many go unanswered.
+const SENDS_PER_DOUBLING: u32 = 6;
 
-/// How long an author is shunned for silence, and for leaving an entry out.
-const SHUN_SILENT: Time = Time::from_millis(600);
+/// How long an author is shunned for leaving an entry out: if it may have had a reason, and if it had none.
+const SHUN_EXCUSED: Time = Time::from_millis(600);
 const SHUN_CENSOR: Time = Time::from_secs(60);
 
-/// Further rounds that an author gets while its vertices are crowded.
+/// Further rounds that an author gets while its vertices are crowded, unless another lane has far more room.
 const CROWDED_ROUNDS: Round = 4;
 
 /// Entries offered in one pass.
@@ -71,10 +71,10 @@ pub(crate) struct Courier {
 struct Pass<'a> {
     dag: &'a Dag,
     entered: Round,
-    /// The next round's, by lane.
-    authors: Vec<NodeId>,
-    /// By lane too.
-    is_lagging: Vec<bool>,
+    /// The next round's, by lane. A lane has none until its new author shows its ticket.
+    authors: Vec<Option<NodeId>>,
+    /// The slots whose vertices are overdue.
+    awaited: &'a [Slot],
     parcels: BTreeMap<NodeId, Vec<Entry>>,
     room: usize,
 }
@@ -83,6 +83,11 @@ impl Courier {
     /// Notes that a client has handed in an entry of this sensor.
     pub(crate) fn hurry(&mut self, sensor: SensorId) {
         self.fresh.insert(sensor);
+    }
+
+    /// Has all waiting entries looked at now, since a lane has a new author.
+    pub(crate) fn review(&mut self) {
+        self.rested_at = Time::ZERO;
     }
 
     pub(crate) fn on_taken(
@@ -108,9 +113,10 @@ impl Courier {
         pool: &mut Pool,
         (dag, ledger): (&Dag, &Ledger),
         entered: Round,
+        awaited: &[Slot],
     ) {
         let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));
-        let pause = cx.timers.retry() * 3 / 4;
+        let pause = cx.timers.reply() * 3 / 4;
         if pool.len() > 0 && !cx.outbox.is_offering() && cx.is_due(self.rested_at + pause) {
             sensors = pool.runs().map(|(sensor, _)| sensor).collect();
             let first = cx.rng.random_range(0..sensors.len().max(1));
@@ -120,14 +126,13 @@ impl Courier {
             let work = Time::from_micros(20 * sensors.len() as u64 + 2 * pool.len() as u64);
             self.rested_at = cx.after(pause + work) - pause;
         }
-        let authors = || dag.slots(entered + 1).map(|slot| cx.author_in(dag, slot));
-        if sensors.is_empty() || authors().any(|author| author == cx.me) {
+        let authors = || dag.slots(entered + 1).map(|slot| dag.author(slot));
+        if sensors.is_empty() || authors().any(|author| author == Some(cx.me)) {
             return;
         }
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
-        let is_lagging = lagging(cx, dag, entered);
         let mut pass =
-            Pass { dag, entered, authors, is_lagging, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
+            Pass { dag, entered, authors, awaited, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
@@ -150,22 +155,32 @@ impl Courier {
         let mut before = None;
         for held in chain {
             let may_send = held.offer.is_none() || self.repeats >= 1.0;
-            let is_due = match before {
-                None => may_send && self.is_due(cx, pass, held),
-                Some(before) => follow(cx, pass.entered, before, held) && may_send,
+            let way = match before {
+                None if may_send => self.way(cx, pass, held),
+                Some(before) if follow(cx, pass.entered, before, held) && may_send => {
+                    Some((before.lane, before.author))
+                }
+                _ => None,
             };
-            if is_due {
+            if let Some((lane, author)) = way {
                 self.repeats += if held.offer.is_none() { REPEATS_PER_ENTRY } else { -1.0 };
-                let (lane, author) =
-                    before.map_or_else(|| self.lane_for(cx, pass, held), |to| (to.lane, to.author));
-                let unanswered = held.offer.map_or(0, |offer| offer.unanswered) + 1;
-                held.offer =
-                    Some(Offer { lane, author, sent_at: cx.now, unanswered, taken_for: None, spent: logged });
+                let repeated = held.offer.filter(|offer| offer.author == author && offer.taken_for.is_none());
+                let (due, unanswered) =
+                    repeated.map_or((pass.entered + 2, 1), |offer| (offer.due, offer.unanswered + 1));
+                held.offer = Some(Offer {
+                    lane,
+                    author,
+                    sent_at: cx.now,
+                    due,
+                    unanswered,
+                    taken_for: None,
+                    spent: logged,
+                });
                 pass.parcels.entry(author).or_default().push(held.entry.clone());
                 pass.room -= 1;
             }
             let is_placed =
-                held.offer.is_some_and(|offer| pass.authors[usize::from(offer.lane)] == offer.author);
+                held.offer.is_some_and(|offer| pass.authors[usize::from(offer.lane)] == Some(offer.author));
             if pass.room == 0 || !is_placed {
                 return;
             }
@@ -179,70 +194,71 @@ impl Courier {
         self.repeats = (self.repeats + earned).min(REPEATS_SAVED_MAX + REPEATS_PER_ENTRY * waiting as f64);
     }
 
-    /// Whether the first entry that no vertex carries should be offered now. Shuns an author that has failed it.
-    fn is_due(&mut self, cx: &Context, pass: &Pass, held: &mut Waiting) -> bool {
-        let &Pass { dag, entered, ref authors, .. } = pass;
-        let Some(offer) = held.offer.filter(|offer| authors[usize::from(offer.lane)] == offer.author) else {
-            return true;
+    /// Where to offer the first entry that no vertex carries, if anywhere now. Shuns an author that has failed it.
+    fn way(&mut self, cx: &Context, pass: &Pass, held: &mut Waiting) -> Option<(Lane, NodeId)> {
+        let Some(offer) =
+            held.offer.filter(|offer| pass.authors[usize::from(offer.lane)] == Some(offer.author))
+        else {
+            return self.lane_for(cx, pass, held);
         };
-        let Some(round) = offer.taken_for else {
-            let is_due = cx.now >= repeat_at(cx, offer);
-            if is_due && offer.unanswered % SENDS_MAX == 0 {
-                self.shun(offer.author, cx.now + SHUN_SILENT);
+        let vertex_in = |round| pass.dag.likely_vertex(Slot { round, lane: offer.lane });
+        let round = offer.taken_for.unwrap_or(offer.due);
+        let Some(vertex) = vertex_in(round) else {
+            // The rounds far behind the seal are forgotten, so their vertices will not come.
+            let is_lost = offer.taken_for.is_none() && cx.now >= repeat_at(cx, offer)
+                || round <= pass.dag.floor()
+                || pass.dag.is_omittable(Slot { round, lane: offer.lane });
+            if is_lost && round <= pass.dag.sealed() {
+                held.offer = Some(Offer { due: pass.entered + 2, ..offer });
             }
-            return is_due;
+            return is_lost.then_some((offer.lane, offer.author));
         };
-        let slot = Slot { round, lane: offer.lane };
-        let vertex = dag.likely_vertex(slot);
-        let carried = vertex.into_iter().flat_map(|vertex| vertex.entries_of(held.entry.sensor()));
-        let served =
-            carried.map(Entry::number).filter(|&number| offer.spent < number && number < held.entry.number());
+        let carried = vertex.entries_of(held.entry.sensor());
+        let served = carried
+            .iter()
+            .map(Entry::number)
+            .filter(|&number| offer.spent < number && number < held.entry.number());
         if let Some(spent) = served.skip(SERVED_ENTRIES - 1).last() {
             held.offer = Some(Offer { taken_for: Some(round + 1), spent, ..offer });
-            return false;
+            return None;
         }
-        let has_failed = match vertex {
-            Some(vertex) if vertex.is_crowded(&cx.charter) => entered > round + CROWDED_ROUNDS,
-            Some(_) => true,
-            None => entered > round + 1 || pass.is_lagging[usize::from(offer.lane)] || dag.is_omittable(slot),
+        let is_crowded = vertex.is_crowded(&cx.charter);
+        if is_crowded && offer.taken_for.is_some() {
+            let size = |vertex: &Vertex| vertex.header().shape.bytes;
+            let mut others = pass.dag.slots(round).filter_map(|slot| pass.dag.likely_vertex(slot));
+            let last =
+                round + if others.any(|other| 2 * size(other) < size(vertex)) { 1 } else { CROWDED_ROUNDS };
+            if vertex_in(last).is_none() && last > pass.dag.sealed() {
+                return None;
+            }
+        }
+        // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.
+        let is_censor = offer.taken_for.is_some() && !is_crowded && !carried.contains(&held.entry);
+        let shunned = self.shunned.entry(offer.author).or_default();
+        *shunned = (cx.now + if is_censor { SHUN_CENSOR } else { SHUN_EXCUSED }).max(*shunned);
+        held.offer = Some(Offer { taken_for: Some(round), ..offer });
+        self.lane_for(cx, pass, held)
+    }
+
+    /// The lane that can carry an entry soonest, of those whose authors are neither shunned nor overdue. Among equals
+    /// that is the sensor's own, and then an order that spreads a failed lane's sensors over the rest. `None` while the
+    /// chosen lane waits for its author's ticket.
+    fn lane_for(&self, cx: &Context, pass: &Pass, held: &Waiting) -> Option<(Lane, NodeId)> {
+        let (sensor, lanes) = (held.entry.sensor().index(), pass.authors.len());
+        let others = (0..lanes - 1).map(|turn| sensor + 1 + (sensor / lanes + turn) % (lanes - 1));
+        let faults = |&lane: &Lane| {
+            let (author, election) = (pass.authors[usize::from(lane)], pass.dag.election(lane));
+            let shunned_until = author
+                .and_then(|author| self.shunned.get(&author))
+                .map_or(cx.now, |&until| until.max(cx.now));
+            let is_overdue =
+                pass.awaited.iter().any(|slot| slot.lane == lane) || pass.entered + 1 >= election.end();
+            (shunned_until, is_overdue, election.office().start.max(pass.entered + 1))
         };
-        if has_failed {
-            // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.
-            let is_left_out =
-                vertex.is_some_and(|vertex| !vertex.entries_of(held.entry.sensor()).contains(&held.entry));
-            let is_censor = is_left_out && vertex.is_some_and(|vertex| !vertex.is_crowded(&cx.charter));
-            self.shun(offer.author, cx.now + if is_censor { SHUN_CENSOR } else { SHUN_SILENT });
-        }
-        has_failed
-    }
-
-    fn shun(&mut self, author: NodeId, until: Time) {
-        let shunned = self.shunned.entry(author).or_default();
-        *shunned = until.max(*shunned);
-    }
-
-    /// The sensor's own lane, or the next whose author is not shunned, gone or lagging, or the one shunned longest ago.
-    fn lane_for(&self, cx: &Context, pass: &Pass, held: &Waiting) -> (Lane, NodeId) {
-        let Pass { authors, is_lagging, .. } = pass;
-        let home = held.entry.sensor().index();
-        let lanes = (home..home + authors.len()).map(|lane| lane % authors.len());
-        let shunned_until =
-            |lane: &usize| self.shunned.get(&authors[*lane]).map_or(cx.now, |&until| until.max(cx.now));
-        let is_gone = |lane: &usize| cx.peers.is_gone(authors[*lane], cx.now);
         let lane =
-            lanes.min_by_key(|lane| (shunned_until(lane), is_gone(lane), is_lagging[*lane])).unwrap_or(0);
-        (lane as Lane, authors[lane])
+            [sensor].into_iter().chain(others).map(|lane| (lane % lanes) as Lane).min_by_key(faults)?;
+        Some((lane, pass.authors[usize::from(lane)]?))
     }
-}
-
-/// Which lanes have shown no vertex in this round or the last, though most others showed one with room in the last.
-/// Crowded vertices do not count, so that a full valley's readings are not carried twice.
-fn lagging(cx: &Context, dag: &Dag, entered: Round) -> Vec<bool> {
-    let vertices = |round| dag.slots(round).map(|slot| dag.likely_vertex(slot));
-    let last = || vertices(entered.saturating_sub(1));
-    let roomy = last().flatten().filter(|vertex| !vertex.is_crowded(&cx.charter)).count();
-    let is_most = 2 * roomy >= usize::from(cx.charter.lanes);
-    last().zip(vertices(entered)).map(|(last, this)| is_most && last.or(this).is_none()).collect()
 }
 
 /// Whether an entry should be sent after its predecessor. Its author's word does not fall due before that one's.
@@ -255,7 +271,7 @@ fn follow(cx: &Context, entered: Round, before: Offer, held: &mut Waiting) -> bo
 }
 
 fn repeat_at(cx: &Context, offer: Offer) -> Time {
-    offer.sent_at + cx.timers.retry() * (1 << (offer.unanswered / (2 * SENDS_MAX)).min(4))
+    offer.sent_at + cx.timers.reply() * (1 << (offer.unanswered / SENDS_PER_DOUBLING).min(4))
 }
 
 fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{NodeId, Round};
+use tidewatch_proof::{Charter, NodeId, Round};
 
+use crate::election::{Election, Office, Ticket};
 use crate::order::{Edges, Known, OVERLAP, View};
 use crate::vertex::{Header, Vertex};
-use crate::vote::{Certificate, Choice, Digest, Lane, Slot, Statement, Term};
+use crate::vote::{Certificate, Choice, Digest, Lane, Lanes, Slot, Statement};
 
 /// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
 const DISTRUST_ROUNDS: Round = 64;
@@ -19,14 +20,9 @@ pub(crate) struct Dag {
     rounds: BTreeMap<Round, Level>,
     seal: Option<Certificate>,
     sealed: Round,
-    dismissals: Vec<Option<Certificate>>,
-    terms: Vec<Term>,
+    elections: Vec<Election>,
     /// For each lane, the round up to which its author is distrusted.
     distrusted: Vec<Round>,
-    /// For each lane, the last round that its previous author can have entered in office.
-    handovers: Vec<Round>,
-    /// For each lane, the last round that this node could have entered when it learned of the dismissal.
-    orphaned: Vec<Round>,
     /// Counts changes, so that the ordering rule runs only when its answer may be new.
     version: u64,
 }
@@ -41,18 +37,16 @@ struct Level {
 }
 
 impl Dag {
-    pub(crate) fn new(lanes: u8) -> Self {
+    pub(crate) fn new(charter: &Charter) -> Self {
+        let lanes = charter.lanes;
         Self {
             lanes,
             floor: 0,
             rounds: BTreeMap::new(),
             seal: None,
             sealed: 0,
-            dismissals: vec![None; lanes.into()],
-            terms: vec![0; lanes.into()],
+            elections: Election::first(charter),
             distrusted: vec![0; lanes.into()],
-            handovers: vec![0; lanes.into()],
-            orphaned: vec![0; lanes.into()],
             version: 0,
         }
     }
@@ -64,14 +58,18 @@ impl Dag {
                 *round > self.floor && self.known_in(*round).is_news(*stage, choices)
             }
             Statement::Seal(head) => head.round > self.sealed,
-            Statement::Dismiss { lane, term } => *term >= self.term(*lane),
+            &Statement::Dismiss { lane, term, round } => self.election(lane).is_news(term, round),
         }
     }
 
-    /// Whether votes for this statement are still worth sending. None are at or below the seal.
+    /// Whether votes for this statement are still worth sending.
     pub(crate) fn is_open(&self, statement: &Statement) -> bool {
-        self.is_news(statement)
-            && !matches!(statement, Statement::Slots { round, .. } if *round <= self.sealed)
+        match *statement {
+            Statement::Dismiss { lane, term, round } => {
+                term >= self.office(lane).term && round + OVERLAP > self.sealed
+            }
+            _ => statement.topic().round() > self.sealed && self.is_news(statement),
+        }
     }
 
     /// Adds a certificate that is news.
@@ -93,14 +91,16 @@ impl Dag {
                 self.sealed = head.round;
                 self.seal = Some(certificate);
             }
-            &Statement::Dismiss { lane, term } => {
-                (self.terms[usize::from(lane)], self.distrusted[usize::from(lane)]) = (term + 1, 0);
-                self.handovers[usize::from(lane)] = self.top() + OVERLAP;
-                let closed = (self.sealed..).take_while(|&round| self.is_closed(round)).last();
-                self.orphaned[usize::from(lane)] = closed.unwrap_or(self.sealed) + OVERLAP;
-                self.dismissals[usize::from(lane)] = Some(certificate);
+            &Statement::Dismiss { lane, .. } => {
+                self.distrusted[usize::from(lane)] = 0;
+                self.elections[usize::from(lane)].dismiss(certificate);
             }
         }
+    }
+
+    /// Adds a valid ticket that wins its term.
+    pub(crate) fn add_ticket(&mut self, ticket: Ticket) {
+        self.elections[usize::from(ticket.lane)].elect(ticket);
     }
 
     /// Adds a vertex whose entries have been checked.
@@ -140,34 +140,47 @@ impl Dag {
         highest.map_or(0, |(&round, _)| round).max(self.sealed)
     }
 
-    pub(crate) fn term(&self, lane: Lane) -> Term {
-        self.terms[usize::from(lane)]
+    pub(crate) fn election(&self, lane: Lane) -> &Election {
+        &self.elections[usize::from(lane)]
     }
 
-    pub(crate) fn terms(&self) -> &[Term] {
-        &self.terms
+    /// By lane.
+    pub(crate) fn elections(&self) -> &[Election] {
+        &self.elections
     }
 
-    /// Whether a header is of its lane's present term. Any other may be a decoy that nobody will echo.
+    pub(crate) fn office(&self, lane: Lane) -> Office {
+        self.election(lane).office()
+    }
+
+    /// Who may write a slot, as the terms stand.
+    pub(crate) fn author(&self, slot: Slot) -> Option<NodeId> {
+        self.election(slot.lane).author(slot.round)
+    }
+
+    /// Whether a header is by its slot's author. Any other may be a decoy that nobody will echo.
     pub(crate) fn is_in_office(&self, header: &Header) -> bool {
-        header.term == self.term(header.slot.lane)
+        header.term == self.office(header.slot.lane).term && self.author(header.slot) == Some(header.author)
     }
 
-    /// Whether a header's author is in office, or may have been when it wrote.
-    pub(crate) fn was_in_office(&self, header: &Header) -> bool {
-        let Slot { round, lane } = header.slot;
-        let is_previous = self.term(lane).checked_sub(1) == Some(header.term);
-        self.is_in_office(header) || is_previous && round <= self.handovers[usize::from(lane)]
+    /// Whether a lane's term has yet to bring a certified vertex.
+    pub(crate) fn is_new_term(&self, lane: Lane) -> bool {
+        let start = self.office(lane).start;
+        self.sealed < start
+            && self.rounds.range(start..).all(|(_, level)| level.known.certified >> lane & 1 == 0)
     }
 
-    /// Whether a slot's round may have begun under an author that has since been dismissed.
-    pub(crate) fn is_orphan(&self, slot: Slot) -> bool {
-        slot.round <= self.orphaned[usize::from(slot.lane)]
+    /// The lanes of a round whose authors have been dismissed. A quorum's nil shows that too, even if the dismissal
+    /// is unknown here, or has given way to one of a later term that names an earlier round.
+    pub(crate) fn orphans(&self, round: Round) -> Lanes {
+        let dismissed = (0..self.lanes).filter(|&lane| round < self.office(lane).start);
+        dismissed.fold(self.known_in(round).omittable(), |set, lane| set | 1 << lane)
     }
 
-    /// The certificate that ended the lane's last term.
-    pub(crate) fn dismissal(&self, lane: Lane) -> Option<&Certificate> {
-        self.dismissals[usize::from(lane)].as_ref()
+    /// Whether some nodes may have readied nil in a slot of this round that is not decided yet.
+    pub(crate) fn may_need_anchor(&self, round: Round) -> bool {
+        let known = self.known_in(round);
+        round > self.sealed && (known.passed | self.orphans(round)) & !known.empty & !known.committed != 0
     }
 
     pub(crate) fn known_in(&self, round: Round) -> Known {
@@ -206,7 +219,9 @@ impl Dag {
                 self.certificates(*round).iter().filter(needed).collect()
             }
             Statement::Slots { .. } | Statement::Seal(_) => self.seal.iter().collect(),
-            Statement::Dismiss { lane, .. } => self.dismissal(*lane).into_iter().collect(),
+            Statement::Dismiss { lane, .. } => {
+                self.election(*lane).dismissal().into_iter().chain(&self.seal).collect()
+            }
         }
     }
 
@@ -220,10 +235,23 @@ impl Dag {
         self.rounds.get(&slot.round)?.certified.get(&slot.lane).copied()
     }
 
+    /// The first certificate for a slot's vertex.
+    pub(crate) fn certifier(&self, slot: Slot) -> Option<&Certificate> {
+        let vote = (slot.lane, Some(self.certified(slot)?));
+        let has_vote = |held: &&Certificate| matches!(held.statement(), Statement::Slots { choices, .. } if choices.contains(&vote));
+        self.certificates(slot.round).iter().find(has_vote)
+    }
+
     /// The vertices held for a slot, in the order of their arrival.
     pub(crate) fn vertices(&self, slot: Slot) -> impl Iterator<Item = (Digest, &Vertex)> {
         let all = self.rounds.get(&slot.round).into_iter().flat_map(|level| &level.vertices);
         all.filter(move |(_, vertex)| vertex.header().slot == slot).map(|(digest, vertex)| (*digest, vertex))
+    }
+
+    /// Those of them whose edges the certificates here justify.
+    pub(crate) fn justified_vertices(&self, slot: Slot) -> impl Iterator<Item = (Digest, &Vertex)> {
+        self.vertices(slot)
+            .filter(move |(_, held)| held.body.edges.are_justified(self, slot.round, self.sealed))
     }
 
     pub(crate) fn certified_vertex(&self, slot: Slot) -> Option<&Vertex> {

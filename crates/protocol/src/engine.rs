@@ -169,8 +169,8 @@ pub struct Status {
     pub seal_age_ms: u64,
     /// Entries that wait here.
     pub waiting: usize,
-    /// Each lane's present author.
-    pub authors: Vec<NodeId>,
+    /// Each lane's present author, unless no ticket has been shown for its term yet.
+    pub authors: Vec<Option<NodeId>>,
     /// Each lane's present term.
     pub terms: Vec<u32>,
     /// Nodes that lately signed a certificate or sent this node a datagram, itself included.
@@ -200,10 +200,10 @@ pub struct Patience {
     pub silent_ms: u64,
     /// It complains of a vertex that has begun to arrive.
     pub late_ms: u64,
-    /// It gives up on the slot, even if the author is still in office.
-    pub lapsed_ms: u64,
-    /// It gives up on a vertex that has begun to arrive. This one runs from its author's dismissal.
-    pub grace_ms: u64,
+    /// It complains that its echoes have brought no certificate. This one runs from those echoes.
+    pub stuck_ms: u64,
+    /// It readies nil in the slots of a dismissed author. This one runs from its echoes, or from the dismissal.
+    pub together_ms: u64,
 }
 
 /// One round of the DAG, as a node sees it.

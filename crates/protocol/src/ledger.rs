@@ -42,6 +42,7 @@ pub(crate) struct Ledger {
 struct Ordered {
     kept: Lanes,
     room: Room,
+    repeated: Vec<usize>,
     entries: Vec<Entry>,
     leaves: Vec<Hash>,
     /// The tree after this round.
@@ -54,14 +55,16 @@ pub(crate) struct Logged {
     pub(crate) round: Round,
     pub(crate) kept: Lanes,
     pub(crate) room: Room,
+    /// By lane, the bytes of the entries that earlier rounds had logged already.
+    pub(crate) repeated: Vec<usize>,
 }
 
-/// How much room a round's kept vertices had left.
+/// How much room the roomiest of a round's kept vertices had left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Room {
     NoVertex,
-    Plenty,
     Crowded,
+    Plenty,
 }
 
 impl Ledger {
@@ -194,13 +197,13 @@ impl Ledger {
                 }
                 break;
             }
-            for Ordered { kept, room, entries, leaves, head, .. } in
+            for Ordered { kept, room, repeated, entries, leaves, head, .. } in
                 self.tail.drain(..(head.round - self.applied) as usize)
             {
                 log.append(&entries, &leaves)?;
                 entries.iter().for_each(|entry| self.last[entry.sensor().index()] = entry.number());
                 self.recalled.remove(&head.round);
-                logged.push(Logged { round: head.round, kept, room });
+                logged.push(Logged { round: head.round, kept, room, repeated });
             }
             log.publish(seal.clone())?;
             (self.applied, self.decided, self.dag_version) = (head.round, self.decided.max(head.round), None);
@@ -222,6 +225,15 @@ impl Ledger {
         else {
             return false;
         };
+        let mut repeated = vec![0; charter.lanes.into()];
+        for vertex in &vertices {
+            let old = vertex
+                .body
+                .entries
+                .iter()
+                .filter(|entry| entry.number() <= self.last_foreseen(entry.sensor()));
+            repeated[usize::from(vertex.header().slot.lane)] = old.map(|entry| entry.bytes().len()).sum();
+        }
         let mut entries = Vec::new();
         for entry in in_order(vertices.iter().flat_map(|vertex| &vertex.body.entries)) {
             let last = &mut self.last_foreseen[entry.sensor().index()];
@@ -236,7 +248,7 @@ impl Ledger {
         let head = Head { round, size: frontier.size(), root: frontier.root() };
         let room = |vertex: &&Vertex| if vertex.is_crowded(charter) { Room::Crowded } else { Room::Plenty };
         let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
-        self.tail.push_back(Ordered { kept, room, entries, leaves, frontier, head });
+        self.tail.push_back(Ordered { kept, room, repeated, entries, leaves, frontier, head });
         true
     }
 

@@ -6,9 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Entry, Round, SensorId, VoteSignature};
 
 use crate::coding::Shard;
+use crate::election::{Office, Ticket};
 use crate::order::Known;
 use crate::vertex::SignedHeader;
-use crate::vote::{Choice, Slot, Statement, Sum, Term};
+use crate::vote::{Choice, Slot, Statement, Sum};
 use crate::{PAYLOAD_BYTES_MAX, Rejected};
 
 /// One message.
@@ -53,6 +54,8 @@ pub enum Message {
     Warning(u32),
     /// A header that the receiver may know a rival of. Two for one slot show that their author lies.
     Header(SignedHeader),
+    /// The best claim to a term that the sender knows.
+    Ticket(Ticket),
 }
 
 impl Message {
@@ -108,7 +111,7 @@ pub struct Probe {
     /// The round of its newest seal.
     pub sealed: Round,
     /// Each lane's term.
-    pub terms: Vec<Term>,
+    pub offices: Vec<Office>,
     /// The first round that it asks about.
     pub from: Round,
     /// Its certificates in that round and the following ones.

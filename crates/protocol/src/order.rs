@@ -64,9 +64,14 @@ impl Known {
         self.empty | self.passed
     }
 
+    /// The lanes that a later vertex can neither link nor leave out yet.
+    pub fn open(&self, lanes: u8) -> Lanes {
+        all_lanes(lanes) & !self.certified & !self.omittable()
+    }
+
     /// Whether every slot can be linked or omitted, so that the next round can be built.
     pub fn is_closed(&self, lanes: u8) -> bool {
-        self.certified | self.omittable() == all_lanes(lanes)
+        self.open(lanes) == 0
     }
 }
 

@@ -47,8 +47,15 @@ impl Pace {
             (self.entered, self.entered_at) = (dag.sealed(), cx.now);
         }
         let next = self.entered + 1;
-        let may_enter = dag.is_closed(next.saturating_sub(OVERLAP))
-            && (dag.top() >= next || cx.is_due(self.entered_at + self.period(cx, dag)));
+        let earlier = next.saturating_sub(OVERLAP);
+        // The log waits for an anchor, and candidates for a term should all start their turns together.
+        let is_anchor = dag.known_in(earlier).passed != 0 && dag.may_need_anchor(earlier);
+        let is_claimed = dag.elections().iter().any(|it| it.office().start == next && it.ticket().is_some());
+        let may_enter = dag.is_closed(earlier)
+            && (dag.top() >= next
+                || is_anchor
+                || is_claimed
+                || cx.is_due(self.entered_at + self.period(cx, dag)));
         may_enter.then(|| {
             (self.entered, self.entered_at) = (next, cx.now);
             next
@@ -58,7 +65,8 @@ impl Pace {
     /// Far past the seal rounds go on, as decisions may need them, but ever more slowly, as each takes memory.
     pub(crate) fn period(&self, cx: &Context, dag: &Dag) -> Time {
         // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
-        let slowed = cx.timers.sealing() * 3 / 2;
+        let slowed =
+            (cx.timers.sealing() * 3 / 2).min(Time::from_millis(crate::knob!("PACEMAX", 9000.0) as u64));
         let pace = cx.timers.pace().max(if slowed > FULL_PACE_MAX && is_full(cx, dag) {
             FULL_PACE_MAX
         } else {

@@ -40,7 +40,9 @@ pub(crate) struct Offer {
     pub(crate) lane: Lane,
     pub(crate) author: NodeId,
     pub(crate) sent_at: Time,
-    /// Sends since the last reply, to any author.
+    /// The first round whose vertex should carry the entry, even if the author does not reply.
+    pub(crate) due: Round,
+    /// Sends since the author's last reply.
     pub(crate) unanswered: u32,
     /// The round in which the author said that it would carry the entry.
     pub(crate) taken_for: Option<Round>,

@@ -1,4 +1,4 @@
-//! Who does what: authors, groups and samples, which every node draws alike from the network's identity.
+//! Who does what: groups and samples, which every node draws alike from the network's identity.
 //!
 //! Nothing here bears on safety. A bad draw costs time.
 
@@ -9,10 +9,7 @@ use std::sync::Arc;
 use tidewatch_proof::{Charter, NodeId, Round};
 
 use crate::message::encode;
-use crate::vote::{Slot, Stage, Statement, Term, Topic};
-
-/// An author serves this long at most, at the charter's pace.
-const SHIFT_MS: u64 = 120_000;
+use crate::vote::{Slot, Stage, Statement, Topic};
 
 /// One node can hear from this many, or send to them, in less time than a further hop would take. So up to this
 /// size votes are aggregated in one level, and this is also how many nodes a new certificate is sent to.
@@ -31,34 +28,13 @@ const LAYOUTS_MAX: usize = 24;
 #[derive(Debug, Clone)]
 pub struct Schedule {
     charter: Charter,
-    rota: Vec<NodeId>,
-    /// For each lane and term, how far along the rota the lane has moved.
-    moves: Vec<Vec<NodeId>>,
     layouts: BTreeMap<u64, Arc<Layout>>,
 }
 
 impl Schedule {
     /// The schedule of a valley.
     pub fn new(charter: Charter) -> Self {
-        let moves = (0..charter.lanes).map(|lane| {
-            let mut moves = shuffle(&charter, "terms", lane.into());
-            let in_order = charter.nodes / if lane == 0 { 1 } else { usize::from(charter.lanes) };
-            moves.sort_by_key(|step| step.index().min(in_order));
-            moves
-        });
-        Self { charter, rota: shuffle(&charter, "rota", 0), moves: moves.collect(), layouts: BTreeMap::new() }
-    }
-
-    /// A slot's author. Lanes begin evenly spaced along one shuffled rota, and move one place on at the end of
-    /// every shift. Dismissals take a lane through all nodes, so f + 1 of them must reach a correct one: first as
-    /// far as the next lane's start, and then in an order of its own, so that two lanes which meet part again.
-    pub fn author(&self, slot: Slot, term: Term) -> NodeId {
-        let (nodes, lanes) = (self.rota.len() as u64, u64::from(self.charter.lanes));
-        let shift_rounds = (SHIFT_MS / u64::from(self.charter.pace_ms)).max(lanes);
-        let lane = u64::from(slot.lane);
-        let shift = (slot.round + lane * shift_rounds / lanes) / shift_rounds;
-        let moved = self.moves[usize::from(slot.lane)][(u64::from(term) % nodes) as usize];
-        self.rota[((lane * nodes / lanes + shift + u64::from(moved.0)) % nodes) as usize]
+        Self { charter, layouts: BTreeMap::new() }
     }
 
     /// The groups and samples of a round.
@@ -70,25 +46,17 @@ impl Schedule {
         Arc::clone(self.layouts.entry(round).or_insert_with(draw))
     }
 
-    /// The layout that a topic's votes and certificates travel by. A dismissal has no round, so it borrows one.
-    pub fn layout_for(&mut self, topic: Topic) -> Arc<Layout> {
-        self.layout(match topic {
-            Topic::Slots(_, round) | Topic::Seal(round) => round,
-            Topic::Dismiss(lane, term) => u64::from(term) * u64::from(Charter::LANES_MAX) + u64::from(lane),
-        })
-    }
-
     /// The way that a statement's votes take.
     pub fn route(&mut self, statement: &Statement) -> Route {
-        let layout = self.layout_for(statement.topic());
+        let layout = self.layout(statement.topic().round());
         let turn = match statement.topic() {
-            Topic::Slots(Stage::Echo, _) | Topic::Dismiss(..) => 0,
-            Topic::Slots(Stage::Ready, _) => 1,
+            Topic::Slots(Stage::Echo, _) => 0,
+            Topic::Slots(Stage::Ready, _) | Topic::Dismiss(_) => 1,
             Topic::Seal(_) => 2,
         };
         let [a, b, c, d, ..] = *blake3::hash(&encode(statement)).as_bytes();
         let first_collector = u32::from_le_bytes([a, b, c, d]) as usize % self.charter.nodes;
-        let groups = if is_one_level(&self.charter) { 1 } else { layout.groups };
+        let groups = if self.charter.nodes <= ONE_HOP_NODES_MAX { 1 } else { layout.groups };
         Route { layout, groups, turn, first_collector }
     }
 }
@@ -238,15 +206,16 @@ impl Route {
     }
 }
 
+/// Each lane's author in its first term. They write from the first round on, so there is nothing to keep secret.
+pub fn first_authors(charter: &Charter) -> Vec<NodeId> {
+    let (order, lanes) = (shuffle(charter, "rota", 0), usize::from(charter.lanes));
+    (0..lanes).map(|lane| order[lane * charter.nodes / lanes]).collect()
+}
+
 /// The peers that a message goes to at once. With a third of them faulty and a fifth of the datagrams lost, each
 /// fails a little less than half the time, so all of them fail for fewer than one node in every 4n.
 pub fn sample_size(nodes: usize) -> usize {
     nodes.ilog2() as usize + 2
-}
-
-/// Whether each aggregator hears the whole valley.
-pub(crate) fn is_one_level(charter: &Charter) -> bool {
-    charter.nodes <= ONE_HOP_NODES_MAX
 }
 
 /// Fisher and Yates, spelled out because every build on every machine must draw the same order.

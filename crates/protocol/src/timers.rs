@@ -11,7 +11,6 @@ use tidewatch_proof::{Charter, NodeId};
 
 use crate::Time;
 use crate::peers::probe::PANEL_MAX;
-use crate::schedule::is_one_level;
 
 /// The round trip assumed until one has been measured.
 const FIRST_GUESS: Time = Time::from_millis(60);
@@ -41,15 +40,8 @@ const DOUBLINGS_MAX: u32 = 4;
 /// They halve again after this long.
 const CALM_FOR: Time = Time::from_secs(10);
 
-/// The seals have stalled once the next is this late, beyond a pace and the round trips that it takes.
-const STALL_AFTER: Time = Time::from_millis(300);
-const STALL_ROUND_TRIPS: u32 = 5;
-
-/// A node stays in haste this long after a stall, as one seal seldom ends the trouble.
-const HASTE_FOR: Time = Time::from_secs(2);
-
-/// Retries that the votes of a whole round get, before the doubtful ones are set apart.
-const TOGETHER_RETRIES: u32 = 5;
+/// Retries that the votes of a whole round get, before its orphans are set apart.
+const TOGETHER_RETRIES: u32 = 4;
 
 struct Sample {
     peer: NodeId,
@@ -69,9 +61,6 @@ pub(crate) struct Timers {
     doubled_at: Time,
     barren_since: Time,
     barren_rounds: u32,
-    /// In a large valley a stall may come from too much work, and haste would add to that.
-    may_hasten: bool,
-    haste_left: Time,
     watched_at: Time,
     lateness: Time,
 }
@@ -88,8 +77,6 @@ impl Timers {
             doubled_at: now,
             barren_since: now,
             barren_rounds: 0,
-            may_hasten: is_one_level(charter),
-            haste_left: Time::ZERO,
             watched_at: now,
             lateness: Time::ZERO,
         }
@@ -114,14 +101,28 @@ impl Timers {
         self.lateness = now.saturating_sub(due_at).min(LATENESS_MAX).max(faded);
     }
 
-    /// Until a request that got no reply is repeated.
+    /// Until a peer's reply is overdue. Slow seals do not lengthen it, since it times the work that they wait for.
+    pub(crate) fn reply(&self) -> Time {
+        Time::from_millis(8) + self.round_trip * 5 / 4
+    }
+
+    /// Until a vote or a request is repeated.
     pub(crate) fn retry(&self) -> Time {
-        Time::from_millis(8) + self.working_trip() * 5 / 4
+        self.reply() + (self.working_trip() - self.round_trip).mul_f64(1.25 * crate::knob!("RSTRAIN", 0.0))
     }
 
     /// From a round's start until a node complains of an author that it has not heard from.
     pub(crate) fn silent(&self) -> Time {
-        (Time::from_millis(80) + self.pace / 4 + self.working_trip() * 9 / 2) * (1 << self.doublings)
+        (Time::from_millis(80)
+            + self.pace / 4
+            + self.round_trip * 9 / 2
+            + (self.working_trip() - self.round_trip).mul_f64(4.5 * crate::knob!("SSTRAIN", 1.0)))
+            * (1 << self.doublings)
+    }
+
+    /// From a round's start until a node asks for a vertex of which it has seen nothing.
+    pub(crate) fn awaited(&self) -> Time {
+        self.pace / 4 + self.reply() * 3
     }
 
     /// Until it complains of a vertex that has begun to arrive.
@@ -129,40 +130,31 @@ impl Timers {
         self.silent() * 5 / 3
     }
 
-    /// Until it gives up on a slot whose echoes are known to be split.
-    pub(crate) fn split(&self) -> Time {
-        self.late() + self.retry() * (1 << self.doublings)
+    /// From its echoes of a round until it complains that they have brought no certificate.
+    pub(crate) fn stuck(&self) -> Time {
+        self.late() + self.together()
     }
 
-    /// Until it gives up on a vertex whose author is still in office.
-    pub(crate) fn overdue(&self) -> Time {
-        self.late() + self.retry() * 12 * (1 << self.doublings)
-    }
-
-    /// Until it gives up on any slot. Probes do not show how slow the quorum's disks are, but its votes do.
-    pub(crate) fn lapsed(&self) -> Time {
-        (self.overdue() + self.retry() * 10 * (1 << self.doublings)).max(self.late() + self.voting * 3)
-    }
-
-    /// Until it signs each lane's vote alone. Once nothing commits that comes early, or a far node would
-    /// always sign after near nodes have given up.
-    pub(crate) fn alone(&self) -> Time {
-        if self.doublings == 0 && !self.is_hasty() { self.overdue() } else { self.together() }
-    }
-
-    /// How long votes that were signed together get to find a quorum.
+    /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
+    /// disks are, but its votes do.
     pub(crate) fn together(&self) -> Time {
-        self.retry() * if self.is_hasty() { 1 } else { TOGETHER_RETRIES }
+        self.reply().mul_f64(crate::knob!("TOGETHER", TOGETHER_RETRIES as f64)).max(self.voting)
     }
 
-    /// How long an orphan's vertex gets to arrive. Its certificate gets half as long.
-    pub(crate) fn grace(&self) -> Time {
-        self.retry() * 3
+    /// Until a rival's ticket would have come. It doubles with the waits for a slot, or a node that underrates the round
+    /// trip would echo a losing candidate in every term, and a bare quorum would never agree on a vertex.
+    pub(crate) fn gossip(&self) -> Time {
+        self.reply() * (1 << self.doublings)
     }
 
-    /// Whether the seals have lately stalled, so that time is worth more than votes are.
-    pub(crate) fn is_hasty(&self) -> bool {
-        !self.haste_left.is_zero()
+    /// From a term's first round until a node shows a ticket of this rank. By then it has usually heard of any better one.
+    pub(crate) fn turn(&self, rank: f64) -> Time {
+        self.gossip().mul_f64(rank * crate::knob!("TURN", 0.25))
+    }
+
+    /// From showing its ticket until the new author writes: time for the offers to come.
+    pub(crate) fn canvass(&self) -> Time {
+        self.gossip().mul_f64(crate::knob!("CANVASS", 1.5))
     }
 
     pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time, now: Time) {
@@ -192,10 +184,7 @@ impl Timers {
         if now > sealed_at + SAMPLE_LIFE {
             self.sealings = [Time::ZERO; 2];
         }
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.watched_at, now));
-        let is_stalled = now > sealed_at + self.pace + self.round_trip * STALL_ROUND_TRIPS + STALL_AFTER;
-        self.haste_left =
-            if is_stalled && self.may_hasten { HASTE_FOR } else { self.haste_left.saturating_sub(elapsed) };
+        self.watched_at = now;
     }
 
     /// Notes that a round closed. An outage closes none, so it does not lengthen the waits.

@@ -1,7 +1,7 @@
 //! A vertex: one author's batch of entries for one slot, with its edges.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Charter, Entry, Hash, NodeSignature, Round, SensorId};
+use tidewatch_proof::{Charter, Entry, Hash, NodeId, NodeSignature, Round, SensorId};
 
 use crate::Keys;
 use crate::coding::{Coded, Shape, ShortHash};
@@ -19,6 +19,8 @@ pub struct Header {
     pub slot: Slot,
     /// The term that entitles its author.
     pub term: Term,
+    /// Its author.
+    pub author: NodeId,
     /// The hash of its encoded body.
     pub body: Hash,
     /// How the body is cut into shards.
@@ -27,7 +29,23 @@ pub struct Header {
     pub shards: ShortHash,
 }
 
+/// A slot, and who claims it in which term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Seat {
+    /// The slot.
+    pub slot: Slot,
+    /// The term.
+    pub term: Term,
+    /// The node that writes it.
+    pub author: NodeId,
+}
+
 impl Header {
+    /// Its slot, term and author.
+    pub fn seat(&self) -> Seat {
+        Seat { slot: self.slot, term: self.term, author: self.author }
+    }
+
     /// The vertex's identity.
     pub fn digest(&self) -> Digest {
         blake3::derive_key("tidewatch vertex digest", &encode(self))
@@ -41,6 +59,7 @@ impl Header {
     pub(crate) fn fits(&self, charter: &Charter) -> bool {
         (1..ROUND_MAX).contains(&self.slot.round)
             && self.slot.lane < charter.lanes
+            && self.author.index() < charter.nodes
             && self.shape.is_valid()
             && self.shape.bytes as usize <= body_bytes_max(charter)
     }
@@ -76,7 +95,7 @@ pub struct Vertex {
 impl Vertex {
     /// Codes and signs a body, with parity enough for the share of shards that is expected to arrive.
     pub fn build(
-        (slot, term): (Slot, Term),
+        Seat { slot, term, author }: Seat,
         body: Body,
         shard_yield: f64,
         charter: &Charter,
@@ -85,7 +104,8 @@ impl Vertex {
         let bytes = encode(&body);
         let shape = Shape::choose(bytes.len(), shard_yield);
         let coded = Coded::encode(shape, &bytes);
-        let header = Header { slot, term, body: blake3::hash(&bytes).into(), shape, shards: coded.root() };
+        let header =
+            Header { slot, term, author, body: blake3::hash(&bytes).into(), shape, shards: coded.root() };
         let signature = keys.sign_header(&header.message(charter));
         (Self { signed: SignedHeader { header, signature }, body }, coded)
     }

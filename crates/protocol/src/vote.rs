@@ -56,12 +56,14 @@ pub enum Statement {
     },
     /// The log as it stands after a round.
     Seal(Head),
-    /// A complaint: a lane's author should go.
+    /// A timeout vote, or complaint: a lane's author should go.
     Dismiss {
         /// The lane.
         lane: Lane,
         /// The term to end.
         term: Term,
+        /// The round that the author failed. The next term starts three rounds later.
+        round: Round,
     },
 }
 
@@ -72,8 +74,16 @@ pub enum Topic {
     Slots(Stage, Round),
     /// A round's seal.
     Seal(Round),
-    /// The end of a term.
-    Dismiss(Lane, Term),
+    /// The end of a term, for a failure in one round.
+    Dismiss(Round),
+}
+
+impl Topic {
+    /// The round that it concerns.
+    pub fn round(self) -> Round {
+        let (Self::Slots(_, round) | Self::Seal(round) | Self::Dismiss(round)) = self;
+        round
+    }
 }
 
 impl Statement {
@@ -90,7 +100,7 @@ impl Statement {
         match *self {
             Self::Slots { stage, round, .. } => Topic::Slots(stage, round),
             Self::Seal(head) => Topic::Seal(head.round),
-            Self::Dismiss { lane, term } => Topic::Dismiss(lane, term),
+            Self::Dismiss { round, .. } => Topic::Dismiss(round),
         }
     }
 
@@ -109,7 +119,9 @@ impl Statement {
                     && choices.last().is_some_and(|&(lane, _)| lane < charter.lanes)
             }
             Self::Seal(head) => (1..ROUND_MAX).contains(&head.round),
-            Self::Dismiss { lane, term } => *lane < charter.lanes && *term < Term::MAX,
+            Self::Dismiss { lane, term, round } => {
+                *lane < charter.lanes && *term < Term::MAX && (1..ROUND_MAX).contains(round)
+            }
         }
     }
 }
@@ -177,6 +189,11 @@ pub(crate) fn all_lanes(lanes: u8) -> Lanes {
     Lanes::MAX >> (Lanes::BITS - u32::from(lanes))
 }
 
+/// The lanes of a set, in rising order.
+pub(crate) fn each_lane(set: Lanes) -> impl Iterator<Item = Lane> {
+    (0..Lanes::BITS as Lane).filter(move |lane| set >> lane & 1 == 1)
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -194,7 +211,7 @@ mod tests {
         let keys = RosterKeys::new(Arc::new(roster), Valley::node_secret(&[1; 32], NodeId(0)));
         let slots = |stage| Statement::Slots { stage, round: 1, choices: vec![(0, None)] };
         let seal = Statement::Seal(Head { round: 1, size: 0, root: [0; 32] });
-        let dismissal = Statement::Dismiss { lane: 0, term: 0 };
+        let dismissal = Statement::Dismiss { lane: 0, term: 0, round: 1 };
         for (statement, needed) in
             [(slots(Stage::Echo), 9), (slots(Stage::Ready), 9), (seal, 9), (dismissal, 8)]
         {

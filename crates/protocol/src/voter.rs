@@ -1,131 +1,101 @@
-//! This node's own votes: at most one echo and one ready in each slot and one head for each round, ever,
-//! each durable before it is signed. A [`Ballot`] decides those of one round.
+//! This node's part in the rounds that are not sealed: it keeps a [`Ballot`] for each, and sends what they find due.
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{Head, Round};
+use tidewatch_proof::Round;
 
 use crate::Time;
 use crate::aggregation::Aggregation;
-use crate::ballot::{Ballot, Findings, Opening, Sight};
+use crate::ballot::Ballot;
 use crate::context::Context;
 use crate::dag::Dag;
-use crate::pace::Pace;
-use crate::vote::{Choice, Lanes, Slot, Stage, Term};
-use crate::wal::Record;
+use crate::order::OVERLAP;
+use crate::safety::Safety;
+use crate::spread::Spread;
+use crate::vote::{Lane, Slot, Stage, Statement};
+
+/// Retries that a seal gets, before the readies behind it are signed.
+const SEAL_RETRIES: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Voter {
     ballots: BTreeMap<Round, Ballot>,
+    /// The statements about slots that it is sending.
+    sending: Vec<Statement>,
 }
 
 impl Voter {
-    /// Takes back a vote from the journal.
-    pub(crate) fn recall(&mut self, stage: Stage, slot: Slot, choice: Choice) {
-        self.ballots.entry(slot.round).or_default().votes(stage).choices.insert(slot.lane, choice);
-    }
-
-    /// Takes back a vote for a seal from the journal.
-    pub(crate) fn recall_head(&mut self, head: Head) {
-        self.ballots.entry(head.round).or_default().head = Some(head);
-    }
-
-    /// Votes for this head if the node is free to. Returns whether it is the node's vote for its round, and
-    /// durable. After a wrong guess it never is, and the seal of a later round must cover this one.
-    pub(crate) fn choose_head(&mut self, cx: &mut Context, head: Head) -> bool {
-        let Some(ballot) = self.ballots.get_mut(&head.round) else { return false };
-        if ballot.head.is_none() && ballot.opening.is_some() {
-            (ballot.head, ballot.head_at) = (Some(head), Some(cx.now));
-            ballot.head_record = cx.wal.record(head.round, &Record::Head(head));
-        }
-        ballot.head == Some(head) && cx.wal.is_durable(ballot.head_record)
-    }
-
-    /// When it voted for a round's seal, if it did so in this life.
-    pub(crate) fn head_voted_at(&self, round: Round) -> Option<Time> {
-        self.ballots.get(&round)?.head_at
-    }
-
-    /// This node's vote, if it has cast one.
-    pub(crate) fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
-        let ballot = self.ballots.get(&slot.round)?;
-        let votes = if stage == Stage::Echo { &ballot.echo } else { &ballot.ready };
-        votes.choices.get(&slot.lane).copied()
-    }
-
-    /// The lanes of a round whose vertices it has readied.
-    pub(crate) fn readied(&self, round: Round) -> Lanes {
-        let readies = self.ballots.get(&round).into_iter().flat_map(|ballot| &ballot.ready.choices);
-        readies.fold(0, |lanes, (lane, choice)| lanes | Lanes::from(choice.is_some()) << lane)
-    }
-
-    /// The newest round that it has voted in.
-    pub(crate) fn voted(&self) -> Round {
-        let voted = |ballot: &Ballot| !ballot.echo.choices.is_empty() || !ballot.ready.choices.is_empty();
-        self.ballots.iter().rfind(|(_, ballot)| voted(ballot)).map_or(0, |(&round, _)| round)
-    }
-
-    /// Frees the node to cast new votes in a round, and starts its timers.
-    pub(crate) fn open(&mut self, round: Round, dag: &Dag, now: Time) {
-        let ballot = self.ballots.entry(round).or_default();
-        ballot.opening.get_or_insert_with(|| Opening { at: now, terms: dag.terms().to_vec() });
-    }
-
-    /// Whether a vertex written now for this round would still reach voters in time.
-    pub(crate) fn is_young(&self, cx: &Context, round: Round) -> bool {
-        let opening = self.ballots.get(&round).and_then(|ballot| ballot.opening.as_ref());
-        opening.is_some_and(|opening| cx.now < opening.at + cx.timers.silent() / 3)
-    }
-
-    /// A lane's term when the node opened this slot's round.
-    pub(crate) fn opening_term(&self, slot: Slot) -> Option<Term> {
-        Some(self.ballots.get(&slot.round)?.opening.as_ref()?.terms[usize::from(slot.lane)])
-    }
-
-    /// Takes that freedom back from every round, and drops the votes that still wait for the disk.
-    pub(crate) fn close_all(&mut self) {
-        for ballot in self.ballots.values_mut() {
-            ballot.opening = None;
-            ballot.held.clear();
+    /// Keeps a ballot for each unsealed round up to `entered`, and starts the timers of those that the node may vote in.
+    pub(crate) fn open(&mut self, dag: &Dag, safety: &Safety, entered: Round, now: Time) {
+        self.ballots.retain(|&round, _| round > dag.sealed());
+        for round in dag.sealed() + 1..=entered {
+            let ballot = self.ballots.entry(round).or_insert_with(|| Ballot::new(round));
+            ballot.opened_at = safety.may_vote(dag, round).then(|| ballot.opened_at.unwrap_or(now));
         }
     }
 
-    /// Echoes this node's own vertex. The echo is also its record of having used the slot.
-    pub(crate) fn echo_own(&mut self, cx: &mut Context, slot: Slot, choice: Choice) {
-        self.ballots.entry(slot.round).or_default().decide(cx, Stage::Echo, slot, choice);
+    pub(crate) fn ballot(&mut self, round: Round) -> Option<&mut Ballot> {
+        self.ballots.get_mut(&round)
     }
 
-    /// Decides and signs what is due in every unsealed round.
-    pub(crate) fn step(
+    /// Casts the votes that can be decided now.
+    pub(crate) fn vote(&mut self, cx: &mut Context, dag: &Dag, spread: &Spread, safety: &mut Safety) {
+        self.ballots.values_mut().for_each(|ballot| ballot.vote(cx, dag, spread, safety));
+    }
+
+    /// Sends the statements that are due, and stops sending those that others have replaced. The order is known or
+    /// foreseen up to round `foreseen`.
+    pub(crate) fn send(
         &mut self,
         cx: &mut Context,
-        sight: Sight,
-        gather: &mut Aggregation,
-        pace: &mut Pace,
-    ) -> Findings {
-        let mut findings = Findings::default();
-        for (&round, ballot) in self.ballots.range_mut(sight.dag.sealed() + 1..) {
-            let known = sight.dag.known_in(round);
-            if let Some(opening) = &ballot.opening
-                && !ballot.is_closed
-                && known.is_closed(cx.charter.lanes)
-            {
-                ballot.is_closed = true;
-                pace.closed(round, cx.now - opening.at);
-                cx.timers.closed(cx.now);
-            }
-            ballot.time_quorum(cx, known);
-            ballot.consider(cx, (sight, gather), round, &mut findings);
-            for statement in ballot.sign(cx, sight, round) {
-                gather.cast(cx, sight.dag, statement);
-            }
+        dag: &Dag,
+        safety: &Safety,
+        aggregation: &mut Aggregation,
+        foreseen: Round,
+    ) {
+        let mut due = Vec::new();
+        for (&round, ballot) in &mut self.ballots {
+            // No seal can come before an anchor is committed, so an anchor's readies leave at once.
+            let mut earlier = (dag.sealed() + 1..=round).rev().step_by(OVERLAP as usize).skip(1);
+            let hold = match earlier.any(|earlier| dag.may_need_anchor(earlier)) {
+                true => Some(Time::ZERO),
+                false => (round <= foreseen).then(|| cx.timers.retry() * SEAL_RETRIES),
+            };
+            due.extend(ballot.statements(cx, dag, safety, hold));
         }
-        findings
+        self.sending.iter().filter(|old| !due.contains(old)).for_each(|old| aggregation.withdraw(old));
+        due.iter().for_each(|statement| aggregation.cast(cx, dag, safety, statement));
+        self.sending = due;
     }
 
-    pub(crate) fn prune(&mut self, floor: Round) {
-        while self.ballots.first_key_value().is_some_and(|(&round, _)| round <= floor) {
-            self.ballots.pop_first();
+    /// The oldest slot of a lane that its author has failed. Open slots come first: complaints add up only if they
+    /// name one round, and every node comes to see an open slot fail, while a lie in a closed one may be known to few.
+    pub(crate) fn failed(
+        &self,
+        cx: &mut Context,
+        dag: &Dag,
+        spread: &Spread,
+        safety: &Safety,
+        lane: Lane,
+    ) -> Option<Slot> {
+        let failed =
+            self.ballots.iter().filter(|(_, ballot)| ballot.has_failed(cx, dag, spread, safety, lane));
+        let is_closed = |slot: &Slot| !dag.known_in(slot.round).is_open(Stage::Echo, lane);
+        failed.map(|(&round, _)| Slot { round, lane }).min_by_key(is_closed)
+    }
+
+    /// The slots whose vertices should have begun to arrive.
+    pub(crate) fn awaited(&self, cx: &mut Context, dag: &Dag, safety: &Safety) -> Vec<Slot> {
+        let mut awaited = Vec::new();
+        for (&round, ballot) in &self.ballots {
+            let mut missing =
+                dag.slots(round).filter(|&slot| safety.vote(Stage::Echo, slot).is_none()).peekable();
+            if missing.peek().is_some()
+                && ballot.opened_at.is_some_and(|at| cx.is_due(at + cx.timers.awaited()))
+            {
+                awaited.extend(missing);
+            }
         }
+        awaited
     }
 }

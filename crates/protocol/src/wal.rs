@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Head, Round};
 
 use crate::Journal;
+use crate::election::Ticket;
 use crate::message::encode;
 use crate::rejoin::Memory;
 use crate::vertex::Vertex;
@@ -36,6 +37,8 @@ pub(crate) enum Record {
     Kept(Round, Lanes),
     /// The head that this node has voted to seal for a round.
     Head(Head),
+    /// The best ticket that it has seen for a term.
+    Ticket(Ticket),
 }
 
 impl Record {

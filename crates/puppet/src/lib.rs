@@ -18,7 +18,7 @@ use tidewatch_protocol::{Engine, Machine, Refusal, Rejected, Setup, Status, Time
 
 use self::disk::Mounted;
 pub use self::disk::{Disk, piece};
-pub use self::peers::{author, certificate, head, reading, shards, slot};
+pub use self::peers::{author, certificate, complaint, head, probe, reading, shards, slot, ticket};
 
 /// The puppet's valley. Its quorum is five.
 pub const CHARTER: Charter =
@@ -26,7 +26,7 @@ pub const CHARTER: Charter =
 
 /// A node on strings.
 pub struct Puppet {
-    /// Which node it is: one whose turn as an author comes only after three dismissals or more.
+    /// Which node it is: one that writes only if it wins an election.
     pub me: NodeId,
     /// All that it has sent, and to whom. A script may clear this.
     pub said: Vec<(NodeId, Message)>,
@@ -42,7 +42,7 @@ impl Puppet {
     /// A node that has just started on this disk.
     pub fn start(disk: Disk) -> Self {
         let mut puppet = Self {
-            me: author(slot(1, 0), 6),
+            me: peers::puppet(),
             said: Vec::new(),
             now: Time::ZERO,
             disk: Arc::new(Mutex::new(disk)),

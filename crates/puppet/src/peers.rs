@@ -1,10 +1,13 @@
 //! What the puppet's peers can be made to do.
 
+use std::ops::Range;
+
 use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Round, SensorId, Signers};
-use tidewatch_protocol::message::{Answer, Hop, Message};
-use tidewatch_protocol::order::Edges;
-use tidewatch_protocol::schedule::Schedule;
-use tidewatch_protocol::vertex::{Body, Vertex};
+use tidewatch_protocol::election::{Office, Ticket};
+use tidewatch_protocol::message::{Answer, Hop, Message, Probe};
+use tidewatch_protocol::order::{Edges, Known};
+use tidewatch_protocol::schedule::first_authors;
+use tidewatch_protocol::vertex::{Body, Seat, Vertex};
 use tidewatch_protocol::vote::{Choice, Digest, Lane, Slot, Stage, Statement, Sum, Term};
 
 use crate::keys::{Credulous, VOTE};
@@ -50,6 +53,18 @@ impl Puppet {
         self.certify(Statement::Slots { stage, round, choices: vec![(lane, choice)] });
     }
 
+    /// A peer shows the timeout certificate that ends a lane's present term, for a failure in this slot.
+    pub fn dismiss(&mut self, slot: Slot) {
+        self.certify(complaint(slot, self.status().terms[usize::from(slot.lane)]));
+    }
+
+    /// The [`author`] of a lane's present term shows a ticket that is all but unbeatable.
+    pub fn elect(&mut self, lane: Lane) {
+        let term = self.status().terms[usize::from(lane)];
+        let holder = author(slot(1, lane), term);
+        _ = self.hear(holder, &Message::Ticket(ticket(lane, term, holder, 0.0..0.01)));
+    }
+
     /// A term's author sends a whole vertex.
     pub fn propose(&mut self, place: (Slot, Term), body: Body) -> Digest {
         let (digest, shards) = shards(place, body);
@@ -69,8 +84,12 @@ impl Puppet {
         let terms = if self.is_running() { self.status().terms } else { Vec::new() };
         for (lane, term) in (0..).zip(terms) {
             let body = Self::body(round, if lane == 0 { entries } else { &[] });
-            let digest = self.propose((slot(round, lane), term), body);
+            let digest = self.propose((slot(round, lane), term), body.clone());
             self.certify_slot(Stage::Ready, slot(round, lane), Some(digest));
+            // From an author that is not in office, the node takes a vertex only once it is certified.
+            if term > 0 {
+                self.propose((slot(round, lane), term), body);
+            }
         }
     }
 
@@ -86,9 +105,40 @@ pub fn slot(round: Round, lane: Lane) -> Slot {
     Slot { round, lane }
 }
 
-/// Who writes it in a term.
+/// The node that the puppet plays. It is not among the first authors.
+pub(crate) fn puppet() -> NodeId {
+    let authors = first_authors(&CHARTER);
+    (0..).map(NodeId).find(|node| !authors.contains(node)).expect("there are more nodes than lanes")
+}
+
+/// The peer that writes a slot in a term, once it has been [elected](Puppet::elect). The peers take turns.
 pub fn author(slot: Slot, term: Term) -> NodeId {
-    Schedule::new(CHARTER).author(slot, term)
+    let (first, me) = (first_authors(&CHARTER)[usize::from(slot.lane)], puppet());
+    let peers = (0..CHARTER.nodes as u16).map(NodeId).filter(|&node| node != me).cycle();
+    peers.skip_while(|&peer| peer != first).nth(term as usize).expect("a cycle has no end")
+}
+
+/// A valid ticket whose rank is in this range. Real keys make one ticket for a term, and the script's any number.
+pub fn ticket(lane: Lane, term: Term, holder: NodeId, ranks: Range<f64>) -> Ticket {
+    let draw = |attempt: u32| {
+        let mut signature = VOTE;
+        signature.0[1..5].copy_from_slice(&attempt.to_le_bytes());
+        Ticket { lane, term, holder, signature }
+    };
+    (0..).map(draw).find(|ticket| ranks.contains(&ticket.rank(&CHARTER))).expect("the range is not empty")
+}
+
+/// A timeout vote against the author of a slot.
+pub fn complaint(Slot { round, lane }: Slot, term: Term) -> Statement {
+    Statement::Dismiss { lane, term, round }
+}
+
+/// The probe of a peer that has seen no dismissal, and lacks every certificate of these rounds.
+pub fn probe(nonce: u64, sealed: Round, rounds: Range<Round>) -> Message {
+    let office = |author| Office { term: 0, start: 0, author: Some(author) };
+    let offices = first_authors(&CHARTER).into_iter().map(office).collect();
+    let (from, known) = (rounds.start, rounds.map(|_| Known::default()).collect());
+    Message::Probe(Probe { nonce, sealed, offices, from, known })
 }
 
 /// The head of a log.
@@ -110,8 +160,9 @@ pub fn certificate(statement: Statement, signers: &[NodeId]) -> Message {
 }
 
 /// A signed vertex: its digest, and just the shards that it takes.
-pub fn shards(place: (Slot, Term), body: Body) -> (Digest, Vec<Message>) {
-    let (vertex, coded) = Vertex::build(place, body, 1.0, &CHARTER, &Credulous);
+pub fn shards((slot, term): (Slot, Term), body: Body) -> (Digest, Vec<Message>) {
+    let seat = Seat { slot, term, author: author(slot, term) };
+    let (vertex, coded) = Vertex::build(seat, body, 1.0, &CHARTER, &Credulous);
     let shards = (0..vertex.header().shape.needed).filter_map(|index| coded.shard(index));
     let messages = shards.map(|shard| Message::Shard(Hop::Push, vertex.signed.clone(), shard)).collect();
     (vertex.header().digest(), messages)

@@ -30,7 +30,7 @@ impl Trick for BadVotes {
                 return;
             }
             Message::Vote(_, signature) => {
-                *signature = kit.sign(&Statement::Dismiss { lane: 0, term: u32::MAX })
+                *signature = kit.sign(&Statement::Dismiss { lane: 0, term: u32::MAX, round: 0 })
             }
             Message::Sum(sum) | Message::Draft(sum) => {
                 let route = kit.schedule.route(&sum.statement);

@@ -3,23 +3,27 @@
 //! The band agrees on its victims. A censor takes their entries from sensors and peers, promises to
 //! carry them, and drops them, while it carries all others so as to stay in office.
 //!
-//! One that is next in line for a lane, or has just lost it, also signs *decoys*: vertices that hold the
+//! One that holds a good ticket for the last, the present or the next term also signs *decoys*: vertices that hold the
 //! victims' entries and that nobody will echo. A node that takes a decoy for the slot's vertex leaves
 //! those entries out of its own, and may never ask for the real one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::{Entry, NodeId, Round};
+use tidewatch_protocol::election::Ticket;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::{Edges, OVERLAP};
-use tidewatch_protocol::vertex::{Body, sort_key};
-use tidewatch_protocol::vote::Slot;
+use tidewatch_protocol::vertex::{Body, Seat, sort_key};
+use tidewatch_protocol::vote::{Lane, Slot, Term};
 use tidewatch_protocol::{Refusal, Time};
 
 use super::{Draft, Kit, Trick};
 
 /// The share of sensors that the band censors.
 const VICTIM_SHARE: f64 = 0.5;
+
+/// A censor signs decoys for the terms in which its ticket ranks this well.
+const DECOY_RANK_MAX: f64 = 2.0;
 
 /// The dropped entries that are kept for decoys.
 const DROPPED_MAX: usize = 32;
@@ -29,6 +33,8 @@ pub(super) struct Censor {
     dropped: VecDeque<Entry>,
     /// The round in which the last decoys were sent.
     decoyed: Round,
+    /// The ranks of its tickets.
+    ranks: BTreeMap<(Lane, Term), f64>,
 }
 
 impl Trick for Censor {
@@ -60,10 +66,16 @@ impl Trick for Censor {
         // In turn, one gets ahead of the slot's real vertex, and one comes just behind it.
         let round = if round.is_multiple_of(2) { round + OVERLAP - 1 } else { round };
         for (lane, term) in (0..).zip(kit.status.terms.clone()) {
-            let slot = Slot { round, lane };
-            let mut near = [term.checked_sub(1), term.checked_add(1)].into_iter().flatten();
-            if let Some(term) = near.find(|&term| kit.schedule.author(slot, term) == kit.me) {
-                let decoy = Draft::sign(kit, (slot, term), self.decoy_body(kit));
+            let mut near = term.saturating_sub(1)..=term + 1;
+            let is_candidate = |&term: &Term| {
+                let rank = || Ticket::draw(&kit.charter, &*kit.keys, kit.me, lane, term).rank(&kit.charter);
+                *self.ranks.entry((lane, term)).or_insert_with(rank) < DECOY_RANK_MAX
+            };
+            if kit.status.authors[usize::from(lane)] != Some(kit.me)
+                && let Some(term) = near.find(is_candidate)
+            {
+                let seat = Seat { slot: Slot { round, lane }, term, author: kit.me };
+                let decoy = Draft::sign(kit, seat, self.decoy_body(kit));
                 decoy.spread(kit, kit.now + kit.round_trip() / 2, decoy.all_shards());
                 kit.lied();
             }

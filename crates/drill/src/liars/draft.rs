@@ -8,8 +8,8 @@ use tidewatch_proof::{Entry, NodeId};
 use tidewatch_protocol::Time;
 use tidewatch_protocol::coding::{self, Coded};
 use tidewatch_protocol::message::{Hop, Message};
-use tidewatch_protocol::vertex::{Body, Header, Vertex};
-use tidewatch_protocol::vote::{Slot, Term};
+use tidewatch_protocol::vertex::{Body, Header, Seat, Vertex};
+use tidewatch_protocol::vote::Slot;
 
 use super::Kit;
 
@@ -47,8 +47,8 @@ impl Draft {
     }
 
     /// Signs any body for any slot.
-    pub(super) fn sign(kit: &Kit, place: (Slot, Term), body: Body) -> Self {
-        let (vertex, coded) = Vertex::build(place, body, kit.status.shard_yield, &kit.charter, &*kit.keys);
+    pub(super) fn sign(kit: &Kit, seat: Seat, body: Body) -> Self {
+        let (vertex, coded) = Vertex::build(seat, body, kit.status.shard_yield, &kit.charter, &*kit.keys);
         Self { vertex, coded }
     }
 
@@ -56,7 +56,7 @@ impl Draft {
     pub(super) fn rewrite(&self, kit: &Kit, change: impl FnOnce(&mut Body)) -> Self {
         let mut body = self.vertex.body.clone();
         change(&mut body);
-        Self::sign(kit, (self.header().slot, self.header().term), body)
+        Self::sign(kit, self.header().seat(), body)
     }
 
     /// A valid rival. It lacks the last entry, or if there is none, differs in its parity.
@@ -66,8 +66,7 @@ impl Draft {
         }
         let (header, body) = (self.header(), self.vertex.body.clone());
         let shard_yield = if header.shape.total > 2 { 1.0 } else { 0.5 };
-        let (vertex, coded) =
-            Vertex::build((header.slot, header.term), body, shard_yield, &kit.charter, &*kit.keys);
+        let (vertex, coded) = Vertex::build(header.seat(), body, shard_yield, &kit.charter, &*kit.keys);
         Self { vertex, coded }
     }
 
@@ -110,10 +109,10 @@ impl Draft {
     }
 
     /// Sends these nodes a few shards beyond one too few, in the same way. Others can have them only by asking.
-    pub(super) fn complete(&self, kit: &mut Kit, at: Time, audience: &[NodeId]) {
+    pub(super) fn complete(&self, kit: &mut Kit, audience: &[NodeId]) {
         let shape = self.header().shape;
         for index in (shape.needed - 1..shape.total).cycle().take(COMPLETING_SHARDS) {
-            self.post(kit, at, Hop::Repair, index, audience);
+            self.post(kit, kit.now, Hop::Repair, index, audience);
         }
     }
 

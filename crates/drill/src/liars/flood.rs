@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 use tidewatch_proof::NodeId;
+use tidewatch_protocol::election::Office;
 use tidewatch_protocol::link::OVERHEAD_BYTES;
 use tidewatch_protocol::message::{Hello, Message, Probe, Span, Want};
 use tidewatch_protocol::order::Known;
@@ -59,7 +60,12 @@ impl Trick for Flood {
 
 impl Flood {
     fn burst(&self, kit: &mut Kit) {
-        let author = kit.status.authors.choose(&mut kit.rng).filter(|&&author| !kit.band.is_liar(author));
+        let author = kit
+            .status
+            .authors
+            .choose(&mut kit.rng)
+            .and_then(Option::as_ref)
+            .filter(|&&author| !kit.band.is_liar(author));
         let author = author.filter(|_| kit.rng.random_bool(AUTHOR_ODDS));
         let Some(&victim) = author.or(kit.band.correct().choose(&mut kit.rng)) else { return };
         let mut bytes_left = kit.band.link_bytes_per_s() * BURST_PERIOD.as_secs_f64();
@@ -101,8 +107,8 @@ fn request(kit: &mut Kit) -> Message {
         }
         2 => Message::Hello(Hello { nonce: kit.rng.random(), sealed: 0, top: 0, voted: 0 }),
         _ => {
-            let (terms, known) = (vec![0; lanes.into()], vec![Known::default(); 8]);
-            Message::Probe(Probe { nonce: 0, sealed: 0, terms, from: round.saturating_sub(4), known })
+            let (offices, known) = (vec![Office::default(); lanes.into()], vec![Known::default(); 8]);
+            Message::Probe(Probe { nonce: 0, sealed: 0, offices, from: round.saturating_sub(4), known })
         }
     }
 }

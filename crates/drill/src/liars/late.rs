@@ -1,7 +1,7 @@
 //! `late`: does everything, at the worst moment.
 //!
 //! As an author it keeps to one [`Aim`] for a whole term. Its own echo goes to its fellows at once and
-//! to the rest as the slot lapses, and so do the certificates that it makes, while it readies nil.
+//! to the rest as they ready nil, and so do the certificates that it makes, while it readies nil.
 //! That leaves slots both certified and passed, for an anchor to settle.
 //! Its votes for seals come as late, so that nodes fall back on their readies.
 //! It also answers probes late, to stretch the timers that follow the round trip.
@@ -30,7 +30,7 @@ enum Aim {
     Deadline,
     /// Just within this wait for its favourites, who are enough to keep it in office. The rest must ask them.
     Office(Time),
-    /// Only once it is dismissed, as nodes abandon the orphan, so that some echo the vertex and some nil.
+    /// While the complaints against it are being added up, so that some echo the vertex and some nil.
     Orphan,
 }
 
@@ -67,17 +67,22 @@ impl Trick for Late {
         };
         let at = match (&message, topic) {
             _ if kit.band.is_liar(to) => kit.now,
-            (_, Some(Topic::Slots(_, round) | Topic::Seal(round))) => {
-                straddle(kit, round, patience.lapsed_ms, to)
+            (_, Some(Topic::Slots(_, round))) => {
+                let nil_ms = patience.late_ms + 3 * kit.status.round_trip_ms as u64 + patience.together_ms;
+                straddle(kit, round, nil_ms, to)
+            }
+            (_, Some(Topic::Seal(round))) => {
+                straddle(kit, round, patience.late_ms + 2 * patience.stuck_ms, to)
             }
             (Message::Shard(_, signed, _), _) => {
                 straddle(kit, signed.header.slot.round, patience.late_ms, to)
             }
             (Message::Probed { .. }, _) => kit.now + PROBE_HELD,
             (Message::Offer(_) | Message::Plea(_), _) => kit.now + ENTRY_HELD,
-            // Its own requests, and its promises to carry entries, go at once.
+            // Its own requests, its promises to carry entries, and its fellows' tickets go at once.
             (Message::Want(_) | Message::Probe(_) | Message::Hello(_) | Message::Fetch(..), _) => kit.now,
             (Message::Taken(..), _) => kit.now,
+            (Message::Ticket(ticket), _) if kit.band.is_liar(ticket.holder) => kit.now,
             _ => kit.now + Time::from_millis(patience.silent_ms),
         };
         if at > kit.now {
@@ -115,16 +120,16 @@ impl Trick for Late {
 /// Hands a kept vertex to the favourites if its moment has come, and returns whether it has.
 fn release(kit: &mut Kit, draft: &Draft) -> bool {
     let (slot, patience) = (draft.header().slot, kit.status.patience);
-    let (late, grace) = (Time::from_millis(patience.late_ms), Time::from_millis(patience.grace_ms));
-    let began = kit.began(slot.round);
-    let at = if kit.status.terms[usize::from(slot.lane)] > draft.header().term {
-        (began + late).max(kit.now + grace) - grace / 2
-    } else if matches!(Aim::of(kit, draft), Aim::Office(wait) if kit.now >= began + wait * 3 / 4) {
-        kit.now
-    } else {
-        return false;
+    let wait = match Aim::of(kit, draft) {
+        _ if kit.status.terms[usize::from(slot.lane)] > draft.header().term => Time::ZERO,
+        Aim::Office(wait) => wait * 3 / 4,
+        _ => Time::from_millis(patience.late_ms) + kit.round_trip(),
     };
-    draft.complete(kit, at, &favourites(kit));
+    if kit.began(slot.round) + wait > kit.now {
+        return false;
+    }
+    let favourites = favourites(kit);
+    draft.complete(kit, &favourites);
     true
 }
 
@@ -141,7 +146,7 @@ fn aim_at_deadline(kit: &mut Kit, draft: &Draft) {
 
 /// Twice as many correct nodes as a dismissal can do without, since some will complain all the same.
 fn favourites(kit: &Kit) -> Vec<NodeId> {
-    let needed = Statement::Dismiss { lane: 0, term: 0 }.signers_needed(&kit.charter);
+    let needed = Statement::Dismiss { lane: 0, term: 0, round: 1 }.signers_needed(&kit.charter);
     let spared = kit.band.correct().len().saturating_sub(needed);
     kit.band.correct().iter().copied().take(2 * spared + 1).collect()
 }

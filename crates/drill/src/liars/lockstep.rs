@@ -3,15 +3,19 @@
 //! A side that held a certificate first would forward it to the other, and there would be no fork. So the twins make
 //! all certificates themselves. They tell each other every vote that they hear, which makes it irrelevant who the
 //! aggregators are, and they sign whatever a correct node has signed. A topic's certificates are released together,
-//! once every correct node has voted.
+//! once every correct node has voted. A node that has seen both headers in time never votes, so after a while the
+//! twins let that round go to the other side, and try again in the next.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::{NodeId, Signers, VoteSignature};
-use tidewatch_protocol::Setup;
 use tidewatch_protocol::vote::{Lanes, Statement, Sum, Topic};
+use tidewatch_protocol::{Setup, Time};
 
 const TOPICS_MAX: usize = 256;
+
+/// How long a certificate waits for the other side.
+const HOLD_MAX: Time = Time::from_millis(400);
 
 pub(super) struct Lockstep {
     setup: Setup,
@@ -25,6 +29,7 @@ type Tallies = BTreeMap<Statement, Tally>;
 #[derive(Default)]
 struct Tally {
     votes: BTreeMap<NodeId, VoteSignature>,
+    first_at: Option<Time>,
     is_released: bool,
 }
 
@@ -36,6 +41,7 @@ impl Lockstep {
     /// Counts a vote, and returns the certificates that may now be shown to their signers.
     pub(super) fn count(
         &mut self,
+        now: Time,
         voter: NodeId,
         statement: &Statement,
         signature: VoteSignature,
@@ -46,8 +52,9 @@ impl Lockstep {
             self.topics.push_front((topic, Tallies::new()));
             0
         });
-        self.topics[at].1.entry(statement.clone()).or_default().votes.insert(voter, signature);
-        if !self.is_level(&self.topics[at].1) {
+        let tally = self.topics[at].1.entry(statement.clone()).or_default();
+        tally.votes.insert(voter, signature);
+        if now < *tally.first_at.get_or_insert(now) + HOLD_MAX && !self.is_level(&self.topics[at].1) {
             return Vec::new();
         }
         let Setup { charter, keys, .. } = &self.setup;
@@ -55,7 +62,7 @@ impl Lockstep {
             .1
             .iter_mut()
             .filter(|(_, it)| !it.is_released && it.votes.len() >= charter.quorum());
-        due.filter_map(|(statement, Tally { votes, is_released })| {
+        due.filter_map(|(statement, Tally { votes, is_released, .. })| {
             *is_released = true;
             let signers = Signers::of(charter.nodes, votes.keys().copied());
             let signature = keys.sum_votes(&Vec::from_iter(votes.values().copied()))?;

@@ -55,15 +55,14 @@ impl Mask {
 
     fn own_slot(&self, message: &Message) -> Option<Slot> {
         let Message::Shard(_, signed, _) = message else { return None };
-        let slot = signed.header.slot;
-        (self.kit.schedule.author(slot, signed.header.term) == self.kit.me).then_some(slot)
+        (signed.header.author == self.kit.me).then_some(signed.header.slot)
     }
 
     /// Whatever its trick, a liar keeps its vertex's original to itself, and never votes a fellow out.
     fn is_hushed(&self, message: &Message) -> bool {
-        if let Message::Vote(Statement::Dismiss { lane, term }, _) = *message {
-            let slot = Slot { round: self.kit.status.round, lane };
-            return self.kit.band.is_liar(self.kit.schedule.author(slot, term));
+        if let Message::Vote(Statement::Dismiss { lane, .. }, _) = *message {
+            return self.kit.status.authors[usize::from(lane)]
+                .is_some_and(|author| self.kit.band.is_liar(author));
         }
         self.own_slot(message).is_some_and(|slot| self.written.get(&slot) == Some(&true))
     }

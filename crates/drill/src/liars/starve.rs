@@ -75,7 +75,7 @@ impl Trick for Starve {
                 if !is_fellow && matches!(sum.statement, Statement::Seal(_)) => {}
             Message::Fragment(_) if !is_fellow => {}
             Message::Shard(_, ref signed, _)
-                if kit.band.is_liar(author(kit, signed)) && !self.audience(kit).contains(&to) => {}
+                if kit.band.is_liar(signed.header.author) && !self.audience(kit).contains(&to) => {}
             Message::Vote(Statement::Slots { stage: Stage::Echo, round, mut choices }, _) => {
                 for digest in choices.iter_mut().filter_map(|(_, choice)| choice.as_mut()) {
                     *digest = self.padded.get(&(round, *digest)).copied().unwrap_or(*digest);
@@ -106,9 +106,8 @@ impl Starve {
     /// Pads the engine's vertex, and hands it to the fellows that relay it.
     pub(super) fn write(&mut self, kit: &mut Kit, draft: &Draft) -> Draft {
         let header = draft.header();
-        let place = (header.slot, header.term);
         let (vertex, coded) =
-            Vertex::build(place, self.pad(kit, draft), SHARD_YIELD, &kit.charter, &*kit.keys);
+            Vertex::build(header.seat(), self.pad(kit, draft), SHARD_YIELD, &kit.charter, &*kit.keys);
         self.padded.insert((header.slot.round, header.digest()), vertex.header().digest());
         if self.padded.len() > REMEMBERED_MAX {
             self.padded.pop_first();
@@ -170,7 +169,7 @@ impl Starve {
     fn relay(&mut self, kit: &mut Kit, signed: &SignedHeader, shard: &Shard) {
         if self.relayed.insert((signed.header.slot, shard.index)) {
             let (copy, author) =
-                (Message::Shard(Hop::Repair, signed.clone(), shard.clone()), author(kit, signed));
+                (Message::Shard(Hop::Repair, signed.clone(), shard.clone()), signed.header.author);
             self.audience(kit).iter().filter(|&&to| to != author).for_each(|&to| kit.send(to, &copy));
         }
         if self.relayed.len() > REMEMBERED_MAX {
@@ -186,8 +185,4 @@ impl Starve {
             kit.band.clone().correct().iter().for_each(|&to| kit.send(to, &want));
         }
     }
-}
-
-fn author(kit: &Kit, signed: &SignedHeader) -> NodeId {
-    kit.schedule.author(signed.header.slot, signed.header.term)
 }

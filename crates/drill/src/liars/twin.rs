@@ -7,8 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewatch_proof::{Entry, NodeId, Signers, VoteSignature};
-use tidewatch_protocol::message::Message;
-use tidewatch_protocol::schedule::Schedule;
+use tidewatch_protocol::message::{Hop, Message};
 use tidewatch_protocol::vertex::SignedHeader;
 use tidewatch_protocol::vote::{Statement, Sum};
 use tidewatch_protocol::{Engine, Machine, Phase, Recovered, Refusal, Rejected, Setup, Status, Time, Wire};
@@ -27,7 +26,6 @@ pub(super) struct Twin {
     setup: Setup,
     band: Arc<Band>,
     cue: Cue,
-    schedule: Schedule,
     lockstep: Option<Lockstep>,
     /// In lockstep, what waits to be sent, so as to reach both sides at one moment.
     held: Vec<(Time, NodeId, Vec<u8>)>,
@@ -35,15 +33,7 @@ pub(super) struct Twin {
 
 impl Twin {
     pub(super) fn new(engine: Box<dyn Engine>, setup: &Setup, band: Arc<Band>, cue: Cue) -> Self {
-        Self {
-            copies: vec![engine],
-            setup: setup.clone(),
-            band,
-            cue,
-            schedule: Schedule::new(setup.charter),
-            lockstep: None,
-            held: Vec::new(),
-        }
+        Self { copies: vec![engine], setup: setup.clone(), band, cue, lockstep: None, held: Vec::new() }
     }
 
     /// The second copy takes its empty journal as sound, or it would see its twin's votes and stand back.
@@ -106,7 +96,7 @@ impl Twin {
                 self.held.extend(fellows.map(|twin| (now, twin, relayed.clone())));
             }
             let finished =
-                self.lockstep.as_mut().map(|lockstep| lockstep.count(signer, statement, signature));
+                self.lockstep.as_mut().map(|lockstep| lockstep.count(now, signer, statement, signature));
             finished.into_iter().flatten().for_each(|sum| self.reveal(now, sum));
         }
     }
@@ -121,10 +111,33 @@ impl Twin {
         }
     }
 
+    /// Sends every shard of its own straight to all. A relay would hand it to the other side too, and a node that
+    /// holds two headers when it enters the round echoes neither.
+    fn without_relays(&self, payloads: Vec<(NodeId, Vec<u8>)>) -> Vec<(NodeId, Vec<u8>)> {
+        let (me, mut direct) = (self.setup.me, Vec::new());
+        for (to, payload) in payloads {
+            let mut rest = Vec::new();
+            for message in Message::decode_all(&payload).into_iter().flatten() {
+                match message {
+                    Message::Shard(hop, signed, shard)
+                        if signed.header.author == me && hop != Hop::Repair =>
+                    {
+                        let pushed = Message::Shard(Hop::Push, signed, shard).encode();
+                        let peers = (0..self.setup.charter.nodes as u16).map(NodeId).filter(|&it| it != me);
+                        direct.extend(peers.map(|peer| (peer, pushed.clone())));
+                    }
+                    other => rest.extend(other.encode()),
+                }
+            }
+            direct.push((to, rest));
+        }
+        direct
+    }
+
     /// Both copies hear the shards of authors that are not twins, or one would lag in every round.
     fn is_common(&self, message: &Message) -> bool {
         let Message::Shard(_, SignedHeader { header, .. }, _) = message else { return false };
-        !self.is_twin(self.schedule.author(header.slot, header.term))
+        !self.is_twin(header.author)
     }
 
     fn twins(&self) -> Vec<NodeId> {
@@ -181,6 +194,9 @@ impl Engine for Twin {
         for side in 0..self.copies.len() {
             let mut payloads = Vec::new();
             self.copies[side].step(now, &mut payloads)?;
+            if self.lockstep.is_some() {
+                payloads = self.without_relays(payloads);
+            }
             payloads.retain(|&(to, _)| self.faces(side, to));
             for (to, mut payload) in payloads {
                 if side == 1 && !only(&payload, is_vote).is_empty() {

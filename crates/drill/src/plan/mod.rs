@@ -81,7 +81,7 @@ impl Plan {
         };
         for (index, group) in scenario.liars.iter().enumerate() {
             let from = Duration::from_secs_f64(group.from);
-            let ranking = charter.map_or(Vec::new(), |charter| aim::first_ranking(group.nodes, charter));
+            let ranking = charter.map_or(Vec::new(), aim::first_ranking);
             let nodes = plan.choose(group.nodes, &ranking, "liars", index);
             for (node, &act) in nodes.into_iter().zip(group.act.iter().cycle()) {
                 plan.liars[node.index()] = Some(Liar { act, from });

@@ -1,5 +1,4 @@
-use tidewatch_protocol::schedule::Schedule;
-use tidewatch_protocol::vote::Slot;
+use tidewatch_protocol::schedule::first_authors;
 
 use super::*;
 use crate::scenario::Overrides;
@@ -45,15 +44,12 @@ fn key_nodes_are_the_authors_that_are_up_then_the_busiest() {
 }
 
 #[test]
-fn liars_placed_by_next_hold_every_lane_for_its_first_terms() {
+fn liars_placed_by_next_hold_every_lane_for_its_first_term() {
     let text = "name='x'\nnodes=100\nseconds=20\nload.sensors=1\nliars=[{nodes='next:30', act=['late']}]";
     let charter = Charter { network: [1; 32], epoch: 0, nodes: 100, sensors: 1, lanes: 5, pace_ms: 100 };
     let plan = Plan::new(&Scenario::parse(text, &Overrides::default()).unwrap(), Some(charter));
-    let schedule = Schedule::new(charter);
-    for (lane, term) in (0..5).flat_map(|lane| (0..7).map(move |term| (lane, term))) {
-        let author = schedule.author(Slot { round: 1, lane }, term);
-        assert_eq!(plan.liars()[author.index()].is_some(), term < 6, "lane {lane}, term {term}");
-    }
+    assert!(first_authors(&charter).iter().all(|author| plan.liars()[author.index()].is_some()));
+    assert_eq!(plan.liars().iter().flatten().count(), 30);
 }
 
 #[test]

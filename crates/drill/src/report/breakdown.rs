@@ -15,7 +15,7 @@ pub enum Cause {
     Submit,
     /// The next round is not due yet.
     Pace,
-    /// Rounds go by without it, or its vertex was given up.
+    /// Rounds go by without it, though they lose no slot.
     Offers,
     /// The last of the round's authors has not written yet.
     Author,

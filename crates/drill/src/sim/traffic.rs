@@ -56,6 +56,7 @@ fn kind(message: &Message) -> &'static str {
         Message::Shard(Hop::Push, ..) => "shard, pushed",
         Message::Shard(Hop::Repair, ..) => "shard, repair",
         Message::Want(_) => "want",
+        Message::Ticket(_) => "ticket",
         Message::Offer(_) | Message::Taken(..) => "offer, taken",
         Message::Plea(_) => "plea",
         Message::Probe(_) | Message::Probed { .. } => "probe",

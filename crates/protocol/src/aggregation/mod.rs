@@ -10,7 +10,6 @@
 //!
 //! Samples only carry votes. An exact quorum decides, so a bad sample costs a further attempt and nothing else.
 
-mod poll;
 mod tally;
 mod track;
 mod wariness;
@@ -20,15 +19,14 @@ use std::collections::BTreeMap;
 use rand::seq::IteratorRandom;
 use tidewatch_proof::{NodeId, Round, VoteSignature};
 
-pub(crate) use self::poll::Poll;
 pub(crate) use self::tally::Check;
 use self::track::Track;
 pub(crate) use self::wariness::Wariness;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::Message;
-use crate::schedule::{ONE_HOP_NODES_MAX, is_one_level};
-use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
+use crate::safety::Safety;
+use crate::vote::{Certificate, Statement, Sum};
 use crate::{Rejected, Time};
 
 /// A statement that nobody has voted for in this long is forgotten.
@@ -43,8 +41,6 @@ pub(crate) struct Aggregation {
     tracked: BTreeMap<Statement, Tracked>,
     /// How many of them each peer was the first to name.
     opened: BTreeMap<NodeId, usize>,
-    /// Kept only where one group is the whole valley.
-    polls: BTreeMap<(Slot, Stage), Poll>,
 }
 
 struct Tracked {
@@ -56,24 +52,23 @@ struct Tracked {
 }
 
 impl Aggregation {
-    /// Signs a statement, and repeats the vote until it is needless. Casting it again changes nothing.
-    pub(crate) fn cast(&mut self, cx: &mut Context, dag: &Dag, statement: Statement) {
-        if dag.is_open(&statement) && self.tracked.get(&statement).is_none_or(|it| it.track.vote.is_none()) {
-            let signature = cx.keys.sign_vote(&statement.message(&cx.charter));
-            self.note_in_polls(cx, cx.me, &statement);
-            self.track(cx, cx.me, &statement).cast(cx, &statement, signature);
+    /// Sends this node's vote for a statement as soon as `safety` signs it, and repeats the vote until it is needless.
+    /// Casting it again changes nothing.
+    pub(crate) fn cast(&mut self, cx: &mut Context, dag: &Dag, safety: &Safety, statement: &Statement) {
+        if dag.is_open(statement)
+            && self.tracked.get(statement).is_none_or(|it| it.track.vote.is_none())
+            && let Some(signature) = safety.sign(&cx.charter, &*cx.keys, &mut cx.wal, statement)
+        {
+            crate::trace!(cx, "vote {}", crate::brief(statement));
+            self.track(cx, cx.me, statement).cast(cx, statement, signature);
         }
     }
 
-    /// Stops repeating this node's votes on a topic.
-    pub(crate) fn withdraw(&mut self, topic: Topic) {
-        let tracked = self.tracked.iter_mut().filter(|(statement, _)| statement.topic() == topic);
-        tracked.for_each(|(_, it)| it.track.vote = None);
-    }
-
-    /// How the valley has voted in a slot, if this node has aggregated any of it.
-    pub(crate) fn poll(&self, stage: Stage, slot: Slot) -> Option<&Poll> {
-        self.polls.get(&(slot, stage))
+    /// Stops repeating this node's vote for a statement.
+    pub(crate) fn withdraw(&mut self, statement: &Statement) {
+        if let Some(tracked) = self.tracked.get_mut(statement) {
+            tracked.track.vote = None;
+        }
     }
 
     /// Takes a peer's own vote, for a statement that [`Aggregation::admits`].
@@ -84,7 +79,6 @@ impl Aggregation {
         statement: Statement,
         signature: VoteSignature,
     ) -> Result<(), Rejected> {
-        self.note_in_polls(cx, from, &statement);
         self.track(cx, from, &statement).on_vote(cx, from, signature)
     }
 
@@ -122,10 +116,8 @@ impl Aggregation {
             }
             return Ok(false);
         }
-        let is_near = match statement.topic() {
-            Topic::Slots(_, round) | Topic::Seal(round) => round <= horizon,
-            Topic::Dismiss(lane, term) => term == dag.term(lane),
-        };
+        let is_near = statement.topic().round() <= horizon
+            && !matches!(*statement, Statement::Dismiss { lane, term, .. } if term != dag.office(lane).term);
         let has_room =
             self.opened.get(&from).is_none_or(|&count| count < OPENED_MAX.div_ceil(cx.charter.nodes));
         Ok(is_near && (is_tracked || has_room))
@@ -146,9 +138,6 @@ impl Aggregation {
             }
             is_kept
         });
-        while let Some(sealed) = self.polls.first_entry().filter(|poll| poll.key().0.round <= dag.sealed()) {
-            sealed.remove();
-        }
         made
     }
 
@@ -160,30 +149,18 @@ impl Aggregation {
         tracked.heard_at = cx.now;
         &mut tracked.track
     }
-
-    fn note_in_polls(&mut self, cx: &Context, voter: NodeId, statement: &Statement) {
-        if let &Statement::Slots { stage, round, ref choices } = statement
-            && is_one_level(&cx.charter)
-        {
-            for &(lane, choice) in choices {
-                let poll = self.polls.entry((Slot { round, lane }, stage));
-                poll.or_insert_with(|| Poll::new(&cx.charter)).add(voter, choice);
-            }
-        }
-    }
 }
 
-/// Passes a certificate that is new here on to this node's neighbours. Its maker also sends it to a random
-/// sample, so that it starts from many places at once.
-pub(crate) fn forward(cx: &mut Context, certificate: &Certificate, from: NodeId) {
-    let layout = cx.schedule.layout_for(certificate.statement().topic());
-    let mut peers = Vec::from_iter(layout.neighbours(cx.me));
+/// Passes a certificate or a ticket that is new here on to this node's neighbours in a round. Its maker also sends
+/// it to `fan_out` random nodes, so that it starts from many places at once.
+pub(crate) fn forward(cx: &mut Context, round: Round, message: &Message, from: NodeId, fan_out: usize) {
+    let mut peers = Vec::from_iter(cx.schedule.layout(round).neighbours(cx.me));
     if from == cx.me {
         let live = cx.peers.all().filter(|&peer| cx.peers.is_active(peer, cx.now));
-        peers.extend(live.choose_multiple(&mut cx.rng, ONE_HOP_NODES_MAX));
+        peers.extend(live.choose_multiple(&mut cx.rng, fan_out));
         peers.sort_unstable();
         peers.dedup();
     }
     peers.retain(|&peer| peer != from && cx.is_active(peer));
-    cx.outbox.send_all(peers, &Message::Certificate(certificate.sum().clone()));
+    cx.outbox.send_all(peers, message);
 }

@@ -9,6 +9,7 @@ use tidewatch_proof::Round;
 use super::Machine;
 use crate::Time;
 use crate::context::Context;
+use crate::election::Election;
 use crate::wal::{Position, Record};
 
 /// The time from the end of one checkpoint to the beginning of the next.
@@ -78,9 +79,12 @@ impl Machine {
             return Ok(());
         }
         let sealed = self.dag.sealed();
-        let dismissals = (0..self.cx.charter.lanes).filter_map(|lane| self.dag.dismissal(lane));
+        let dismissals = self.dag.elections().iter().filter_map(Election::dismissal);
         for certificate in dismissals.chain(self.dag.seal()) {
             self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
+        }
+        for ticket in self.dag.elections().iter().filter_map(Election::ticket) {
+            self.cx.wal.record(sealed + 1, &Record::Ticket(ticket.clone()));
         }
         let renewed = self.rejoin.record(&mut self.cx, sealed);
         self.storage.begin_checkpoint()?;

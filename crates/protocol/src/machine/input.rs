@@ -1,17 +1,19 @@
 //! What arrives: messages from peers and entries from clients. Nothing here casts a vote.
 
-use tidewatch_proof::{Entry, NodeId};
+use tidewatch_proof::{Entry, NodeId, Round};
 
 use super::Machine;
 use crate::aggregation::{self, Check};
 use crate::courier::Courier;
+use crate::election::Ticket;
 use crate::fetch;
 use crate::message::Message;
 use crate::peers::probe;
+use crate::schedule::ONE_HOP_NODES_MAX;
 use crate::vertex::Vertex;
 use crate::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
 use crate::wal::Record;
-use crate::{Refusal, Rejected};
+use crate::{Refusal, Rejected, Time};
 
 impl Machine {
     pub(super) fn handle(&mut self, from: NodeId, message: Message) -> Result<(), Rejected> {
@@ -21,8 +23,8 @@ impl Machine {
             Message::Vote(statement, signature) => {
                 self.turnout.on_vote(cx, dag, from, &statement, &signature);
                 self.spread.contest(cx, from, &statement);
-                if self.gather.admits(cx, dag, horizon, from, &statement)? {
-                    self.gather.on_vote(cx, from, statement, signature)?;
+                if self.aggregation.admits(cx, dag, horizon, from, &statement)? {
+                    self.aggregation.on_vote(cx, from, statement, signature)?;
                 }
             }
             Message::Sum(sum) => self.on_sum(from, sum, Check::Verified)?,
@@ -34,15 +36,17 @@ impl Machine {
             }
             Message::Header(signed) => self.spread.on_header(cx, (dag, window), signed)?,
             Message::Want(want) => self.spread.on_want(cx, dag, from, want)?,
-            Message::Offer(entries) if self.is_author_of(entered + 1) => {
-                self.author.on_offer(
-                    &mut self.cx,
-                    (&mut self.pool, &self.ledger),
-                    from,
-                    (entered + 1, entries),
-                )?;
+            Message::Ticket(ticket) => self.on_ticket(from, ticket)?,
+            Message::Offer(entries) => {
+                if let Some(next) = self.next_own_round() {
+                    self.author.on_offer(
+                        &mut self.cx,
+                        (&mut self.pool, &self.ledger),
+                        from,
+                        (next, entries),
+                    )?;
+                }
             }
-            Message::Offer(_) => {}
             Message::Taken(round, taken) => Courier::on_taken(&mut self.pool, entered, from, round, &taken),
             Message::Plea(entry) => self.on_plea(entry)?,
             Message::Probe(asked) => probe::answer(&mut self.cx, &self.dag, from, &asked)?,
@@ -85,11 +89,19 @@ impl Machine {
     /// Takes in a certificate that is news, from a peer or of this node's own making.
     pub(super) fn learn(&mut self, from: NodeId, certificate: Certificate) {
         let cx = &mut self.cx;
+        crate::trace!(cx, "CERT {}", crate::brief(certificate.statement()));
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.sum().signers, cx.now);
             self.turnout.record(certificate.statement(), &certificate.sum().signers, cx.now);
         }
-        aggregation::forward(cx, &certificate, from);
+        let round = certificate.statement().topic().round();
+        aggregation::forward(
+            cx,
+            round,
+            &Message::Certificate(certificate.sum().clone()),
+            from,
+            ONE_HOP_NODES_MAX,
+        );
         // What stands for the present is journalled again at each checkpoint, so it only has to last till then.
         let keep_until = match certificate.statement().topic() {
             Topic::Slots(_, round) => round,
@@ -110,14 +122,42 @@ impl Machine {
                     cx.timers.committed(cx.now);
                 }
                 certificate.to_seal().into_iter().for_each(|seal| self.ledger.add_seal(seal, cx.now));
-                if let Some(at) = self.voter.head_voted_at(head.round) {
+                if let Some(at) = self.voter.ballot(head.round).and_then(|ballot| ballot.head_at) {
                     cx.timers.sealed(cx.now - at);
                 }
                 self.sealed_at = cx.now;
             }
-            Statement::Dismiss { .. } => self.blame.new_term(),
+            &Statement::Dismiss { lane, .. } => {
+                self.blame.new_term(lane);
+                self.courier.review();
+            }
         }
+        let (was_closed, lanes) = (self.dag.is_closed(round), usize::from(cx.charter.lanes));
+        let is_together = matches!(certificate.statement(), Statement::Slots { stage: Stage::Echo, choices, .. } if choices.len() == lanes);
         self.dag.add_certificate(certificate);
+        let Some(ballot) = self.voter.ballot(round) else { return };
+        if let Some(at) = ballot.echoed_at().filter(|_| is_together) {
+            cx.timers.voted(cx.now - at);
+        }
+        if let Some(at) = ballot.opened_at.filter(|_| !was_closed && self.dag.is_closed(round)) {
+            cx.timers.closed(cx.now);
+            if crate::knob!("COMMON", 1.0) > 0.0 && self.dag.orphans(round) == 0 {
+                ballot.head_at = Some(cx.now);
+            }
+            // A round with orphans was ended by timers, and says nothing of how long rounds need.
+            self.pace.closed(round, if self.dag.orphans(round) == 0 { cx.now - at } else { Time::ZERO });
+        }
+    }
+
+    /// Takes in the best ticket so far for a term. Its holder shows it to everyone, since all have entries to offer.
+    pub(super) fn elect(&mut self, from: NodeId, ticket: Ticket) {
+        let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
+        aggregation::forward(cx, start, &Message::Ticket(ticket.clone()), from, cx.charter.nodes);
+        cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));
+        crate::trace!(cx, "ticket lane {} term {} by {}", ticket.lane, ticket.term, ticket.holder);
+        cx.peers.heard(ticket.holder, cx.now);
+        self.dag.add_ticket(ticket);
+        self.courier.review();
     }
 
     /// Checks the vertices that have become whole, and keeps the valid ones. Their edges are judged when
@@ -142,15 +182,38 @@ impl Machine {
     }
 
     pub(super) fn keep(&mut self, vertex: Vertex) {
+        crate::trace!(
+            self.cx,
+            "vertex {}.{} by {} n {} shards {}/{}",
+            vertex.header().slot.round,
+            vertex.header().slot.lane,
+            vertex.header().author,
+            vertex.body.entries.len(),
+            vertex.header().shape.needed,
+            vertex.header().shape.total
+        );
         self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
         self.cx.shares.add_data(vertex.header().shape.bytes.into());
         self.dag.add_vertex(vertex);
     }
 
-    /// Whether this node has a lane in a round, as the terms stand, and is free to use it.
-    fn is_author_of(&self, round: u64) -> bool {
-        let is_mine = |slot: Slot| self.cx.author_in(&self.dag, slot) == self.cx.me;
-        self.rejoin.fence().is_some_and(|fence| round > fence) && self.dag.slots(round).any(is_mine)
+    /// The round of this node's next vertex, if it holds a lane.
+    fn next_own_round(&self) -> Option<Round> {
+        let entered = self.pace.entered();
+        let is_unwritten =
+            |slot| self.dag.author(slot) == Some(self.cx.me) && self.safety.vote(Stage::Echo, slot).is_none();
+        (entered..=entered + 1).find(|&round| {
+            self.rejoin.fence().is_some_and(|fence| round > fence) && self.dag.slots(round).any(is_unwritten)
+        })
+    }
+
+    fn on_ticket(&mut self, from: NodeId, ticket: Ticket) -> Result<(), Rejected> {
+        let election = self.dag.elections().get(usize::from(ticket.lane)).ok_or(Rejected::Malformed)?;
+        if election.is_won_by(&ticket) {
+            ticket.verify(&self.cx.charter, &*self.cx.keys)?;
+            self.elect(from, ticket);
+        }
+        Ok(())
     }
 
     fn has_forgery(&self, vertices: &[Vertex]) -> bool {
@@ -164,8 +227,8 @@ impl Machine {
 
     fn on_sum(&mut self, from: NodeId, sum: Sum, check: Check) -> Result<(), Rejected> {
         let horizon = self.horizon();
-        if self.gather.admits(&mut self.cx, &self.dag, horizon, from, &sum.statement)? {
-            self.gather.on_sum(&mut self.cx, from, sum, check)?;
+        if self.aggregation.admits(&mut self.cx, &self.dag, horizon, from, &sum.statement)? {
+            self.aggregation.on_sum(&mut self.cx, from, sum, check)?;
         }
         Ok(())
     }
@@ -178,7 +241,8 @@ impl Machine {
         if self.shows_forgotten_vote(&sum) {
             Certificate::verify(sum.clone(), &self.cx.charter, &*self.cx.keys)?;
             self.rejoin.disown(&mut self.cx, self.dag.sealed());
-            self.voter.close_all();
+            self.safety.set_fence(None);
+            self.safety.forget(Round::MAX);
         }
         if self.dag.is_news(&sum.statement) {
             self.learn(from, Certificate::verify(sum, &self.cx.charter, &*self.cx.keys)?);
@@ -194,7 +258,7 @@ impl Machine {
             && sum.signers.contains(self.cx.me)
             && choices
                 .iter()
-                .any(|&(lane, choice)| self.voter.vote(stage, Slot { round, lane }) != Some(choice))
+                .any(|&(lane, choice)| self.safety.vote(stage, Slot { round, lane }) != Some(choice))
     }
 
     fn on_plea(&mut self, entry: Entry) -> Result<(), Rejected> {

@@ -27,9 +27,10 @@ use crate::pace::Pace;
 use crate::peers::probe::Prober;
 use crate::pool::Pool;
 use crate::rejoin::{Memory, Rejoin};
+use crate::safety::Safety;
 use crate::spread::Spread;
 use crate::turnout::Turnout;
-use crate::vote::Certificate;
+use crate::vote::{Certificate, Statement};
 use crate::voter::Voter;
 use crate::wal::Record;
 use crate::{Engine, Phase, Recovered, Refusal, Rejected, Setup, Status, Storage, Time, Wire};
@@ -50,8 +51,9 @@ pub struct Machine {
 
     pace: Pace,
     lag: Lag,
+    safety: Safety,
     voter: Voter,
-    gather: Aggregation,
+    aggregation: Aggregation,
     blame: Blame,
 
     rejoin: Rejoin,
@@ -61,8 +63,8 @@ pub struct Machine {
 
     /// When the newest seal became known.
     sealed_at: Time,
-    /// The newest round whose seal this node votes for.
-    seal_voted: Round,
+    /// The seals that this node is voting for.
+    seal_votes: Vec<Statement>,
     checkpoints: Checkpoints,
 }
 
@@ -75,7 +77,7 @@ impl Machine {
         now: Time,
     ) -> io::Result<Self> {
         let mut cx = Context::new(&setup, now);
-        let (mut dag, mut voter) = (Dag::new(setup.charter.lanes), Voter::default());
+        let (mut dag, mut safety) = (Dag::new(&setup.charter), Safety::default());
         let (mut ledger, mut spread) = (Ledger::new(&setup.charter, &*storage), Spread::new());
         let (mut memory, records) = match recovered {
             Recovered::Sound(records) => (Memory::Above(0), records),
@@ -87,7 +89,7 @@ impl Machine {
         dag.prune(ledger.applied());
         for record in records {
             match Record::decode(&record)? {
-                Record::Vote(stage, slot, choice) => voter.recall(stage, slot, choice),
+                Record::Vote(stage, slot, choice) => safety.recall(stage, slot, choice),
                 Record::Vertex(vertex) if vertex.header().slot.round > dag.floor() => {
                     spread.recall(&vertex, now);
                     dag.add_vertex(vertex);
@@ -97,16 +99,22 @@ impl Machine {
                     certificate.to_seal().into_iter().for_each(|seal| ledger.add_seal(seal, now));
                     dag.add_certificate(certificate);
                 }
-                Record::Head(head) => voter.recall_head(head),
+                Record::Head(head) => safety.recall_head(head),
                 Record::Memory(newer) => memory = newer,
                 Record::Kept(round, lanes) => ledger.recall(round, lanes),
-                Record::Vertex(_) | Record::Certificate(_) => {}
+                Record::Ticket(ticket) if dag.election(ticket.lane).is_won_by(&ticket) => {
+                    dag.add_ticket(ticket)
+                }
+                Record::Vertex(_) | Record::Certificate(_) | Record::Ticket(_) => {}
             }
+        }
+        if !setup.trust_lost_journal {
+            safety.forget(if let Memory::Above(round) = memory { round } else { Round::MAX });
         }
         cx.shares.add_data(storage.frontier().size() * ENTRY_BYTES_USUAL);
         Ok(Self {
             rejoin: Rejoin::new(&mut cx, memory, setup.trust_lost_journal, dag.sealed()),
-            pace: Pace::new(voter.voted().max(dag.sealed()), now),
+            pace: Pace::new(safety.voted().max(dag.sealed()), now),
             author: Author::default(),
             fetch: Fetch::default(),
             turnout: Turnout::new(&setup.charter),
@@ -115,18 +123,19 @@ impl Machine {
             courier: Courier::default(),
             batch: Batch::default(),
             verified: Verified::new(),
-            gather: Aggregation::default(),
+            aggregation: Aggregation::default(),
+            voter: Voter::default(),
             blame: Blame::default(),
             prober: Prober::default(),
             sealed_at: now,
             lag: Lag::default(),
-            seal_voted: 0,
+            seal_votes: Vec::new(),
             cx,
             storage,
             dag,
             ledger,
             spread,
-            voter,
+            safety,
         })
     }
 

@@ -28,8 +28,8 @@ impl Machine {
             log_size: self.storage.frontier().size(),
             seal_age_ms: now.saturating_sub(self.sealed_at).as_millis() as u64,
             waiting: self.pool.len(),
-            authors: cx.authors_in(dag, round),
-            terms: dag.terms().to_vec(),
+            authors: dag.elections().iter().map(|election| election.office().author).collect(),
+            terms: dag.elections().iter().map(|election| election.office().term).collect(),
             live: cx.peers.all().filter(|&peer| cx.peers.is_live(peer, now)).collect(),
             voters: self.turnout.voters(now).filter(|&node| !cx.peers.is_banned(node, now)).collect(),
             banned: cx.peers.all().filter(|&peer| cx.peers.is_banned(peer, now)).collect(),
@@ -38,8 +38,8 @@ impl Machine {
             patience: Patience {
                 silent_ms: cx.timers.silent().as_millis() as u64,
                 late_ms: cx.timers.late().as_millis() as u64,
-                lapsed_ms: cx.timers.lapsed().as_millis() as u64,
-                grace_ms: cx.timers.grace().as_millis() as u64,
+                stuck_ms: cx.timers.stuck().as_millis() as u64,
+                together_ms: cx.timers.together().as_millis() as u64,
             },
             shard_yield: self.spread.shard_yield(false),
             send_rate: cx.congestion.rate(),
@@ -59,7 +59,7 @@ impl Machine {
         let vertex = self.dag.likely_vertex(slot);
         SlotStatus {
             state: held.map_or(SlotState::Open, |(_, state)| state),
-            author: vertex.map(|vertex| self.cx.schedule.author(slot, vertex.header().term)),
+            author: vertex.map(|vertex| vertex.header().author),
             entries: vertex.map_or(0, |vertex| vertex.body.entries.len()),
             base: vertex.map(|vertex| vertex.body.edges.base),
             links: vertex.and_then(|vertex| vertex.body.edges.links),

@@ -15,6 +15,7 @@ use tidewatch_proof::{NodeId, Round};
 
 use crate::context::Context;
 use crate::dag::Dag;
+use crate::election::Election;
 use crate::message::{Message, Probe};
 use crate::vote::{ROUND_MAX, Statement};
 use crate::{Rejected, Time};
@@ -182,8 +183,13 @@ impl Prober {
         rounds: Option<RangeInclusive<Round>>,
     ) -> Message {
         let nonce = cx.rng.random();
-        let mut probe =
-            Probe { nonce, sealed: dag.sealed(), terms: dag.terms().to_vec(), from: 0, known: Vec::new() };
+        let mut probe = Probe {
+            nonce,
+            sealed: dag.sealed(),
+            offices: dag.elections().iter().map(Election::office).collect(),
+            from: 0,
+            known: Vec::new(),
+        };
         if let Some((first, last)) = rounds.map(RangeInclusive::into_inner) {
             // In a long stretch, the oldest rounds hold up the log and the newest the next round.
             let newest = last.saturating_sub(ROUNDS_MAX - 1).max(first);
@@ -217,13 +223,20 @@ fn queue_min(cx: &Context) -> Time {
 
 /// Answers a probe with this node's clock, and with what its sender lacks.
 pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -> Result<(), Rejected> {
-    if probe.terms.len() != usize::from(cx.charter.lanes) || probe.from >= ROUND_MAX {
+    if probe.offices.len() != usize::from(cx.charter.lanes) || probe.from >= ROUND_MAX {
         return Err(Rejected::Malformed);
     }
     cx.reply(from, [Message::Probed { nonce: probe.nonce, clock_us: cx.now.as_micros() as u64 }])?;
     let seal = dag.seal().filter(|_| dag.sealed() > probe.sealed);
-    let ended = (0..).zip(&probe.terms).filter(|&(lane, &term)| term < dag.term(lane));
-    let dismissals = ended.filter_map(|(lane, _)| dag.dismissal(lane));
+    for (election, theirs) in dag.elections().iter().zip(&probe.offices) {
+        let ours = election.office();
+        if (ours.term, ours.start) > (theirs.term, theirs.start) {
+            cx.reply_with(from, election.dismissal())?;
+        }
+        if ours.term > theirs.term || ours.term == theirs.term && ours.author != theirs.author {
+            cx.reply(from, election.ticket().cloned().map(Message::Ticket))?;
+        }
+    }
 
     let mut lacking = Vec::new();
     for (round, mut known) in (probe.from..).zip(probe.known.iter().copied()).take(ROUNDS_MAX as usize) {
@@ -237,7 +250,7 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
             }
         }
     }
-    cx.reply_with(from, seal.into_iter().chain(dismissals).chain(lacking.into_iter().take(CERTIFICATES_MAX)))
+    cx.reply_with(from, seal.into_iter().chain(lacking.into_iter().take(CERTIFICATES_MAX)))
 }
 
 #[cfg(test)]
@@ -263,7 +276,7 @@ mod tests {
         let panel = (1..7).map(|peer| Member { peer: NodeId(peer), quickest_us: Some(0) }).collect();
         let survey = Survey::planned(sent_at, Some(0.0));
         let mut prober = Prober { panel, survey, sent_at: Some(sent_at), ..Prober::default() };
-        prober.step(&mut cx, &Dag::new(charter.lanes), 1..=1);
+        prober.step(&mut cx, &Dag::new(&charter), 1..=1);
         cx.now += Time::from_millis(round_trip_ms);
         for ((peer, nonce, _), wait_ms) in prober.awaited.clone().into_iter().zip(waits_ms) {
             prober.on_probed(&mut cx, peer, nonce, (late_ms + wait_ms) * 1000);

@@ -9,8 +9,23 @@ use tidewatch_proof::{Charter, NodeId};
 
 use crate::{Rejected, Time};
 
-/// However small its share, a peer that has not asked lately can have this much: two pieces of the log.
-const BURST_BYTES: f64 = 160e3;
+/// However small its share, a peer that has not asked lately can have a burst. Of history that is two pieces of the log.
+const HISTORY_BURST_BYTES: f64 = 160e3;
+
+/// Of shards it is less in a large valley, where a peer asks many nodes for a few each. The bursts of f liars come to this.
+const REPAIR_BURSTS_BYTES: f64 = 10e6;
+
+/// Certificates do not wait for the link, so the bursts of f peers together must not fill it for long. They are
+/// charged eightfold, which makes this about 2 kB of them.
+const CERTIFICATES_BURST_BYTES: f64 = 16e3;
+
+/// What a peer has asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Request {
+    Certificates,
+    Repair,
+    Other,
+}
 
 /// The copies of the log that a peer may need, with loss and repeats.
 const COPIES: f64 = 2.0;
@@ -49,14 +64,22 @@ impl Shares {
 
     /// Whether a peer may have a reply of this size from a link of this rate. One reply takes half of what is left
     /// at most, so that a peer which has had a large one can still ask for the parts of it that were lost.
-    pub(crate) fn admit(&mut self, peer: NodeId, bytes: usize, rate: f64, now: Time) -> Result<(), Rejected> {
+    pub(crate) fn admit(
+        &mut self,
+        peer: NodeId,
+        request: Request,
+        bytes: usize,
+        rate: f64,
+        now: Time,
+    ) -> Result<(), Rejected> {
+        let burst = match request {
+            Request::Certificates => CERTIFICATES_BURST_BYTES,
+            Request::Repair => HISTORY_BURST_BYTES.min(REPAIR_BURSTS_BYTES * self.share),
+            Request::Other => HISTORY_BURST_BYTES,
+        };
         let Account { had, backlog, .. } = *self.account(peer, rate, now);
         let of_data = COPIES * self.data_bytes * self.share - had;
-        if 2.0 * bytes as f64 <= BURST_BYTES + of_data.min(-backlog) {
-            Ok(())
-        } else {
-            Err(Rejected::OverBudget)
-        }
+        if 2.0 * bytes as f64 <= burst + of_data.min(-backlog) { Ok(()) } else { Err(Rejected::OverBudget) }
     }
 
     /// Charges a peer for a reply, whose bytes count `weight` times against the rate. Returns the reply's place in the
@@ -89,6 +112,6 @@ mod tests {
         let charter = Charter { network: [1; 32], epoch: 0, nodes: 1000, sensors: 4, lanes: 2, pace_ms: 100 };
         let (mut shares, peer) = (Shares::new(&charter), NodeId(1));
         shares.charge(peer, 50_000, 1.0, 125e3, Time::ZERO);
-        assert_eq!(shares.admit(peer, 50_000, 6e6, Time::from_secs(1)), Ok(()));
+        assert_eq!(shares.admit(peer, Request::Other, 50_000, 6e6, Time::from_secs(1)), Ok(()));
     }
 }

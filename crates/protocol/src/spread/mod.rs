@@ -21,14 +21,14 @@ use crate::dag::Dag;
 use crate::message::{Hop, Message};
 use crate::schedule::sample_size;
 use crate::vertex::{SignedHeader, Vertex};
-use crate::vote::{Slot, Stage, Statement, Term};
+use crate::vote::{Slot, Stage, Statement};
 use crate::{Rejected, Time};
 
 /// The yield is measured over about this many shards. One vertex counts for a tenth of them at most, since its
 /// author chooses how many it has, and how many of them arrive.
 const YIELD_SHARDS: f64 = 150.0;
 const YIELD_SHARDS_EACH_MAX: f64 = YIELD_SHARDS / 10.0;
-const YIELD_MIN: f64 = 0.3;
+const YIELD_MIN: f64 = 0.36;
 
 /// Below this yield the links count as lossy.
 const YIELD_CLEAN: f64 = 0.95;
@@ -51,12 +51,12 @@ struct Yield {
     pushed: f64,
 }
 
-/// What has come for one slot: a vertex for each term at most, and the certified one.
+/// What has come for one slot: a vertex for each author that has held it, and the certified one.
 #[derive(Default)]
 struct Arrival {
     assemblies: Vec<Assembly>,
-    /// The terms whose authors signed two vertices here.
-    equivocated: BTreeSet<Term>,
+    /// The authors that signed two vertices here.
+    equivocated: BTreeSet<NodeId>,
     asks: u32,
     asked_at: Time,
 }
@@ -124,7 +124,7 @@ impl Spread {
         };
         assembly.add(shard, cx.now)?;
         // Only a vertex that can be echoed is worth everyone's bandwidth, and only with the parity that it needs.
-        if dag.was_in_office(&assembly.signed.header) && index < worth_pushing(assembly, shard_yield) {
+        if dag.is_in_office(&assembly.signed.header) && index < worth_pushing(assembly, shard_yield) {
             relay::pass_on(cx, assembly, index, hop, from);
         }
         if !self.stirred.contains(&slot) {
@@ -149,13 +149,10 @@ impl Spread {
         Ok(())
     }
 
-    /// Tells random peers, once, of two headers for one slot. Each does the same. It waits until the round and
-    /// the term have begun, since peers drop what is too far ahead, and this node would be alone in its nil.
-    pub(crate) fn denounce(&mut self, cx: &mut Context, dag: &Dag, entered: Round) {
-        let has_begun = |[SignedHeader { header, .. }, _]: &mut [SignedHeader; 2]| {
-            header.slot.round <= entered && header.term <= dag.term(header.slot.lane)
-        };
-        for pair in self.untold.extract_if(.., has_begun) {
+    /// Tells random peers, once, of two headers for one slot. Each does the same. It waits until the round has begun,
+    /// since peers drop what is too far ahead.
+    pub(crate) fn denounce(&mut self, cx: &mut Context, entered: Round) {
+        for pair in self.untold.extract_if(.., |pair| pair[0].header.slot.round <= entered) {
             let peers = cx.pick_peers(sample_size(cx.charter.nodes));
             for signed in pair {
                 cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed));
@@ -195,20 +192,16 @@ impl Spread {
         held.filter(|held| held.signed.header == *vertex.header()).for_each(Assembly::condemn);
     }
 
-    pub(crate) fn sighting(&self, slot: Slot, term: Term) -> Sighting {
+    /// What has been seen of a slot's present author.
+    pub(crate) fn sighting(&self, dag: &Dag, slot: Slot) -> Sighting {
         let Some(arrival) = self.slots.get(&slot) else { return Sighting::Nothing };
-        match arrival.assemblies.iter().find(|held| held.signed.header.term == term) {
-            Some(held) if held.is_broken() || arrival.equivocated.contains(&term) => Sighting::Lie,
+        match arrival.find(dag, None) {
+            Some(held) if held.is_broken() || arrival.equivocated.contains(&held.signed.header.author) => {
+                Sighting::Lie
+            }
             Some(_) => Sighting::Header,
             None => Sighting::Nothing,
         }
-    }
-
-    /// The term under which the node opened a slot, or the one before if that has written there. Nodes that
-    /// opened it a moment earlier go by that author's vertex, so this one must too.
-    pub(crate) fn first_term(&self, dag: &Dag, slot: Slot, opening: Term) -> Term {
-        let earlier = opening.checked_sub(1).filter(|_| dag.is_orphan(slot));
-        earlier.filter(|&term| self.sighting(slot, term) != Sighting::Nothing).unwrap_or(opening)
     }
 
     /// Measures the yield on the certified vertices of a round whose shards have had time to arrive.
@@ -221,14 +214,14 @@ impl Spread {
             let held =
                 dag.certified(slot).and_then(|certified| self.slots.get(&slot)?.find(dag, Some(certified)));
             // Shards leave in order, so those past the last to arrive may be late, or never sent, rather than lost.
-            let Some((held, last)) = held.and_then(|held| Some((held, held.pushed.last()?))) else {
+            let Some((held, last)) = held.and_then(|held| Some((held, held.timely.last()?))) else {
                 continue;
             };
             let Yield { arrived, pushed } = &mut self.yields[usize::from(held.is_direct)];
             let counted = f64::from(last).min(YIELD_SHARDS_EACH_MAX);
             let memory = 1.0 - counted / YIELD_SHARDS;
             *arrived =
-                *arrived * memory + counted * f64::from(held.pushed.count() - 1) / f64::from(last.max(1));
+                *arrived * memory + counted * f64::from(held.timely.count() - 1) / f64::from(last.max(1));
             *pushed = *pushed * memory + counted;
             cx.lossy = *arrived < *pushed * YIELD_CLEAN;
         }
@@ -256,18 +249,14 @@ impl Arrival {
             return Ok(self.assemblies.get_mut(at));
         }
         let is_certified = dag.certified(header.slot) == Some(header.digest());
-        // The next author's vertex may overtake the dismissal that entitles it.
-        let is_current =
-            dag.was_in_office(header) || header.term.checked_sub(1) == Some(dag.term(header.slot.lane));
-        if !is_certified && (!is_current || self.equivocated.contains(&header.term)) {
+        if !is_certified && (!dag.is_in_office(header) || self.equivocated.contains(&header.author)) {
             return Ok(None);
         }
-        let author = cx.schedule.author(header.slot, header.term);
-        if !cx.keys.check_header(author, &header.message(&cx.charter), &signed.signature) {
+        if !cx.keys.check_header(header.author, &header.message(&cx.charter), &signed.signature) {
             return Err(Rejected::Forged);
         }
-        if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.term == header.term) {
-            if self.equivocated.insert(header.term) {
+        if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.seat() == header.seat()) {
+            if self.equivocated.insert(header.author) {
                 untold.push([rival.signed.clone(), signed.clone()]);
             }
             if !is_certified {

@@ -42,15 +42,25 @@ pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool)
 /// Plays this node's part on a shard's route. It judges for itself what that part is, and plays it once, so
 /// nobody can use it to multiply traffic.
 pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop: Hop, from: NodeId) {
-    let Header { slot, term, .. } = assembly.signed.header;
-    let (layout, author) = (cx.schedule.layout(slot.round), cx.schedule.author(slot, term));
+    let Header { slot, author, .. } = assembly.signed.header;
+    let layout = cx.schedule.layout(slot.round);
     let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
     if hop == Hop::Push && (from == relay || from == author) {
         assembly.pushed.insert(index);
+        if cx.now
+            <= assembly.first_at
+                + cx.timers.reply().mul_f64(crate::knob!("TIMELY", 2.0))
+                + cx.timers.lateness()
+        {
+            assembly.timely.insert(index);
+        }
         assembly.is_direct |= from == author;
     }
-    if relay != cx.me || !matches!(hop, Hop::Feed | Hop::Port) {
+    // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.
+    let is_stale = assembly.shortfall().is_none()
+        && cx.now > assembly.latest_at + cx.timers.reply().mul_f64(crate::knob!("STALE", 1.0));
+    if relay != cx.me || !matches!(hop, Hop::Feed | Hop::Port) || is_stale {
         return;
     }
     if hop == Hop::Feed && from == author && assembly.fed.insert(index) {
@@ -58,6 +68,7 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
         send(cx, assembly, index, Hop::Port, relays);
     }
     if assembly.pushed.insert(index) {
+        assembly.timely.insert(index);
         let mut members = active_members(cx, layout.group_of(cx.me));
         members.retain(|&member| member != author);
         send(cx, assembly, index, Hop::Push, members);

@@ -1,52 +1,51 @@
 //! Terms, dismissals, and vertices from those who are not in office.
 
-use tidewatch_proof::VoteSignature;
+use tidewatch_proof::{Round, VoteSignature};
 use tidewatch_protocol::Rejected;
 use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement, Term};
-use tidewatch_puppet::{CHARTER, Puppet, author, certificate, head, reading, shards, slot};
+use tidewatch_puppet::{CHARTER, Puppet, author, certificate, complaint, head, reading, shards, slot};
 
-use crate::{JOINED, NEXT};
+use crate::{JOINED, NEXT, elected, entered, has_complained, wait_until, written};
+
+/// The term in which a lane's first author has it again.
+const FULL_CIRCLE: Term = CHARTER.nodes as Term - 1;
 
 /// A long bad night makes every node fail once. With grudges, nobody could write after it.
 #[test]
 fn an_author_that_once_failed_is_echoed_in_its_next_term() {
-    let mut node = Puppet::serving(JOINED);
-    let full_circle = CHARTER.nodes as Term;
-    // The node never learns that its own turn has come, or it would write the slot itself.
-    let me = node.me;
-    let terms = (0..full_circle).filter(|term| author(slot(NEXT, 0), term + 1) != me);
-    terms.for_each(|term| node.certify(Statement::Dismiss { lane: 0, term }));
-    assert_eq!(author(slot(NEXT, 0), full_circle), author(slot(NEXT, 0), 0));
-    node.wait_ms(CHARTER.pace_ms.into());
-    let digest = node.propose((slot(NEXT, 0), full_circle), Puppet::body(NEXT, &[]));
-    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
-    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digest)));
+    assert_echoed_after_a_full_circle(Puppet::serving(JOINED), NEXT);
 }
 
-/// The same with no dismissal left out, so the node has been in office itself, and has written a slot.
+/// The same when the node has been in office itself meanwhile, and has written a slot.
 #[test]
 fn an_author_that_once_failed_is_echoed_after_the_nodes_own_term() {
-    let mut node = Puppet::serving(JOINED);
-    let full_circle = CHARTER.nodes as Term;
-    (0..full_circle).for_each(|term| node.certify(Statement::Dismiss { lane: 0, term }));
-    node.wait_ms(50);
-    assert!(node.said.iter().any(|(_, message)| matches!(message, Message::Shard(..))));
-    node.seal_round(NEXT, &[], &[]);
-    let round = NEXT + 1;
-    node.wait_ms(CHARTER.pace_ms.into());
-    let digest = node.propose((slot(round, 0), full_circle), Puppet::body(round, &[]));
+    let mut node = elected();
+    wait_until(&mut node, |node| written(node, NEXT).is_some());
+    (NEXT..NEXT + 5).for_each(|round| node.seal_round(round, &[], &[]));
+    assert_echoed_after_a_full_circle(node, NEXT + 8);
+}
+
+fn assert_echoed_after_a_full_circle(mut node: Puppet, round: Round) {
+    (node.status().terms[0]..FULL_CIRCLE).for_each(|_| node.dismiss(slot(round - OVERLAP, 0)));
+    node.elect(0);
+    assert_eq!(node.status().authors[0], Some(author(slot(1, 0), 0)));
+    (node.status().sealed_round + 1..round).for_each(|round| node.seal_round(round, &[], &[]));
+    node.wait_ms(2 * u64::from(CHARTER.pace_ms));
+    let digest = node.propose((slot(round, 0), FULL_CIRCLE), Puppet::body(round, &[]));
     node.propose((slot(round, 1), 0), Puppet::body(round, &[]));
     assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(Some(digest)));
 }
 
-/// With three strikes, each liar on the rota would hold up three rounds in place of one.
+/// With three strikes, each liar that wins a term would hold up three rounds in place of one.
 #[test]
 fn one_failed_slot_is_enough_for_a_dismissal() {
-    let mut node = Puppet::serving(JOINED);
-    node.certify_slot(Stage::Echo, slot(NEXT, 0), None);
-    assert!(node.has_signed(&Statement::Dismiss { lane: 0, term: 0 }));
-    assert!(!node.has_signed(&Statement::Dismiss { lane: 1, term: 0 }));
+    let mut node = entered();
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.wait_ms(node.status().patience.silent_ms + 1);
+    assert!(node.has_signed(&complaint(slot(NEXT, 0), 0)));
+    assert!(!has_complained(&node, 1));
 }
 
 /// Nodes that missed a dismissal echo another author and dismiss another term. If the rest had
@@ -54,14 +53,13 @@ fn one_failed_slot_is_enough_for_a_dismissal() {
 #[test]
 fn a_peer_in_an_old_term_is_shown_the_newest_dismissal_even_after_pruning_and_a_power_cut() {
     let mut node = Puppet::serving(JOINED);
-    let newest = Statement::Dismiss { lane: 0, term: 1 };
+    let newest = complaint(slot(NEXT, 0), 1);
     node.certify(newest.clone());
     (NEXT..NEXT + 100).for_each(|round| node.seal_round(round, &[], &[]));
     node.power_cut();
 
     let peers = node.peers();
-    node.hear(peers[1], &Message::Vote(Statement::Dismiss { lane: 0, term: 0 }, VoteSignature([0; 48])))
-        .unwrap();
+    node.hear(peers[1], &Message::Vote(complaint(slot(NEXT + 100, 0), 0), VoteSignature([0; 48]))).unwrap();
     assert!(node.said.contains(&(peers[1], certificate(newest, &peers[..CHARTER.quorum()]))));
 }
 
@@ -108,9 +106,7 @@ fn a_decoy_does_not_stop_the_repair_of_the_real_vertex() {
 /// The reply to an offer is charged to no share, so it must be shorter than the offer.
 #[test]
 fn an_empty_offer_gets_no_reply() {
-    let mut node = Puppet::serving(JOINED);
-    let term = (0..).find(|&term| author(slot(NEXT, 0), term) == node.me).unwrap();
-    (0..term).for_each(|term| node.certify(Statement::Dismiss { lane: 0, term }));
+    let mut node = elected();
     for (entries, outcome) in [(vec![reading(0, 1)], Ok(())), (Vec::new(), Err(Rejected::Malformed))] {
         node.said.clear();
         assert_eq!(node.hear(node.peers()[0], &Message::Offer(entries)), outcome);

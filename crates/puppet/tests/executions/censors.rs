@@ -7,7 +7,7 @@ use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{CHARTER, Puppet, author, head, reading, shards, slot};
 
-use crate::{JOINED, NEXT};
+use crate::{JOINED, NEXT, elected, has_complained, written};
 
 /// An author can show a few nodes a vertex with the reading, and the rest one without. Too few see
 /// the lie to dismiss it, and it can tell it again every round.
@@ -48,7 +48,7 @@ fn no_author_is_blamed_over_a_sensor_whose_entries_are_being_logged() {
             let (logged, rest) = log.split_at(at * logged_a_round);
             node.seal_round(round, logged, &rest[..logged_a_round]);
         }
-        node.has_signed(&Statement::Dismiss { lane: 0, term: 0 })
+        has_complained(&node, 0)
     };
     assert!(dismisses(0));
     assert!(!dismisses(1));
@@ -66,7 +66,7 @@ fn pleas_that_keep_coming_cost_an_author_its_lane() {
             }
             node.seal_round(round, &log[..at], &log[at..=at]);
         }
-        node.has_signed(&Statement::Dismiss { lane: 0, term: 0 })
+        has_complained(&node, 0)
     };
     assert_eq!((dismisses(20), dismisses(80)), (false, true));
 }
@@ -97,24 +97,24 @@ fn an_author_that_carries_only_a_sensors_old_readings_is_passed_over() {
     assert!(node.said.contains(&(author(slot(NEXT + 1, 1), 0), Message::Offer(vec![next]))));
 }
 
-/// Once the slot is given up, three more rounds have begun, and the reading would wait for a fourth.
+/// Three more rounds have begun by then. The reading must be offered for the next, or it would wait for a fifth.
+/// Moving it sooner would have two lanes carry it whenever a vertex is slow.
 #[test]
-fn a_reading_leaves_a_lane_that_lags_behind_the_other() {
-    for other_has_shown in [false, true] {
-        let (mut node, entry) = (crate::entered(), reading(0, 1));
-        node.submit(entry.clone()).unwrap();
-        node.hear(author(slot(NEXT, 0), 0), &Message::Taken(NEXT, vec![(SensorId(0), 1)])).unwrap();
-        if other_has_shown {
-            node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
-        }
-        while node.status().round <= NEXT + 1 {
-            node.wait_ms(1);
-            if node.said.contains(&(author(slot(NEXT, 1), 0), Message::Offer(vec![entry.clone()]))) {
-                break;
-            }
-        }
-        assert_eq!(node.status().round == NEXT + 1, other_has_shown);
-    }
+fn a_reading_leaves_an_author_as_soon_as_it_is_dismissed_and_no_sooner() {
+    let (mut node, entry) = (crate::entered(), reading(0, 1));
+    node.submit(entry.clone()).unwrap();
+    node.hear(author(slot(NEXT, 0), 0), &Message::Taken(NEXT, vec![(SensorId(0), 1)])).unwrap();
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    let moved = (author(slot(NEXT, 1), 0), Message::Offer(vec![entry]));
+    node.wait_ms(node.status().patience.silent_ms);
+    assert!(!node.said.contains(&moved));
+    (NEXT + 1..NEXT + OVERLAP)
+        .for_each(|round| _ = node.propose((slot(round, 1), 0), Puppet::body(NEXT, &[])));
+    node.dismiss(slot(NEXT, 0));
+    node.elect(0);
+    node.wait_ms(1);
+    assert!(node.said.contains(&moved) || node.said.contains(&(author(slot(NEXT, 0), 1), moved.1)));
+    assert_eq!(node.status().round, NEXT + OVERLAP - 1);
 }
 
 /// A node with no room refuses an entry before it checks it. Its peers do check, and would ban it.
@@ -126,6 +126,83 @@ fn a_forged_plea_is_not_passed_on_by_a_node_that_has_no_room_for_it() {
     let forged = Entry::new(&Payload::Gap(Gap { sensor: SensorId(0), from: 1, to: 1 }), [1; 64]).unwrap();
     _ = node.hear(node.peers()[0], &Message::Plea(forged));
     assert!(!node.said.iter().any(|(_, message)| matches!(message, Message::Plea(_))));
+}
+
+/// A censor could otherwise fill its own vertex, and so excuse the censors in all the other lanes.
+#[test]
+fn leaving_a_reading_out_is_excused_only_if_every_vertex_is_crowded() {
+    let dismisses = |crowded_lanes| {
+        let (mut node, log) = (Puppet::serving(JOINED), readings(1..2, 250));
+        node.submit(reading(0, 1)).unwrap();
+        for round in NEXT..NEXT + 30 {
+            node.wait_ms(CHARTER.pace_ms.into());
+            for lane in 0..CHARTER.lanes {
+                let body = Puppet::body(round, if lane < crowded_lanes { &log } else { &[] });
+                let digest = node.propose((slot(round, lane), 0), body);
+                node.certify_slot(Stage::Ready, slot(round, lane), Some(digest));
+            }
+            node.certify(Statement::Seal(head(round, &log)));
+        }
+        has_complained(&node, 1)
+    };
+    assert_eq!([1, 2].map(dismisses), [true, false]);
+}
+
+/// Old entries cost their author nothing, and every node the bandwidth. Correct authors repeat a few, by chance.
+#[test]
+fn an_author_that_keeps_carrying_logged_entries_is_dismissed() {
+    for (repeated, rounds, is_dismissed) in [(800, 10, true), (800, 2, false), (150, 60, false)] {
+        let (mut node, log) = (Puppet::serving(JOINED), readings(0..2, 400));
+        node.seal_round(NEXT, &[], &log);
+        for round in (NEXT + 1..).take(rounds) {
+            node.commit_round(round, &log[..repeated]);
+            node.certify(Statement::Seal(head(round, &log)));
+        }
+        assert_eq!(
+            [0, 1].map(|lane| has_complained(&node, lane)),
+            [is_dismissed, false],
+            "{repeated} entries"
+        );
+    }
+}
+
+/// Clients can hand the same backlog to every author. A correct one would then be dismissed for their waste.
+#[test]
+fn an_author_whose_lane_has_wasted_its_allowance_writes_small_vertices() {
+    let last_vertex_bytes = |repeated: usize| {
+        let (mut node, log) = (elected(), readings(0..2, 400));
+        node.seal_round(NEXT, &[], &log);
+        readings(2..4, 400).into_iter().for_each(|entry| node.submit(entry).unwrap());
+        let last = NEXT + 40;
+        for round in NEXT + 1..last {
+            answer_probes_for_a_pace(&mut node);
+            node.commit_round(round, if round + 4 < last { &[] } else { &log[..repeated] });
+            node.certify(Statement::Seal(head(round, &log)));
+        }
+        node.wait_ms(CHARTER.pace_ms.into());
+        (last..last + OVERLAP).rev().find_map(|round| written(&node, round)).unwrap()
+    };
+    let (thrifty, wasteful) = (last_vertex_bytes(0), last_vertex_bytes(800));
+    assert!(wasteful * 3 / 2 < thrifty, "{wasteful} and {thrifty} bytes");
+}
+
+/// Quick replies show the node a fast link, for which it writes the largest vertices.
+fn answer_probes_for_a_pace(node: &mut Puppet) {
+    node.said.clear();
+    for _ in 0..CHARTER.pace_ms {
+        node.wait_ms(1);
+        for (peer, said) in std::mem::take(&mut node.said) {
+            if let Message::Probe(probe) = said {
+                node.hear(peer, &Message::Probed { nonce: probe.nonce, clock_us: 0 })
+                    .expect("a true reply is taken");
+            }
+        }
+    }
+}
+
+/// The first readings of these sensors.
+fn readings(sensors: std::ops::Range<u32>, each: u64) -> Vec<Entry> {
+    sensors.flat_map(|sensor| (1..=each).map(move |number| reading(sensor, number))).collect()
 }
 
 fn gap(from: u64, to: u64) -> Entry {

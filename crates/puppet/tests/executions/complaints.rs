@@ -2,13 +2,14 @@
 
 use tidewatch_proof::{NodeId, VoteSignature};
 use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vertex::SignedHeader;
 use tidewatch_protocol::vote::{Digest, Stage, Statement, Term};
-use tidewatch_puppet::{CHARTER, Puppet, author, head, reading, shards, slot};
+use tidewatch_puppet::{CHARTER, Puppet, complaint, head, reading, shards, slot};
 
-use crate::{JOINED, NEXT, entered};
+use crate::{FAILED, JOINED, NEXT, elected, entered, has_complained, wait_until, written};
 
-const DISMISSAL: Statement = Statement::Dismiss { lane: 0, term: 0 };
+const DISMISSAL: Statement = Statement::Dismiss { lane: 0, term: 0, round: NEXT };
 
 /// One of the vertices that a term's author could sign for the next round's first lane.
 fn version(term: Term, sensor: u32) -> (Digest, SignedHeader) {
@@ -28,8 +29,35 @@ fn a_node_that_has_complained_still_echoes_the_vertex() {
     node.wait_ms(node.status().patience.late_ms + 1);
     assert!(node.has_signed(&DISMISSAL));
     let digest = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
-    node.wait_ms(CHARTER.pace_ms.into());
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
     assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digest)));
+}
+
+/// Whatever it has seen of the authors, and however long it has waited. Only a dismissal makes all nodes give up at once.
+#[test]
+fn no_vote_is_nil_without_a_dismissal() {
+    for versions in 0..=2 {
+        let mut node = entered();
+        node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+        for sensor in 0..versions {
+            node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(sensor, 1)]));
+        }
+        node.wait_ms(30_000);
+        assert!(node.has_signed(&DISMISSAL), "{versions} versions");
+        for (stage, lane) in [(Stage::Echo, 0), (Stage::Echo, 1), (Stage::Ready, 0), (Stage::Ready, 1)] {
+            assert_ne!(node.vote(stage, slot(NEXT, lane)), Some(None), "{versions} versions");
+        }
+    }
+}
+
+/// A vertex that only some nodes hold would otherwise stall its round for good. The votes may be merely slow, though.
+#[test]
+fn a_node_that_holds_every_vertex_complains_only_after_a_long_wait_for_their_certificate() {
+    let mut node = entered();
+    (0..CHARTER.lanes).for_each(|lane| _ = node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
+    let stuck_ms = node.status().patience.stuck_ms;
+    let waited_ms = wait_until(&mut node, |node| node.has_signed(&DISMISSAL));
+    assert_eq!(waited_ms / 10, 2 * stuck_ms / 10);
 }
 
 #[test]
@@ -42,26 +70,33 @@ fn a_silent_authors_slot_is_given_up_as_soon_as_it_is_dismissed() {
     assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(None));
 }
 
-/// Other nodes may have echoed it already, and a split costs far more than the wait.
+/// Other nodes may have echoed the vertex before the dismissal. Such a split must not cost a second timeout, nor
+/// take the other lane down with it.
 #[test]
-fn a_dismissed_authors_vertex_that_has_begun_to_arrive_gets_a_little_longer() {
+fn split_echoes_of_an_orphan_cost_one_short_wait_and_no_other_lane() {
     for is_in_time in [true, false] {
         let mut node = entered();
-        node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
-        let (digest, signed) = version(0, 0);
-        node.hear(node.peers()[0], &Message::Header(signed)).unwrap();
-        let patience = node.status().patience;
-        node.wait_ms(patience.late_ms + 1);
+        let other = node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+        let (digest, body) = (version(0, 0).0, Puppet::body(NEXT, &[reading(0, 1)]));
+        if is_in_time {
+            node.propose((slot(NEXT, 0), 0), body.clone());
+        }
         node.certify(DISMISSAL);
-        node.wait_ms(if is_in_time { patience.silent_ms / 2 } else { patience.silent_ms });
-        node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(0, 1)]));
+        node.propose((slot(NEXT, 0), 0), body);
         assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(is_in_time.then_some(digest)));
+
+        let apart = Statement::Slots { stage: Stage::Echo, round: NEXT, choices: vec![(1, Some(other))] };
+        node.wait_ms(node.status().patience.together_ms - 1);
+        assert_eq!((node.vote(Stage::Ready, slot(NEXT, 0)), node.has_signed(&apart)), (None, false));
+        node.wait_ms(2);
+        assert_eq!((node.vote(Stage::Ready, slot(NEXT, 0)), node.has_signed(&apart)), (Some(None), true));
+        assert_eq!(node.vote(Stage::Ready, slot(NEXT, 1)), None);
     }
 }
 
-/// The node has echoed one version, so no timer of its own would run out before the slot lapsed.
+/// The node has echoed one version, so only its longest timer would make it complain.
 #[test]
-fn a_second_header_ends_the_term_and_then_the_slot_with_no_wait() {
+fn a_second_header_ends_the_term_with_no_wait_and_then_the_slot() {
     let mut node = entered();
     node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
     let other = node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
@@ -69,6 +104,7 @@ fn a_second_header_ends_the_term_and_then_the_slot_with_no_wait() {
     assert!(node.has_signed(&DISMISSAL) && !told_of_headers(&node).is_empty());
     node.certify_slot(Stage::Echo, slot(NEXT, 1), Some(other));
     node.certify(DISMISSAL);
+    node.wait_ms(node.status().patience.together_ms + 1);
     assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
 }
 
@@ -77,7 +113,11 @@ fn a_second_header_ends_the_term_and_then_the_slot_with_no_wait() {
 fn each_terms_two_headers_are_passed_on_only_once() {
     let mut node = entered();
     let headers = [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(term, sensor)| version(term, sensor).1);
-    for is_news in [true, false] {
+    for (term, is_news) in [(0, true), (0, false), (1, true), (1, false)] {
+        if node.status().terms[0] < term {
+            node.dismiss(slot(FAILED, 0));
+            node.elect(0);
+        }
         node.said.clear();
         for signed in &headers {
             node.hear(node.peers()[0], &Message::Header(signed.clone())).unwrap();
@@ -99,15 +139,26 @@ fn a_voter_for_another_vertex_is_shown_the_aggregators_header() {
     assert_eq!(told_of_headers(&node), [peers[2]]);
 }
 
-/// It would hold back its next vertex, and so turn one slow round into a dismissal.
+/// If it held back its next vertex, it would turn one slow round into a dismissal.
 #[test]
-fn an_author_does_not_blame_itself_for_a_slot_that_lapsed() {
-    let mut node = Puppet::serving(JOINED);
-    let term = (0..).find(|&term| author(slot(NEXT, 1), term) == node.me).unwrap();
-    (0..term).for_each(|term| node.certify(Statement::Dismiss { lane: 1, term }));
-    node.wait_ms(2 * node.status().patience.lapsed_ms);
-    assert_eq!(node.vote(Stage::Ready, slot(NEXT, 1)), Some(None));
-    assert!(node.has_signed(&DISMISSAL) && !node.has_signed(&Statement::Dismiss { lane: 1, term }));
+fn an_author_goes_on_writing_after_a_round_that_was_stuck() {
+    let mut node = elected();
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.wait_ms(4 * node.status().patience.stuck_ms);
+    node.seal_round(NEXT, &[], &[]);
+    assert!(written(&node, NEXT + OVERLAP).is_some());
+}
+
+/// Complaints add up only if they name one round. Nodes that missed the lie, or have restarted since, name the open one.
+#[test]
+fn a_lie_in_a_closed_slot_does_not_keep_a_node_from_complaining_of_an_open_one() {
+    let mut node = entered();
+    let digest = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
+    node.hear(node.peers()[0], &Message::Header(version(0, 0).1)).unwrap();
+    node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
+    assert!(has_complained(&node, 0));
+    node.wait_ms(node.status().patience.stuck_ms);
+    assert!(node.has_signed(&complaint(slot(NEXT + 1, 0), 0)));
 }
 
 /// Probes come back quickly from a valley whose slowest third is overworked. One slow seal may be an outage.
@@ -125,17 +176,19 @@ fn the_waits_grow_while_seals_are_slow_and_only_then() {
 
 /// Nodes that began the round a moment sooner have given the slot up, and its new author has written nothing.
 #[test]
-fn a_dismissed_authors_lie_counts_in_a_round_that_began_after_the_dismissal() {
-    let (mut node, round) = (entered(), NEXT + 1);
-    for sensor in [0, 1] {
-        node.propose((slot(round, 0), 0), Puppet::body(round, &[reading(sensor, 1)]));
+fn a_dismissed_authors_vertex_is_not_echoed_in_a_round_that_began_after_the_dismissal() {
+    for versions in [1, 2] {
+        let (mut node, round) = (entered(), NEXT + 1);
+        for sensor in 0..versions {
+            node.propose((slot(round, 0), 0), Puppet::body(NEXT, &[reading(sensor, 1)]));
+        }
+        node.certify(DISMISSAL);
+        assert_eq!(node.status().round, NEXT);
+        node.propose((slot(round, 1), 0), Puppet::body(NEXT, &[]));
+        node.wait_ms(CHARTER.pace_ms.into());
+        assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(None));
+        assert!(!has_complained(&node, 0));
     }
-    node.certify(DISMISSAL);
-    assert_eq!(node.status().round, NEXT);
-    node.propose((slot(round, 1), 0), Puppet::body(NEXT, &[]));
-    node.wait_ms(CHARTER.pace_ms.into());
-    assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(None));
-    assert!(!node.has_signed(&Statement::Dismiss { lane: 0, term: 1 }));
 }
 
 /// Peers drop headers that are too far ahead. A node that spoke then, and never again, would be alone in its nil.
@@ -143,13 +196,19 @@ fn a_dismissed_authors_lie_counts_in_a_round_that_began_after_the_dismissal() {
 fn two_headers_are_passed_on_only_once_their_round_and_their_term_have_begun() {
     for (round, term) in [(NEXT + 1, 0), (NEXT, 1)] {
         let mut node = entered();
-        for sensor in 0..2 {
-            let (_, shards) = shards((slot(round, 0), term), Puppet::body(round, &[reading(sensor, 1)]));
-            node.hear(node.peers()[0], &shards[0]).unwrap();
-        }
+        let show_both = |node: &mut Puppet| {
+            for sensor in 0..2 {
+                let (_, shards) = shards((slot(round, 0), term), Puppet::body(round, &[reading(sensor, 1)]));
+                node.hear(node.peers()[0], &shards[0]).unwrap();
+            }
+        };
+        show_both(&mut node);
         assert_eq!(told_of_headers(&node), [], "round {round}, term {term}");
+        // It keeps no header from out of office, so those must come again.
         if term > 0 {
-            node.certify(DISMISSAL);
+            node.dismiss(slot(FAILED, 0));
+            node.elect(0);
+            show_both(&mut node);
         }
         while node.status().round < round {
             node.wait_ms(1);

@@ -1,11 +1,11 @@
 //! Syncs and checkpoints that take their time, while the node goes on.
 
 use tidewatch_proof::Round;
-use tidewatch_protocol::message::{Message, Probe};
+use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, reading, slot};
+use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, probe, reading, slot};
 
-use crate::{JOINED, NEXT, entered};
+use crate::{JOINED, NEXT, dismiss_all, entered};
 
 /// Longer than the pause between checkpoints.
 const CHECKPOINT_MS: u64 = 5000;
@@ -25,8 +25,7 @@ fn a_node_logs_and_answers_while_its_disk_is_busy() {
     node.disk().checkpoints_left = Some(0);
     node.said.clear();
     node.seal_round(NEXT, &[], &log);
-    let probe = Probe { nonce: 7, sealed: NEXT, terms: vec![0, 0], from: NEXT, known: Vec::new() };
-    node.hear(node.peers()[0], &Message::Probe(probe)).unwrap();
+    node.hear(node.peers()[0], &probe(7, NEXT, NEXT..NEXT)).unwrap();
 
     assert_eq!(node.status().log_size, 1);
     assert!(node.said.iter().any(|(_, message)| matches!(message, Message::Probed { nonce: 7, .. })));
@@ -82,13 +81,43 @@ fn a_node_that_gives_up_its_journal_drops_the_votes_that_wait_for_a_sync() {
     let mut node = Puppet::start(Disk::default());
     node.welcome(0);
     node.disk().syncs_left = Some(0);
-    node.wait_ms(4 * node.status().patience.lapsed_ms + CHECKPOINT_MS);
+    dismiss_all(&mut node, 1);
+    node.wait_ms(4 * node.status().patience.stuck_ms + CHECKPOINT_MS);
     let signers = [&node.peers()[1..CHARTER.quorum()], &[node.me]].concat();
     let forgotten = Statement::Slots { stage: Stage::Echo, round: 1, choices: vec![(0, Some([9; 32]))] };
     node.hear(signers[0], &certificate(forgotten, &signers)).unwrap();
 
     node.disk().syncs_left = None;
     node.wait_ms(1);
+    node.welcome(0);
+    node.wait_ms(CHECKPOINT_MS);
+    assert_eq!(node.vote(Stage::Echo, slot(1, 0)), None);
+
+    // Their records have reached the disk since, so the next life reads them.
+    node.power_cut();
+    node.welcome(0);
+    node.wait_ms(CHECKPOINT_MS);
+    assert_eq!(node.vote(Stage::Echo, slot(1, 0)), None);
+}
+
+/// Its vote was decided, but not yet due to be signed, when it learned that an earlier life had voted otherwise.
+#[test]
+fn a_node_that_gives_up_its_journal_signs_nothing_below_its_new_fence() {
+    let mut node = Puppet::start(Disk::default());
+    node.welcome(0);
+    node.wait_ms(2001);
+    node.propose((slot(1, 0), 0), Puppet::body(1, &[]));
+    assert_eq!(node.vote(Stage::Echo, slot(1, 0)), None);
+    let signers = [&node.peers()[1..CHARTER.quorum()], &[node.me]].concat();
+    let forgotten = Statement::Slots { stage: Stage::Echo, round: 1, choices: vec![(1, Some([9; 32]))] };
+    node.hear(signers[0], &certificate(forgotten, &signers)).unwrap();
+
+    node.wait_ms(1);
+    node.welcome(0);
+    node.dismiss(slot(1, 1));
+    node.wait_ms(CHECKPOINT_MS);
+    assert_eq!(node.vote(Stage::Echo, slot(1, 0)), None);
+    node.power_cut();
     node.welcome(0);
     node.wait_ms(CHECKPOINT_MS);
     assert_eq!(node.vote(Stage::Echo, slot(1, 0)), None);

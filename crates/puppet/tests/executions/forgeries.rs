@@ -6,9 +6,9 @@ use tidewatch_protocol::order::{Edges, OVERLAP};
 use tidewatch_protocol::vertex::Body;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{Refusal, Rejected};
-use tidewatch_puppet::{CHARTER, Puppet, author, certificate, head, piece, reading, shards, slot};
+use tidewatch_puppet::{CHARTER, Puppet, author, certificate, complaint, head, piece, reading, shards, slot};
 
-use crate::{JOINED, NEXT};
+use crate::{JOINED, NEXT, dismiss_all};
 
 #[test]
 fn a_vertex_with_one_forged_reading_is_echoed_nil() {
@@ -26,7 +26,9 @@ fn a_forgery_in_a_batch_of_two_vertices_costs_only_its_own_lane() {
     node.wait_ms(CHARTER.pace_ms.into());
     let payload: Vec<_> = bad.iter().chain(&good).flat_map(Message::encode).collect();
     node.receive(author(slot(NEXT, 0), 0), &payload).unwrap();
-    node.wait_ms(node.status().patience.lapsed_ms);
+    node.wait_ms(node.status().patience.stuck_ms);
+    assert_eq!([0, 1].map(|lane| node.has_signed(&complaint(slot(NEXT, lane), 0))), [true, false]);
+    node.dismiss(slot(NEXT, 0));
     assert_eq!([0, 1].map(|lane| node.vote(Stage::Echo, slot(NEXT, lane))), [Some(None), Some(Some(digest))]);
 }
 
@@ -93,10 +95,11 @@ fn false_history_is_refused_and_the_true_one_fetched_elsewhere() {
     }
 }
 
-/// The node's echo for a vertex in the next round, once it has had time to make up its mind.
+/// The node's echo for a vertex in the next round, once it has had time to make up its mind, and the round has been ended.
 fn echo_of(node: &mut Puppet, body: Body) -> Option<Option<[u8; 32]>> {
     node.wait_ms(CHARTER.pace_ms.into());
     node.propose((slot(NEXT, 0), 0), body);
-    node.wait_ms(node.status().patience.lapsed_ms);
+    node.wait_ms(node.status().patience.stuck_ms);
+    dismiss_all(node, NEXT);
     node.vote(Stage::Echo, slot(NEXT, 0))
 }

@@ -7,6 +7,7 @@ mod authors;
 mod censors;
 mod complaints;
 mod disks;
+mod elections;
 mod fetches;
 mod forgeries;
 mod margin;
@@ -17,17 +18,64 @@ mod stalls;
 mod timing;
 
 use tidewatch_proof::Round;
-use tidewatch_puppet::Puppet;
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::OVERLAP;
+use tidewatch_protocol::vote::{Lane, Statement};
+use tidewatch_puppet::{CHARTER, Puppet, slot};
 
 /// A new node's fence is behind it after this round, so it votes in the next.
 const JOINED: Round = 4;
 const NEXT: Round = JOINED + 1;
 
+/// A dismissal that names this round makes the next one the first of a term.
+const FAILED: Round = NEXT - OVERLAP;
+
 /// A node that has just entered the next round.
 fn entered() -> Puppet {
     let mut node = Puppet::serving(JOINED);
-    while node.status().round < NEXT {
+    wait_until(&mut node, |node| node.status().round >= NEXT);
+    node
+}
+
+/// A node that has just won the first lane, for a term that starts in the next round.
+fn elected() -> Puppet {
+    let mut node = Puppet::serving(JOINED);
+    node.dismiss(slot(FAILED, 0));
+    wait_until(&mut node, |node| node.status().authors[0] == Some(node.me));
+    node
+}
+
+/// Returns how many milliseconds it took.
+fn wait_until(node: &mut Puppet, is_done: impl Fn(&Puppet) -> bool) -> u64 {
+    for waited in 0..30_000 {
+        if is_done(node) {
+            return waited;
+        }
         node.wait_ms(1);
     }
-    node
+    panic!("the node has not done it in half a minute");
+}
+
+/// Makes orphans of a round's slots, and of those of the two rounds after it.
+fn dismiss_all(node: &mut Puppet, round: Round) {
+    (0..CHARTER.lanes).for_each(|lane| node.dismiss(slot(round, lane)));
+}
+
+/// Whether the node has complained of a lane's author, over any round.
+fn has_complained(node: &Puppet, of: Lane) -> bool {
+    node.said
+        .iter()
+        .any(|(_, said)| matches!(said, Message::Vote(Statement::Dismiss { lane, .. }, _) if *lane == of))
+}
+
+/// The size of the vertex that the node has written in a round, if it has.
+fn written(node: &Puppet, round: Round) -> Option<u32> {
+    node.said.iter().find_map(|(_, said)| match said {
+        Message::Shard(_, signed, _)
+            if (signed.header.author, signed.header.slot.round) == (node.me, round) =>
+        {
+            Some(signed.header.shape.bytes)
+        }
+        _ => None,
+    })
 }

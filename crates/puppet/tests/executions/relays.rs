@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidewatch_proof::{Charter, Entry, NodeId, Signers, Valley};
 use tidewatch_protocol::message::{Answer, Hop, Message, Probe};
-use tidewatch_protocol::schedule::Schedule;
-use tidewatch_protocol::vertex::Vertex;
+use tidewatch_protocol::schedule::first_authors;
+use tidewatch_protocol::vertex::{Seat, Vertex};
 use tidewatch_protocol::vote::{Stage, Statement, Sum, Term};
 use tidewatch_protocol::{Engine, Keys, Machine, Recovered, RosterKeys, Setup, Time};
 use tidewatch_puppet::{Puppet, reading, slot};
@@ -13,7 +13,7 @@ use tidewatch_store::{MemoryDisk, Store};
 
 type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
-/// The author of the next term holds no slot, so no dismissal could stop it.
+/// A node that claims the next term holds no slot, so no dismissal could stop it.
 #[test]
 fn a_vertex_from_out_of_office_is_not_relayed() -> Outcome<()> {
     assert_ne!(Relay::new()?.relayed(0, 0.6)?, 0);
@@ -52,7 +52,8 @@ impl Relay {
         let keys = Vec::from_iter(
             valley.nodes.iter().map(|key| Arc::new(RosterKeys::new(roster.clone(), key.clone()))),
         );
-        let me = Schedule::new(charter).author(slot(1, 0), 2);
+        let authors = first_authors(&charter);
+        let me = (0..12).map(NodeId).find(|node| !authors.contains(node)).ok_or("all are authors")?;
         let setup = Setup {
             charter,
             me,
@@ -90,10 +91,11 @@ impl Relay {
 
     /// The shards that it passes on, when a term's author hands it all of a vertex coded for this yield.
     fn relayed(&mut self, term: Term, shard_yield: f64) -> Outcome<usize> {
-        let author = Schedule::new(self.charter).author(slot(1, 0), term);
+        let author = first_authors(&self.charter)[term as usize];
         let entries: Vec<Entry> = (1..400).map(|number| reading(0, number)).collect();
         let (body, keys) = (Puppet::body(1, &entries), &*self.keys[author.index()]);
-        let (vertex, coded) = Vertex::build((slot(1, 0), term), body, shard_yield, &self.charter, keys);
+        let (vertex, coded) =
+            Vertex::build(Seat { slot: slot(1, 0), term, author }, body, shard_yield, &self.charter, keys);
         for shard in (0..).map_while(|index| coded.shard(index)) {
             self.node.receive(
                 self.now,

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use tidewatch_proof::{NodeId, Valley};
-use tidewatch_protocol::message::{Message, Probe};
-use tidewatch_protocol::order::{Known, OVERLAP};
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{Machine, Phase, Recovered, RosterKeys, Setup, Time};
-use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, reading, slot};
+use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, probe, reading, slot};
 use tidewatch_store::{MemoryDisk, Store};
 
-use crate::{JOINED, NEXT};
+use crate::{JOINED, NEXT, dismiss_all, wait_until};
 
-/// Far longer than any node waits before it lifts a fence or votes nil.
+/// Far longer than any node waits before it lifts a fence or complains.
 const STALL_MS: u64 = 30_000;
 
 /// An author that shows another vertex after each power cut would get two certified.
@@ -21,7 +21,7 @@ fn a_vote_outlives_a_power_cut() {
     let mut node = Puppet::serving(JOINED);
     node.wait_ms(CHARTER.pace_ms.into());
     let first = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(0, 1)]));
-    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    let other = node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
     assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(first)));
 
     node.power_cut();
@@ -29,7 +29,11 @@ fn a_vote_outlives_a_power_cut() {
     node.certify(Statement::Seal(head(JOINED, &[])));
     node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(1, 1)]));
     node.wait_ms(STALL_MS);
-    let again = Statement::Slots { stage: Stage::Echo, round: NEXT, choices: vec![(0, Some(first))] };
+    let again = Statement::Slots {
+        stage: Stage::Echo,
+        round: NEXT,
+        choices: vec![(0, Some(first)), (1, Some(other))],
+    };
     assert!(node.has_signed(&again));
 }
 
@@ -78,14 +82,12 @@ fn the_certificates_behind_a_vote_outlive_a_blackout() {
     for round in NEXT..NEXT + OVERLAP {
         (0..CHARTER.lanes).for_each(|lane| node.certify_slot(Stage::Ready, slot(round, lane), None));
     }
-    while node.vote(Stage::Echo, slot(NEXT + OVERLAP, 0)).is_none() {
-        node.wait_ms(1);
-    }
+    dismiss_all(&mut node, NEXT + OVERLAP);
+    wait_until(&mut node, |node| node.vote(Stage::Echo, slot(NEXT + OVERLAP, 0)).is_some());
 
     node.power_cut();
-    let (peers, known) = (node.peers(), vec![Known::default()]);
-    let probe = Probe { nonce: 0, sealed: JOINED, terms: vec![0, 0], from: NEXT, known };
-    node.hear(peers[0], &Message::Probe(probe)).unwrap();
+    let peers = node.peers();
+    node.hear(peers[0], &probe(0, JOINED, NEXT..NEXT + 1)).unwrap();
     for lane in 0..CHARTER.lanes {
         let passed = Statement::Slots { stage: Stage::Ready, round: NEXT, choices: vec![(lane, None)] };
         assert!(node.said.contains(&(peers[0], certificate(passed, &peers[..CHARTER.quorum()]))));
@@ -97,6 +99,7 @@ fn the_certificates_behind_a_vote_outlive_a_blackout() {
 fn a_sound_node_lifts_its_fence_when_the_valley_stalls() {
     let mut node = Puppet::start(Disk::default());
     node.welcome(0);
+    dismiss_all(&mut node, 1);
     node.wait_ms(STALL_MS);
     assert_eq!(node.vote(Stage::Echo, slot(1, 0)), Some(None));
 }
@@ -164,6 +167,7 @@ fn a_node_that_is_shown_a_forgotten_vote_gives_up_its_journal() {
 fn assert_fenced(node: &mut Puppet) {
     assert_eq!(node.status().phase, Phase::Rejoining);
     node.propose((slot(1, 0), 0), Puppet::body(1, &[reading(0, 1)]));
+    node.dismiss(slot(1, 1));
     node.wait_ms(STALL_MS);
     assert!(
         !node.said.iter().any(|(_, message)| matches!(message, Message::Vote(Statement::Slots { .. }, _)))

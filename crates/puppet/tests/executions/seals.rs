@@ -3,14 +3,23 @@
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{CHARTER, Puppet, head, reading, shards, slot};
 
-use crate::{JOINED, NEXT};
+use crate::{JOINED, NEXT, dismiss_all, wait_until};
+
+/// The next round's authors are dismissed, and the node goes so far as to ready nil.
+fn give_up(node: &mut Puppet) {
+    dismiss_all(node, NEXT);
+    wait_until(node, |node| node.vote(Stage::Ready, slot(NEXT, 0)) == Some(None));
+}
 
 /// Its nil may help to pass the slot, which an anchor may then skip, against the seal.
 #[test]
 fn a_node_that_readied_nil_does_not_vote_for_a_seal_that_keeps_the_slot() {
     for is_in_time in [true, false] {
         let mut node = Puppet::serving(JOINED);
-        node.wait_ms(if is_in_time { CHARTER.pace_ms.into() } else { 2 * node.status().patience.lapsed_ms });
+        node.wait_ms(CHARTER.pace_ms.into());
+        if !is_in_time {
+            give_up(&mut node);
+        }
         let (log, place) = ([reading(0, 1)], (slot(NEXT, 0), 0));
         let (digest, _) = shards(place, Puppet::body(NEXT, &log));
         node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
@@ -29,7 +38,7 @@ fn a_seal_is_followed_over_the_nodes_own_guess() {
     node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
     node.certify_slot(Stage::Echo, slot(NEXT, 1), None);
     node.certify(Statement::Seal(head(NEXT, &[])));
-    node.wait_ms(2 * node.status().patience.lapsed_ms);
+    node.wait_ms(2 * node.status().patience.stuck_ms);
 
     let log = [reading(1, 1)];
     node.commit_round(NEXT + 1, &log);
@@ -41,7 +50,7 @@ fn a_seal_is_followed_over_the_nodes_own_guess() {
 #[test]
 fn a_vertex_that_came_last_is_synced_before_the_vote_for_its_seal() {
     let mut node = Puppet::serving(JOINED);
-    node.wait_ms(2 * node.status().patience.lapsed_ms);
+    give_up(&mut node);
     let (log, place) = ([reading(0, 1)], (slot(NEXT, 0), 0));
     let (digest, _) = shards(place, Puppet::body(NEXT, &log));
     node.certify_slot(Stage::Ready, slot(NEXT, 0), Some(digest));

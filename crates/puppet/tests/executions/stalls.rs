@@ -1,78 +1,78 @@
 //! A bare quorum, in which every timer that must run out is time without service.
 
-use tidewatch_proof::VoteSignature;
 use tidewatch_protocol::message::Message;
-use tidewatch_protocol::vote::{Choice, Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, author, certificate, reading, slot};
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{Puppet, complaint, head, reading, slot};
 
-use crate::{NEXT, entered};
-
-fn in_first_lane(stage: Stage, choice: Choice) -> Statement {
-    Statement::Slots { stage, round: NEXT, choices: vec![(0, choice)] }
-}
-
-/// The peers vote in turn, in the next round's first lane.
-fn hear_votes(node: &mut Puppet, stage: Stage, choices: &[Choice]) {
-    for (peer, &choice) in node.peers().into_iter().zip(choices) {
-        assert_eq!(
-            node.hear(peer, &Message::Vote(in_first_lane(stage, choice), VoteSignature([0; 48]))),
-            Ok(())
-        );
-    }
-}
+use crate::{FAILED, JOINED, NEXT, dismiss_all, entered, has_complained, wait_until, written};
 
 /// A node that has restarted would make the rest wait for all its timers, in slots that they gave up long ago.
 #[test]
-fn a_node_joins_more_than_f_peers_that_have_given_up_but_not_f() {
-    for stage in [Stage::Echo, Stage::Ready] {
-        let mut node = entered();
-        let has_joined = |node: &Puppet| node.has_signed(&Statement::Dismiss { lane: 0, term: 0 });
-        hear_votes(&mut node, stage, &vec![None; CHARTER.faults()]);
-        assert!(!has_joined(&node));
-        hear_votes(&mut node, stage, &vec![None; CHARTER.faults() + 1]);
-        assert!(has_joined(&node));
-    }
-}
-
-/// The long timer is for votes that are on their way. Once a quorum's are in, there may be no others.
-#[test]
-fn split_echoes_are_given_up_soon_after_the_last_is_due() {
-    for (peers, gives_up) in [(3, false), (5, true)] {
-        let mut node = entered();
-        let digest = Some(node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[])));
-        hear_votes(&mut node, Stage::Echo, &[None, None, digest, digest, digest][..peers]);
-        let patience = node.status().patience;
-        node.wait_ms(patience.late_ms);
-        assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), None);
-        node.wait_ms((patience.lapsed_ms - patience.late_ms) / 2);
-        assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), gives_up.then_some(None));
-    }
-}
-
-/// Several dead nodes in a row on the rota would cost a timer each.
-#[test]
-fn in_a_stall_an_absent_successor_is_dismissed_at_once() {
+fn a_node_that_has_restarted_gives_up_orphans_without_waiting_for_their_authors() {
     let mut node = entered();
-    let dead = author(slot(NEXT, 0), 1);
-    let live = Vec::from_iter(node.peers().into_iter().filter(|&peer| peer != dead));
-    for term in 0..10 {
-        node.wait_ms(100);
-        node.hear(live[0], &certificate(Statement::Dismiss { lane: 1, term }, &live)).unwrap();
-    }
-    node.hear(live[0], &certificate(Statement::Dismiss { lane: 0, term: 0 }, &live)).unwrap();
-    assert!(node.has_signed(&Statement::Dismiss { lane: 0, term: 1 }));
+    node.power_cut();
+    node.welcome(JOINED);
+    node.certify(Statement::Seal(head(JOINED, &[])));
+    dismiss_all(&mut node, NEXT);
+    wait_until(&mut node, |node| node.vote(Stage::Echo, slot(NEXT, 0)) == Some(None));
+    assert!(!has_complained(&node, 0) && !has_complained(&node, 1));
+    node.wait_ms(node.status().patience.together_ms + 1);
+    assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
 }
 
-/// A good lane whose echoes wait for a bad one may be given up by others before it is certified.
+/// A later term can start sooner than a rival certificate had let the term before it start. Some slots are then no
+/// longer orphans, though a quorum has given them up. Their round would wait for a vertex that nobody writes.
 #[test]
-fn in_a_stall_a_good_lane_does_not_wait_for_a_silent_one() {
+fn a_slot_that_a_quorum_has_given_up_does_not_hold_back_the_other_lane() {
     let mut node = entered();
-    node.wait_ms(1000);
-    let round = NEXT + 3;
-    (0..CHARTER.lanes).for_each(|lane| node.certify_slot(Stage::Echo, slot(NEXT, lane), None));
-    let digest = node.propose((slot(round, 0), 0), Puppet::body(NEXT, &[]));
-    node.wait_ms(node.status().patience.silent_ms / 2);
-    assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(Some(digest)));
+    node.certify_slot(Stage::Ready, slot(NEXT, 0), None);
+    let digest = node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 1)), Some(Some(digest)));
+}
+
+/// Dead nodes show no tickets. If they could be successors all the same, each would cost a timer.
+#[test]
+fn the_one_live_candidate_writes_before_any_timer_runs_out_whatever_its_rank() {
+    for term in 0..20 {
+        let mut node = Puppet::serving(JOINED);
+        node.certify(complaint(slot(FAILED, 0), term));
+        wait_until(&mut node, |node| node.status().round == NEXT);
+        node.wait_ms(node.status().patience.silent_ms);
+        assert!(written(&node, NEXT).is_some() && !has_complained(&node, 0), "term {term}");
+    }
+}
+
+/// A good lane's echoes wait for a silent one. That must not cost the good lane its slot, or its author the term.
+#[test]
+fn a_good_lane_is_not_given_up_while_it_waits_for_a_silent_one() {
+    let mut node = entered();
+    let digests = [0, 1, 2].map(|later| node.propose((slot(NEXT + later, 0), 0), Puppet::body(NEXT, &[])));
+    node.wait_ms(2 * node.status().patience.stuck_ms);
+    assert!(has_complained(&node, 1) && !has_complained(&node, 0));
+    node.dismiss(slot(NEXT, 1));
+    for (round, digest) in (NEXT..).zip(digests) {
+        assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(Some(digest)));
+    }
+}
+
+/// After a blackout, nodes may each be unable to echo a different lane. If each complained of that lane alone, no
+/// complaint would find its quorum.
+#[test]
+fn a_node_that_lacks_one_vertex_comes_to_complain_of_the_other_lanes_too() {
+    let mut node = entered();
+    node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
+    wait_until(&mut node, |node| node.has_signed(&complaint(slot(NEXT, 0), 0)));
+}
+
+/// A node that has restarted may have pruned the certificates behind a vertex's edges, and can then never echo it.
+/// The round has no author left to complain of, so it would stay open for good.
+#[test]
+fn a_node_that_cannot_echo_a_certified_vertex_still_gives_up_the_orphans() {
+    let mut node = entered();
+    node.certify_slot(Stage::Echo, slot(NEXT, 1), Some([7; 32]));
+    node.dismiss(slot(NEXT, 0));
+    node.wait_ms(node.status().patience.together_ms + 1);
+    assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
 }
 
 /// The node's next probe is answered, so many milliseconds after it was sent.

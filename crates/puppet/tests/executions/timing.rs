@@ -1,11 +1,11 @@
 //! Liars that break no rule, and only slow the valley down.
 
 use tidewatch_proof::VoteSignature;
-use tidewatch_protocol::message::{Hello, Message, Probe};
+use tidewatch_protocol::message::{Hello, Message};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, head, slot};
+use tidewatch_puppet::{CHARTER, Puppet, head, probe, slot};
 
 use crate::{JOINED, NEXT};
 
@@ -107,9 +107,9 @@ fn a_vote_does_not_make_an_aggregator_of_a_node_outside_the_sample() {
 /// Replies with certificates leave at once. If f liars could each save up many, together they would fill the link.
 #[test]
 fn a_peer_cannot_draw_many_certificates_at_one_moment() {
-    let (terms, known) = (vec![0; CHARTER.lanes.into()], vec![Default::default(); JOINED as usize]);
-    let probe = Message::Probe(Probe { nonce: 0, sealed: 0, terms, from: 1, known });
-    for request in [probe, Message::Hello(Hello { nonce: [0; 16], sealed: 0, top: 0, voted: 0 })] {
+    for request in
+        [probe(0, 0, 1..NEXT), Message::Hello(Hello { nonce: [0; 16], sealed: 0, top: 0, voted: 0 })]
+    {
         let mut node = Puppet::serving(JOINED);
         node.said.clear();
         (0..200).for_each(|_| _ = node.hear(node.peers()[0], &request));

@@ -96,7 +96,12 @@ fn in_full(status: &NodeStatus) -> Vec<String> {
         format!("log       {} entries, and {} waiting", protocol.log_size, protocol.waiting),
         format!("seal      round {}, {} ms ago", protocol.sealed_round, protocol.seal_age_ms),
         format!("margin    {:+} over the quorum", status.margin),
-        format!("authors   {}", list(&protocol.authors)),
+        format!(
+            "authors   {}",
+            list(&Vec::from_iter(
+                protocol.authors.iter().map(|it| it.map_or("none".into(), |node| node.to_string()))
+            ))
+        ),
         format!("peers     {:.1} ms away", protocol.round_trip_ms),
         format!("up        {} s, version {}", status.uptime_ms / 1000, status.version),
     ];

@@ -30,6 +30,8 @@ struct Timeline {
     begun: Duration,
     /// What it waited for until it could be ordered, and when each of those waits ended.
     stages: Vec<(Cause, Duration)>,
+    /// Whether one of its slots was given up.
+    has_nil: bool,
     /// Whether one of its slots was passed, and so needed an anchor.
     is_in_doubt: bool,
     /// When the last vote that its seal needed was cast.
@@ -96,7 +98,12 @@ impl Rounds {
         let offered = wait.now + OFFER_TRIP;
         let first = self.rounds[..place].partition_point(|round| round.begun < offered);
         for next in first..=place {
-            let cause = if next == first { Cause::Pace } else { Cause::Offers };
+            // A reading stays with a failed author until the dismissal, and so misses the rounds that lose a slot.
+            let cause = match self.rounds[first..next].last().map(|missed| missed.has_nil) {
+                None => Cause::Pace,
+                Some(true) => Cause::Dismissal,
+                Some(false) => Cause::Offers,
+            };
             self.await_beginning(&mut wait, next, cause);
         }
 
@@ -159,7 +166,8 @@ impl<'a> Certificates<'a> {
         let closed = sealers.iter().filter_map(closed_at).fold(closer.made, Duration::max);
 
         let nil = || certificates.iter().filter(|it| it.choices.iter().any(|(_, choice)| choice.is_none()));
-        let mut stages = if nil().next().is_some() {
+        let has_nil = nil().next().is_some();
+        let mut stages = if has_nil {
             vec![(Cause::Dismissal, closed)]
         } else {
             // A successor may have taken over the slot, and then the wait for it was the dismissal's.
@@ -174,7 +182,16 @@ impl<'a> Certificates<'a> {
         };
         stages.extend(trace.repaired.get(&round).map(|times| (Cause::Repair, times.latest(sealers))));
         let is_in_doubt = nil().any(|it| it.stage == Stage::Ready);
-        Some(Timeline { round, size, begun, stages, is_in_doubt, voted: seal.cast.latest(sealers), sealed })
+        Some(Timeline {
+            round,
+            size,
+            begun,
+            stages,
+            has_nil,
+            is_in_doubt,
+            voted: seal.cast.latest(sealers),
+            sealed,
+        })
     }
 }
 

@@ -1,0 +1,146 @@
+//! Who writes in each lane.
+//!
+//! A lane's history is cut into *terms*. The first term's author is public. A timeout certificate ends a term, and
+//! names the round in which the next one starts. The author of that term is whoever shows the best *ticket*: a BLS
+//! signature on the lane and the term. Such a signature is unique, so it serves as a verifiable random function, and
+//! nobody can know a node's ticket until that node shows it.
+//!
+//! A node's view only moves forward: to a later term, a later start or a better ticket. So gossip brings all nodes to
+//! the same view, and nothing here bears on safety.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Charter, NodeId, Round, Signers, VoteSignature};
+
+use crate::message::encode;
+use crate::order::OVERLAP;
+use crate::schedule::first_authors;
+use crate::vote::{Certificate, Lane, Statement, Term};
+use crate::{Keys, Rejected};
+
+/// About this many nodes hold a ticket that counts. With a third of them faulty, one term in 40,000 has no author.
+const CANDIDATES: f64 = 16.0;
+
+/// A term lasts at least this long at the charter's pace, unless its author fails. Terms must end, or liars that had
+/// won every lane would keep them. They are long, because one election in three hands a lane to a liar.
+const TERM_MS: u64 = 600_000;
+
+/// A node's claim to a term.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ticket {
+    /// The lane.
+    pub lane: Lane,
+    /// The term.
+    pub term: Term,
+    /// The node that claims it.
+    pub holder: NodeId,
+    /// Its signature on the lane and the term, with its vote key.
+    pub signature: VoteSignature,
+}
+
+impl Ticket {
+    /// The ticket of the node that holds `keys`.
+    pub fn draw(charter: &Charter, keys: &dyn Keys, holder: NodeId, lane: Lane, term: Term) -> Self {
+        Self { lane, term, holder, signature: keys.sign_vote(&message(charter, lane, term)) }
+    }
+
+    /// How many nodes can be expected to hold a better ticket. The lowest rank wins.
+    pub fn rank(&self, charter: &Charter) -> f64 {
+        let [a, b, c, d, e, f, ..] = *blake3::hash(&encode(self)).as_bytes();
+        u64::from_le_bytes([a, b, c, d, e, f, 0, 0]) as f64 / (1u64 << 48) as f64 * charter.nodes as f64
+    }
+
+    /// Checks the signature, at the cost of a pairing.
+    pub(crate) fn verify(&self, charter: &Charter, keys: &dyn Keys) -> Result<(), Rejected> {
+        let is_valid = self.holder.index() < charter.nodes && {
+            let signer = Signers::of(charter.nodes, [self.holder]);
+            keys.check_votes(&signer, &message(charter, self.lane, self.term), &self.signature)
+        };
+        if is_valid { Ok(()) } else { Err(Rejected::Forged) }
+    }
+}
+
+/// A lane's present term, as one node knows it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Office {
+    /// The term's number.
+    pub term: Term,
+    /// Its first round. The lane's earlier slots are *orphans*: nobody waits for their vertices any more.
+    pub start: Round,
+    /// The holder of the best ticket that has been shown.
+    pub author: Option<NodeId>,
+}
+
+/// One lane's present term, with the evidence for it.
+pub(crate) struct Election {
+    charter: Charter,
+    lane: Lane,
+    office: Office,
+    dismissal: Option<Certificate>,
+    ticket: Option<Ticket>,
+}
+
+impl Election {
+    /// The first term of every lane.
+    pub(crate) fn first(charter: &Charter) -> Vec<Self> {
+        let election = |(lane, author)| {
+            let office = Office { term: 0, start: 0, author: Some(author) };
+            Self { charter: *charter, lane, office, dismissal: None, ticket: None }
+        };
+        (0..).zip(first_authors(charter)).map(election).collect()
+    }
+
+    pub(crate) fn office(&self) -> Office {
+        self.office
+    }
+
+    /// The timeout certificate that ended the last term.
+    pub(crate) fn dismissal(&self) -> Option<&Certificate> {
+        self.dismissal.as_ref()
+    }
+
+    pub(crate) fn ticket(&self) -> Option<&Ticket> {
+        self.ticket.as_ref()
+    }
+
+    /// The first round past the term. Each lane's terms have a length of their own, so that they seldom end together.
+    pub(crate) fn end(&self) -> Round {
+        let rounds = TERM_MS / u64::from(self.charter.pace_ms);
+        self.office.start + rounds + rounds * u64::from(self.lane) / u64::from(self.charter.lanes)
+    }
+
+    /// Who may write in a round.
+    pub(crate) fn author(&self, round: Round) -> Option<NodeId> {
+        self.office.author.filter(|_| (self.office.start..self.end()).contains(&round))
+    }
+
+    /// Whether a timeout certificate for this term and round would be the latest.
+    pub(crate) fn is_news(&self, term: Term, round: Round) -> bool {
+        (term + 1, round + OVERLAP) > (self.office.term, self.office.start)
+    }
+
+    /// Takes a timeout certificate that is news. No node has entered the next term's first round yet, unless the
+    /// slot that timed out has closed meanwhile.
+    pub(crate) fn dismiss(&mut self, certificate: Certificate) {
+        let &Statement::Dismiss { term, round, .. } = certificate.statement() else { return };
+        self.ticket.take_if(|ticket| ticket.term != term + 1);
+        let author = self.ticket.as_ref().map(|ticket| ticket.holder);
+        self.office = Office { term: term + 1, start: round + OVERLAP, author };
+        self.dismissal = Some(certificate);
+    }
+
+    /// Whether a ticket would win the present term. This costs a hash, so losing tickets cost next to nothing.
+    pub(crate) fn is_won_by(&self, ticket: &Ticket) -> bool {
+        let best = self.ticket.as_ref().map_or(CANDIDATES, |best| best.rank(&self.charter));
+        ticket.term > 0 && ticket.term == self.office.term && ticket.rank(&self.charter) < best
+    }
+
+    /// Takes a valid ticket that wins.
+    pub(crate) fn elect(&mut self, ticket: Ticket) {
+        self.office.author = Some(ticket.holder);
+        self.ticket = Some(ticket);
+    }
+}
+
+fn message(charter: &Charter, lane: Lane, term: Term) -> Vec<u8> {
+    charter.message("ticket", &encode(&(lane, term)))
+}

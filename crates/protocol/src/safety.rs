@@ -1,0 +1,141 @@
+//! The only code that records or signs this node's votes. It reads no clock, so no timer can break these rules:
+//!
+//! 1. A node casts at most one echo and one ready in a slot, and votes for at most one head in a round.
+//! 2. It echoes only a vertex that it has checked, and whose edges its own certificates justify.
+//! 3. It readies only a vertex that it knows to be certified.
+//! 4. It casts no new vote at or below its fence, nor before the round three earlier has closed.
+//! 5. It signs a vote only once the record of that vote is durable, and with it all earlier records.
+//!
+//! Other modules choose when to vote, and whether for nil. A choice that breaks a rule is a bug, and stops the node.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::{Charter, Head, Round, VoteSignature};
+
+use crate::Keys;
+use crate::dag::Dag;
+use crate::order::OVERLAP;
+use crate::vote::{Choice, Lane, Lanes, Slot, Stage, Statement};
+use crate::wal::{Position, Record, Wal};
+
+/// This node's votes in the rounds that it has not pruned.
+#[derive(Default)]
+pub(crate) struct Safety {
+    /// The round up to which no new vote is cast, or `None` while nothing is signed at all.
+    fence: Option<Round>,
+    rounds: BTreeMap<Round, Cast>,
+}
+
+/// The votes of one round, each with its place in the write-ahead log.
+#[derive(Default)]
+struct Cast {
+    slots: BTreeMap<(Stage, Lane), (Choice, Position)>,
+    head: Option<(Head, Position)>,
+}
+
+impl Safety {
+    /// Takes back a vote from the write-ahead log.
+    pub(crate) fn recall(&mut self, stage: Stage, slot: Slot, choice: Choice) {
+        let cast = self.rounds.entry(slot.round).or_default();
+        cast.slots.insert((stage, slot.lane), (choice, Position::default()));
+    }
+
+    /// Takes back a vote for a seal from the write-ahead log.
+    pub(crate) fn recall_head(&mut self, head: Head) {
+        self.rounds.entry(head.round).or_default().head = Some((head, Position::default()));
+    }
+
+    /// Moves the fence, as [`crate::rejoin`] has worked it out.
+    pub(crate) fn set_fence(&mut self, fence: Option<Round>) {
+        self.fence = fence;
+    }
+
+    /// Forgets the votes up to a round, so that they are never signed again. The caller casts no new ones there:
+    /// the rounds are sealed, or behind a fence that never lifts.
+    pub(crate) fn forget(&mut self, round: Round) {
+        self.rounds.retain(|&kept, _| kept > round);
+    }
+
+    /// Whether new votes may be cast in a round.
+    pub(crate) fn may_vote(&self, dag: &Dag, round: Round) -> bool {
+        self.fence.is_some_and(|fence| round > fence.max(dag.sealed()))
+            && dag.is_closed(round.saturating_sub(OVERLAP))
+    }
+
+    /// Casts a vote in a slot. It leaves the node only through [`Safety::sign`].
+    pub(crate) fn cast(&mut self, dag: &Dag, wal: &mut Wal, stage: Stage, slot: Slot, choice: Choice) {
+        assert!(self.may_vote(dag, slot.round), "a vote behind the fence, or ahead of the DAG");
+        let is_justified = |digest| match stage {
+            Stage::Echo => dag.justified_vertices(slot).any(|(held, _)| held == digest),
+            Stage::Ready => dag.certified(slot) == choice,
+        };
+        assert!(choice.is_none_or(is_justified), "a vote for a vertex that has not earned it");
+        let position = wal.record(slot.round, &Record::Vote(stage, slot, choice));
+        let cast = self.rounds.entry(slot.round).or_default();
+        let earlier = cast.slots.insert((stage, slot.lane), (choice, position));
+        assert!(earlier.is_none(), "a second vote in one stage of a slot");
+    }
+
+    /// Votes for a head, unless the node has voted for one in that round. Returns whether it has done so now.
+    ///
+    /// A head that is only foreseen keeps some slots that the ordering rule has not decided yet. `undecided` names
+    /// them by round. The node must have readied their vertices, so that the seal shows that none can be passed.
+    pub(crate) fn cast_head(
+        &mut self,
+        dag: &Dag,
+        wal: &mut Wal,
+        head: Head,
+        mut undecided: impl Iterator<Item = (Round, Lanes)>,
+    ) -> bool {
+        let has_voted = self.rounds.get(&head.round).is_some_and(|cast| cast.head.is_some());
+        if has_voted || !self.may_vote(dag, head.round) {
+            return false;
+        }
+        let is_readied = undecided.all(|(round, kept)| self.readied(round) & kept == kept);
+        assert!(is_readied, "a vote for a head that keeps a slot which may yet be passed");
+        let position = wal.record(head.round, &Record::Head(head));
+        self.rounds.entry(head.round).or_default().head = Some((head, position));
+        true
+    }
+
+    /// Signs a statement if the node has cast every vote in it, and they would survive a power cut. If they would
+    /// not yet, it has them synced. A complaint binds the node to nothing, and needs no record.
+    pub(crate) fn sign(
+        &self,
+        charter: &Charter,
+        keys: &dyn Keys,
+        wal: &mut Wal,
+        statement: &Statement,
+    ) -> Option<VoteSignature> {
+        self.fence?;
+        let recorded = match statement {
+            Statement::Slots { stage, round, choices } => {
+                let cast = self.rounds.get(round)?;
+                choices.iter().try_fold(Position::default(), |latest, &(lane, choice)| {
+                    let &(voted, position) = cast.slots.get(&(*stage, lane))?;
+                    (voted == choice).then_some(position.max(latest))
+                })?
+            }
+            Statement::Seal(head) => self.rounds.get(&head.round)?.head.filter(|(voted, _)| voted == head)?.1,
+            Statement::Dismiss { .. } => Position::default(),
+        };
+        wal.is_durable(recorded).then(|| keys.sign_vote(&statement.message(charter)))
+    }
+
+    /// This node's vote in a slot, if it has cast one.
+    pub(crate) fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
+        self.rounds.get(&slot.round)?.slots.get(&(stage, slot.lane)).map(|&(choice, _)| choice)
+    }
+
+    /// The lanes of a round whose vertices it has readied.
+    pub(crate) fn readied(&self, round: Round) -> Lanes {
+        let votes = self.rounds.get(&round).into_iter().flat_map(|cast| &cast.slots);
+        let readies = votes.filter(|&(&(stage, _), (choice, _))| stage == Stage::Ready && choice.is_some());
+        readies.fold(0, |lanes, (&(_, lane), _)| lanes | 1 << lane)
+    }
+
+    /// The newest round in whose slots it has voted.
+    pub(crate) fn voted(&self) -> Round {
+        self.rounds.iter().rfind(|(_, cast)| !cast.slots.is_empty()).map_or(0, |(&round, _)| round)
+    }
+}

@@ -1,0 +1,201 @@
+//! Tickets, and the terms that they win.
+
+use std::ops::Range;
+
+use tidewatch_proof::{NodeId, Round, VoteSignature};
+use tidewatch_protocol::Rejected;
+use tidewatch_protocol::election::Ticket;
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::OVERLAP;
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{CHARTER, Puppet, author, complaint, head, probe, slot, ticket};
+
+use crate::{FAILED, JOINED, NEXT, entered, has_complained, wait_until};
+
+/// A node that knows of a new term in the first lane, and has yet to enter its first round, which is the next.
+fn between_terms() -> Puppet {
+    let mut node = Puppet::serving(JOINED);
+    node.dismiss(slot(FAILED, 0));
+    node.said.clear();
+    node
+}
+
+/// A ticket for that term.
+fn claim(holder: NodeId, ranks: Range<f64>) -> Ticket {
+    ticket(0, 1, holder, ranks)
+}
+
+/// A ticket with a false signature, and a rank in this range.
+fn forgery(holder: NodeId, ranks: Range<f64>) -> Ticket {
+    let forge = |byte| {
+        let mut ticket = claim(holder, 0.0..7.0);
+        ticket.signature.0[0] = byte;
+        ticket
+    };
+    (1..=u8::MAX)
+        .map(forge)
+        .find(|ticket| ranks.contains(&ticket.rank(&CHARTER)))
+        .expect("one of so many has the rank")
+}
+
+fn show(node: &mut Puppet, ticket: &Ticket) -> Result<(), Rejected> {
+    node.hear(ticket.holder, &Message::Ticket(ticket.clone()))
+}
+
+/// The holders of the tickets that the node has sent.
+fn sent(node: &Puppet) -> Vec<NodeId> {
+    let holder =
+        |(_, said): &(_, Message)| if let Message::Ticket(it) = said { Some(it.holder) } else { None };
+    let mut holders = Vec::from_iter(node.said.iter().filter_map(holder));
+    holders.dedup();
+    holders
+}
+
+/// Anyone could otherwise try signatures until one ranks first, and take every lane.
+#[test]
+fn a_forged_ticket_wins_nothing_and_gets_its_sender_banned() {
+    let mut node = between_terms();
+    let liar = node.peers()[0];
+    assert_eq!(show(&mut node, &forgery(liar, 0.0..1.0)), Err(Rejected::Forged));
+    assert_eq!((node.status().authors[0], node.status().banned, sent(&node)), (None, vec![liar], vec![]));
+}
+
+#[test]
+fn a_ticket_for_no_lane_or_of_no_node_is_refused() {
+    for (lane, holder, refusal) in [(CHARTER.lanes, 1, Rejected::Malformed), (0, 999, Rejected::Forged)] {
+        let (mut node, message) =
+            (between_terms(), Message::Ticket(ticket(lane, 1, NodeId(holder), 0.0..1.0)));
+        assert_eq!(node.hear(node.peers()[0], &message), Err(refusal));
+    }
+}
+
+/// A liar could otherwise keep its one good ticket for every term, or unseat a first author.
+#[test]
+fn a_ticket_counts_only_in_its_own_term_and_never_in_the_first() {
+    let mut node = between_terms();
+    let (liar, before) = (author(slot(1, 1), 1), node.status().authors);
+    for (lane, term) in [(0, 0), (0, 2), (1, 0), (1, 1)] {
+        show(&mut node, &ticket(lane, term, liar, 0.0..0.1)).unwrap();
+    }
+    assert_eq!(node.status().authors, before);
+    node.elect(0);
+    node.dismiss(slot(NEXT, 0));
+    assert_eq!(node.status().authors[0], None);
+}
+
+/// If every ticket cost every node a pairing and a fan-out, an election would cost the square of the valley's size.
+#[test]
+fn a_losing_ticket_is_neither_verified_nor_forwarded() {
+    let mut node = between_terms();
+    let peers = node.peers();
+    show(&mut node, &claim(peers[0], 1.0..2.0)).unwrap();
+    assert_eq!(show(&mut node, &claim(peers[1], 2.0..3.0)), Ok(()));
+    assert_eq!(show(&mut node, &forgery(peers[2], 2.0..7.0)), Ok(()));
+    assert_eq!((node.status().authors[0], sent(&node)), (Some(peers[0]), vec![peers[0]]));
+}
+
+/// Nodes hear of tickets in different orders, and would otherwise echo different authors.
+#[test]
+fn a_better_ticket_replaces_a_worse() {
+    let mut node = between_terms();
+    let peers = node.peers();
+    show(&mut node, &claim(peers[0], 2.0..3.0)).unwrap();
+    show(&mut node, &claim(peers[1], 1.0..2.0)).unwrap();
+    assert_eq!((node.status().authors[0], sent(&node)), (Some(peers[1]), peers[..2].to_vec()));
+}
+
+/// A liar could otherwise split the echoes of every new term, by showing a poor ticket and a vertex out of turn.
+#[test]
+fn a_vertex_under_a_poor_ticket_is_not_echoed_before_a_better_ticket_could_come() {
+    for is_beaten in [false, true] {
+        // In this term the node's own ticket is poorer still.
+        let ranks_last = |&term: &u32| {
+            let own =
+                Ticket { lane: 0, term, holder: Puppet::serving(0).me, signature: VoteSignature([0; 48]) };
+            own.rank(&CHARTER) > 5.0
+        };
+        let term = (1..).find(ranks_last).unwrap();
+        let (mut node, rival) = (entered(), author(slot(NEXT, 0), term + 1));
+        node.certify(complaint(slot(FAILED, 0), term - 1));
+        show(&mut node, &ticket(0, term, author(slot(NEXT, 0), term), 4.0..5.0)).unwrap();
+        let digest = node.propose((slot(NEXT, 0), term), Puppet::body(NEXT, &[]));
+        node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+        node.wait_ms(2 * node.status().round_trip_ms as u64);
+        if is_beaten {
+            show(&mut node, &ticket(0, term, rival, 3.0..4.0)).unwrap();
+        }
+        node.wait_ms(node.status().patience.silent_ms);
+        assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), (!is_beaten).then_some(Some(digest)));
+    }
+}
+
+/// A ticket is shown once. Without it a node echoes nothing in the lane, and complains of a correct author.
+#[test]
+fn a_ticket_outlives_pruning_and_a_power_cut_and_is_shown_to_a_peer_that_lacks_it() {
+    for rounds in [1, 100] {
+        let mut node = between_terms();
+        node.elect(0);
+        (NEXT..NEXT + rounds).for_each(|round| node.seal_round(round, &[], &[]));
+        node.power_cut();
+        let winner = author(slot(NEXT, 0), 1);
+        assert_eq!(node.status().authors[0], Some(winner), "after {rounds} rounds");
+        node.hear(node.peers()[0], &probe(0, NEXT + rounds, NEXT..NEXT)).unwrap();
+        assert_eq!(sent(&node), [winner]);
+    }
+}
+
+/// An attacker that knew the next author three rounds ahead would have time to take it down.
+#[test]
+fn a_node_keeps_its_ticket_secret_until_the_terms_first_round() {
+    let mut node = entered();
+    node.dismiss(slot(NEXT, 0));
+    node.wait_ms(5000);
+    node.hear(node.peers()[0], &probe(0, JOINED, NEXT..NEXT)).unwrap();
+    assert_eq!((node.status().round, sent(&node)), (NEXT + OVERLAP - 1, vec![]));
+    node.seal_round(NEXT, &[], &[]);
+    node.wait_ms(node.status().patience.silent_ms);
+    assert_eq!(sent(&node), [node.me]);
+}
+
+/// All who hold a ticket that counts may be dead. Here nobody stands, as the term began before they knew of it.
+#[test]
+fn a_term_with_no_ticket_is_ended_like_that_of_a_dead_author() {
+    let mut node = entered();
+    node.dismiss(slot(FAILED - 1, 0));
+    node.wait_ms(node.status().patience.silent_ms + 1);
+    assert_eq!(node.status().authors[0], None);
+    assert!(node.has_signed(&complaint(slot(NEXT, 0), 1)));
+}
+
+/// Liars that had won every lane would otherwise keep them for good.
+#[test]
+fn a_term_ends_after_ten_minutes_though_its_author_has_not_failed() {
+    let (mut node, end) = (Puppet::serving(JOINED), Round::from(600_000 / CHARTER.pace_ms));
+    node.certify(Statement::Seal(head(end - 10, &[])));
+    (end - 9..end - 1).for_each(|round| node.seal_round(round, &[], &[]));
+    assert!(!has_complained(&node, 0));
+    node.seal_round(end - 1, &[], &[]);
+    wait_until(&mut node, |node| node.status().round == end);
+    assert!(node.has_signed(&complaint(slot(end, 0), 0)) && !has_complained(&node, 1));
+    (0..CHARTER.lanes).for_each(|lane| _ = node.propose((slot(end, lane), 0), Puppet::body(end, &[])));
+    node.dismiss(slot(end, 0));
+    assert_eq!(node.vote(Stage::Echo, slot(end, 0)), Some(None));
+}
+
+/// A quorum can complain of one term over two rounds. Nodes that kept the first that they saw would differ in the orphans.
+#[test]
+fn of_two_timeout_certificates_for_one_term_the_later_holds_in_either_order() {
+    for rounds in [[FAILED, FAILED + 1], [FAILED + 1, FAILED]] {
+        let mut node = Puppet::serving(JOINED);
+        node.certify(complaint(slot(rounds[0], 0), 0));
+        node.elect(0);
+        node.certify(complaint(slot(rounds[1], 0), 0));
+        let digests = [NEXT, NEXT + 1].map(|round| {
+            node.propose((slot(round, 1), 0), Puppet::body(NEXT, &[]));
+            node.propose((slot(round, 0), 1), Puppet::body(NEXT, &[]))
+        });
+        node.wait_ms(node.status().patience.silent_ms);
+        let echoes = [NEXT, NEXT + 1].map(|round| node.vote(Stage::Echo, slot(round, 0)));
+        assert_eq!(echoes, [Some(None), Some(Some(digests[1]))], "{rounds:?}");
+    }
+}
