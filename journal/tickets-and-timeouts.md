@@ -52,7 +52,7 @@ between rows by a fifth or so. Rows A and B used a build without link-time optim
 | | C, but votes are repeated more slowly while seals are slow, as before | 1.4 / 3.0 | | |
 | | C, and the slowed pace stops at 350 ms | | 0.6 / 1.9 | |
 
-We traced twenty nodes in each run. From a slot's timeout to its round's closing now takes 0.3 to 0.6 s. The rest of the misses had other causes.
+Commit `07364a0` is row C, with its switches (`RSTRAIN=1`, `PACEMAX=350`) and its trace (`TRACE=50`). We traced twenty nodes in each run. From a slot's timeout to its round's closing now takes 0.3 to 0.6 s. The rest of the misses had other causes.
 
 | Seen in the traces | Cause | Cure |
 |---|---|---|
