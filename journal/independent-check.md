@@ -219,7 +219,7 @@ After the last change to the pace, at `8bf6e88`, the plain run passed 25 of 25 a
 
 The ordering's liveness rules, the fetch, the look-up of old receipts, the gauges' client and the gate were all replaced. Someone who wrote none of them, nor the audit,
 then ran it three times plain and three times with power cuts, on a release build of `b795da9`. **One run of the six passed.** In none was a saved reading lost, a log forked, or a seal or echo
-signed before its sync. The faults that they show are not mended.
+signed before its sync. One timer was then changed, and [two more runs](#after-the-last-fix) made.
 
 Each run was made once, on eight cores, with up to four side by side and the same seed. *Steal* is the share of those cores' time that the host took from this virtual machine.
 
@@ -244,13 +244,25 @@ The code suggests another cause, which I have not tested. A submission first wai
 found them all, in up to 16 spans. A gauge that leaves loses all that was found, and comes back with more. It also means that a node does not answer after `wait_ms`, as [the API](../docs/api.md#submitting) says it does.
 
 **A pause can stop the log for 9 s, with no liar.** In plain 2, two nodes were woken after 6 s, and 0.2 s later two others were cut off. Five correct nodes were connected, and no seal came for 9.0 s.
-The timers would explain that length, though I have not shown that they did. A node that is paused between its echo and the certificate takes that vote to have lasted 4 s, the cap. It then
-waits twice the sum of that and *late* before it complains of a stuck round, and a bare quorum needs its complaint.
+The timers would explain that length, though I have not shown that they did. A node that was paused between its echo and the certificate took that vote to have lasted 4 s, the cap. It then
+waited twice the sum of that and *late* before it complained of a stuck round, and a bare quorum needs its complaint.
 
 **A proof was sent twice.** An entry was refused as `number_taken`, with the proof of its rival. The answer's next line repeated both, where the check wants `told`. Both lines were true. The node marks
 only saved entries as told, as it did before these changes, and no earlier run had shown it. The API's document speaks only of receipts, so either the node or the check may be the one to change. I changed neither.
 
-### The runs before those
+### After the last fix
+
+`fb3eb8d` limits what one slow certificate adds to the wait for a stuck round. Nothing else was mended. One run of each kind followed, side by side on eight cores each, on a release build that the fix's author made.
+
+| Run | Steal | Idle | Passed | Failed |
+|---|--:|--:|--:|---|
+| Plain | 5% | 50% | 26 of 26 | Nothing. The worst stage had a p99 of 1.3 s. The long outage's backlog took 4.7 s, and receipts 2.1 s |
+| `-power` | 4% | 52% | 26 of 27 | `recovers`: receipts took 4.3 s. The backlog took 7.7 s, and the worst stage had a p99 of 1.3 s |
+
+The 9 s stall did not come back, but most runs before the fix had not met it either, so one run does not show that it is cured. Nor is the collapse of old receipts gone: that code
+is unchanged, and the machine was quieter. **No run with power cuts has passed since the long outage was added.**
+
+### The runs before the six
 
 | Commit | Run | Steal | Result |
 |---|---|--:|---|
