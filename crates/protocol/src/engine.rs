@@ -7,13 +7,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Charter, Entry, Head, NodeId, Round, SensorId};
 
-use crate::Keys;
+use crate::{Keys, Rejected};
 
 /// Time since a moment of the host's choosing. It never runs backwards, and is never wall time.
 pub type Time = Duration;
-
-/// The most that a payload may hold, so that with its link header it fits 1,200 bytes.
-pub const PAYLOAD_BYTES_MAX: usize = 1200 - crate::wire::link::OVERHEAD_BYTES;
 
 /// All that a node is given at its start, apart from its disk.
 #[derive(Clone)]
@@ -80,26 +77,6 @@ impl Wire for Vec<(NodeId, Vec<u8>)> {
     fn send(&mut self, to: NodeId, payload: &[u8]) {
         self.push((to, payload.to_vec()));
     }
-}
-
-/// Why a datagram was dropped. Hosts count these, and do not log them.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
-pub enum Rejected {
-    /// It does not decode, or breaks a limit.
-    #[error("malformed")]
-    Malformed,
-    /// Its link tag is wrong.
-    #[error("unauthentic")]
-    Unauthentic,
-    /// A signature or proof in it is false. Its sender is ignored for a while.
-    #[error("forged")]
-    Forged,
-    /// Its sender was caught forging.
-    #[error("banned")]
-    Banned,
-    /// It asks for more than its sender's share.
-    #[error("over_budget")]
-    OverBudget,
 }
 
 /// Why an entry was not taken.

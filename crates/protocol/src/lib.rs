@@ -15,6 +15,7 @@
 mod aggregation;
 mod broadcast;
 mod context;
+pub mod election;
 mod engine;
 mod keys;
 mod liveness;
@@ -24,13 +25,13 @@ mod peers;
 mod safety;
 mod storage;
 mod sync;
+mod timers;
 mod wire;
 
 pub use engine::*;
 pub use keys::*;
-pub use liveness::election;
 pub use machine::Machine;
 pub use peers::schedule;
 pub use safety::order;
 pub use storage::*;
-pub use wire::{coding, link, message, vertex, vote};
+pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, link, message, vertex, vote};

@@ -12,17 +12,15 @@
 
 mod tally;
 mod track;
-mod wariness;
 
 use std::collections::BTreeMap;
 
 use rand::seq::IteratorRandom;
 use tidewatch_proof::{NodeId, Round, VoteSignature};
 
-pub(crate) use self::tally::Check;
 use self::track::Track;
-pub(crate) use self::wariness::Wariness;
 use crate::context::Context;
+use crate::peers::wariness::Check;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::wire::message::Message;

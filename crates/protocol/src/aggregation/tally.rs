@@ -4,21 +4,15 @@
 //! extends that of its own group by the single votes that it lacks. Every part then has one sender who answers for it.
 //!
 //! A pairing costs a millisecond, so parts are verified together. Only a total that fails is searched, by halves,
-//! and the sender of each bad part is banned. An unverified sum is nobody's fault: see [`super::wariness`].
+//! and the sender of each bad part is banned. An unverified sum is nobody's fault: see [`crate::peers::wariness`].
 
 use std::collections::BTreeMap;
 
 use tidewatch_proof::{NodeId, Signers, VoteSignature};
 
 use crate::context::Context;
+use crate::peers::wariness::Check;
 use crate::wire::vote::{Certificate, Statement, Sum};
-
-/// Whether the sender of a sum has verified it, and so answers for it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Check {
-    Unverified,
-    Verified,
-}
 
 /// The votes for one statement that have reached this node.
 pub(super) struct Tally {

@@ -2,9 +2,10 @@
 
 use tidewatch_proof::{NodeId, VoteSignature};
 
-use super::tally::{Check, Tally};
+use super::tally::Tally;
 use crate::context::Context;
 use crate::peers::schedule::Route;
+use crate::peers::wariness::Check;
 use crate::wire::message::Message;
 use crate::wire::vote::{Certificate, Statement, Sum};
 use crate::{Rejected, Time};

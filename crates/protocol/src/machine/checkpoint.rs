@@ -9,7 +9,7 @@ use tidewatch_proof::Round;
 use super::Machine;
 use crate::Time;
 use crate::context::Context;
-use crate::liveness::election::Election;
+use crate::election::Election;
 use crate::safety::wal::{Position, Record};
 
 /// The time from the end of one checkpoint to the beginning of the next.
@@ -74,7 +74,7 @@ impl Machine {
     /// Ends the checkpoint that is under way if the disk has, and begins the next if that is due.
     pub(super) fn checkpoint(&mut self) -> io::Result<()> {
         self.end_checkpoint()?;
-        let (reach, is_level) = (self.reach(), self.ledger.behind_since().is_none());
+        let (reach, is_level) = (self.reach(), self.seals.behind_since(&self.ledger).is_none());
         if !self.checkpoints.is_due(is_level, self.cx.now) || reach == self.checkpoints.last {
             return Ok(());
         }

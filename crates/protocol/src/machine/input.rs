@@ -3,13 +3,14 @@
 use tidewatch_proof::{Entry, NodeId, Round};
 
 use super::Machine;
-use crate::aggregation::{self, Check};
-use crate::liveness::election::Ticket;
+use crate::aggregation;
+use crate::election::Ticket;
 use crate::mempool::forwarder::Forwarder;
-use crate::peers::probe;
 use crate::peers::schedule::ONE_HOP_NODES_MAX;
+use crate::peers::wariness::Check;
 use crate::safety::wal::Record;
 use crate::sync::fetch;
+use crate::sync::probe;
 use crate::wire::message::Message;
 use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
@@ -120,7 +121,7 @@ impl Machine {
                 if self.dag.known_in(head.round).certified != 0 {
                     cx.timers.committed(cx.now);
                 }
-                certificate.to_seal().into_iter().for_each(|seal| self.ledger.add_seal(seal, cx.now));
+                certificate.to_seal().into_iter().for_each(|seal| self.seals.add(seal, &self.ledger, cx.now));
                 if let Some(at) = self.voter.ballot(head.round).and_then(|ballot| ballot.closed_at)
                     && self.safety.has_head(head.round)
                 {

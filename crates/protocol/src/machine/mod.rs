@@ -6,6 +6,7 @@ mod input;
 mod model;
 mod status;
 mod step;
+mod turnout;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -13,6 +14,7 @@ use std::ops::RangeInclusive;
 use tidewatch_proof::{Entry, Head, NodeId, Round};
 
 use self::checkpoint::Checkpoints;
+use self::turnout::Turnout;
 use crate::aggregation::Aggregation;
 use crate::broadcast::Broadcast;
 use crate::broadcast::batch::{Batch, Verified};
@@ -24,15 +26,16 @@ use crate::liveness::voter::Voter;
 use crate::mempool::Mempool;
 use crate::mempool::author::Author;
 use crate::mempool::forwarder::Forwarder;
-use crate::peers::probe::Prober;
-use crate::peers::turnout::Turnout;
+use crate::peers::schedule::first_authors;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;
 use crate::safety::order::OVERLAP;
-use crate::safety::wal::Record;
+use crate::safety::wal::{Memory, Record};
 use crate::sync::fetch::{ENTRY_BYTES_USUAL, Fetch};
-use crate::sync::rejoin::{Memory, Rejoin};
+use crate::sync::probe::Prober;
+use crate::sync::rejoin::Rejoin;
+use crate::sync::seals::PendingSeals;
 use crate::wire::message::Message;
 use crate::wire::vote::{Certificate, Statement};
 use crate::{Engine, Phase, Recovered, Refusal, Rejected, Setup, Status, Storage, Time, Wire};
@@ -60,6 +63,7 @@ pub struct Machine {
 
     rejoin: Rejoin,
     prober: Prober,
+    seals: PendingSeals,
     fetch: Fetch,
     turnout: Turnout,
 
@@ -79,12 +83,14 @@ impl Machine {
         now: Time,
     ) -> io::Result<Self> {
         let mut cx = Context::new(&setup, now);
-        let (mut dag, mut safety) = (Dag::new(&setup.charter), Safety::default());
+        let (mut dag, mut safety) =
+            (Dag::new(&setup.charter, first_authors(&setup.charter)), Safety::default());
         let (mut ledger, mut broadcast) = (Ledger::new(&setup.charter, &*storage), Broadcast::new());
         let (mut memory, records) = match recovered {
             Recovered::Sound(records) => (Memory::Above(0), records),
             Recovered::Lost => (Memory::Lost, Vec::new()),
         };
+        let mut seals = PendingSeals::default();
         if let Some(seal) = storage.seal() {
             dag.add_certificate(Certificate::recall(seal.clone().into()));
         }
@@ -98,7 +104,7 @@ impl Machine {
                 }
                 Record::Certificate(sum) if dag.is_news(&sum.statement) => {
                     let certificate = Certificate::recall(sum);
-                    certificate.to_seal().into_iter().for_each(|seal| ledger.add_seal(seal, now));
+                    certificate.to_seal().into_iter().for_each(|seal| seals.add(seal, &ledger, now));
                     dag.add_certificate(certificate);
                 }
                 Record::Head(head) => safety.recall_head(head),
@@ -136,6 +142,7 @@ impl Machine {
             storage,
             dag,
             ledger,
+            seals,
             broadcast,
             safety,
         })

@@ -7,7 +7,7 @@ use tidewatch_proof::{Entry, NodeId, Round, SensorId};
 
 use crate::broadcast::FIRST_RELAYS;
 use crate::context::Context;
-use crate::liveness::election::Ticket;
+use crate::election::Ticket;
 use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;

@@ -1,7 +1,7 @@
 //! The congestion controller: how fast this node may send.
 //!
 //! Loss says nothing here, since a fifth of all datagrams may be lost on an idle link. Delay does. When a
-//! [probe](super::probe) arrives, all that was sent before it has left the link, which proves a rate. As in BBR, the
+//! [probe](crate::sync::probe) arrives, all that was sent before it has left the link, which proves a rate. As in BBR, the
 //! node sends at the highest rate proved, times a *gain*.
 //!
 //! The gain begins at two, so the rate doubles with each round trip for as long as it holds anything back. A queue on

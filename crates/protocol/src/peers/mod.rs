@@ -5,10 +5,9 @@
 
 pub(crate) mod congestion;
 pub(crate) mod outbox;
-pub(crate) mod probe;
 pub mod schedule;
 pub(crate) mod shares;
-pub(crate) mod turnout;
+pub(crate) mod wariness;
 
 use std::collections::VecDeque;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_proof::{Charter, NodeId, Round};
 
-use crate::liveness::election::{Election, Office, Ticket};
+use crate::election::{Election, Office, Ticket};
 use crate::safety::order::{Edges, Known, OVERLAP, View};
 use crate::wire::vertex::{Header, Vertex};
 use crate::wire::vote::{Certificate, Choice, Digest, Lane, Lanes, Slot, Statement};
@@ -37,7 +37,7 @@ struct Level {
 }
 
 impl Dag {
-    pub(crate) fn new(charter: &Charter) -> Self {
+    pub(crate) fn new(charter: &Charter, first_authors: Vec<NodeId>) -> Self {
         let lanes = charter.lanes;
         Self {
             lanes,
@@ -45,7 +45,7 @@ impl Dag {
             rounds: BTreeMap::new(),
             seal: None,
             sealed: 0,
-            elections: Election::first(charter),
+            elections: Election::first(charter, first_authors),
             distrusted: vec![0; lanes.into()],
             version: 0,
         }

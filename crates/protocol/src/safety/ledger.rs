@@ -11,14 +11,11 @@ use std::io;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Charter, Entry, Hash, Head, Round, Seal, SensorId};
 
+use crate::Log;
 use crate::safety::dag::Dag;
 use crate::safety::order::{Verdict, decide, foresee, lane_order};
 use crate::wire::vertex::{Vertex, crowded_bytes, sort_key};
 use crate::wire::vote::{Lanes, Slot};
-use crate::{Log, Time};
-
-/// Seals kept while the tail has yet to reach them. The newest is always among them.
-const SEALS_MAX: usize = 64;
 
 pub(crate) struct Ledger {
     /// The round of the log's own seal.
@@ -31,8 +28,6 @@ pub(crate) struct Ledger {
     last_foreseen: Vec<u64>,
     /// The lanes kept in rounds that were sealed before a restart, and then lost from the log.
     recalled: BTreeMap<Round, Lanes>,
-    /// Seals ahead of the log, and when each became known.
-    seals: VecDeque<(Seal, Time)>,
     /// Whether the log can only go on by fetching: it stands between two seals, or the tail is wrong.
     adrift: bool,
     dag_version: Option<u64>,
@@ -77,17 +72,9 @@ impl Ledger {
             last_foreseen: last.clone(),
             last,
             recalled: BTreeMap::new(),
-            seals: VecDeque::new(),
             adrift: log.frontier().size() != head.map_or(0, |head| head.size),
             dag_version: None,
         }
-    }
-
-    /// Starts again from a log that has been fetched up to a seal.
-    pub(crate) fn rebase(&mut self, charter: &Charter, log: &dyn Log, now: Time) {
-        let seals = std::mem::take(&mut self.seals);
-        *self = Self::new(charter, log);
-        seals.into_iter().for_each(|(seal, _)| self.add_seal(seal, now));
     }
 
     /// The round up to which the log is sealed.
@@ -148,21 +135,6 @@ impl Ledger {
         (self.decided, self.adrift) = (self.applied, true);
     }
 
-    /// Since when a seal has been known that the log has not reached.
-    pub(crate) fn behind_since(&self) -> Option<Time> {
-        self.seals.front().map(|&(_, at)| if self.adrift { Time::ZERO } else { at })
-    }
-
-    /// Takes a seal that is newer than all before.
-    pub(crate) fn add_seal(&mut self, seal: Seal, now: Time) {
-        if seal.head.round > self.applied {
-            if self.seals.len() == SEALS_MAX {
-                self.seals.pop_back();
-            }
-            self.seals.push_back((seal, now));
-        }
-    }
-
     /// Brings the tail into line with the DAG, as far as the kept vertices are here.
     pub(crate) fn update(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log) {
         if self.adrift || self.dag_version.replace(dag.version()) == Some(dag.version()) {
@@ -185,12 +157,15 @@ impl Ledger {
         }
     }
 
-    /// Moves the tail into the log, as far as seals agree with it.
-    pub(crate) fn apply(&mut self, log: &mut dyn Log) -> io::Result<Vec<Logged>> {
+    /// Moves the tail into the log, as far as these seals agree with it. They are ahead of the log, oldest first.
+    pub(crate) fn apply<'a>(
+        &mut self,
+        log: &mut dyn Log,
+        seals: impl Iterator<Item = &'a Seal>,
+    ) -> io::Result<Vec<Logged>> {
         let mut logged = Vec::new();
-        while let Some((seal, _)) = self.seals.front()
-            && let Some(head) = self.head(seal.head.round)
-        {
+        for seal in seals {
+            let Some(head) = self.head(seal.head.round) else { break };
             if head != seal.head {
                 // A wrong guess is undone by the rule. A wrong decision takes a bug, or more than f
                 // liars, and the quorum's log wins.
@@ -209,7 +184,6 @@ impl Ledger {
             }
             log.publish(seal.clone())?;
             (self.applied, self.decided, self.dag_version) = (head.round, self.decided.max(head.round), None);
-            self.seals.pop_front();
         }
         Ok(logged)
     }

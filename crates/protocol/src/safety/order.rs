@@ -7,83 +7,11 @@
 //! Two nodes cannot differ. No vertex may omit a committed slot or link an empty one, so an anchor
 //! never contradicts a certificate; and by induction from the later rounds, both find the same anchor.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Round;
 
-use crate::wire::vote::{Choice, Lane, Lanes, Slot, Stage, all_lanes};
-
-/// Rounds in flight at once. Round r builds on round r - 3, so there are three interleaved DAGs.
-pub const OVERLAP: Round = 3;
-
-/// Which lanes of a round hold each kind of certificate.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Known {
-    /// A quorum echoed a vertex: it is the slot's only one, and a correct node holds it.
-    pub certified: Lanes,
-    /// A quorum echoed nil: the slot will never have a vertex.
-    pub empty: Lanes,
-    /// A quorum readied the vertex: no later vertex can omit it.
-    pub committed: Lanes,
-    /// A quorum readied nil: later vertices may omit the slot, though it may be certified too.
-    pub passed: Lanes,
-}
-
-impl Known {
-    /// Takes in what a certificate says.
-    pub fn add(&mut self, stage: Stage, choices: &[(Lane, Choice)]) {
-        for &(lane, choice) in choices {
-            let bit = 1 << lane;
-            match (stage, choice) {
-                (Stage::Echo, Some(_)) => self.certified |= bit,
-                (Stage::Echo, None) => self.empty |= bit,
-                (Stage::Ready, Some(_)) => {
-                    self.certified |= bit;
-                    self.committed |= bit;
-                }
-                (Stage::Ready, None) => self.passed |= bit,
-            }
-        }
-    }
-
-    /// Whether a certificate of this stage could still say something new about the lane.
-    pub fn is_open(&self, stage: Stage, lane: Lane) -> bool {
-        let settled = match stage {
-            Stage::Echo => self.certified | self.empty,
-            Stage::Ready => self.committed | self.passed | self.empty,
-        };
-        settled >> lane & 1 == 0
-    }
-
-    /// Whether a certificate for these votes would say something new.
-    pub fn is_news(&self, stage: Stage, choices: &[(Lane, Choice)]) -> bool {
-        choices.iter().any(|&(lane, _)| self.is_open(stage, lane))
-    }
-
-    /// The lanes that a later vertex may leave out.
-    pub fn omittable(&self) -> Lanes {
-        self.empty | self.passed
-    }
-
-    /// The lanes that a later vertex can neither link nor leave out yet.
-    pub fn open(&self, lanes: u8) -> Lanes {
-        all_lanes(lanes) & !self.certified & !self.omittable()
-    }
-
-    /// Whether every slot can be linked or omitted, so that the next round can be built.
-    pub fn is_closed(&self, lanes: u8) -> bool {
-        self.open(lanes) == 0
-    }
-}
-
-/// A vertex's edges. Going back from its round in steps of [`OVERLAP`], it omits every slot until it
-/// comes to `links` or to `base`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Edges {
-    /// A sealed round. The vertex says nothing about slots at or below it.
-    pub base: Round,
-    /// The newest round in which it links anything, and the lanes that it links there.
-    pub links: Option<(Round, Lanes)>,
-}
+pub use crate::wire::vertex::{Edges, OVERLAP};
+pub use crate::wire::vote::Known;
+use crate::wire::vote::{Lane, Lanes, Slot, all_lanes};
 
 impl Edges {
     /// The edges of a new vertex, which link all that is certified. `None` while a round is not closed.

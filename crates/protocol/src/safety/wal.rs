@@ -10,8 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Head, Round};
 
 use crate::Journal;
-use crate::liveness::election::Ticket;
-use crate::sync::rejoin::Memory;
+use crate::election::Ticket;
 use crate::wire::message::encode;
 use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Choice, Lanes, Slot, Stage, Sum};
@@ -49,6 +48,15 @@ impl Record {
                       disk: see \"When a disk fails\" in docs/operating.md before you do that on several nodes";
         borsh::from_slice(bytes).map_err(|_| io::Error::new(io::ErrorKind::InvalidData, advice))
     }
+}
+
+/// How much of a node's past its journal can speak for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Memory {
+    /// It may have cast any vote, and forgotten.
+    Lost,
+    /// It remembers every vote above this round, and never votes at or below it.
+    Above(Round),
 }
 
 /// How many records had been made since the node's start. The default stands for those recalled from the

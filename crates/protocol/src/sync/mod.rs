@@ -1,4 +1,7 @@
-//! Bringing a node back: fetching the log that it missed, and finding out where it may vote again.
+//! Keeping a node level with its peers: probing for certificates that it missed, fetching the log, and finding out
+//! where it may vote again.
 
 pub(crate) mod fetch;
+pub(crate) mod probe;
 pub(crate) mod rejoin;
+pub(crate) mod seals;

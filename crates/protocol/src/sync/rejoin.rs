@@ -11,14 +11,13 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::context::Context;
 use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
-use crate::safety::wal::{Position, Record};
+use crate::safety::wal::{Memory, Position, Record};
 use crate::wire::message::{Answer, Hello, Message};
 use crate::wire::vote::Topic;
 use crate::{Phase, Rejected, Time};
@@ -28,15 +27,6 @@ const STALL: Time = Time::from_secs(2);
 
 /// Hellos sent at a time, in turn. Half as many again go to peers that are known to be up.
 const HELLOS_MAX: usize = 160;
-
-/// How much of a node's past its journal can speak for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Memory {
-    /// It may have cast any vote, and forgotten.
-    Lost,
-    /// It remembers every vote above this round, and never votes at or below it.
-    Above(Round),
-}
 
 pub(crate) struct Rejoin {
     memory: Memory,

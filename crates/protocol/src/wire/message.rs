@@ -5,11 +5,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Entry, Round, SensorId, VoteSignature};
 
-use crate::liveness::election::{Office, Ticket};
-use crate::safety::order::Known;
 use crate::wire::coding::Shard;
+use crate::wire::ticket::{Office, Ticket};
 use crate::wire::vertex::SignedHeader;
-use crate::wire::vote::{Choice, Slot, Statement, Sum};
+use crate::wire::vote::{Choice, Known, Slot, Statement, Sum};
 use crate::{PAYLOAD_BYTES_MAX, Rejected};
 
 /// One message.

@@ -4,5 +4,29 @@ pub mod coding;
 pub(crate) mod erasure;
 pub mod link;
 pub mod message;
+pub(crate) mod ticket;
 pub mod vertex;
 pub mod vote;
+
+/// The most that a payload may hold, so that with its link header it fits 1,200 bytes.
+pub const PAYLOAD_BYTES_MAX: usize = 1200 - link::OVERHEAD_BYTES;
+
+/// Why a datagram was dropped. Hosts count these, and do not log them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+pub enum Rejected {
+    /// It does not decode, or breaks a limit.
+    #[error("malformed")]
+    Malformed,
+    /// Its link tag is wrong.
+    #[error("unauthentic")]
+    Unauthentic,
+    /// A signature or proof in it is false. Its sender is ignored for a while.
+    #[error("forged")]
+    Forged,
+    /// Its sender was caught forging.
+    #[error("banned")]
+    Banned,
+    /// It asks for more than its sender's share.
+    #[error("over_budget")]
+    OverBudget,
+}

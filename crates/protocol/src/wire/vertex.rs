@@ -4,10 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Charter, Entry, Hash, NodeId, NodeSignature, Round, SensorId};
 
 use crate::Keys;
-use crate::safety::order::Edges;
 use crate::wire::coding::{Coded, Shape, ShortHash};
 use crate::wire::message::encode;
-use crate::wire::vote::{Digest, ROUND_MAX, Slot, Term};
+use crate::wire::vote::{Digest, Lanes, ROUND_MAX, Slot, Term};
+
+/// Rounds in flight at once. Round r builds on round r - 3, so there are three interleaved DAGs.
+pub const OVERLAP: Round = 3;
 
 /// The most entries of one sensor in a vertex.
 pub const SENSOR_ENTRIES_MAX: usize = 512;
@@ -72,6 +74,16 @@ pub struct SignedHeader {
     pub header: Header,
     /// The signature.
     pub signature: NodeSignature,
+}
+
+/// A vertex's edges. Going back from its round in steps of [`OVERLAP`], it omits every slot until it
+/// comes to `links` or to `base`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Edges {
+    /// A sealed round. The vertex says nothing about slots at or below it.
+    pub base: Round,
+    /// The newest round in which it links anything, and the lanes that it links there.
+    pub links: Option<(Round, Lanes)>,
 }
 
 /// What a vertex holds.

@@ -184,6 +184,66 @@ impl Certificate {
     }
 }
 
+/// Which lanes of a round hold each kind of certificate.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Known {
+    /// A quorum echoed a vertex: it is the slot's only one, and a correct node holds it.
+    pub certified: Lanes,
+    /// A quorum echoed nil: the slot will never have a vertex.
+    pub empty: Lanes,
+    /// A quorum readied the vertex: no later vertex can omit it.
+    pub committed: Lanes,
+    /// A quorum readied nil: later vertices may omit the slot, though it may be certified too.
+    pub passed: Lanes,
+}
+
+impl Known {
+    /// Takes in what a certificate says.
+    pub fn add(&mut self, stage: Stage, choices: &[(Lane, Choice)]) {
+        for &(lane, choice) in choices {
+            let bit = 1 << lane;
+            match (stage, choice) {
+                (Stage::Echo, Some(_)) => self.certified |= bit,
+                (Stage::Echo, None) => self.empty |= bit,
+                (Stage::Ready, Some(_)) => {
+                    self.certified |= bit;
+                    self.committed |= bit;
+                }
+                (Stage::Ready, None) => self.passed |= bit,
+            }
+        }
+    }
+
+    /// Whether a certificate of this stage could still say something new about the lane.
+    pub fn is_open(&self, stage: Stage, lane: Lane) -> bool {
+        let settled = match stage {
+            Stage::Echo => self.certified | self.empty,
+            Stage::Ready => self.committed | self.passed | self.empty,
+        };
+        settled >> lane & 1 == 0
+    }
+
+    /// Whether a certificate for these votes would say something new.
+    pub fn is_news(&self, stage: Stage, choices: &[(Lane, Choice)]) -> bool {
+        choices.iter().any(|&(lane, _)| self.is_open(stage, lane))
+    }
+
+    /// The lanes that a later vertex may leave out.
+    pub fn omittable(&self) -> Lanes {
+        self.empty | self.passed
+    }
+
+    /// The lanes that a later vertex can neither link nor leave out yet.
+    pub fn open(&self, lanes: u8) -> Lanes {
+        all_lanes(lanes) & !self.certified & !self.omittable()
+    }
+
+    /// Whether every slot can be linked or omitted, so that the next round can be built.
+    pub fn is_closed(&self, lanes: u8) -> bool {
+        self.open(lanes) == 0
+    }
+}
+
 /// Every lane of a round.
 pub(crate) fn all_lanes(lanes: u8) -> Lanes {
     Lanes::MAX >> (Lanes::BITS - u32::from(lanes))

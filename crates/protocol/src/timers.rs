@@ -10,7 +10,9 @@ use std::collections::VecDeque;
 use tidewatch_proof::{Charter, NodeId};
 
 use crate::Time;
-use crate::peers::probe::PANEL_MAX;
+
+/// The peers on the panel.
+pub(crate) const PANEL_MAX: usize = 15;
 
 /// The round trip assumed until one has been measured.
 const FIRST_GUESS: Time = Time::from_millis(60);

@@ -8,14 +8,11 @@
 //! A node's view only moves forward: to a later term, a later start or a better ticket. So gossip brings all nodes to
 //! the same view, and nothing here bears on safety.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Charter, NodeId, Round, Signers, VoteSignature};
+use tidewatch_proof::{Charter, NodeId, Round};
 
-use crate::peers::schedule::first_authors;
-use crate::safety::order::OVERLAP;
-use crate::wire::message::encode;
+pub use crate::wire::ticket::{Office, Ticket};
+use crate::wire::vertex::OVERLAP;
 use crate::wire::vote::{Certificate, Lane, Statement, Term};
-use crate::{Keys, Rejected};
 
 /// About this many nodes hold a ticket that counts. With a third of them faulty, one term in 40,000 has no author.
 const CANDIDATES: f64 = 16.0;
@@ -23,52 +20,6 @@ const CANDIDATES: f64 = 16.0;
 /// A term lasts at least this long at the charter's pace, unless its author fails. Terms must end, or liars that had
 /// won every lane would keep them. They are long, because one election in three hands a lane to a liar.
 const TERM_MS: u64 = 600_000;
-
-/// A node's claim to a term.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Ticket {
-    /// The lane.
-    pub lane: Lane,
-    /// The term.
-    pub term: Term,
-    /// The node that claims it.
-    pub holder: NodeId,
-    /// Its signature on the lane and the term, with its vote key.
-    pub signature: VoteSignature,
-}
-
-impl Ticket {
-    /// The ticket of the node that holds `keys`.
-    pub fn draw(charter: &Charter, keys: &dyn Keys, holder: NodeId, lane: Lane, term: Term) -> Self {
-        Self { lane, term, holder, signature: keys.sign_vote(&message(charter, lane, term)) }
-    }
-
-    /// How many nodes can be expected to hold a better ticket. The lowest rank wins.
-    pub fn rank(&self, charter: &Charter) -> f64 {
-        let [a, b, c, d, e, f, ..] = *blake3::hash(&encode(self)).as_bytes();
-        u64::from_le_bytes([a, b, c, d, e, f, 0, 0]) as f64 / (1u64 << 48) as f64 * charter.nodes as f64
-    }
-
-    /// Checks the signature, at the cost of a pairing.
-    pub(crate) fn verify(&self, charter: &Charter, keys: &dyn Keys) -> Result<(), Rejected> {
-        let is_valid = self.holder.index() < charter.nodes && {
-            let signer = Signers::of(charter.nodes, [self.holder]);
-            keys.check_votes(&signer, &message(charter, self.lane, self.term), &self.signature)
-        };
-        if is_valid { Ok(()) } else { Err(Rejected::Forged) }
-    }
-}
-
-/// A lane's present term, as one node knows it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Office {
-    /// The term's number.
-    pub term: Term,
-    /// Its first round. The lane's earlier slots are *orphans*: nobody waits for their vertices any more.
-    pub start: Round,
-    /// The holder of the best ticket that has been shown.
-    pub author: Option<NodeId>,
-}
 
 /// One lane's present term, with the evidence for it.
 pub(crate) struct Election {
@@ -80,13 +31,13 @@ pub(crate) struct Election {
 }
 
 impl Election {
-    /// The first term of every lane.
-    pub(crate) fn first(charter: &Charter) -> Vec<Self> {
+    /// The first term of every lane, given its author.
+    pub(crate) fn first(charter: &Charter, authors: Vec<NodeId>) -> Vec<Self> {
         let election = |(lane, author)| {
             let office = Office { term: 0, start: 0, author: Some(author) };
             Self { charter: *charter, lane, office, dismissal: None, ticket: None }
         };
-        (0..).zip(first_authors(charter)).map(election).collect()
+        (0..).zip(authors).map(election).collect()
     }
 
     pub(crate) fn office(&self) -> Office {
@@ -139,8 +90,4 @@ impl Election {
         self.office.author = Some(ticket.holder);
         self.ticket = Some(ticket);
     }
-}
-
-fn message(charter: &Charter, lane: Lane, term: Term) -> Vec<u8> {
-    charter.message("ticket", &encode(&(lane, term)))
 }

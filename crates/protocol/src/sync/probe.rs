@@ -4,7 +4,7 @@
 //! A reply bears the peer's clock. Clocks differ, but a probe that took longer to arrive than the quickest one to the
 //! same peer has waited somewhere, as in LEDBAT (RFC 6817). So probes go to a small *panel* of peers that changes
 //! slowly. When one has waited, the node *surveys* the whole panel at once. If most of those waited too, the queue is
-//! its own, and the [controller](super::congestion) lets it drain. A second survey then tells whether it was a
+//! its own, and the [controller](crate::peers::congestion) lets it drain. A second survey then tells whether it was a
 //! queue at all: a delay that remains is the path's.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -14,8 +14,9 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::context::Context;
-use crate::liveness::election::Election;
+use crate::election::Election;
 use crate::safety::dag::Dag;
+use crate::timers::PANEL_MAX;
 use crate::wire::message::{Message, Probe};
 use crate::wire::vote::{ROUND_MAX, Statement};
 use crate::{Rejected, Time};
@@ -26,9 +27,6 @@ const PAUSE: Time = Time::from_millis(200);
 /// The rounds that one probe asks about, and the certificates of slots in one reply.
 const ROUNDS_MAX: Round = 32;
 const CERTIFICATES_MAX: usize = 12;
-
-/// The peers on the panel.
-pub(crate) const PANEL_MAX: usize = 15;
 
 /// So few peers, or f if that is fewer, can neither show a queue nor rule one out.
 const DOUBTED_MAX: usize = 2;
@@ -320,7 +318,7 @@ mod tests {
     fn exchange(cx: &mut Context, prober: &mut Prober, round_trip_ms: u64, waits_ms: &[u64]) {
         let sent_us = cx.now.as_micros() as u64;
         prober.awaited.clear();
-        prober.step(cx, &Dag::new(&cx.charter), 1..=1);
+        prober.step(cx, &Dag::new(&cx.charter, vec![NodeId(0)]), 1..=1);
         cx.now += Time::from_millis(round_trip_ms);
         for ((peer, nonce, _), wait_ms) in prober.awaited.clone().into_iter().zip(waits_ms) {
             prober.on_probed(cx, peer, nonce, sent_us + wait_ms * 1000);

@@ -7,7 +7,6 @@
 //!
 //! A liar gains nothing by a false warning but the checks that a forged vote would have caused.
 
-use super::Check;
 use crate::Time;
 use crate::wire::message::Message;
 
@@ -15,6 +14,13 @@ const WARY_FOR: Time = Time::from_secs(600);
 
 /// Unverified sums are taken again this long before the end, which comes at slightly different moments.
 const EASING: Time = Time::from_secs(5);
+
+/// Whether the sender of a sum has verified it, and so answers for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Check {
+    Unverified,
+    Verified,
+}
 
 #[derive(Default)]
 pub(crate) struct Wariness {

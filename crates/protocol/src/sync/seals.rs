@@ -1,0 +1,45 @@
+//! Seals that the log has not reached. How long one has waited tells when to give up on the DAG, and fetch.
+
+use std::collections::VecDeque;
+
+use tidewatch_proof::Seal;
+
+use crate::Time;
+use crate::safety::ledger::Ledger;
+
+/// Seals kept while the tail has yet to reach them. The newest is always among them.
+const SEALS_MAX: usize = 64;
+
+/// Each seal, oldest first, and when it became known.
+#[derive(Default)]
+pub(crate) struct PendingSeals(VecDeque<(Seal, Time)>);
+
+impl PendingSeals {
+    /// Takes a seal that is newer than all before.
+    pub(crate) fn add(&mut self, seal: Seal, ledger: &Ledger, now: Time) {
+        if seal.head.round > ledger.applied() {
+            self.0.truncate(SEALS_MAX - 1);
+            self.0.push_back((seal, now));
+        }
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Seal> {
+        self.0.iter().map(|(seal, _)| seal)
+    }
+
+    /// Drops those that the log has reached.
+    pub(crate) fn prune(&mut self, ledger: &Ledger) {
+        self.0.retain(|(seal, _)| seal.head.round > ledger.applied());
+    }
+
+    /// Gives the DAG a fresh chance to reach the rest, after a fetch.
+    pub(crate) fn restart(&mut self, ledger: &Ledger, now: Time) {
+        self.prune(ledger);
+        self.0.iter_mut().for_each(|(_, since)| *since = now);
+    }
+
+    /// Since when the log has been behind a seal. One that can only fetch has nothing to wait for.
+    pub(crate) fn behind_since(&self, ledger: &Ledger) -> Option<Time> {
+        self.0.front().map(|&(_, at)| if ledger.is_adrift() { Time::ZERO } else { at })
+    }
+}

@@ -1,0 +1,58 @@
+//! What nodes tell each other about [who writes in a lane](crate::election).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Charter, NodeId, Round, Signers, VoteSignature};
+
+use crate::wire::message::encode;
+use crate::wire::vote::{Lane, Term};
+use crate::{Keys, Rejected};
+
+/// A node's claim to a term.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ticket {
+    /// The lane.
+    pub lane: Lane,
+    /// The term.
+    pub term: Term,
+    /// The node that claims it.
+    pub holder: NodeId,
+    /// Its signature on the lane and the term, with its vote key.
+    pub signature: VoteSignature,
+}
+
+impl Ticket {
+    /// The ticket of the node that holds `keys`.
+    pub fn draw(charter: &Charter, keys: &dyn Keys, holder: NodeId, lane: Lane, term: Term) -> Self {
+        Self { lane, term, holder, signature: keys.sign_vote(&message(charter, lane, term)) }
+    }
+
+    /// How many nodes can be expected to hold a better ticket. The lowest rank wins.
+    pub fn rank(&self, charter: &Charter) -> f64 {
+        let [a, b, c, d, e, f, ..] = *blake3::hash(&encode(self)).as_bytes();
+        u64::from_le_bytes([a, b, c, d, e, f, 0, 0]) as f64 / (1u64 << 48) as f64 * charter.nodes as f64
+    }
+
+    /// Checks the signature, at the cost of a pairing.
+    pub(crate) fn verify(&self, charter: &Charter, keys: &dyn Keys) -> Result<(), Rejected> {
+        let is_valid = self.holder.index() < charter.nodes && {
+            let signer = Signers::of(charter.nodes, [self.holder]);
+            keys.check_votes(&signer, &message(charter, self.lane, self.term), &self.signature)
+        };
+        if is_valid { Ok(()) } else { Err(Rejected::Forged) }
+    }
+}
+
+/// A lane's present term, as one node knows it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Office {
+    /// The term's number.
+    pub term: Term,
+    /// Its first round. The lane's earlier slots are *orphans*: nobody waits for their vertices any more.
+    pub start: Round,
+    /// The holder of the best ticket that has been shown.
+    pub author: Option<NodeId>,
+}
+
+fn message(charter: &Charter, lane: Lane, term: Term) -> Vec<u8> {
+    charter.message("ticket", &encode(&(lane, term)))
+}
