@@ -19,7 +19,7 @@ use rand::seq::IteratorRandom;
 use tidewatch_proof::{NodeId, Round, VoteSignature};
 
 use self::track::Track;
-use crate::context::Context;
+use crate::context::{Context, Progress};
 use crate::peers::wariness::Check;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
@@ -79,14 +79,18 @@ impl Aggregation {
         self.track(cx, from, &statement).on_vote(cx, from, signature)
     }
 
-    /// Takes an aggregator's sum, for a statement that [`Aggregation::admits`].
+    /// Takes an aggregator's sum.
     pub(crate) fn on_sum(
         &mut self,
         cx: &mut Context,
+        progress: &Progress,
         from: NodeId,
         sum: Sum,
         check: Check,
     ) -> Result<(), Rejected> {
+        if !self.admits(cx, progress, from, &sum.statement)? {
+            return Ok(());
+        }
         if check == Check::Unverified && !cx.wariness.takes_unverified(cx.now) {
             return cx.reply(from, [cx.wariness.warning(cx.now)]);
         }
@@ -98,8 +102,7 @@ impl Aggregation {
     pub(crate) fn admits(
         &self,
         cx: &mut Context,
-        dag: &Dag,
-        horizon: Round,
+        Progress { dag, window, .. }: &Progress,
         from: NodeId,
         statement: &Statement,
     ) -> Result<bool, Rejected> {
@@ -113,7 +116,7 @@ impl Aggregation {
             }
             return Ok(false);
         }
-        let is_near = statement.topic().round() <= horizon
+        let is_near = statement.topic().round() <= *window.end()
             && !matches!(*statement, Statement::Dismiss { lane, term, .. } if term != dag.office(lane).term);
         let has_room =
             self.opened.get(&from).is_none_or(|&count| count < OPENED_MAX.div_ceil(cx.charter.nodes));

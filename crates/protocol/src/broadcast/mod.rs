@@ -11,13 +11,12 @@ mod relay;
 mod repair;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use tidewatch_proof::{NodeId, Round};
 
 pub(crate) use self::relay::{FIRST_RELAYS, is_direct};
 use crate::broadcast::assembly::Assembly;
-use crate::context::Context;
+use crate::context::{Context, Progress};
 use crate::peers::schedule::sample_size;
 use crate::safety::dag::Dag;
 use crate::wire::coding::{Coded, Shard, total_for};
@@ -62,6 +61,13 @@ struct Arrival {
     /// The requests for repair since one last brought a shard.
     fruitless: u32,
     asked_at: Time,
+}
+
+/// A shard as it arrives, unchecked.
+pub(crate) struct Delivery {
+    pub(crate) hop: Hop,
+    pub(crate) signed: SignedHeader,
+    pub(crate) shard: Shard,
 }
 
 /// What a node has seen of an author in a slot.
@@ -109,15 +115,15 @@ impl Broadcast {
     pub(crate) fn on_shard(
         &mut self,
         cx: &mut Context,
-        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        Progress { dag, window, .. }: &Progress,
         from: NodeId,
-        (hop, signed, shard): (Hop, SignedHeader, Shard),
+        Delivery { hop, signed, shard }: Delivery,
     ) -> Result<(), Rejected> {
         let (slot, index) = (signed.header.slot, shard.index);
         if !signed.header.fits(&cx.charter) || index >= signed.header.shape.total {
             return Err(Rejected::Malformed);
         }
-        if !rounds.contains(&slot.round) {
+        if !window.contains(&slot.round) {
             return Ok(());
         }
         let shard_yield = self.shard_yield(false);
@@ -139,14 +145,14 @@ impl Broadcast {
     pub(crate) fn on_header(
         &mut self,
         cx: &mut Context,
-        (dag, rounds): (&Dag, RangeInclusive<Round>),
+        Progress { dag, window, .. }: &Progress,
         signed: SignedHeader,
     ) -> Result<(), Rejected> {
         let slot = signed.header.slot;
         if !signed.header.fits(&cx.charter) {
             return Err(Rejected::Malformed);
         }
-        if rounds.contains(&slot.round) {
+        if window.contains(&slot.round) {
             self.slots.entry(slot).or_default().admit(cx, dag, signed, &mut self.untold)?;
         }
         Ok(())

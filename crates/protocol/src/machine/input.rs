@@ -4,6 +4,8 @@ use tidewatch_proof::{Entry, NodeId, Round};
 
 use super::Machine;
 use crate::aggregation;
+use crate::broadcast::Delivery;
+use crate::context::Progress;
 use crate::election::Ticket;
 use crate::mempool::forwarder::Forwarder;
 use crate::peers::schedule::ONE_HOP_NODES_MAX;
@@ -18,46 +20,36 @@ use crate::{Refusal, Rejected, Time};
 
 impl Machine {
     pub(super) fn handle(&mut self, from: NodeId, message: Message) -> Result<(), Rejected> {
-        let (window, horizon, entered) = (self.window(), self.horizon(), self.pace.entered());
-        let (cx, dag) = (&mut self.cx, &self.dag);
+        let (dag, entered) = (&self.dag, self.pace.entered());
+        let progress = &Progress { dag, ledger: &self.ledger, entered, window: self.window() };
+        let cx = &mut self.cx;
         match message {
             Message::Vote(statement, signature) => {
                 self.turnout.on_vote(cx, dag, from, &statement, &signature);
                 self.broadcast.contest(cx, from, &statement);
-                if self.aggregation.admits(cx, dag, horizon, from, &statement)? {
+                if self.aggregation.admits(cx, progress, from, &statement)? {
                     self.aggregation.on_vote(cx, from, statement, signature)?;
                 }
             }
-            Message::Sum(sum) => self.on_sum(from, sum, Check::Verified)?,
-            Message::Draft(sum) => self.on_sum(from, sum, Check::Unverified)?,
+            Message::Sum(sum) => self.aggregation.on_sum(cx, progress, from, sum, Check::Verified)?,
+            Message::Draft(sum) => self.aggregation.on_sum(cx, progress, from, sum, Check::Unverified)?,
             Message::Warning(ms) => cx.wariness.on_warning(ms, cx.now),
             Message::Certificate(sum) => self.on_certificate(from, sum)?,
             Message::Shard(hop, signed, shard) => {
-                self.broadcast.on_shard(cx, (dag, window), from, (hop, signed, shard))?
+                self.broadcast.on_shard(cx, progress, from, Delivery { hop, signed, shard })?
             }
-            Message::Header(signed) => self.broadcast.on_header(cx, (dag, window), signed)?,
+            Message::Header(signed) => self.broadcast.on_header(cx, progress, signed)?,
             Message::Want(want) => self.broadcast.on_want(cx, dag, from, want)?,
             Message::Ticket(ticket) => self.on_ticket(from, ticket)?,
-            Message::Offer(entries) => {
-                if let Some(next) = self.next_own_round() {
-                    self.author.on_offer(
-                        &mut self.cx,
-                        (&mut self.pool, &self.ledger),
-                        from,
-                        (next, entries),
-                    )?;
-                }
-            }
+            Message::Offer(entries) => self.on_offer(from, entries)?,
             Message::Taken(round, taken) => Forwarder::on_taken(&mut self.pool, entered, from, round, &taken),
             Message::Plea(entry) => self.on_plea(entry)?,
-            Message::Probe(asked) => probe::answer(&mut self.cx, &self.dag, from, &asked)?,
-            Message::Probed { nonce, clock_us } => self.prober.on_probed(&mut self.cx, from, nonce, clock_us),
-            Message::Hello(hello) => self.rejoin.on_hello(&mut self.cx, (&self.dag, entered), from, hello)?,
+            Message::Probe(asked) => probe::answer(cx, dag, from, &asked)?,
+            Message::Probed { nonce, clock_us } => self.prober.on_probed(cx, from, nonce, clock_us),
+            Message::Hello(hello) => self.rejoin.on_hello(cx, progress, from, hello)?,
             Message::Answer(answer) => self.rejoin.on_answer(from, answer),
-            Message::Fetch(span, wanted) => {
-                fetch::serve(&mut self.cx, &mut *self.storage, from, span, wanted)?
-            }
-            Message::Fragment(fragment) => self.fetch.on_fragment(&mut self.cx, from, fragment)?,
+            Message::Fetch(span, wanted) => fetch::serve(cx, &mut *self.storage, from, span, wanted)?,
+            Message::Fragment(fragment) => self.fetch.on_fragment(cx, from, fragment)?,
         }
         Ok(())
     }
@@ -232,10 +224,11 @@ impl Machine {
         !self.cx.keys.check_entries(&entries)
     }
 
-    fn on_sum(&mut self, from: NodeId, sum: Sum, check: Check) -> Result<(), Rejected> {
-        let horizon = self.horizon();
-        if self.aggregation.admits(&mut self.cx, &self.dag, horizon, from, &sum.statement)? {
-            self.aggregation.on_sum(&mut self.cx, from, sum, check)?;
+    fn on_offer(&mut self, from: NodeId, entries: Vec<Entry>) -> Result<(), Rejected> {
+        if let Some(next) = self.next_own_round() {
+            let taken = self.author.on_offer(&mut self.cx, &mut self.pool, &self.ledger, from, entries)?;
+            // The reply is much shorter than the offer, so a liar gains nothing by asking for it.
+            self.cx.outbox.send(from, &Message::Taken(next, taken));
         }
         Ok(())
     }

@@ -152,11 +152,8 @@ impl Machine {
     /// will be fetched into it, and newer ones cannot have begun.
     fn window(&self) -> RangeInclusive<Round> {
         let fetched = self.fetch.target().filter(|_| self.ledger.is_adrift()).map_or(0, |head| head.round);
-        self.ledger.applied().max(fetched).max(self.dag.floor()) + 1..=self.horizon()
-    }
-
-    fn horizon(&self) -> Round {
-        self.pace.entered().max(self.dag.sealed()) + OVERLAP
+        let horizon = self.pace.entered().max(self.dag.sealed()) + OVERLAP;
+        self.ledger.applied().max(fetched).max(self.dag.floor()) + 1..=horizon
     }
 }
 

@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use tidewatch_proof::{Entry, NodeId, Round, SensorId};
+use tidewatch_proof::{Entry, NodeId, SensorId};
 
 use crate::broadcast::FIRST_RELAYS;
-use crate::context::Context;
+use crate::context::{Context, Progress};
 use crate::election::Ticket;
 use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;
 use crate::safety::order::Edges;
-use crate::wire::message::{Message, encode};
+use crate::wire::message::encode;
 use crate::wire::vertex::{Body, body_bytes_max, crowded_bytes, unsealed_rounds_max};
 use crate::wire::vote::{Lane, Slot};
 use crate::{Rejected, Time};
@@ -66,14 +66,15 @@ impl Author {
         self.shown_at.is_none_or(|at| cx.is_due(at + cx.timers.canvass()))
     }
 
-    /// Takes entries for the vertex of round `next`.
+    /// Takes entries for this node's next vertex, and returns their sensors and numbers for the reply.
     pub(crate) fn on_offer(
         &mut self,
         cx: &mut Context,
-        (pool, ledger): (&mut Mempool, &Ledger),
+        pool: &mut Mempool,
+        ledger: &Ledger,
         from: NodeId,
-        (next, entries): (Round, Vec<Entry>),
-    ) -> Result<(), Rejected> {
+        entries: Vec<Entry>,
+    ) -> Result<Vec<(SensorId, u64)>, Rejected> {
         if entries.is_empty() {
             return Err(Rejected::Malformed);
         }
@@ -93,16 +94,15 @@ impl Author {
                 self.check_offers(cx, pool, ledger);
             }
         }
-        // The reply is much shorter than the offer, so a liar gains nothing by asking for it.
-        cx.outbox.send(from, &Message::Taken(next, taken));
-        Ok(())
+        Ok(taken)
     }
 
     /// The body of this node's vertex for a slot, unless it lacks the certificates for its edges.
     pub(crate) fn write(
         &mut self,
         cx: &mut Context,
-        (dag, pool, ledger): (&Dag, &mut Mempool, &Ledger),
+        pool: &mut Mempool,
+        &Progress { dag, ledger, .. }: &Progress,
         slot: Slot,
         room: usize,
     ) -> Option<Body> {
@@ -116,7 +116,7 @@ impl Author {
             let lanes = u64::from(cx.charter.lanes);
             let is_own = |sensor: SensorId| u64::from(sensor.0) % lanes == u64::from(slot.lane);
             let room = room.saturating_sub(encode(&body).len());
-            body.entries = pool.pick(&Outlook::new(dag, ledger), (first, is_own), room);
+            body.entries = pool.pick(&Outlook::new(dag, ledger), first, is_own, room);
         }
         Some(body)
     }

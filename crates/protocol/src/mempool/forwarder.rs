@@ -16,11 +16,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use tidewatch_proof::{Entry, NodeId, Round, SensorId};
 
-use crate::context::Context;
+use crate::context::{Context, Progress};
 use crate::mempool::run::{Offer, Waiting};
 use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
-use crate::safety::ledger::Ledger;
 use crate::wire::message::Message;
 use crate::wire::vertex::{SENSOR_ENTRIES_MAX, Vertex};
 use crate::wire::vote::{Lane, Slot};
@@ -111,8 +110,7 @@ impl Forwarder {
         &mut self,
         cx: &mut Context,
         pool: &mut Mempool,
-        (dag, ledger): (&Dag, &Ledger),
-        entered: Round,
+        &Progress { dag, ledger, entered, .. }: &Progress,
         awaited: &[Slot],
     ) {
         let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));

@@ -151,7 +151,8 @@ impl Mempool {
     pub(crate) fn pick(
         &self,
         outlook: &Outlook,
-        (first, is_own): (SensorId, impl Fn(SensorId) -> bool),
+        first: SensorId,
+        is_own: impl Fn(SensorId) -> bool,
         mut bytes_left: usize,
     ) -> Vec<Entry> {
         let runs = self.runs.range(first..).chain(self.runs.range(..first));

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
-use crate::context::Context;
+use crate::context::{Context, Progress};
 use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
 use crate::safety::wal::{Memory, Position, Record};
@@ -132,7 +132,7 @@ impl Rejoin {
     pub(crate) fn on_hello(
         &self,
         cx: &mut Context,
-        (dag, entered): (&Dag, Round),
+        &Progress { dag, entered, .. }: &Progress,
         from: NodeId,
         hello: Hello,
     ) -> Result<(), Rejected> {
