@@ -10,16 +10,10 @@
 
 use tidewatch_proof::{Charter, NodeId, Round};
 
+use crate::tuning::{CANDIDATES, TERM_MS};
 pub use crate::wire::ticket::{Office, Ticket};
 use crate::wire::vertex::OVERLAP;
 use crate::wire::vote::{Certificate, Lane, Statement, Term};
-
-/// About this many nodes hold a ticket that counts. With a third of them faulty, one term in 40,000 has no author.
-const CANDIDATES: f64 = 16.0;
-
-/// A term lasts at least this long at the charter's pace, unless its author fails. Terms must end, or liars that had
-/// won every lane would keep them. They are long, because one election in three hands a lane to a liar.
-const TERM_MS: u64 = 600_000;
 
 /// One lane's present term, with the evidence for it.
 pub(crate) struct Election {

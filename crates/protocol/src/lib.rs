@@ -26,6 +26,7 @@ mod safety;
 mod storage;
 mod sync;
 mod timers;
+mod tuning;
 mod wire;
 
 pub use engine::*;

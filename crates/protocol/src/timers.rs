@@ -10,42 +10,7 @@ use std::collections::VecDeque;
 use tidewatch_proof::{Charter, NodeId};
 
 use crate::Time;
-
-/// The peers on the panel.
-pub(crate) const PANEL_MAX: usize = 15;
-
-/// The round trip assumed until one has been measured.
-const FIRST_GUESS: Time = Time::from_millis(60);
-
-/// A sample is dropped after this long, or a peer that died in fair weather would speak for ever.
-const SAMPLE_LIFE: Time = Time::from_secs(4);
-
-/// A seal takes about this many round trips from its round's closing. A median does not show that a third of the
-/// valley is overworked, but seals do, as they need that third.
-const SEAL_ROUND_TRIPS: u32 = 4;
-
-/// The most that slow seals add to the working trip.
-const STRAIN_MAX: Time = Time::from_millis(150);
-
-/// The slowest quorum that a node waits for without doubling its waits.
-const VOTING_MAX: Time = Time::from_secs(4);
-
-/// The most that one slow certificate counts for. It may be the first sign of a slow disk, or may have spanned an outage.
-const LONE_VOTING_MAX: Time = Time::from_secs(2);
-
-/// The most lateness of its own that a node allows for. It forgets that much in four times as long.
-const LATENESS_MAX: Time = Time::from_millis(500);
-
-/// The waits for a slot double when rounds keep closing with no commit for this long.
-const BARREN_FOR: Time = Time::from_secs(3);
-const BARREN_ROUNDS_MIN: u32 = 7;
-const DOUBLINGS_MAX: u32 = 4;
-
-/// They halve again after this long.
-const CALM_FOR: Time = Time::from_secs(10);
-
-/// Retries that the votes of a whole round get, before its orphans are set apart.
-const TOGETHER_RETRIES: u32 = 4;
+use crate::tuning::*;
 
 struct Sample {
     peer: NodeId,
@@ -75,7 +40,7 @@ impl Timers {
         Self {
             pace: Time::from_millis(charter.pace_ms.into()),
             samples: VecDeque::new(),
-            round_trip: FIRST_GUESS,
+            round_trip: ROUND_TRIP_FIRST,
             sealings: [Time::ZERO; 2],
             votings: [Time::ZERO; 4],
             doublings: 0,
@@ -108,12 +73,12 @@ impl Timers {
 
     /// Until a vote or a request is repeated. Slow seals do not lengthen it, since it times the work that they wait for.
     pub(crate) fn retry(&self) -> Time {
-        Time::from_millis(8) + self.round_trip * 5 / 4
+        RETRY_MIN + self.round_trip * 5 / 4
     }
 
     /// From a round's start until a node complains of an author that it has not heard from.
     pub(crate) fn silent(&self) -> Time {
-        (Time::from_millis(80) + self.pace / 4 + self.working_trip() * 9 / 2) * (1 << self.doublings)
+        (AUTHOR_TIMEOUT_MIN + self.pace / 4 + self.working_trip() * 9 / 2) * (1 << self.doublings)
     }
 
     /// From a round's start until a node asks for a vertex of which it has seen nothing.
@@ -162,7 +127,7 @@ impl Timers {
         sorted.sort_unstable();
         // Liars are at times most of a sample. They can reply late, but cannot slow the quickest replies.
         let quick = sorted.get(1).unwrap_or(&sorted[0]);
-        self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + Time::from_millis(10));
+        self.round_trip = sorted[sorted.len() / 2].min(*quick * 3 + ROUND_TRIP_SLACK);
     }
 
     /// Notes how long after this node's echoes of a round their first certificate came.

@@ -23,15 +23,10 @@ use crate::context::{Context, Progress};
 use crate::peers::wariness::Check;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
+use crate::tuning::{OPENED_STATEMENTS_MAX, STATEMENT_EXPIRY};
 use crate::wire::message::Message;
 use crate::wire::vote::{Certificate, Statement, Sum};
 use crate::{Rejected, Time};
-
-/// A statement that nobody has voted for in this long is forgotten.
-const FORGET: Time = Time::from_secs(10);
-
-/// The statements that all peers together may have opened here. Each peer has an equal share.
-const OPENED_MAX: usize = 4096;
 
 /// The statements that this node votes for, aggregates or collects.
 #[derive(Default)]
@@ -118,8 +113,10 @@ impl Aggregation {
         }
         let is_near = statement.topic().round() <= *window.end()
             && !matches!(*statement, Statement::Dismiss { lane, term, .. } if term != dag.office(lane).term);
-        let has_room =
-            self.opened.get(&from).is_none_or(|&count| count < OPENED_MAX.div_ceil(cx.charter.nodes));
+        let has_room = self
+            .opened
+            .get(&from)
+            .is_none_or(|&count| count < OPENED_STATEMENTS_MAX.div_ceil(cx.charter.nodes));
         Ok(is_near && (is_tracked || has_room))
     }
 
@@ -131,7 +128,7 @@ impl Aggregation {
                 *open_at = cx.now;
                 made.extend(track.step(cx, statement));
             }
-            let is_wanted = track.vote.is_some() || cx.now < *heard_at + FORGET;
+            let is_wanted = track.vote.is_some() || cx.now < *heard_at + STATEMENT_EXPIRY;
             let is_kept = is_wanted && cx.now < *open_at + cx.timers.retry();
             if !is_kept {
                 self.opened.entry(*opener).and_modify(|count| *count -= 1);

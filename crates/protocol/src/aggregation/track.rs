@@ -6,12 +6,10 @@ use super::tally::Tally;
 use crate::context::Context;
 use crate::peers::schedule::Route;
 use crate::peers::wariness::Check;
+use crate::tuning::MISSING_SHARE_MAX;
 use crate::wire::message::Message;
 use crate::wire::vote::{Certificate, Statement, Sum};
 use crate::{Rejected, Time};
-
-/// An aggregator that lacks more than this share of its live group shows its sum to its fellows.
-const MISSING_MAX: f64 = 0.3;
 
 /// This node's part, as a voter, an aggregator and a collector, in certifying one statement.
 pub(super) struct Track {
@@ -196,7 +194,7 @@ impl Track {
     /// valley can spare, the fewer it may lack.
     fn is_short(&self, cx: &Context, count: usize) -> bool {
         let spare = 1.0 - cx.charter.quorum() as f64 / cx.peers.active() as f64;
-        (count as f64) < self.live_members(cx) as f64 * (1.0 - MISSING_MAX.min(3.0 * spare))
+        (count as f64) < self.live_members(cx) as f64 * (1.0 - MISSING_SHARE_MAX.min(3.0 * spare))
     }
 
     fn live_members(&self, cx: &Context) -> usize {

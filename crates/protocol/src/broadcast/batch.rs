@@ -8,14 +8,9 @@ use tidewatch_proof::Entry;
 use crate::Time;
 use crate::context::Context;
 use crate::safety::dag::Dag;
+use crate::tuning::{BATCH_LANES_MIN, VERIFIED_SENSORS_MAX};
 use crate::wire::vertex::Vertex;
 use crate::wire::vote::Slot;
-
-/// With fewer lanes, waiting saves no more than its wake-ups cost.
-const LANES_MIN: u8 = 4;
-
-/// The sensors whose last verified entry is remembered. Any more share places.
-const VERIFIED_MAX: usize = 4096;
 
 /// Each sensor's last entry in a valid vertex or request. The entries of a vertex that is given up come again in another, and
 /// verifying them again would add to the overload that sank the first.
@@ -23,16 +18,16 @@ pub(crate) struct Verified(Vec<Option<Entry>>);
 
 impl Verified {
     pub(crate) fn new() -> Self {
-        Self(vec![None; VERIFIED_MAX])
+        Self(vec![None; VERIFIED_SENSORS_MAX])
     }
 
     pub(crate) fn insert(&mut self, entry: &Entry) {
-        self.0[entry.sensor().index() % VERIFIED_MAX] = Some(entry.clone());
+        self.0[entry.sensor().index() % VERIFIED_SENSORS_MAX] = Some(entry.clone());
     }
 
     /// Whether this very entry, signature and all, has been verified.
     pub(crate) fn contains(&self, entry: &Entry) -> bool {
-        self.0[entry.sensor().index() % VERIFIED_MAX].as_ref() == Some(entry)
+        self.0[entry.sensor().index() % VERIFIED_SENSORS_MAX].as_ref() == Some(entry)
     }
 }
 
@@ -61,7 +56,7 @@ impl Batch {
             let slot = held.header().slot;
             dag.certified(slot).is_some() || dag.slots(slot.round).filter(is_missing).count() <= 1
         };
-        let may_wait = cx.charter.lanes >= LANES_MIN && !self.vertices.iter().any(is_needed);
+        let may_wait = cx.charter.lanes >= BATCH_LANES_MIN && !self.vertices.iter().any(is_needed);
         if self.vertices.is_empty() || may_wait && !cx.is_due(self.opened_at + cx.timers.pace() / 4) {
             return Vec::new();
         }
@@ -85,7 +80,7 @@ mod tests {
         let mut verified = Verified::new();
         verified.insert(&entry(0, 0, 0));
         assert!(verified.contains(&entry(0, 0, 0)));
-        for other in [entry(0, 1, 0), entry(0, 0, 1), entry(VERIFIED_MAX as u32, 0, 0)] {
+        for other in [entry(0, 1, 0), entry(0, 0, 1), entry(VERIFIED_SENSORS_MAX as u32, 0, 0)] {
             assert!(!verified.contains(&other));
         }
     }

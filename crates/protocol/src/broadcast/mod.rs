@@ -14,25 +14,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{NodeId, Round};
 
-pub(crate) use self::relay::{FIRST_RELAYS, is_direct};
+pub(crate) use self::relay::is_direct;
 use crate::broadcast::assembly::Assembly;
 use crate::context::{Context, Progress};
 use crate::peers::schedule::sample_size;
 use crate::safety::dag::Dag;
+use crate::tuning::{YIELD_CLEAN, YIELD_MIN, YIELD_SHARDS, YIELD_SHARDS_EACH_MAX};
 use crate::wire::coding::{Coded, Shard, total_for};
 use crate::wire::message::{Hop, Message};
 use crate::wire::vertex::{SignedHeader, Vertex};
 use crate::wire::vote::{Slot, Stage, Statement};
 use crate::{Rejected, Time};
-
-/// The yield is measured over about this many shards. One vertex counts for a tenth of them at most, since its
-/// author chooses how many it has, and how many of them arrive.
-const YIELD_SHARDS: f64 = 150.0;
-const YIELD_SHARDS_EACH_MAX: f64 = YIELD_SHARDS / 10.0;
-const YIELD_MIN: f64 = 0.36;
-
-/// Below this yield the links count as lossy.
-const YIELD_CLEAN: f64 = 0.95;
 
 pub(crate) struct Broadcast {
     slots: BTreeMap<Slot, Arrival>,

@@ -7,11 +7,9 @@ use tidewatch_proof::{NodeId, Round};
 use crate::broadcast::assembly::Assembly;
 use crate::context::Context;
 use crate::peers::schedule::Group;
+use crate::tuning::FIRST_RELAYS;
 use crate::wire::message::{Hop, Message};
 use crate::wire::vertex::Header;
-
-/// Each shard starts from this many relays, so that one faulty node does not lose it for everyone.
-pub(crate) const FIRST_RELAYS: usize = 2;
 
 /// Whether an author should send a body of this size to everyone itself, which saves a hop in a valley of one group.
 pub(crate) fn is_direct(cx: &mut Context, round: Round, bytes: usize) -> bool {

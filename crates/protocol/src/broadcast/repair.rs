@@ -15,16 +15,10 @@ use crate::context::Context;
 use crate::peers::outbox::Reply;
 use crate::peers::schedule::sample_size;
 use crate::safety::dag::Dag;
+use crate::tuning::{REPAIR_SLOTS_MAX, SIGNERS_WAIT};
 use crate::wire::message::{Hop, Message, Want};
 use crate::wire::vote::{Choice, Slot, Stage, Topic};
 use crate::{Rejected, Time};
-
-/// Slots under repair at once. The oldest go first, since the log waits for them.
-const REPAIR_SLOTS_MAX: usize = 24;
-
-/// Whoever echoed a vertex had it on disk, and must not compete with those who lack it. But disks are lost, so such a
-/// peer is served too once the vertex is this old.
-const SIGNERS_WAIT: Time = Time::from_secs(2);
 
 impl Broadcast {
     /// Asks for what is missing in these rounds. `awaited` names slots worth asking for unseen.

@@ -19,30 +19,10 @@ use crate::mempool::Mempool;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::safety::ledger::{Ledger, Logged, Room};
+use crate::tuning::*;
 use crate::wire::message::Message;
-use crate::wire::vertex::{Vertex, body_bytes_max, crowded_bytes};
+use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Lane, Slot, Statement};
-
-/// An entry has been wronged when it is left out for this long, and for this many rounds with room for it.
-const WRONGED_AFTER: Time = Time::from_secs(2);
-const WRONGED_ROUNDS: u32 = 8;
-
-/// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.
-const OWED_ENTRIES_MAX: usize = 16;
-
-/// Pleas that go on for this long, with no pause as long, cost an author its lane. Liars can plead
-/// without cause, so this is also how often they can have a correct author dismissed.
-const UNREST_FOR: Time = Time::from_secs(5);
-
-/// A crowded round counts this many times less, since its authors may be honest.
-const CROWDED_DISCOUNT: u32 = 8;
-
-/// The peers that a plea is passed to, and the least time between two pleas that a node takes up.
-const PLEA_PEERS: usize = 6;
-const PLEA_PAUSE: Time = Time::from_millis(250);
-
-/// A correct author may repeat an entry of a vertex that it has not seen yet, but seldom one that is sealed.
-const SEALED_WASTE_WEIGHT: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Blame {

@@ -5,12 +5,7 @@ use std::collections::VecDeque;
 use tidewatch_proof::Round;
 
 use crate::Time;
-
-/// The unsealed rounds that are timed. In so long a stall, the oldest say all.
-const ROUNDS_MAX: usize = 64;
-
-/// A slow round is remembered for as long as it took, since its readings are still on their way, up to this.
-const MEMORY_MAX: Time = Time::from_secs(3);
+use crate::tuning::{LAG_MEMORY_MAX, LAG_ROUNDS_MAX};
 
 #[derive(Default)]
 pub(crate) struct Lag {
@@ -23,7 +18,7 @@ pub(crate) struct Lag {
 
 impl Lag {
     pub(crate) fn entered(&mut self, round: Round, now: Time) {
-        if self.entered.len() < ROUNDS_MAX {
+        if self.entered.len() < LAG_ROUNDS_MAX {
             self.entered.push_back((round, now));
         }
     }
@@ -38,7 +33,7 @@ impl Lag {
 
     /// Notes a wait that was the log's doing. When vertices are crowded, entries wait though rounds are quick.
     pub(crate) fn waited_since(&mut self, since: Time, now: Time) {
-        self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(MEMORY_MAX));
+        self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(LAG_MEMORY_MAX));
     }
 
     /// The longest of the oldest unsealed round's age, the last sealed round's time, and what is left of a slower one's.

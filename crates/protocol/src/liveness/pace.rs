@@ -10,10 +10,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
-use crate::wire::vertex::unsealed_rounds_max;
-
-/// Slow seals lengthen the pace no further than this. Liars can slow the seals, and longer rounds would drift apart.
-const SLOWED_PACE_MAX: Time = Time::from_millis(400);
+use crate::tuning::{SLOWED_PACE_MAX, unsealed_rounds_max};
 
 pub(crate) struct Pace {
     entered: Round,

@@ -12,10 +12,8 @@ use crate::liveness::ballot::Ballot;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
+use crate::tuning::SEAL_RETRIES;
 use crate::wire::vote::{Lane, Slot, Stage, Statement};
-
-/// Retries that a seal gets, before the readies behind it are signed.
-const SEAL_RETRIES: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Voter {

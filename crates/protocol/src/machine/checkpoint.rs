@@ -11,9 +11,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::election::Election;
 use crate::safety::wal::{Position, Record};
-
-/// The time from the end of one checkpoint to the beginning of the next.
-const PAUSE: Time = Time::from_secs(4);
+use crate::tuning::CHECKPOINT_PAUSE;
 
 pub(super) struct Checkpoints {
     due_at: Time,
@@ -43,7 +41,7 @@ struct Reach {
 impl Checkpoints {
     /// Takes the log that the node started with as checkpointed.
     pub(super) fn new(cx: &mut Context, log_size: u64, floor: Round) -> Self {
-        let due_at = cx.now + PAUSE.mul_f64(cx.rng.random());
+        let due_at = cx.now + CHECKPOINT_PAUSE.mul_f64(cx.rng.random());
         let last = Reach { log_size, floor, fetches: 0 };
         Self { due_at, level_at: cx.now, running: None, last, fetches: 0 }
     }
@@ -65,7 +63,7 @@ impl Checkpoints {
         if is_level {
             self.level_at = now;
         }
-        let is_put_off = !is_level && now < self.level_at + PAUSE;
+        let is_put_off = !is_level && now < self.level_at + CHECKPOINT_PAUSE;
         self.running.is_none() && !is_put_off && (now >= self.due_at || !self.cover_fetches())
     }
 }
@@ -99,7 +97,8 @@ impl Machine {
         {
             self.storage.prune(reach.floor)?;
             let checkpoints = &mut self.checkpoints;
-            (checkpoints.running, checkpoints.last, checkpoints.due_at) = (None, reach, self.cx.now + PAUSE);
+            (checkpoints.running, checkpoints.last, checkpoints.due_at) =
+                (None, reach, self.cx.now + CHECKPOINT_PAUSE);
         }
         Ok(())
     }

@@ -1,12 +1,9 @@
 //! A picture of the node, for people and metrics.
 
-use tidewatch_proof::Round;
-
 use super::Machine;
+use crate::tuning::ROUNDS_SHOWN;
 use crate::wire::vote::{Certificate, Slot};
 use crate::{Patience, RoundStatus, SlotState, SlotStatus, Status, Time};
-
-const ROUNDS_SHOWN: Round = 24;
 
 impl Machine {
     pub(super) fn picture(&self, now: Time) -> Status {

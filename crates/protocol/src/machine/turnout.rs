@@ -13,14 +13,8 @@ use tidewatch_proof::{Charter, NodeId, Round, Signers, VoteSignature};
 use crate::Time;
 use crate::context::Context;
 use crate::safety::dag::Dag;
+use crate::tuning::{TURNOUT_ROUNDS, TURNOUT_WINDOW, VERIFY_PAUSE};
 use crate::wire::vote::{Stage, Statement};
-
-/// A vote counts for this long, or for this many rounds if that is longer.
-const WINDOW: Time = Time::from_secs(3);
-const WINDOW_ROUNDS: u32 = 4;
-
-/// The least time between checks of single votes. Each costs a pairing, and liars can send any number.
-const VERIFY_PAUSE: Time = Time::from_millis(100);
 
 pub(crate) struct Turnout {
     window: Time,
@@ -37,7 +31,7 @@ struct LastVote {
 
 impl Turnout {
     pub(crate) fn new(charter: &Charter) -> Self {
-        let window = WINDOW.max(Time::from_millis(charter.pace_ms.into()) * WINDOW_ROUNDS);
+        let window = TURNOUT_WINDOW.max(Time::from_millis(charter.pace_ms.into()) * TURNOUT_ROUNDS);
         Self { window, last: vec![Default::default(); charter.nodes], verify_at: Time::ZERO }
     }
 

@@ -5,26 +5,17 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use tidewatch_proof::{Entry, NodeId, SensorId};
 
-use crate::broadcast::FIRST_RELAYS;
 use crate::context::{Context, Progress};
 use crate::election::Ticket;
 use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;
 use crate::safety::order::Edges;
+use crate::tuning::*;
 use crate::wire::message::encode;
-use crate::wire::vertex::{Body, body_bytes_max, crowded_bytes, unsealed_rounds_max};
+use crate::wire::vertex::Body;
 use crate::wire::vote::{Lane, Slot};
 use crate::{Rejected, Time};
-
-/// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
-const BATCH_ENTRIES: usize = 256;
-
-/// The bytes on a link for each byte of a vertex, if no shard is lost: with headers, Merkle paths and spare shards.
-const CODING_COST: f64 = 1.5;
-
-/// The share of a link that vertices may take.
-const LINK_SHARE: f64 = 0.8;
 
 #[derive(Default)]
 pub(crate) struct Author {
@@ -90,7 +81,7 @@ impl Author {
             if is_new && pool.admits_offer(&entry, last) {
                 self.offered.push((from, entry));
             }
-            if self.offered.len() >= BATCH_ENTRIES {
+            if self.offered.len() >= OFFER_BATCH_ENTRIES {
                 self.check_offers(cx, pool, ledger);
             }
         }
@@ -143,6 +134,6 @@ impl Author {
 /// vertex to its first relays, and a relay's part of every lane. So longer rounds are fuller.
 pub(crate) fn room(cx: &Context, period: Time, shard_yield: f64) -> usize {
     let cost = CODING_COST / shard_yield * (usize::from(cx.charter.lanes) + FIRST_RELAYS) as f64;
-    let bytes = cx.congestion.rate() * LINK_SHARE * period.as_secs_f64() / cost;
+    let bytes = cx.congestion.rate() * VERTEX_LINK_SHARE * period.as_secs_f64() / cost;
     (bytes as usize).clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter))
 }

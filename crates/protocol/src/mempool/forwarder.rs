@@ -20,39 +20,11 @@ use crate::context::{Context, Progress};
 use crate::mempool::run::{Offer, Waiting};
 use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
+use crate::tuning::*;
 use crate::wire::message::Message;
-use crate::wire::vertex::{SENSOR_ENTRIES_MAX, Vertex};
+use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Lane, Slot};
 use crate::{PAYLOAD_BYTES_MAX, Time};
-
-/// The pause between repeats doubles after this many go unanswered.
-const SENDS_PER_DOUBLING: u32 = 6;
-
-/// How long an author is shunned for leaving an entry out: if it may have had a reason, and if it had none.
-const SHUN_EXCUSED: Time = Time::from_millis(600);
-const SHUN_CENSOR: Time = Time::from_secs(60);
-
-/// Further rounds that an author gets while its vertices are crowded, unless another lane has far more room.
-const CROWDED_ROUNDS: Round = 4;
-
-/// Entries offered in one pass.
-const PASS_ENTRIES_MAX: usize = 512;
-
-/// A sensor's offers run ahead of the vertices by what the log takes of it in this many rounds, within a range. So a
-/// backlog gathers speed for as long as authors have room, and once they do not, it is offered no faster than it is carried.
-const AHEAD_ROUNDS: usize = 8;
-const AHEAD_MIN: usize = 2 * SERVED_ENTRIES;
-const AHEAD_MAX: usize = 4 * SENSOR_ENTRIES_MAX;
-
-/// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next.
-const SERVED_ENTRIES: usize = 16;
-
-/// The repeats that each new entry earns, and those that the whole valley earns each second besides.
-const REPEATS_PER_ENTRY: f64 = 2.0;
-const VALLEY_REPEATS_PER_S: f64 = 6000.0;
-
-/// The repeats that a node can save up beyond those of its waiting entries.
-const REPEATS_SAVED_MAX: f64 = 32.0;
 
 #[derive(Default)]
 pub(crate) struct Forwarder {
@@ -134,7 +106,7 @@ impl Forwarder {
         self.earn(cx, pool.len());
         for sensor in sensors {
             if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
-                let ahead = (AHEAD_ROUNDS * run.per_round()).clamp(AHEAD_MIN, AHEAD_MAX);
+                let ahead = (AHEAD_ROUNDS * run.per_round()).clamp(AHEAD_ENTRIES_MIN, AHEAD_ENTRIES_MAX);
                 let chain = run.chain_mut(outlook.last(sensor)).take(ahead);
                 self.offer(cx, &mut pass, ledger.last(sensor), chain);
             }

@@ -11,27 +11,9 @@ use tidewatch_proof::{Entry, SensorId};
 use crate::mempool::run::Run;
 use crate::safety::dag::Dag;
 use crate::safety::ledger::{Ledger, in_order};
-use crate::wire::vertex::{SENSOR_ENTRIES_MAX, Vertex};
+use crate::tuning::*;
+use crate::wire::vertex::Vertex;
 use crate::{Refusal, Time};
-
-/// The most entries that wait at a node, and the most of one sensor.
-const ENTRIES_MAX: usize = 65_536;
-const RUN_ENTRIES_MAX: usize = 4096;
-
-/// Once the pool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
-const FAIR_RUN_ENTRIES: usize = 8;
-
-/// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
-const AHEAD_MAX: u64 = 512;
-
-/// The turns by which a lane favours its own sensors.
-const HEAD_START: usize = 2;
-
-/// How often all entries are looked at, for those that have waited in vain.
-const EXPIRE_EVERY: Time = Time::from_secs(2);
-
-/// Sensors remembered as having signed two payloads for one number.
-const EQUIVOCATORS_MAX: usize = 256;
 
 /// Entries with valid signatures, by sensor and in order.
 #[derive(Default)]
@@ -91,12 +73,12 @@ impl Mempool {
     pub(crate) fn admits(&self, entry: &Entry, last: u64) -> Result<(), Refusal> {
         let run = self.runs.get(&entry.sensor());
         let (held, reach) = run.map_or((0, last), |run| (run.len(), run.reach(last)));
-        let room = if self.len < ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
+        let room = if self.len < MEMPOOL_ENTRIES_MAX / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
         if run.is_some_and(|run| run.rival(entry).is_some()) || reach == last && entry.follows(last) {
             Ok(())
-        } else if entry.number() > reach + AHEAD_MAX && !entry.follows(reach) {
+        } else if entry.number() > reach + EARLY_ENTRIES_MAX && !entry.follows(reach) {
             Err(Refusal::TooFarAhead { next: reach + 1 })
-        } else if held >= room || self.len >= ENTRIES_MAX {
+        } else if held >= room || self.len >= MEMPOOL_ENTRIES_MAX {
             Err(Refusal::Overloaded)
         } else {
             Ok(())
@@ -111,7 +93,7 @@ impl Mempool {
                 let held = self.runs.get(&entry.sensor()).map_or(0, Run::len);
                 entry.number() <= last + RUN_ENTRIES_MAX as u64
                     && held < RUN_ENTRIES_MAX
-                    && self.len < ENTRIES_MAX / 2
+                    && self.len < MEMPOOL_ENTRIES_MAX / 2
             }
             admitted => admitted.is_ok(),
         }
@@ -160,9 +142,9 @@ impl Mempool {
         let (own, others): (Vec<_>, Vec<_>) = runs.partition(|(sensor, _)| is_own(**sensor));
         let (mut chains, mut picked) = (Vec::from_iter(own.into_iter().map(chain_of)), Vec::new());
         for turn in 0.. {
-            if turn == HEAD_START {
+            if turn == HEAD_START_TURNS {
                 chains.splice(..0, others.iter().copied().map(chain_of));
-            } else if turn > HEAD_START && chains.is_empty() {
+            } else if turn > HEAD_START_TURNS && chains.is_empty() {
                 break;
             }
             chains.retain_mut(|chain| {

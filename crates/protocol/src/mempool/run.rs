@@ -7,10 +7,8 @@ use std::ops::Bound::{self, Excluded, Included};
 use tidewatch_proof::{Entry, NodeId, Round};
 
 use crate::Time;
+use crate::tuning::ENTRY_EXPIRY;
 use crate::wire::vote::Lane;
-
-/// An entry that cannot be logged yet, or that no client waits for here, is dropped after this long.
-const EXPIRY: Time = Time::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Run {
@@ -118,7 +116,7 @@ impl Run {
     pub(crate) fn drop_expired(&mut self, last: u64, now: Time) {
         let reach = self.reach(last);
         self.entries
-            .retain(|&(number, _), held| now < held.since + EXPIRY || held.is_mine && number <= reach);
+            .retain(|&(number, _), held| now < held.since + ENTRY_EXPIRY || held.is_mine && number <= reach);
         self.reach = self.walk(last);
         self.has_mine = self.entries.values().any(|held| held.is_mine);
     }

@@ -11,25 +11,10 @@
 use std::collections::VecDeque;
 
 use crate::Time;
-
-/// The rate that a node assumes at its start, and the range of all rates, in bytes a second.
-const RATE_FIRST: f64 = 62.5e3;
-const RATE_MIN: f64 = 16e3;
-const RATE_MAX: f64 = 125e6;
-
-/// The range of the gain, and what each clear probe adds to it.
-const GAIN_MIN: f64 = 0.85;
-const GAIN_MAX: f64 = 2.0;
-const GAIN_STEP: f64 = 0.005;
-
-/// The most that one measured wait raises the proved rate.
-const RAISE_MAX: f64 = 1.1;
+use crate::tuning::*;
 
 /// The IP and UDP headers and the link tag, which take their share of a link too.
 const HEADER_BYTES: usize = 28 + crate::wire::link::OVERHEAD_BYTES;
-
-/// A measurement looks back this far for the start of a queue. No more than this is ever owed to the link, either.
-const HISTORY: Time = Time::from_secs(1);
 
 pub(crate) struct Congestion {
     estimate: Estimate,
@@ -67,13 +52,13 @@ impl Congestion {
     pub(crate) fn on_sent(&mut self, payload_bytes: usize, now: Time) -> Time {
         let bytes = payload_bytes + HEADER_BYTES;
         let takes = Time::from_secs_f64(bytes as f64 / self.rate());
-        self.idle_at = (self.idle_at.max(now) + takes).min(now + HISTORY);
+        self.idle_at = (self.idle_at.max(now) + takes).min(now + QUEUE_HISTORY);
         match self.sent.back_mut().filter(|(at, _)| *at == now) {
             Some((_, total)) => *total += bytes,
             None => self.sent.push_back((now, bytes)),
         }
         // A probe that is answered now may have left a while ago.
-        while self.sent.pop_front_if(|(at, _)| *at + 3 * HISTORY < now).is_some() {}
+        while self.sent.pop_front_if(|(at, _)| *at + 3 * QUEUE_HISTORY < now).is_some() {}
         takes
     }
 
@@ -82,7 +67,8 @@ impl Congestion {
     /// All that was sent from any earlier moment on had left the link by `at + wait`. For the moment at which
     /// the queue began that gives the rate exactly, unless the queue overflowed.
     pub(crate) fn carried(&self, at: Time, wait: Time) -> f64 {
-        let before = self.sent.iter().rev().filter(|&&(sent_at, _)| sent_at < at && sent_at + HISTORY >= at);
+        let before =
+            self.sent.iter().rev().filter(|&&(sent_at, _)| sent_at < at && sent_at + QUEUE_HISTORY >= at);
         let (mut bytes, mut carried) = (0, RATE_MIN);
         for &(sent_at, more) in before {
             bytes += more;
@@ -108,7 +94,7 @@ impl Congestion {
     pub(crate) fn on_queue(&mut self, at: Time, wait: Time, now: Time) -> Time {
         let estimate = Estimate { proved: self.carried(at, wait).min(self.rate()), gain: GAIN_MIN };
         self.earlier = std::mem::replace(&mut self.estimate, estimate);
-        self.idle_at = self.idle_at.max(now + (wait * 3 / 2).min(HISTORY));
+        self.idle_at = self.idle_at.max(now + (wait * 3 / 2).min(QUEUE_HISTORY));
         self.idle_at
     }
 

@@ -15,20 +15,7 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Signers};
 
 use crate::Time;
-
-/// A peer counts as live for this long after a datagram or a vote of its own.
-const LIVE_FOR: Time = Time::from_secs(3);
-
-/// Traffic is routed around a peer that has been silent for this many certificates, and this long.
-const SILENT_CERTIFICATES: usize = 8;
-const SILENT_FOR: Time = Time::from_millis(600);
-
-/// Links are authenticated and correct nodes verify before they send, so only a liar sends a forgery. Finding
-/// each forger costs every node a few pairings, which the liars can make it spend again once their bans end.
-const BANNED_FOR: Time = Time::from_secs(3600);
-
-/// Draws in search of an active peer. The last one is taken anyway, so that no peer is shut out.
-const DRAWS_MAX: usize = 4;
+use crate::tuning::{BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR};
 
 pub(crate) struct Peers {
     me: NodeId,

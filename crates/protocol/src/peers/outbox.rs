@@ -13,20 +13,9 @@ use std::sync::Arc;
 use tidewatch_proof::NodeId;
 
 use crate::peers::congestion::Congestion;
+use crate::tuning::{DATAGRAM_EXPIRY, HISTORY_SHARE, LINK_QUEUE_MAX, REPLIES_MAX};
 use crate::wire::message::Message;
 use crate::{PAYLOAD_BYTES_MAX, Time, Wire};
-
-/// The longest queue on the link that a shard, an offer and a reply may join.
-const LINK_QUEUE_MAX: [Time; 3] = [Time::from_millis(30), Time::from_millis(15), Time::from_millis(5)];
-
-/// The part of the link for which history goes first.
-const HISTORY_SHARE: f64 = 1.0 / 3.0;
-
-/// A datagram that has waited this long is dropped. Whoever still needs it has asked again.
-const STALE_AFTER: Time = Time::from_secs(1);
-
-/// The replies that may wait. Beyond that, the peer that has lately had most goes unanswered.
-const REPLIES_MAX: usize = 256;
 
 /// Messages that have not left yet.
 pub(crate) struct Outbox {
@@ -168,7 +157,7 @@ impl Outbox {
         let mut next_at = None;
         for (queue, limit) in queues {
             queue.iter_mut().rev().take_while(|new| new.queued_at > now).for_each(|new| new.queued_at = now);
-            while queue.pop_front_if(|old| old.queued_at + STALE_AFTER < now).is_some() {}
+            while queue.pop_front_if(|old| old.queued_at + DATAGRAM_EXPIRY < now).is_some() {}
             while let Some(Datagram { to, payload, .. }) = queue.pop_front_if(|_| link.clear_at(limit) <= now)
             {
                 link.on_sent(payload.len(), now);

@@ -8,21 +8,9 @@ use std::sync::Arc;
 
 use tidewatch_proof::{Charter, NodeId, Round};
 
+use crate::tuning::{COLLECTORS, GROUP_NODES_MIN, LAYOUTS_MAX, ONE_HOP_NODES_MAX};
 use crate::wire::message::encode;
 use crate::wire::vote::{Slot, Stage, Statement, Topic};
-
-/// One node can hear from this many, or send to them, in less time than a further hop would take. So up to this
-/// size votes are aggregated in one level, and this is also how many nodes a new certificate is sent to.
-pub(crate) const ONE_HOP_NODES_MAX: usize = 128;
-
-/// Smaller groups would spend more on reaching their relays than they save.
-const GROUP_NODES_MIN: usize = 24;
-
-/// The collectors in one sample.
-const COLLECTORS: usize = 6;
-
-/// Layouts kept ready. An evicted one is drawn again.
-const LAYOUTS_MAX: usize = 24;
 
 /// The draws of one valley.
 #[derive(Debug, Clone)]

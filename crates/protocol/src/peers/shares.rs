@@ -7,17 +7,8 @@
 
 use tidewatch_proof::{Charter, NodeId};
 
+use crate::tuning::*;
 use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
-
-/// However small its share, a peer that has not asked lately can have a burst. Of history that is two pieces of the log.
-const HISTORY_BURST_BYTES: f64 = 160e3;
-
-/// Of shards it is less in a large valley, where a peer asks many nodes for a few each. The bursts of f liars come to this.
-const REPAIR_BURSTS_BYTES: f64 = 10e6;
-
-/// Certificates do not wait for the link, so the bursts of f peers together must not fill it for long. They are
-/// charged eightfold, which makes this about 2 kB of them.
-const CERTIFICATES_BURST_BYTES: f64 = 16e3;
 
 /// What a peer has asked for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,13 +17,6 @@ pub(crate) enum Request {
     Repair,
     Other,
 }
-
-/// The copies of the log that a peer may need. With a fifth lost, and the charge for each repeated request, a fetch
-/// costs nearly two, and it cannot be spread quite evenly over the peers.
-const COPIES: f64 = 3.0;
-
-/// What it may need besides, each second. It may have spent the rest on a link that lost everything.
-const TRICKLE_BYTES_PER_S: f64 = 100e3;
 
 pub(crate) struct Shares {
     share: f64,
@@ -79,7 +63,7 @@ impl Shares {
             Request::Other => HISTORY_BURST_BYTES,
         };
         let Account { had, backlog, .. } = *self.account(peer, rate, now);
-        let of_data = COPIES * self.data_bytes * self.share - had;
+        let of_data = LOG_COPIES * self.data_bytes * self.share - had;
         if 2.0 * bytes as f64 <= burst + of_data.min(-backlog) { Ok(()) } else { Err(Rejected::OverBudget) }
     }
 

@@ -8,12 +8,8 @@
 //! A liar gains nothing by a false warning but the checks that a forged vote would have caused.
 
 use crate::Time;
+use crate::tuning::{WARINESS_EASING, WARY_FOR};
 use crate::wire::message::Message;
-
-const WARY_FOR: Time = Time::from_secs(600);
-
-/// Unverified sums are taken again this long before the end, which comes at slightly different moments.
-const EASING: Time = Time::from_secs(5);
 
 /// Whether the sender of a sum has verified it, and so answers for it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +44,7 @@ impl Wariness {
     }
 
     pub(crate) fn takes_unverified(&self, now: Time) -> bool {
-        now + EASING >= self.until
+        now + WARINESS_EASING >= self.until
     }
 }
 
@@ -66,8 +62,8 @@ mod tests {
             from = 1 - from;
             nodes[from].on_warning(ms, now + Time::from_millis(20));
             now += Time::from_secs(10);
-            assert!(now <= WARY_FOR + EASING);
+            assert!(now <= WARY_FOR + WARINESS_EASING);
         }
-        assert!(now >= WARY_FOR - EASING);
+        assert!(now >= WARY_FOR - WARINESS_EASING);
     }
 }

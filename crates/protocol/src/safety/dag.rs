@@ -6,11 +6,9 @@ use tidewatch_proof::{Charter, NodeId, Round};
 
 use crate::election::{Election, Office, Ticket};
 use crate::safety::order::{Edges, Known, OVERLAP, View};
+use crate::tuning::DISTRUST_ROUNDS;
 use crate::wire::vertex::{Header, Vertex};
 use crate::wire::vote::{Certificate, Choice, Digest, Lane, Lanes, Slot, Statement};
-
-/// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
-const DISTRUST_ROUNDS: Round = 64;
 
 /// Certificates and checked vertices. It only gains knowledge, apart from pruning behind the seal.
 pub(crate) struct Dag {

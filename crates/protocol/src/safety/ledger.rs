@@ -14,7 +14,8 @@ use tidewatch_proof::{Charter, Entry, Hash, Head, Round, Seal, SensorId};
 use crate::Log;
 use crate::safety::dag::Dag;
 use crate::safety::order::{Verdict, decide, foresee, lane_order};
-use crate::wire::vertex::{Vertex, crowded_bytes, sort_key};
+use crate::tuning::crowded_bytes;
+use crate::wire::vertex::{Vertex, sort_key};
 use crate::wire::vote::{Lanes, Slot};
 
 pub(crate) struct Ledger {

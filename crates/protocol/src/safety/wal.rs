@@ -11,15 +11,10 @@ use tidewatch_proof::{Head, Round};
 
 use crate::Journal;
 use crate::election::Ticket;
+use crate::tuning::{UNSYNCED_BYTES_MAX, UNSYNCED_BYTES_USUAL_MAX};
 use crate::wire::message::encode;
 use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Choice, Lanes, Slot, Stage, Sum};
-
-/// Records are synced once they take this much memory, though nothing waits for them.
-const UNSYNCED_BYTES_USUAL_MAX: usize = 512 << 10;
-
-/// A disk that falls this far behind is taken as failed. That is about five minutes of the full valley.
-const UNSYNCED_BYTES_MAX: usize = 64 << 20;
 
 /// What the journal holds.
 #[derive(BorshSerialize, BorshDeserialize)]

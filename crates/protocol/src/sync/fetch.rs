@@ -10,49 +10,12 @@ use tidewatch_proof::{Entry, Hash, Head, NodeId, Seal};
 
 use crate::context::Context;
 use crate::peers::outbox::Reply;
+use crate::tuning::*;
 use crate::wire::message::{Fragment, Message, Span, encode};
 use crate::{Log, PAYLOAD_BYTES_MAX, PIECE_ENTRIES, Rejected, Time};
 
 /// The bytes of a piece in one datagram.
 const FRAGMENT_BYTES: usize = 1144;
-
-/// Pieces asked for and not yet appended, which bounds memory.
-const PIECES_MAX: usize = 128;
-
-/// The pieces that are on the wire at least, and at most.
-const WINDOW_MIN: usize = 2;
-const WINDOW_MAX: usize = 64;
-
-/// First fragments that all take this much longer than two of the quickest have waited in a queue.
-const QUEUE_MAX: Time = Time::from_millis(50);
-
-/// The most first fragments whose delays are compared.
-const DELAYS_MAX: usize = 8;
-
-/// The size of an entry with two measurements, for guesses.
-pub(crate) const ENTRY_BYTES_USUAL: u64 = 100;
-
-/// What a request is charged beyond its reply, since even one fragment costs reading its piece.
-const READING_COST_BYTES: usize = 4096;
-
-/// The random peers, and the proven ones, among which a piece's source is chosen.
-const RANDOM_CANDIDATES: usize = 8;
-const PROVEN_CANDIDATES: usize = 4;
-
-/// How many pieces' worth may be asked of one peer at a time, which is the burst of its [share](crate::peers::shares).
-/// In a small valley a share is much of a link, so a proven peer is asked for more until it declines.
-const PEER_PIECES_MAX: f64 = 2.0;
-const PROVEN_PIECES_MAX: f64 = 4.0;
-
-/// The retries for which a peer that declines a piece is left alone. It may only be busy.
-const DECLINED_RETRIES: u32 = 1;
-
-/// The same for one that fails a piece, as honest peers do when requests are lost. This doubles each time in a row.
-const FAILED_RETRIES: u32 = 8;
-const BACKOFF_MAX: Time = Time::from_secs(3);
-
-/// A target that no peer serves for this long gives way to the newest seal.
-const STALE_AFTER: Time = Time::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Fetch {
@@ -127,7 +90,7 @@ impl Fetch {
 
     /// Whether there is no target, or one that nobody serves.
     pub(crate) fn needs_target(&self, now: Time) -> bool {
-        self.target.is_none() || now >= self.progress_at + STALE_AFTER
+        self.target.is_none() || now >= self.progress_at + TARGET_EXPIRY
     }
 
     /// Fetches the log up to this seal. Pieces that have begun to arrive stay good, as the tree only grows.
@@ -369,7 +332,7 @@ impl Sources {
 
 impl Default for Window {
     fn default() -> Self {
-        Self { pieces: WINDOW_MIN, quickest: Time::MAX, delays: VecDeque::new() }
+        Self { pieces: WINDOW_PIECES_MIN, quickest: Time::MAX, delays: VecDeque::new() }
     }
 }
 
@@ -380,9 +343,9 @@ impl Window {
         self.delays.truncate(self.pieces.min(DELAYS_MAX));
         let delay = self.delays.iter().fold(took, |least, &delay| least.min(delay));
         // So few pieces make little queue, so if they are slow, the path is.
-        self.quickest = if self.pieces == WINDOW_MIN { delay } else { self.quickest.min(delay) };
-        let is_queued = delay > self.quickest * 2 + QUEUE_MAX + lateness;
-        self.pieces = if is_queued { self.pieces - 1 } else { WINDOW_MAX.min(self.pieces + 1) };
+        self.quickest = if self.pieces == WINDOW_PIECES_MIN { delay } else { self.quickest.min(delay) };
+        let is_queued = delay > self.quickest * 2 + FETCH_QUEUE_MAX + lateness;
+        self.pieces = if is_queued { self.pieces - 1 } else { WINDOW_PIECES_MAX.min(self.pieces + 1) };
     }
 }
 
@@ -417,9 +380,8 @@ impl Piece {
     /// peer longer, since the fault may be this node's own link.
     fn expire(&mut self, cx: &mut Context) -> Option<NodeId> {
         let State::Asked(transfer) = &self.state else { return None };
-        let patience = |retries| {
-            (cx.timers.retry() * retries + Time::from_millis(50)) * (1 + (self.failures / 2).min(8))
-        };
+        let patience =
+            |retries| (cx.timers.retry() * retries + PIECE_TIMEOUT_MIN) * (1 + (self.failures / 2).min(8));
         let ends_at = (transfer.since + patience(12)).min(transfer.heard_at + patience(4));
         if !cx.peers.is_banned(transfer.peer, cx.now) && !cx.is_due(ends_at) {
             return None;

@@ -16,26 +16,10 @@ use tidewatch_proof::{NodeId, Round};
 use crate::context::Context;
 use crate::election::Election;
 use crate::safety::dag::Dag;
-use crate::timers::PANEL_MAX;
+use crate::tuning::*;
 use crate::wire::message::{Message, Probe};
 use crate::wire::vote::{ROUND_MAX, Statement};
 use crate::{Rejected, Time};
-
-/// The pause between probes when all is well.
-const PAUSE: Time = Time::from_millis(200);
-
-/// The rounds that one probe asks about, and the certificates of slots in one reply.
-const ROUNDS_MAX: Round = 32;
-const CERTIFICATES_MAX: usize = 12;
-
-/// So few peers, or f if that is fewer, can neither show a queue nor rule one out.
-const DOUBTED_MAX: usize = 2;
-
-/// A shorter wait than this, plus an eighth of a round trip, may be jitter.
-const QUEUE_MIN: Time = Time::from_millis(50);
-
-/// The least time from one survey to the next.
-const SURVEY_EVERY: Time = Time::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Prober {
@@ -103,7 +87,8 @@ impl Prober {
                 cx.outbox.send_copy([peer], &probe);
             }
         }
-        let pause = if cx.outbox.is_backlogged() { (cx.timers.retry() / 2).min(PAUSE) } else { PAUSE };
+        let pause =
+            if cx.outbox.is_backlogged() { (cx.timers.retry() / 2).min(PROBE_PAUSE) } else { PROBE_PAUSE };
         if self.sent_at.is_none_or(|at| cx.is_due(at + pause)) {
             self.sent_at = Some(cx.after(pause) - pause);
             let peer = self.next_peer(cx);
@@ -221,10 +206,12 @@ impl Prober {
         };
         if let Some((first, last)) = rounds.map(RangeInclusive::into_inner) {
             // In a long stretch, the oldest rounds hold up the log and the newest the next round.
-            let newest = last.saturating_sub(ROUNDS_MAX - 1).max(first);
+            let newest = last.saturating_sub(PROBE_ROUNDS_MAX - 1).max(first);
             probe.from = [first, newest, cx.rng.random_range(first..=newest)][cx.rng.random_range(0..3)];
-            probe.known =
-                (probe.from..=last).take(ROUNDS_MAX as usize).map(|round| dag.known_in(round)).collect();
+            probe.known = (probe.from..=last)
+                .take(PROBE_ROUNDS_MAX as usize)
+                .map(|round| dag.known_in(round))
+                .collect();
         }
         self.awaited.truncate(3 * PANEL_MAX);
         self.awaited.push_front((peer, nonce, cx.now));
@@ -275,7 +262,8 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
     }
 
     let mut lacking = Vec::new();
-    for (round, mut known) in (probe.from..).zip(probe.known.iter().copied()).take(ROUNDS_MAX as usize) {
+    for (round, mut known) in (probe.from..).zip(probe.known.iter().copied()).take(PROBE_ROUNDS_MAX as usize)
+    {
         // The newest first: a ready certificate makes the echo's needless.
         for held in dag.certificates(round).iter().rev() {
             if let Statement::Slots { stage, choices, .. } = held.statement()
@@ -286,7 +274,7 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
             }
         }
     }
-    cx.reply_with(from, seal.into_iter().chain(lacking.into_iter().take(CERTIFICATES_MAX)))
+    cx.reply_with(from, seal.into_iter().chain(lacking.into_iter().take(PROBE_CERTIFICATES_MAX)))
 }
 
 #[cfg(test)]

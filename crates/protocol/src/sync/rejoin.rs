@@ -18,15 +18,10 @@ use crate::context::{Context, Progress};
 use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
 use crate::safety::wal::{Memory, Position, Record};
+use crate::tuning::{FENCE_TIMEOUT, HELLO_PAUSE_MAX, HELLOS_MAX};
 use crate::wire::message::{Answer, Hello, Message};
 use crate::wire::vote::Topic;
 use crate::{Phase, Rejected, Time};
-
-/// A sound node lifts its fence after this long without a new seal.
-const STALL: Time = Time::from_secs(2);
-
-/// Hellos sent at a time, in turn. Half as many again go to peers that are known to be up.
-const HELLOS_MAX: usize = 160;
 
 pub(crate) struct Rejoin {
     memory: Memory,
@@ -193,7 +188,7 @@ impl Rejoin {
         let progress_at = if dag.sealed() + OVERLAP > self.fence { sealed_at } else { Time::ZERO };
         if self.phase() >= Phase::Rejoining
             && self.fence > dag.sealed()
-            && cx.is_due(progress_at.max(self.answered_at) + STALL)
+            && cx.is_due(progress_at.max(self.answered_at) + FENCE_TIMEOUT)
         {
             self.fence = 0;
         }
@@ -227,7 +222,7 @@ impl Asking {
         cx.outbox.send_all(open, &Message::Hello(hello));
         self.batches += 1;
         let pause = cx.timers.retry() * (self.batches / 8).max(1);
-        self.ask_at = cx.after(pause.min(Time::from_millis(200)));
+        self.ask_at = cx.after(pause.min(HELLO_PAUSE_MAX));
     }
 }
 

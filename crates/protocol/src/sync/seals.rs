@@ -6,9 +6,7 @@ use tidewatch_proof::Seal;
 
 use crate::Time;
 use crate::safety::ledger::Ledger;
-
-/// Seals kept while the tail has yet to reach them. The newest is always among them.
-const SEALS_MAX: usize = 64;
+use crate::tuning::SEALS_MAX;
 
 /// Each seal, oldest first, and when it became known.
 #[derive(Default)]

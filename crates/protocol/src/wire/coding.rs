@@ -7,6 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::PAYLOAD_BYTES_MAX;
+use crate::tuning::PARITY_DEVIATIONS;
 use crate::wire::erasure;
 
 /// A node of the shards' Merkle tree.
@@ -17,9 +18,6 @@ pub(crate) const SHARDS_MAX: usize = 1024;
 
 /// All of a shard's message but its path and its data.
 const FRAME_BYTES: usize = 151;
-
-/// Standard deviations of spare shards. The few nodes that still fall short ask for more.
-const MARGIN: f64 = 2.0;
 
 /// How a body is cut.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -153,7 +151,8 @@ pub fn decode<'a>(shape: Shape, shards: impl Iterator<Item = &'a Shard>) -> Opti
 /// The shards to push so that nearly every node gets `needed` of them.
 pub(crate) fn total_for(needed: usize, shard_yield: f64) -> usize {
     let missing = 1.0 - shard_yield;
-    let wanted = (needed as f64 + MARGIN * (needed as f64 * missing).sqrt() + missing) / shard_yield;
+    let wanted =
+        (needed as f64 + PARITY_DEVIATIONS * (needed as f64 * missing).sqrt() + missing) / shard_yield;
     (wanted.round() as usize).clamp(needed, total_max(needed))
 }
 

@@ -4,15 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Charter, Entry, Hash, NodeId, NodeSignature, Round, SensorId};
 
 use crate::Keys;
+pub use crate::tuning::{SENSOR_ENTRIES_MAX, body_bytes_max};
+use crate::tuning::{crowded_bytes, unsealed_rounds_max};
 use crate::wire::coding::{Coded, Shape, ShortHash};
 use crate::wire::message::encode;
 use crate::wire::vote::{Digest, Lanes, ROUND_MAX, Slot, Term};
 
 /// Rounds in flight at once. Round r builds on round r - 3, so there are three interleaved DAGs.
 pub const OVERLAP: Round = 3;
-
-/// The most entries of one sensor in a vertex.
-pub const SENSOR_ENTRIES_MAX: usize = 512;
 
 /// What an author signs. Every shard carries it, so a relay can check a shard before it has the rest.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -153,20 +152,4 @@ impl Vertex {
 /// The order of entries in a vertex and in a round. A gap stands at its last number, after a reading.
 pub fn sort_key(entry: &Entry) -> (SensorId, u64, bool) {
     (entry.sensor(), entry.number(), entry.is_gap())
-}
-
-/// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes. A quick pace gets
-/// the room of 200 ms, since slow links or disks stretch any round that far.
-pub fn body_bytes_max(charter: &Charter) -> usize {
-    (1536 * charter.pace_ms.max(200) as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
-}
-
-/// An author on a thin link allows its vertices less room, but not less than this.
-pub(crate) fn crowded_bytes(charter: &Charter) -> usize {
-    (384 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(8 << 10, 48 << 10)
-}
-
-/// A vertex further than this past its seal carries no entries, which bounds a node's memory.
-pub(crate) fn unsealed_rounds_max(charter: &Charter) -> Round {
-    Round::from(4000 / charter.pace_ms).clamp(16, 64)
 }

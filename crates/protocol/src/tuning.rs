@@ -1,0 +1,437 @@
+//! Every timer and limit, with its reason. Only the sizes that a format fixes stay with that format, in `wire` and `storage`.
+//!
+//! No promise about the log rests on any value here: a bad one costs time, memory or traffic. All nodes of a valley must
+//! agree on those that decide whether a vertex or a ticket is valid, or who is in which group.
+
+use std::time::Duration;
+
+use tidewatch_proof::{Charter, Round};
+
+// ---- Vertices ----
+
+/// The most entries of one sensor in a vertex, so that one backlog cannot take all its room.
+pub const SENSOR_ENTRIES_MAX: usize = 512;
+
+/// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes. A quick pace gets
+/// the room of 200 ms, since slow links or disks stretch any round that far.
+pub fn body_bytes_max(charter: &Charter) -> usize {
+    (1536 * charter.pace_ms.max(200) as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
+}
+
+/// An author on a thin link allows its vertices less room, but not less than this.
+pub(crate) fn crowded_bytes(charter: &Charter) -> usize {
+    (384 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(8 << 10, 48 << 10)
+}
+
+/// A vertex further than this past its seal carries no entries, which bounds a node's memory.
+pub(crate) fn unsealed_rounds_max(charter: &Charter) -> Round {
+    Round::from(4000 / charter.pace_ms).clamp(16, 64)
+}
+
+/// The bytes on a link for each byte of a vertex, if no shard is lost: with headers, Merkle paths and spare shards.
+pub(crate) const CODING_COST: f64 = 1.5;
+
+/// The share of a link that vertices may take. Votes and repairs need the rest.
+pub(crate) const VERTEX_LINK_SHARE: f64 = 0.8;
+
+// ---- Waiting entries: `mempool` ----
+
+/// The most entries that wait at a node, and the most of one sensor. They bound memory, and any more are refused.
+pub(crate) const MEMPOOL_ENTRIES_MAX: usize = 65_536;
+pub(crate) const RUN_ENTRIES_MAX: usize = 4096;
+
+/// Once the pool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
+pub(crate) const FAIR_RUN_ENTRIES: usize = 8;
+
+/// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
+pub(crate) const EARLY_ENTRIES_MAX: u64 = 512;
+
+/// Sensors remembered as having signed two payloads for one number. It bounds memory, and any more go unreported.
+pub(crate) const EQUIVOCATORS_MAX: usize = 256;
+
+/// An entry that cannot be logged yet, or that no client waits for here, is dropped after this long.
+pub(crate) const ENTRY_EXPIRY: Duration = Duration::from_secs(30);
+
+/// How often all entries are looked at for that, since it takes a walk through all of them.
+pub(crate) const EXPIRE_EVERY: Duration = Duration::from_secs(2);
+
+/// The turns by which a lane favours its own sensors, so that authors with the same backlog carry different parts of
+/// it.
+pub(crate) const HEAD_START_TURNS: usize = 2;
+
+/// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
+pub(crate) const OFFER_BATCH_ENTRIES: usize = 256;
+
+// ---- Offering entries to authors: `mempool/forwarder` ----
+
+/// The pause between repeats doubles after this many go unanswered, which loss alone seldom causes.
+pub(crate) const SENDS_PER_DOUBLING: u32 = 6;
+
+/// How long an author is shunned for leaving an entry out: if it may have had a reason, and if it had none.
+pub(crate) const SHUN_EXCUSED: Duration = Duration::from_millis(600);
+pub(crate) const SHUN_CENSOR: Duration = Duration::from_secs(60);
+
+/// Further rounds that an author gets while its vertices are crowded, unless another lane has far more room.
+pub(crate) const CROWDED_ROUNDS: Round = 4;
+
+/// Entries offered in one pass, so that a backlog does not make a step long.
+pub(crate) const PASS_ENTRIES_MAX: usize = 512;
+
+/// A sensor's offers run ahead of the vertices by what the log takes of it in this many rounds, within a range. So a
+/// backlog gathers speed for as long as authors have room, and once they do not, it is offered no faster than it is carried.
+pub(crate) const AHEAD_ROUNDS: usize = 8;
+pub(crate) const AHEAD_ENTRIES_MIN: usize = 2 * SERVED_ENTRIES;
+pub(crate) const AHEAD_ENTRIES_MAX: usize = 4 * SENSOR_ENTRIES_MAX;
+
+/// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next.
+pub(crate) const SERVED_ENTRIES: usize = 16;
+
+/// The repeats that each new entry earns, and those that the whole valley earns each second besides. All offers
+/// converge on a few authors, which unlimited repeats would flood.
+pub(crate) const REPEATS_PER_ENTRY: f64 = 2.0;
+pub(crate) const VALLEY_REPEATS_PER_S: f64 = 6000.0;
+
+/// The repeats that a node can save up beyond those of its waiting entries, which bounds a burst after a quiet spell.
+pub(crate) const REPEATS_SAVED_MAX: f64 = 32.0;
+
+// ---- Spreading vertices: `broadcast` ----
+
+/// Smaller groups would spend more on reaching their relays than they save.
+pub(crate) const GROUP_NODES_MIN: usize = 24;
+
+/// Each shard starts from this many relays, so that one faulty node does not lose it for everyone.
+pub(crate) const FIRST_RELAYS: usize = 2;
+
+/// Standard deviations of spare shards. The few nodes that still fall short ask for more.
+pub(crate) const PARITY_DEVIATIONS: f64 = 2.0;
+
+/// The yield, which is the share of pushed shards that arrive, is measured over about this many shards. One vertex
+/// counts for a tenth of them at most, since its author chooses how many it has, and how many of them arrive.
+pub(crate) const YIELD_SHARDS: f64 = 150.0;
+pub(crate) const YIELD_SHARDS_EACH_MAX: f64 = YIELD_SHARDS / 10.0;
+
+/// The lowest yield that parity is set for. Liars can lower the yield, and so make correct authors send more.
+pub(crate) const YIELD_MIN: f64 = 0.36;
+
+/// Below this yield the links count as lossy, and small, urgent messages go twice.
+pub(crate) const YIELD_CLEAN: f64 = 0.95;
+
+/// Slots under repair at once. The oldest go first, since the log waits for them.
+pub(crate) const REPAIR_SLOTS_MAX: usize = 24;
+
+/// Whoever echoed a vertex had it on disk, and must not compete with those who lack it. But disks are lost, so such a
+/// peer is served too once the vertex is this old.
+pub(crate) const SIGNERS_WAIT: Duration = Duration::from_secs(2);
+
+/// With fewer lanes, waiting to check a round's vertices together saves no more than its wake-ups cost.
+pub(crate) const BATCH_LANES_MIN: u8 = 4;
+
+/// The sensors whose last verified entry is remembered. Any more share places.
+pub(crate) const VERIFIED_SENSORS_MAX: usize = 4096;
+
+// ---- From votes to certificates: `aggregation` ----
+
+/// One node can hear from this many, or send to them, in less time than a further hop would take. So up to this
+/// size votes are aggregated in one level, and this is also how many nodes a new certificate is sent to.
+pub(crate) const ONE_HOP_NODES_MAX: usize = 128;
+
+/// The collectors in one sample. With a third of all nodes lying, one sample in 750 has no correct one.
+pub(crate) const COLLECTORS: usize = 6;
+
+/// The rounds whose shuffles are kept ready, which bounds memory. An evicted one is drawn again.
+pub(crate) const LAYOUTS_MAX: usize = 24;
+
+/// An aggregator that lacks more than this share of its live group shows its sum to its fellows.
+pub(crate) const MISSING_SHARE_MAX: f64 = 0.3;
+
+/// A statement that nobody has voted for in this long is forgotten, which frees its opener's share.
+pub(crate) const STATEMENT_EXPIRY: Duration = Duration::from_secs(10);
+
+/// The statements that all peers together may have opened here, which bounds memory. Each peer has an equal share.
+pub(crate) const OPENED_STATEMENTS_MAX: usize = 4096;
+
+/// After a forged vote, aggregators verify what they pass on for this long. Each relapse costs one late certificate.
+pub(crate) const WARY_FOR: Duration = Duration::from_secs(600);
+
+/// Unverified sums are taken again this long before the end, which comes at slightly different moments.
+pub(crate) const WARINESS_EASING: Duration = Duration::from_secs(5);
+
+// ---- Rounds and seals ----
+
+/// Slow seals lengthen the pace no further than this. Liars can slow the seals, and longer rounds would drift apart.
+pub(crate) const SLOWED_PACE_MAX: Duration = Duration::from_millis(400);
+
+/// Retries that a seal gets, before the readies behind it are signed. They would cost every node a further pairing.
+pub(crate) const SEAL_RETRIES: u32 = 8;
+
+/// The newest rounds whose seals are voted for, beside the oldest. One seal covers all before it.
+pub(crate) const SEAL_VOTES_MAX: Round = 4;
+
+/// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
+pub(crate) const KEEP_MS: u32 = 1500;
+pub(crate) const KEEP_ROUNDS_MAX: Round = 16;
+
+/// The unsealed rounds that are timed for clients. In so long a stall, the oldest say all.
+pub(crate) const LAG_ROUNDS_MAX: usize = 64;
+
+/// A slow round is remembered for as long as it took, since its readings are still on their way, up to this.
+pub(crate) const LAG_MEMORY_MAX: Duration = Duration::from_secs(3);
+
+// ---- Timeouts. `timers` derives their lengths from these and from the round trip ----
+
+/// The round trip assumed until one has been measured, which is that of a usual wide-area link.
+pub(crate) const ROUND_TRIP_FIRST: Duration = Duration::from_millis(60);
+
+/// A measurement is dropped after this long. Otherwise a peer that died while the network was fast would keep the
+/// estimate of the round trip low.
+pub(crate) const SAMPLE_LIFE: Duration = Duration::from_secs(4);
+
+/// The estimate may exceed three of the quickest round trips by this much, since on a local network those are near
+/// zero.
+pub(crate) const ROUND_TRIP_SLACK: Duration = Duration::from_millis(10);
+
+/// A retry waits this much beyond its round trips, for the peer's own work.
+pub(crate) const RETRY_MIN: Duration = Duration::from_millis(8);
+
+/// An author gets this much beyond its round trips, for writing and coding its vertex.
+pub(crate) const AUTHOR_TIMEOUT_MIN: Duration = Duration::from_millis(80);
+
+/// A seal takes about this many round trips from its round's closing. A median does not show that a third of the
+/// valley is overworked, but seals do, as they need that third.
+pub(crate) const SEAL_ROUND_TRIPS: u32 = 4;
+
+/// The most that slow seals add to the round trip that the timeouts follow, since liars can slow the seals.
+pub(crate) const STRAIN_MAX: Duration = Duration::from_millis(150);
+
+/// The slowest quorum that a node waits for without doubling its waits.
+pub(crate) const VOTING_MAX: Duration = Duration::from_secs(4);
+
+/// The most that one slow certificate counts for. It may be the first sign of a slow disk, or may have spanned an outage.
+pub(crate) const LONE_VOTING_MAX: Duration = Duration::from_secs(2);
+
+/// The longest wait of its own for the processor that a node allows for. It forgets that much in four times as long.
+pub(crate) const LATENESS_MAX: Duration = Duration::from_millis(500);
+
+/// The timeouts double when so many rounds close with no commit for this long, since they must be too short.
+pub(crate) const BARREN_FOR: Duration = Duration::from_secs(3);
+pub(crate) const BARREN_ROUNDS_MIN: u32 = 7;
+pub(crate) const DOUBLINGS_MAX: u32 = 4;
+
+/// They halve again after this long, so that one bad spell does not slow every later change of author.
+pub(crate) const CALM_FOR: Duration = Duration::from_secs(10);
+
+/// Retries that the votes of a whole round get, before its orphans are set apart.
+pub(crate) const TOGETHER_RETRIES: u32 = 4;
+
+// ---- Authors and blame: `election`, `liveness/blame` ----
+
+/// About this many nodes hold a ticket that counts. With a third of them faulty, one term in 40,000 has no author.
+pub(crate) const CANDIDATES: f64 = 16.0;
+
+/// A term lasts at least this long at the charter's pace, unless its author fails. Terms must end, or liars that had
+/// won every lane would keep them. They are long, because one election in three hands a lane to a liar.
+pub(crate) const TERM_MS: u64 = 600_000;
+
+/// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
+pub(crate) const DISTRUST_ROUNDS: Round = 64;
+
+/// An entry counts as censored when it is left out for this long, and for this many rounds with room for it.
+pub(crate) const WRONGED_AFTER: Duration = Duration::from_secs(2);
+pub(crate) const WRONGED_ROUNDS: u32 = 8;
+
+/// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.
+pub(crate) const OWED_ENTRIES_MAX: usize = 16;
+
+/// A crowded round counts this many times less, since its authors may be honest.
+pub(crate) const CROWDED_DISCOUNT: u32 = 8;
+
+/// Pleas that go on for this long, with no pause as long, cost an author its lane. Liars can plead
+/// without cause, so this is also how often they can have a correct author dismissed.
+pub(crate) const UNREST_FOR: Duration = Duration::from_secs(5);
+
+/// The peers that a plea is passed to, and the least time between two pleas that a node takes up. Each plea costs every
+/// node a signature check.
+pub(crate) const PLEA_PEERS: usize = 6;
+pub(crate) const PLEA_PAUSE: Duration = Duration::from_millis(250);
+
+/// A correct author may repeat an entry of a vertex that it has not seen yet, but seldom one that is sealed.
+pub(crate) const SEALED_WASTE_WEIGHT: usize = 4;
+
+// ---- The disk ----
+
+/// Records are synced once they take this much memory, though nothing waits for them.
+pub(crate) const UNSYNCED_BYTES_USUAL_MAX: usize = 512 << 10;
+
+/// A disk that falls this far behind is taken as failed. That is about five minutes of the full valley.
+pub(crate) const UNSYNCED_BYTES_MAX: usize = 64 << 20;
+
+/// The time from the end of one checkpoint to the beginning of the next. A restart replays about that much.
+pub(crate) const CHECKPOINT_PAUSE: Duration = Duration::from_secs(4);
+
+// ---- Starting: `sync/rejoin` ----
+
+/// A sound node lifts its fence after this long without a new seal, or a blackout would never end.
+pub(crate) const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Hellos sent at a time, in turn. Half as many again go to peers that are known to be up.
+pub(crate) const HELLOS_MAX: usize = 160;
+
+/// The longest pause between batches of hellos, so that a quorum which returns is found soon.
+pub(crate) const HELLO_PAUSE_MAX: Duration = Duration::from_millis(200);
+
+// ---- Fetching the log: `sync/fetch` ----
+
+/// Seals kept while the log has yet to reach them, which bounds memory. The newest is always among them.
+pub(crate) const SEALS_MAX: usize = 64;
+
+/// Pieces asked for and not yet appended, which bounds memory.
+pub(crate) const PIECES_MAX: usize = 128;
+
+/// The pieces that are on the wire at least, and at most. Between these the window follows the delay.
+pub(crate) const WINDOW_PIECES_MIN: usize = 2;
+pub(crate) const WINDOW_PIECES_MAX: usize = 64;
+
+/// First fragments that all take this much longer than two of the quickest have waited in a queue.
+pub(crate) const FETCH_QUEUE_MAX: Duration = Duration::from_millis(50);
+
+/// The most first fragments whose delays are compared. With more, the window would be slow to see a queue.
+pub(crate) const DELAYS_MAX: usize = 8;
+
+/// A peer gets this much beyond its retries, for reading a piece from its disk.
+pub(crate) const PIECE_TIMEOUT_MIN: Duration = Duration::from_millis(50);
+
+/// The size of an entry with two measurements, for guesses.
+pub(crate) const ENTRY_BYTES_USUAL: u64 = 100;
+
+/// What a request is charged beyond its reply, since even one fragment costs reading its piece.
+pub(crate) const READING_COST_BYTES: usize = 4096;
+
+/// The random peers, and the proven ones, among which a piece's source is chosen. Among so many, one is nearly always
+/// free.
+pub(crate) const RANDOM_CANDIDATES: usize = 8;
+pub(crate) const PROVEN_CANDIDATES: usize = 4;
+
+/// How many pieces' worth may be asked of one peer at a time, which is the burst of its [share](crate::peers::shares).
+/// In a small valley a share is much of a link, so a proven peer is asked for more until it declines.
+pub(crate) const PEER_PIECES_MAX: f64 = 2.0;
+pub(crate) const PROVEN_PIECES_MAX: f64 = 4.0;
+
+/// The retries for which a peer that declines a piece is left alone. It may only be busy.
+pub(crate) const DECLINED_RETRIES: u32 = 1;
+
+/// The same for one that fails a piece, as honest peers do when requests are lost. This doubles each time in a row.
+pub(crate) const FAILED_RETRIES: u32 = 8;
+pub(crate) const BACKOFF_MAX: Duration = Duration::from_secs(3);
+
+/// A target that no peer serves for this long gives way to the newest seal.
+pub(crate) const TARGET_EXPIRY: Duration = Duration::from_secs(2);
+
+// ---- Probes: `sync/probe` ----
+
+/// The pause between probes when all is well. A certificate that gossip missed waits about that long.
+pub(crate) const PROBE_PAUSE: Duration = Duration::from_millis(200);
+
+/// The rounds that one probe asks about, which fit a datagram, and the certificates of slots in one reply, which each
+/// cost the asker a pairing.
+pub(crate) const PROBE_ROUNDS_MAX: Round = 32;
+pub(crate) const PROBE_CERTIFICATES_MAX: usize = 12;
+
+/// The peers on the panel, whose replies measure the round trip and the queue. Liars are seldom most of so many.
+pub(crate) const PANEL_MAX: usize = 15;
+
+/// So few peers, or f if that is fewer, can neither show a queue nor rule one out.
+pub(crate) const DOUBTED_MAX: usize = 2;
+
+/// A shorter wait than this, plus an eighth of a round trip, may be jitter.
+pub(crate) const QUEUE_MIN: Duration = Duration::from_millis(50);
+
+/// The least time from one survey of the whole panel to the next, since a survey adds to the queue that it measures.
+pub(crate) const SURVEY_EVERY: Duration = Duration::from_millis(500);
+
+// ---- The failure detector: `peers` ----
+
+/// A peer counts as live for this long after a datagram or a vote of its own, which spans several rounds at any pace.
+pub(crate) const LIVE_FOR: Duration = Duration::from_secs(3);
+
+/// Traffic is routed around a peer that has been silent for this many certificates, and this long. A live one seldom
+/// misses so many in a row.
+pub(crate) const SILENT_CERTIFICATES: usize = 8;
+pub(crate) const SILENT_FOR: Duration = Duration::from_millis(600);
+
+/// Links are authenticated and correct nodes verify before they send, so only a liar sends a forgery. Finding
+/// each forger costs every node a few pairings, which the liars can make it spend again once their bans end.
+pub(crate) const BANNED_FOR: Duration = Duration::from_secs(3600);
+
+/// Draws in search of an active peer. The last one is taken anyway, so that no peer is shut out.
+pub(crate) const DRAWS_MAX: usize = 4;
+
+// ---- The sending rate: `peers/congestion`, `peers/outbox` ----
+
+/// The rate that a node assumes at its start, and the range of all rates, in bytes a second. It starts low enough for a
+/// radio modem.
+pub(crate) const RATE_FIRST: f64 = 62.5e3;
+pub(crate) const RATE_MIN: f64 = 16e3;
+pub(crate) const RATE_MAX: f64 = 125e6;
+
+/// The range of the gain, and what each clear probe adds to it. Below one a queue drains, and at two the rate doubles
+/// with each round trip.
+pub(crate) const GAIN_MIN: f64 = 0.85;
+pub(crate) const GAIN_MAX: f64 = 2.0;
+pub(crate) const GAIN_STEP: f64 = 0.005;
+
+/// The most that one measured wait raises the proved rate, as a factor, since one measurement may be far out.
+pub(crate) const RAISE_MAX: f64 = 1.1;
+
+/// A measurement looks back this far for the start of a queue. No more than this is ever owed to the link, either.
+pub(crate) const QUEUE_HISTORY: Duration = Duration::from_secs(1);
+
+/// The longest queue on the link that a shard, an offer and a reply may join. A vote never waits longer than the first.
+pub(crate) const LINK_QUEUE_MAX: [Duration; 3] =
+    [Duration::from_millis(30), Duration::from_millis(15), Duration::from_millis(5)];
+
+/// The part of the link for which history goes first, so that a laggard gains on a busy valley.
+pub(crate) const HISTORY_SHARE: f64 = 1.0 / 3.0;
+
+/// A datagram that has waited this long is dropped. Whoever still needs it has asked again.
+pub(crate) const DATAGRAM_EXPIRY: Duration = Duration::from_secs(1);
+
+/// The replies that may wait. Beyond that, the peer that has lately had most goes unanswered.
+pub(crate) const REPLIES_MAX: usize = 256;
+
+// ---- What a peer may ask for: `peers/shares` ----
+
+/// However small its share, a peer that has not asked lately can have a burst. Of history that is two pieces of the log.
+pub(crate) const HISTORY_BURST_BYTES: f64 = 160e3;
+
+/// Of shards it is less in a large valley, where a peer asks many nodes for a few each. The bursts of f liars come to this.
+pub(crate) const REPAIR_BURSTS_BYTES: f64 = 10e6;
+
+/// Certificates do not wait for the link, so the bursts of f peers together must not fill it for long. They are
+/// charged eightfold, which makes this about 2 kB of them.
+pub(crate) const CERTIFICATES_BURST_BYTES: f64 = 16e3;
+
+/// The copies of the log that a peer may need. With a fifth lost, and the charge for each repeated request, a fetch
+/// costs nearly two, and it cannot be spread quite evenly over the peers.
+pub(crate) const LOG_COPIES: f64 = 3.0;
+
+/// What it may need besides, each second. It may have spent the rest on a link that lost everything.
+pub(crate) const TRICKLE_BYTES_PER_S: f64 = 100e3;
+
+/// The least that a reply takes from a peer's share, since even a short one may cost a datagram.
+pub(crate) const REPLY_BYTES_MIN: usize = 128;
+
+/// The part of the link that short replies to f peers may take. They leave ahead of the vertices.
+pub(crate) const REPLY_LINK_SHARE: f64 = 0.125;
+
+// ---- What operators see: `machine/status`, `machine/turnout` ----
+
+/// The rounds of the DAG in a status, which bounds its size.
+pub(crate) const ROUNDS_SHOWN: Round = 24;
+
+/// A vote counts toward the margin for this long, or for this many rounds if that is longer. One certificate holds only
+/// the quickest voters.
+pub(crate) const TURNOUT_WINDOW: Duration = Duration::from_secs(3);
+pub(crate) const TURNOUT_ROUNDS: u32 = 4;
+
+/// The least time between checks of single votes. Each costs a pairing, and liars can send any number.
+pub(crate) const VERIFY_PAUSE: Duration = Duration::from_millis(100);
