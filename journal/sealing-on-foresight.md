@@ -14,7 +14,7 @@ the gatherers, about 100 ms at 15% loss. The profile said the same of CPU: BLS w
 3. **Let the vote for the seal be the ready.** A node journals its readies, keeps them to itself, and signs the head
    that they imply. The seal keeps its format. The readies are sent only if no seal comes.
 
-We built the third. The argument is in [the specification](../docs/protocol.md#foreseen-rounds).
+We built the third. The argument is in [the specification](../docs/protocol.md#the-fast-path).
 
 ## Numbers
 

@@ -6,7 +6,7 @@
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{NodeId, Params, Round};
 use tidewatch_protocol::schedule::{Layout, Route, Schedule, sample_size};
 use tidewatch_protocol::vote::{Stage, Statement};
 
@@ -17,7 +17,7 @@ const SEEDS: usize = 128;
 
 /// A valley whose first f nodes are liars. The shuffles make that as good as a random choice.
 pub(crate) struct Valley {
-    charter: Charter,
+    params: Params,
     schedule: Schedule,
     loss: f64,
     rng: ChaCha8Rng,
@@ -38,28 +38,28 @@ pub(crate) struct Failures {
 
 impl Valley {
     pub(crate) fn new(nodes: usize, loss: f64) -> Self {
-        let charter = Charter { network: [0; 32], epoch: 0, nodes, sensors: 1, lanes: 1, pace_ms: 200 };
-        Self { charter, schedule: Schedule::new(charter), loss, rng: ChaCha8Rng::seed_from_u64(1) }
+        let params = Params { network: [0; 32], epoch: 0, nodes, sensors: 1, lanes: 1, pace_ms: 200 };
+        Self { params, schedule: Schedule::new(params), loss, rng: ChaCha8Rng::seed_from_u64(1) }
     }
 
     /// The odds that a vote's first attempt reaches no correct aggregator. A voter that is one reaches itself.
     pub(crate) fn vote_odds(&mut self) -> f64 {
-        let (nodes, route) = (self.charter.nodes, self.route(1));
+        let (nodes, route) = (self.params.nodes, self.route(1));
         let peers = Sample { nodes: nodes - 1, size: sample_size(nodes).min(nodes - 1) };
         let aggregators = (sample_size(nodes) * route.groups()).min(nodes);
         (1.0 - aggregators as f64 / nodes as f64)
-            * peers.is_unreached(self.charter.faults(), self.vote_loss(&route))
+            * peers.is_unreached(self.params.faults(), self.vote_loss(&route))
     }
 
     /// The odds that all the first collectors are liars.
     pub(crate) fn collector_odds(&mut self) -> f64 {
-        let sample = Sample { nodes: self.charter.nodes, size: collectors(&self.route(1)).len() };
-        sample.is_unreached(self.charter.faults(), 0.0)
+        let sample = Sample { nodes: self.params.nodes, size: collectors(&self.route(1)).len() };
+        sample.is_unreached(self.params.faults(), 0.0)
     }
 
     /// Plays one statement in each of so many rounds.
     pub(crate) fn count(&mut self, rounds: Round) -> Failures {
-        let correct = Vec::from_iter((self.charter.faults()..self.charter.nodes).map(|id| NodeId(id as u16)));
+        let correct = Vec::from_iter((self.params.faults()..self.params.nodes).map(|id| NodeId(id as u16)));
         let mut sum = Failures::default();
         for round in 1..=rounds {
             let (route, layout) = (self.route(round), self.schedule.layout(round));
@@ -86,9 +86,9 @@ impl Valley {
 
     /// The correct nodes that never get a certificate which `first` holds, and also sends to `seeds` random nodes.
     fn missed(&mut self, layout: &Layout, first: NodeId, seeds: usize) -> usize {
-        let mut has_it = vec![false; self.charter.nodes];
+        let mut has_it = vec![false; self.params.nodes];
         has_it[first.index()] = true;
-        let mut sent_to = (0..self.charter.nodes as u16).map(NodeId).choose_multiple(&mut self.rng, seeds);
+        let mut sent_to = (0..self.params.nodes as u16).map(NodeId).choose_multiple(&mut self.rng, seeds);
         sent_to.extend(layout.neighbours(first));
         sent_to.sort_unstable();
         sent_to.dedup();
@@ -98,7 +98,7 @@ impl Valley {
                 sent_to.extend(layout.neighbours(node));
             }
         }
-        has_it[self.charter.faults()..].iter().filter(|&&has_it| !has_it).count()
+        has_it[self.params.faults()..].iter().filter(|&&has_it| !has_it).count()
     }
 
     /// In a valley of one level, votes go twice on lossy links.
@@ -111,17 +111,13 @@ impl Valley {
     }
 
     fn is_correct(&self, node: NodeId) -> bool {
-        node.index() >= self.charter.faults()
+        node.index() >= self.params.faults()
     }
 }
 
 /// In a valley of one level, the aggregators make the certificate themselves.
 fn collectors(route: &Route) -> Vec<NodeId> {
-    if route.groups() == 1 {
-        route.aggregators(NodeId(0), 0).collect()
-    } else {
-        route.collectors(0..1).collect()
-    }
+    if route.groups() == 1 { route.aggregators(NodeId(0), 0).collect() } else { route.roots(0..1).collect() }
 }
 
 #[cfg(test)]

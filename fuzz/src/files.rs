@@ -18,7 +18,7 @@ const SMOKE: &str = include_str!("../../scenarios/smoke.toml");
 
 pub(crate) fn roster(bytes: &[u8]) -> bool {
     let Ok(roster) = Roster::from_toml(&String::from_utf8_lossy(bytes)) else { return false };
-    assert!(Roster::from_toml(&roster.to_toml()).is_ok_and(|again| again.charter() == roster.charter()));
+    assert!(Roster::from_toml(&roster.to_toml()).is_ok_and(|again| again.params() == roster.params()));
     true
 }
 

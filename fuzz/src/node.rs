@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Entry, NodeId, Signers, VoteSignature};
 use tidewatch_protocol::message::{Answer, Fragment, Hello, Message, Span, Want};
 use tidewatch_protocol::vertex::Body;
-use tidewatch_protocol::vote::{Stage, Statement, Sum};
+use tidewatch_protocol::vote::{Aggregate, Stage, Statement};
 use tidewatch_puppet::{
-    CHARTER, Disk, Puppet, certificate, complaint, head, piece, probe, reading, shards, slot, ticket,
+    Disk, PARAMS, Puppet, certificate, head, piece, probe, reading, shards, slot, ticket, timeout_vote,
 };
 
 use crate::encode;
@@ -50,7 +50,7 @@ fn play(node: &mut Puppet, step: Move) {
         Move::Fuse(operations) => node.disk().fuse = Some(operations.into()),
         Move::Welcome { height } => node.welcome(height.into()),
         Move::Propose { round, lane, term, body, certified } => {
-            let slot = slot(round.into(), lane % CHARTER.lanes);
+            let slot = slot(round.into(), lane % PARAMS.lanes);
             let digest = node.propose((slot, term.into()), body);
             certified.into_iter().for_each(|stage| node.certify_slot(stage, slot, Some(digest)));
         }
@@ -113,17 +113,17 @@ pub(crate) fn messages() -> Vec<Message> {
     if let Some(Message::Shard(_, rival, _)) = shards((slot(4, 0), 0), Puppet::body(4, &[])).1.pop() {
         messages.push(Message::Header(rival));
     }
-    let signers = Signers::of(CHARTER.nodes, [NodeId(1), NodeId(2)]);
-    let sum = Sum { statement: echo.clone(), signers, signature: VoteSignature([0; 48]) };
+    let signers = Signers::of(PARAMS.nodes, [NodeId(1), NodeId(2)]);
+    let sum = Aggregate { statement: echo.clone(), signers, signature: VoteSignature([0; 48]) };
     messages.extend([
-        Message::Sum(sum.clone()),
-        Message::Draft(sum),
+        Message::Aggregate(sum.clone()),
+        Message::UnverifiedAggregate(sum),
         Message::Warning(60_000),
         Message::Probed { nonce: 1, clock_us: 1 },
         Message::Answer(Answer { nonce: [1; 16], sound: true, sealed: 3, height: 4 }),
         Message::Vote(echo.clone(), VoteSignature([0; 48])),
         certificate(echo, &quorum),
-        certificate(complaint(slot(1, 1), 2), &quorum),
+        certificate(timeout_vote(slot(1, 1), 2), &quorum),
         Message::Ticket(ticket(1, 3, NodeId(1), 0.0..1.0)),
         Message::Want(Want { slot: slot(1, 0), digest: None, count: 2, held: vec![2] }),
         Message::Offer(vec![reading(1, 1)]),

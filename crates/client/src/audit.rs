@@ -98,7 +98,7 @@ impl<'a> Audit<'a> {
     /// Starts on the copy whose seal was admitted with this head.
     pub fn begin(&mut self, head: Head) -> Pass<'a, '_> {
         let confirmed = self.claims.iter().any(|claim| claim.confirmed && claim.head == head);
-        let numbers = vec![0; self.roster.charter().sensors];
+        let numbers = vec![0; self.roster.params().sensors];
         let known = if confirmed { head.size } else { 0 };
         let mut pass =
             Pass { audit: self, head, frontier: Frontier::default(), numbers, agreed: Vec::new(), known };

@@ -209,7 +209,7 @@ impl Follower {
             self.woke = Some(self.clocks.1);
         }
         let next = self.next.unwrap_or(0);
-        let is_foreign = self.reader.http.foreign().len() > self.reader.roster().charter().faults();
+        let is_foreign = self.reader.http.foreign().len() > self.reader.roster().params().faults();
         let heard = self.report.answered.map(|asked| asked + self.report.delay);
         let is_slow = self.report.delay > self.period() && self.is_recent(heard);
         let is_slow = is_slow || self.paging.slow >= SLOW_PAGES;

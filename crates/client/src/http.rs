@@ -84,7 +84,7 @@ pub enum HttpError {
 impl Http {
     /// Connects to nothing yet.
     pub fn new(roster: Arc<Roster>) -> Self {
-        Self::at(roster.nodes().iter().map(|node| node.http.clone())).in_network(roster.charter().network)
+        Self::at(roster.nodes().iter().map(|node| node.http.clone())).in_network(roster.params().network)
     }
 
     /// For nodes known only by their URLs. Each one's id is its place among them.

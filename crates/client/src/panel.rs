@@ -8,7 +8,7 @@
 //! is away or slow, and since the order is never drawn again, asking often gives them no further chances.
 
 use rand::seq::SliceRandom;
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 
 /// For each m, the chance that liars alone are enough among the first m. The tests add it up over all m.
 const RISK: f64 = 1e-10;
@@ -26,8 +26,8 @@ pub(crate) struct Panel {
 
 impl Panel {
     /// A random panel whose answers are enough when they include a correct node's, and are at least `fewest`.
-    pub(crate) fn draw(charter: &Charter, fewest: usize) -> Self {
-        let mut nodes = Vec::from_iter((0..).map(NodeId).take(charter.nodes));
+    pub(crate) fn draw(params: &Params, fewest: usize) -> Self {
+        let mut nodes = Vec::from_iter((0..).map(NodeId).take(params.nodes));
         nodes.shuffle(&mut rand::rng());
         nodes.truncate(SIZE_MAX.max(16 * fewest));
 
@@ -35,7 +35,7 @@ impl Panel {
         let mut chances = vec![1.0];
         let mut needed = Vec::new();
         for drawn in 0..nodes.len() {
-            draw_one(&mut chances, charter, drawn);
+            draw_one(&mut chances, params, drawn);
             let tails = chances.iter().rev().scan(0.0, |tail, chance| {
                 *tail += chance;
                 Some(*tail)
@@ -67,11 +67,11 @@ impl Panel {
 }
 
 /// Moves the chances of each number of liars on by one draw, after `drawn` others.
-fn draw_one(chances: &mut Vec<f64>, charter: &Charter, drawn: usize) {
+fn draw_one(chances: &mut Vec<f64>, params: &Params, drawn: usize) {
     chances.push(0.0);
     for liars in (0..chances.len() - 1).rev() {
-        let liars_left = charter.faults().saturating_sub(liars) as f64;
-        let one_more = chances[liars] * (liars_left / (charter.nodes - drawn) as f64).min(1.0);
+        let liars_left = params.faults().saturating_sub(liars) as f64;
+        let one_more = chances[liars] * (liars_left / (params.nodes - drawn) as f64).min(1.0);
         chances[liars + 1] += one_more;
         chances[liars] -= one_more;
     }
@@ -81,13 +81,13 @@ fn draw_one(chances: &mut Vec<f64>, charter: &Charter, drawn: usize) {
 mod tests {
     use super::*;
 
-    fn charter(nodes: usize) -> Charter {
-        Charter { network: [0; 32], epoch: 1, nodes, sensors: 1, lanes: 1, pace_ms: 100 }
+    fn params(nodes: usize) -> Params {
+        Params { network: [0; 32], epoch: 1, nodes, sensors: 1, lanes: 1, pace_ms: 100 }
     }
 
     /// The exact chance that some start of the panel has enough nodes that count, when `counting` of all nodes do.
     fn chance_of_enough(nodes: usize, counting: usize) -> f64 {
-        let panel = Panel::draw(&charter(nodes), 16.min(charter(nodes).quorum()));
+        let panel = Panel::draw(&params(nodes), 16.min(params(nodes).quorum()));
         let (mut short, mut enough) = (vec![1.0], 0.0);
         for (drawn, &needed) in panel.needed.iter().enumerate() {
             let mut next = vec![0.0; short.len() + 1];
@@ -105,7 +105,7 @@ mod tests {
     #[test]
     fn liars_alone_are_enough_less_than_once_in_100_million_and_the_rest_nearly_always() {
         for nodes in (4..=300).chain([400, 1000, 2000, 4096]) {
-            let faults = charter(nodes).faults();
+            let faults = params(nodes).faults();
             let (fooled, served) = (chance_of_enough(nodes, faults), chance_of_enough(nodes, nodes - faults));
             assert!(fooled < 1e-8 && (fooled == 0.0 || nodes > 48), "{nodes} nodes: {fooled}");
             assert!(1.0 - served < 1e-6, "{nodes} nodes: {}", 1.0 - served);
@@ -114,7 +114,7 @@ mod tests {
 
     #[test]
     fn few_are_asked_while_all_answer() {
-        let asked = |nodes, fewest| Panel::draw(&charter(nodes), fewest).enough_within(|_| true);
+        let asked = |nodes, fewest| Panel::draw(&params(nodes), fewest).enough_within(|_| true);
         assert_eq!(
             [asked(4, 3), asked(100, 16), asked(1000, 16), asked(1000, 667)],
             [3, 18, 21, 667].map(Some)

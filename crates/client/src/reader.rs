@@ -46,19 +46,19 @@ pub struct ReadError {
 impl Reader {
     /// A reader that asks `home` first.
     pub fn new(http: Http, seals: Arc<SealCache>, home: NodeId) -> Self {
-        let charter = seals.roster().charter();
-        let mut order: Vec<_> = (0..).map(NodeId).take(charter.nodes).collect();
+        let params = seals.roster().params();
+        let mut order: Vec<_> = (0..).map(NodeId).take(params.nodes).collect();
         order.shuffle(&mut rand::rng());
         order.sort_by_key(|node| *node != home);
-        let witnesses = Arc::new(Panel::draw(&charter, charter.quorum().min(WITNESSES_DEFAULT)));
+        let witnesses = Arc::new(Panel::draw(&params, params.quorum().min(WITNESSES_DEFAULT)));
         Self { http, seals, order, witnesses }
     }
 
     /// Sets the fewest nodes that must answer a question that a liar could answer with old news. The default
     /// is a quorum, or 16 if that is fewer. It takes more where so few might all be liars, but never over a quorum.
     pub fn with_witnesses(self, fewest: usize) -> Self {
-        let charter = self.roster().charter();
-        Self { witnesses: Arc::new(Panel::draw(&charter, fewest.min(charter.quorum()))), ..self }
+        let params = self.roster().params();
+        Self { witnesses: Arc::new(Panel::draw(&params, fewest.min(params.quorum()))), ..self }
     }
 
     /// A reader that asks `node` before any other.

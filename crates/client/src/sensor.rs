@@ -23,7 +23,7 @@ impl Sensor {
     /// Asks witnesses for the sensor's last number, and goes on from there.
     pub async fn resume(reader: &Reader, id: SensorId, secret: SensorSecret) -> Result<Self, ReadError> {
         let last = reader.last(id).await?.map_or(0, |receipt| receipt.entry.number());
-        Ok(Self { id, secret, network: reader.roster().charter().network, last, client: reader.client() })
+        Ok(Self { id, secret, network: reader.roster().params().network, last, client: reader.client() })
     }
 
     /// Signs the next reading and sends it at once. It fails only if the reading breaks a limit.
@@ -47,7 +47,7 @@ impl Sensor {
 impl Reader {
     /// A client for one sensor, with this reader's home node, connections and verified seals.
     pub fn client(&self) -> Client {
-        let submitter = Submitter::new(&self.roster().charter(), self.order[0], rand::random());
+        let submitter = Submitter::new(&self.roster().params(), self.order[0], rand::random());
         Client::spawn(submitter, Arc::new(self.http.clone()), self.seals.clone())
     }
 }

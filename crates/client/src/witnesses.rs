@@ -120,17 +120,17 @@ impl<'a> Witnesses<'a> {
 
 #[cfg(test)]
 mod tests {
-    use tidewatch_proof::Charter;
+    use tidewatch_proof::Params;
 
     use super::*;
 
-    const CHARTER: Charter =
-        Charter { network: [0; 32], epoch: 1, nodes: 1000, sensors: 1, lanes: 1, pace_ms: 200 };
+    const PARAMS: Params =
+        Params { network: [0; 32], epoch: 1, nodes: 1000, sensors: 1, lanes: 1, pace_ms: 200 };
 
     /// A challenge a second, where `shown` gives a place's round in a second. It returns, for each second, how
     /// many were asked and the age of the last moment that is vouched for.
     fn play(seconds: u64, shown: impl Fn(usize, u64) -> Option<Round>) -> Vec<(usize, u64)> {
-        let (panel, start) = (Panel::draw(&CHARTER, 16), Instant::now());
+        let (panel, start) = (Panel::draw(&PARAMS, 16), Instant::now());
         let (mut witnesses, mut width, mut last_asked) = (Witnesses::new(&panel), 0, None);
         let challenge = |second| {
             let asked = start + Duration::from_secs(second);

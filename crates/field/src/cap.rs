@@ -164,7 +164,7 @@ impl Received {
 
 fn write(roster: &Roster, rules: &Rules, rule: &Rule, particulars: Particulars) -> String {
     let Particulars { at, references, description, receipts } = particulars;
-    let (network, cleared) = (hex::encode(roster.charter().network), references.is_some());
+    let (network, cleared) = (hex::encode(roster.params().network), references.is_some());
     let receipts = serde_json::to_vec(receipts).expect("a receipt has a form in JSON");
     let parameters = [("network", network), ("index", at.index.to_string()), ("rule", rule.name.clone())];
     let info = Info {
@@ -205,7 +205,7 @@ fn write(roster: &Roster, rules: &Rules, rule: &Rule, particulars: Particulars) 
 }
 
 pub(crate) fn identifier(roster: &Roster, rule: &Rule, index: u64) -> String {
-    format!("tidewatch-{}-{index}-{}", hex::encode(&roster.charter().network[..4]), rule.name)
+    format!("tidewatch-{}-{index}-{}", hex::encode(&roster.params().network[..4]), rule.name)
 }
 
 fn headline(rule: &Rule, cleared: bool) -> String {

@@ -1,7 +1,7 @@
 //! A node's state in one word and one sentence, the same in its status, its metrics and its own log.
 
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::Charter;
+use tidewatch_proof::Params;
 use tidewatch_protocol::{Phase, Status};
 use utoipa::ToSchema;
 
@@ -32,9 +32,9 @@ impl Condition {
         [Self::Healthy, Self::Stale, Self::Asking, Self::JournalsLost, Self::CatchingUp, Self::Rejoining];
 
     /// The condition of a node with this status.
-    pub fn of(status: &Status, charter: &Charter) -> Self {
+    pub fn of(status: &Status, params: &Params) -> Self {
         match status.phase {
-            Phase::Asking if journals_lost(status) > spare_nodes(charter) => Self::JournalsLost,
+            Phase::Asking if journals_lost(status) > spare_nodes(params) => Self::JournalsLost,
             Phase::Asking => Self::Asking,
             Phase::CatchingUp => Self::CatchingUp,
             Phase::Rejoining => Self::Rejoining,
@@ -56,9 +56,9 @@ impl Condition {
     }
 
     /// The condition in plain words, with the figures behind it.
-    pub fn explain(self, status: &Status, charter: &Charter) -> String {
+    pub fn explain(self, status: &Status, params: &Params) -> String {
         let Status { log_size, sealed_size, answers, answers_needed, .. } = *status;
-        let (nodes, quorum) = (charter.nodes, charter.quorum());
+        let (nodes, quorum) = (params.nodes, params.quorum());
         let heard = format!("{} of {nodes} nodes are heard from, and {quorum} are needed", status.live.len());
         let sentence = match self {
             Self::Healthy => format!(
@@ -78,7 +78,7 @@ impl Condition {
             Self::Asking if status.live.len() == 1 => format!(
                 "Waiting for a quorum, and no peer is heard from. Check that they run, that UDP reaches this node \
                  at its address in their roster, and that `tidewatch roster check` prints the network {} there too.",
-                hex::encode(charter.network)
+                hex::encode(params.network)
             ),
             Self::Asking => {
                 format!(
@@ -90,7 +90,7 @@ impl Condition {
                     "Too many journals are lost: {}, where the valley can spare {}. It will not go on until an \
                      operator acts: see \"Lost journals\" in docs/operating.md.",
                     journals_lost(status),
-                    spare_nodes(charter)
+                    spare_nodes(params)
                 );
             }
             Self::CatchingUp => format!(
@@ -110,8 +110,8 @@ impl Condition {
 ///
 /// While no quorum votes there are no certificates to count voters by. At least one is missing then, and at least
 /// as many as it takes to make a quorum of the nodes that are heard from.
-pub(crate) fn margin(status: &Status, charter: &Charter) -> i64 {
-    let over_quorum = |nodes: usize| nodes as i64 - charter.quorum() as i64;
+pub(crate) fn margin(status: &Status, params: &Params) -> i64 {
+    let over_quorum = |nodes: usize| nodes as i64 - params.quorum() as i64;
     match over_quorum(status.voters.len()) {
         margin @ 0.. => margin,
         _ => over_quorum(status.live.len()).min(-1),
@@ -122,6 +122,6 @@ fn journals_lost(status: &Status) -> usize {
     status.peers_lost + usize::from(status.journal_lost)
 }
 
-fn spare_nodes(charter: &Charter) -> usize {
-    charter.nodes - charter.quorum()
+fn spare_nodes(params: &Params) -> usize {
+    params.nodes - params.quorum()
 }

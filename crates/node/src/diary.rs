@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::Charter;
+use tidewatch_proof::Params;
 use tidewatch_protocol::{Engine, Phase, Time};
 use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
@@ -32,7 +32,7 @@ pub fn init_logging(json: bool) {
 }
 
 pub(crate) struct Diary {
-    charter: Charter,
+    params: Params,
     sealed_at: Time,
     looked_at: Time,
     written_at: Time,
@@ -42,8 +42,8 @@ pub(crate) struct Diary {
 }
 
 impl Diary {
-    pub(crate) fn new(charter: Charter, now: Time) -> Self {
-        Self { charter, sealed_at: now, looked_at: now, written_at: now, written: None, strangers_at: now }
+    pub(crate) fn new(params: Params, now: Time) -> Self {
+        Self { params, sealed_at: now, looked_at: now, written_at: now, written: None, strangers_at: now }
     }
 
     pub(crate) fn note_seal(&mut self, now: Time) {
@@ -57,7 +57,7 @@ impl Diary {
         }
         self.strangers_at = now + LOOK_EVERY;
         if strangers.suspects(now).next().is_some()
-            && let Some(sentence) = strangers.explain(&engine.status(now), &self.charter, now)
+            && let Some(sentence) = strangers.explain(&engine.status(now), &self.params, now)
         {
             self.strangers_at = now + REMINDER_EVERY;
             warn!("{sentence}");
@@ -74,7 +74,7 @@ impl Diary {
         self.looked_at = now;
 
         let status = engine.status(now);
-        let condition = Condition::of(&status, &self.charter);
+        let condition = Condition::of(&status, &self.params);
         let unchanged = self.written == Some(condition);
         let every = if condition == Condition::CatchingUp { PROGRESS_EVERY } else { REMINDER_EVERY };
         if unchanged && (condition == Condition::Healthy || now < self.written_at + every) {
@@ -82,7 +82,7 @@ impl Diary {
         }
         (self.written, self.written_at) = (Some(condition), now);
 
-        let sentence = condition.explain(&status, &self.charter);
+        let sentence = condition.explain(&status, &self.params);
         match condition {
             Condition::JournalsLost => error!("{sentence}"),
             Condition::Stale => warn!("{sentence}"),

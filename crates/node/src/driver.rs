@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{NodeId, Params, Round};
 use tidewatch_protocol::link::Links;
 use tidewatch_protocol::{Engine, Phase, Rejected, Time, Wire};
 use tidewatch_store::Reader;
@@ -44,7 +44,7 @@ pub struct Counts {
 }
 
 pub(crate) struct Driver {
-    charter: Charter,
+    params: Params,
     engine: Box<dyn Engine>,
     network: Network,
     log: Reader,
@@ -72,10 +72,10 @@ impl Driver {
         engine: Box<dyn Engine>,
         log: Reader,
     ) -> Self {
-        let charter = node.roster.charter();
+        let params = node.roster.params();
         let links = Links::new(node.roster.clone(), node.me, node.secret.clone());
         Self {
-            charter,
+            params,
             engine,
             network: Network {
                 transport,
@@ -87,8 +87,8 @@ impl Driver {
             },
             log,
             bridge: node.bridge.clone(),
-            diary: Diary::new(charter, node.clock.now()),
-            wake_gap: wake_gap(&charter),
+            diary: Diary::new(params, node.clock.now()),
+            wake_gap: wake_gap(&params),
             announced_round: 0,
         }
     }
@@ -128,7 +128,7 @@ impl Driver {
                     let snapshot = snapshot.get_or_insert_with(|| {
                         let status = self.engine.status(now);
                         Arc::new(Snapshot {
-                            strangers: self.network.strangers.explain(&status, &self.charter, now),
+                            strangers: self.network.strangers.explain(&status, &self.params, now),
                             status,
                             counts: self.network.counts.clone(),
                         })
@@ -217,9 +217,9 @@ impl Wire for Network {
 }
 
 /// The least time from one wake-up of the protocol's thread to the next, in which input piles up.
-pub fn wake_gap(charter: &Charter) -> Duration {
-    if charter.nodes < WAKE_GAP_NODES_MIN {
+pub fn wake_gap(params: &Params) -> Duration {
+    if params.nodes < WAKE_GAP_NODES_MIN {
         return Duration::ZERO;
     }
-    Duration::from_millis(charter.pace_ms.into()) / 100
+    Duration::from_millis(params.pace_ms.into()) / 100
 }

@@ -89,5 +89,5 @@ pub fn first_boot(node: &Node) -> Result<()> {
 
 pub(crate) fn first_journal(roster: &Roster, id: NodeId, data: &Path) -> Result<()> {
     let disk = FolderDisk::open(data).map_err(Error::Named)?;
-    Store::create(disk, &roster.charter(), id).map(drop).map_err(Error::file(data))
+    Store::create(disk, &roster.params(), id).map(drop).map_err(Error::file(data))
 }

@@ -92,7 +92,7 @@ impl Node {
     /// What its engine is given at the start.
     pub fn setup(&self) -> Setup {
         Setup {
-            charter: self.roster.charter(),
+            params: self.roster.params(),
             me: self.me,
             keys: Arc::new(RosterKeys::new(self.roster.clone(), self.secret.clone())),
             entropy: self.entropy,
@@ -103,7 +103,7 @@ impl Node {
     /// Recovers what is on `disk`, and starts the protocol on it.
     pub fn start(&self, disk: impl Disk + 'static) -> Result<(Box<dyn Engine>, Reader)> {
         let (store, recovered) =
-            Store::open(disk, &self.roster.charter(), self.me).map_err(Error::file(&self.config.data))?;
+            Store::open(disk, &self.roster.params(), self.me).map_err(Error::file(&self.config.data))?;
         let syncer = |name| Syncer::spawn(name, self.bridge.disk_bell.clone()).map_err(Error::System);
         let store = store.with_runners(syncer("journal")?, syncer("checkpoint")?, syncer("segment")?);
         let log = store.reader();

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 use tidewatch_protocol::{Status, Time, link};
 
 /// Junk names nodes at random, so it takes this many failures in one name, with no long pause among them.
@@ -23,7 +23,7 @@ pub(crate) struct Strangers {
 impl Strangers {
     /// Takes a datagram that did not authenticate.
     pub(crate) fn note(&mut self, datagram: &[u8], now: Time) {
-        if let Some(node) = link::claimed_sender(datagram).filter(|node| node.index() < Charter::NODES_MAX) {
+        if let Some(node) = link::claimed_sender(datagram).filter(|node| node.index() < Params::NODES_MAX) {
             let (count, last) = self.failures.entry(node).or_default();
             *count = if now < *last + FORGET_AFTER { count.saturating_add(1) } else { 1 };
             *last = now;
@@ -36,7 +36,7 @@ impl Strangers {
     }
 
     /// What the operator should be told, if anything.
-    pub(crate) fn explain(&self, status: &Status, charter: &Charter, now: Time) -> Option<String> {
+    pub(crate) fn explain(&self, status: &Status, params: &Params, now: Time) -> Option<String> {
         let unheard = Vec::from_iter(self.suspects(now).filter(|node| !status.live.contains(node)));
         let named = Vec::from_iter(unheard.iter().take(NAMED_MAX).map(NodeId::to_string)).join(", ");
         let who = match unheard.len() {
@@ -48,7 +48,7 @@ impl Strangers {
         Some(format!(
             "Datagrams from {who} do not authenticate, so their sender probably holds another roster: \
              `tidewatch roster check` must print the network {} there too.",
-            hex::encode(charter.network)
+            hex::encode(params.network)
         ))
     }
 }

@@ -52,7 +52,7 @@ impl World {
         let sign = |number| {
             let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
             let reading = Payload::Reading(Reading { sensor: SensorId(0), number, time_ms: 0, measurements });
-            valley.sensors[0].sign(&valley.roster.charter().network, &reading).expect("a sound reading")
+            valley.sensors[0].sign(&valley.roster.params().network, &reading).expect("a sound reading")
         };
         let world = Arc::new(Self {
             log: (1..=ROUNDS_MAX).map(sign).collect(),
@@ -138,8 +138,8 @@ impl World {
         };
         if path.ends_with("fresh") {
             let nonce = hex::FromHex::from_hex(value).expect("a nonce");
-            let (charter, secret) = (self.valley.roster.charter(), &self.valley.nodes[usize::from(node)]);
-            let fresh = Fresh::sign(&charter, NodeId(node), secret, &nonce, self.seal(size));
+            let (params, secret) = (self.valley.roster.params(), &self.valley.nodes[usize::from(node)]);
+            let fresh = Fresh::sign(&params, NodeId(node), secret, &nonce, self.seal(size));
             return Ok(Response::new(serde_json::json!(fresh).to_string().into()));
         }
         let from: u64 = value.parse().expect("an index");

@@ -28,7 +28,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
 }
 
 fn readings(valley: &Valley) -> Result<()> {
-    let (roster, network) = (&valley.roster, valley.roster.charter().network);
+    let (roster, network) = (&valley.roster, valley.roster.params().network);
     let measurements = vec!["level=1.250".parse()?, "rain=0.2".parse()?];
     let sign = |sensor: usize, number| {
         let measurements = measurements.clone();
@@ -58,7 +58,7 @@ fn readings(valley: &Valley) -> Result<()> {
 }
 
 fn votes(valley: &Valley) {
-    let message = valley.roster.charter().message("example", b"a vote");
+    let message = valley.roster.params().message("example", b"a vote");
     let votes: Vec<_> = valley.nodes.iter().map(|node| node.sign_vote(&message)).collect();
     time("sign a vote", 999, 1, || valley.nodes[0].sign_vote(&message) == votes[0]);
     time("add a vote, in a sum of 32", 299, 32, || VoteSignature::sum(&votes[..32]).is_some());

@@ -14,7 +14,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Error, Hash, Kind, Measurement, Result, SensorId, charter::tagged, hex_list, merkle};
+use crate::{Error, Hash, Kind, Measurement, Result, SensorId, hex_list, merkle, params::tagged};
 
 const READING: u8 = 1;
 const GAP: u8 = 2;

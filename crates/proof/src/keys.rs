@@ -85,7 +85,7 @@ impl NodeSecret {
         NodePublic { key: self.identity.verifying_key().to_bytes(), vote_key, possession }
     }
 
-    /// Signs a message from [`Charter::message`](crate::Charter::message) in this node's name alone.
+    /// Signs a message from [`Params::message`](crate::Params::message) in this node's name alone.
     pub fn sign(&self, message: &[u8]) -> NodeSignature {
         NodeSignature(self.identity.sign(message).to_bytes())
     }

@@ -6,7 +6,6 @@
 
 pub mod address;
 mod bls;
-mod charter;
 mod ed25519;
 mod entry;
 mod error;
@@ -15,6 +14,7 @@ mod ids;
 mod keys;
 mod measurement;
 pub mod merkle;
+mod params;
 pub mod redact;
 mod roster;
 mod roster_file;
@@ -24,12 +24,12 @@ mod signers;
 mod valley;
 
 pub use bls::VoteSignature;
-pub use charter::Charter;
 pub use entry::{Entry, Gap, Payload, Reading};
 pub use error::{Error, Result};
 pub use ids::{Hash, NodeId, Round, SensorId};
 pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret};
 pub use measurement::{Kind, Measurement};
+pub use params::Params;
 pub use roster::Roster;
 pub use roster_file::{NodeRecord, RosterFile, SensorRecord};
 pub use seal::{Head, Receipt, Seal};

@@ -6,7 +6,7 @@ use std::{fmt, fs};
 
 use crate::ed25519::{self, Claim};
 use crate::{
-    Charter, Entry, Error, NodeId, NodePublic, NodeRecord, NodeSignature, Result, RosterFile, SensorId,
+    Entry, Error, NodeId, NodePublic, NodeRecord, NodeSignature, Params, Result, RosterFile, SensorId,
     SensorPublic, SensorRecord, Signers, VoteSignature, bls, entry,
 };
 
@@ -16,7 +16,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Roster {
     file: RosterFile,
-    charter: Charter,
+    params: Params,
     voters: OnceLock<Option<bls::Voters>>,
     node_keys: Vec<ed25519::Key>,
     sensor_keys: Vec<ed25519::Key>,
@@ -56,14 +56,14 @@ impl Roster {
 
     /// The text of the memo for [`Roster::load_remembering`]: the network's hash, which covers every key.
     pub fn memo(&self) -> String {
-        format!("{}\n", hex::encode(self.charter.network))
+        format!("{}\n", hex::encode(self.params.network))
     }
 
     /// For keys that were checked before, or have just been made from their secrets.
     pub(crate) fn with_sound_keys(file: RosterFile) -> Result<Self> {
-        let charter = file.charter()?;
+        let params = file.params()?;
         Ok(Self {
-            charter,
+            params,
             voters: OnceLock::new(),
             node_keys: file.nodes.iter().map(|node| ed25519::Key::new(node.keys.key)).collect(),
             sensor_keys: file.sensors.iter().map(|sensor| ed25519::Key::new(sensor.key.0)).collect(),
@@ -98,8 +98,8 @@ impl Roster {
     }
 
     /// The valley's identity, size and pace.
-    pub fn charter(&self) -> Charter {
-        self.charter
+    pub fn params(&self) -> Params {
+        self.params
     }
 
     /// The nodes, by id.
@@ -151,7 +151,7 @@ impl Roster {
     /// Whether every entry comes from a sensor of this roster and bears its signature.
     pub fn check_entries(&self, entries: &[Entry]) -> bool {
         let claims = entries.iter().map(|entry| {
-            let message = entry::message(&self.charter.network, entry.payload_bytes());
+            let message = entry::message(&self.params.network, entry.payload_bytes());
             Claim::new(self.sensor_keys.get(entry.sensor().index())?, &message, &entry.signature())
         });
         claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)
@@ -164,7 +164,7 @@ impl Roster {
 
 impl fmt::Debug for Roster {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Roster").field("name", &self.name()).field("charter", &self.charter).finish()
+        f.debug_struct("Roster").field("name", &self.name()).field("params", &self.params).finish()
     }
 }
 

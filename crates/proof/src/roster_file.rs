@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::charter::tagged;
-use crate::{Charter, Error, NodePublic, Result, SensorPublic, address, bls, ed25519, redact};
+use crate::params::tagged;
+use crate::{Error, NodePublic, Params, Result, SensorPublic, address, bls, ed25519, redact};
 
 const NAME_BYTES_MAX: usize = 255;
 const PACE_MS_MAX: u32 = 10_000;
@@ -72,11 +72,11 @@ impl SensorRecord {
 impl RosterFile {
     /// A first edition, with the default lanes and pace.
     pub fn new(name: &str, nodes: Vec<NodeRecord>, sensors: Vec<SensorRecord>) -> Self {
-        let pace_ms = Charter::default_pace_ms(nodes.len());
+        let pace_ms = Params::default_pace_ms(nodes.len());
         Self {
             name: name.into(),
             epoch: 1,
-            lanes: Charter::default_lanes(nodes.len()),
+            lanes: Params::default_lanes(nodes.len()),
             pace_ms,
             nodes,
             sensors,
@@ -93,13 +93,13 @@ impl RosterFile {
         toml::to_string(self).expect("every field has a form in TOML")
     }
 
-    /// Makes the cheap checks, and derives the charter.
-    pub(crate) fn charter(&self) -> Result<Charter> {
+    /// Makes the cheap checks, and derives the parameters.
+    pub(crate) fn params(&self) -> Result<Params> {
         let Self { epoch, lanes, pace_ms, .. } = *self;
         let (nodes, sensors) = (self.nodes.len(), self.sensors.len());
         within("bytes in its name", self.name.len(), 1, NAME_BYTES_MAX)?;
         Self::check_size(nodes, sensors)?;
-        within("lanes", lanes.into(), 1, Charter::LANES_MAX.into())?;
+        within("lanes", lanes.into(), 1, Params::LANES_MAX.into())?;
         within("milliseconds between rounds", pace_ms as usize, 1, PACE_MS_MAX as usize)?;
         self.check_distinct()?;
         self.check_addresses().and_then(|()| self.check_names()).map_err(Error::Roster)?;
@@ -118,7 +118,7 @@ impl RosterFile {
             hasher.update(node.keys.vote_key);
         }
         self.sensors.iter().for_each(|sensor| hasher.update(sensor.key.0));
-        Ok(Charter { network: hasher.finalize().into(), epoch, nodes, sensors, lanes, pace_ms })
+        Ok(Params { network: hasher.finalize().into(), epoch, nodes, sensors, lanes, pace_ms })
     }
 
     /// The network's name does not cover the epoch, and nothing yet leads a valley from one epoch to the next. So
@@ -134,8 +134,8 @@ impl RosterFile {
     }
 
     pub(crate) fn check_size(nodes: usize, sensors: usize) -> Result<()> {
-        within("nodes", nodes, Charter::NODES_MIN, Charter::NODES_MAX)?;
-        within("sensors", sensors, 0, Charter::SENSORS_MAX)
+        within("nodes", nodes, Params::NODES_MIN, Params::NODES_MAX)?;
+        within("sensors", sensors, 0, Params::SENSORS_MAX)
     }
 
     /// Makes the dear checks: a pairing for each node, and a subgroup check for each key.

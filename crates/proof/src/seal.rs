@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Entry, Error, Hash, Result, Roster, Round, Signers, VoteSignature, hex_list, merkle};
+use crate::{Entry, Error, Hash, Params, Result, Roster, Round, Signers, VoteSignature, hex_list, merkle};
 
 /// The log as it stood after a round.
 #[derive(
@@ -35,9 +35,9 @@ pub struct Head {
 
 impl Head {
     /// What a vote for this head signs.
-    pub fn message(&self, charter: &Charter) -> Vec<u8> {
+    pub fn message(&self, params: &Params) -> Vec<u8> {
         let body = [&self.round.to_le_bytes()[..], &self.size.to_le_bytes(), &self.root].concat();
-        charter.message("tidewatch/1/seal", &body)
+        params.message("tidewatch/1/seal", &body)
     }
 }
 
@@ -58,15 +58,15 @@ pub struct Seal {
 impl Seal {
     /// Checks that a quorum of this roster's nodes signed the head.
     pub fn verify(&self, roster: &Roster) -> Result<()> {
-        let charter = roster.charter();
-        if !self.signers.fits(charter.nodes) {
+        let params = roster.params();
+        if !self.signers.fits(params.nodes) {
             return Err(Error::ForeignSigners);
         }
-        let (signers, quorum) = (self.signers.count(), charter.quorum());
+        let (signers, quorum) = (self.signers.count(), params.quorum());
         if signers < quorum {
             return Err(Error::NoQuorum { signers, quorum });
         }
-        let signed = roster.check_votes(&self.signers, &self.head.message(&charter), &self.signature);
+        let signed = roster.check_votes(&self.signers, &self.head.message(&params), &self.signature);
         signed.then_some(()).ok_or(Error::ForgedSeal)
     }
 }

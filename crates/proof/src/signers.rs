@@ -5,7 +5,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, NodeId};
+use crate::{NodeId, Params};
 
 /// A set of nodes: node `i` is bit `i % 8` of byte `i / 8`. One that came from a peer may be of any
 /// length, so ask whether it [`fits`](Self::fits) before counting it.
@@ -42,7 +42,7 @@ impl Signers {
 
     /// Its nodes, lowest first.
     pub fn iter(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.0.iter().zip(0..Charter::NODES_MAX as u16 / 8).flat_map(|(&byte, at)| {
+        self.0.iter().zip(0..Params::NODES_MAX as u16 / 8).flat_map(|(&byte, at)| {
             std::iter::successors(Some(byte), |rest| Some(rest & rest.wrapping_sub(1)))
                 .take_while(|&rest| rest != 0)
                 .map(move |rest| NodeId(at * 8 + rest.trailing_zeros() as u16))
@@ -87,7 +87,7 @@ impl BorshSerialize for Signers {
 impl BorshDeserialize for Signers {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let length = usize::from(u16::deserialize_reader(reader)?);
-        if length > Charter::NODES_MAX / 8 {
+        if length > Params::NODES_MAX / 8 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "more signers than any valley has"));
         }
         let mut bytes = vec![0; length];

@@ -84,11 +84,11 @@ impl Valley {
 
     /// A seal of any head by the first quorum of nodes, with no protocol behind it.
     pub fn seal(&self, head: Head) -> Seal {
-        let charter = self.roster.charter();
-        let message = head.message(&charter);
+        let params = self.roster.params();
+        let message = head.message(&params);
         let votes: Vec<_> =
-            self.nodes[..charter.quorum()].iter().map(|node| node.sign_vote(&message)).collect();
-        let signers = Signers::of(charter.nodes, (0..).map(NodeId).take(votes.len()));
+            self.nodes[..params.quorum()].iter().map(|node| node.sign_vote(&message)).collect();
+        let signers = Signers::of(params.nodes, (0..).map(NodeId).take(votes.len()));
         Seal { head, signers, signature: VoteSignature::sum(&votes).expect("fresh votes are points") }
     }
 }

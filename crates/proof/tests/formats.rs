@@ -16,7 +16,7 @@ const NODES: usize = 11;
 
 struct Example {
     valley: Valley,
-    charter: Charter,
+    params: Params,
     log: Vec<Entry>,
 }
 
@@ -25,7 +25,7 @@ impl Example {
         let valley =
             Valley::with([0; 32], NODES, 2, |file| (file.name, file.pace_ms) = ("example".into(), 55))
                 .unwrap();
-        let mut example = Self { charter: valley.roster.charter(), valley, log: Vec::new() };
+        let mut example = Self { params: valley.roster.params(), valley, log: Vec::new() };
         let payloads = [
             reading(1, 1, &["level=1.250", "temperature=-0.5"]),
             reading(0, 1, &["rain=0.2"]),
@@ -44,12 +44,12 @@ impl Example {
 
     fn sign(&self, payload: &Payload) -> Entry {
         let sensor = Entry::new(payload, [0; 64]).unwrap().sensor();
-        self.valley.sensors[sensor.index()].sign(&self.charter.network, payload).unwrap()
+        self.valley.sensors[sensor.index()].sign(&self.params.network, payload).unwrap()
     }
 
     /// Spelled out here as the document has it, and not taken from the crate.
     fn message(&self, entry: &Entry) -> Vec<u8> {
-        [b"\x11tidewatch/1/entry", &self.charter.network[..], entry.payload_bytes()].concat()
+        [b"\x11tidewatch/1/entry", &self.params.network[..], entry.payload_bytes()].concat()
     }
 
     /// A signature by sensor 0 that ZIP-215 accepts and most libraries do not.
@@ -61,7 +61,7 @@ impl Example {
     }
 
     fn seal(&self, head: Head, ids: &[u16]) -> Seal {
-        let vote = |id: &u16| self.valley.nodes[usize::from(*id)].sign_vote(&head.message(&self.charter));
+        let vote = |id: &u16| self.valley.nodes[usize::from(*id)].sign_vote(&head.message(&self.params));
         let signature = VoteSignature::sum(&ids.iter().map(vote).collect::<Vec<_>>()).unwrap();
         Seal { head, signers: Signers::of(NODES, ids.iter().copied().map(NodeId)), signature }
     }
@@ -156,9 +156,9 @@ impl Example {
         let false_receipts =
             self.false_receipts().into_iter().map(|(why, receipt)| json!({ "why": why, "receipt": receipt }));
         json!({
-            "network": hex::encode(self.charter.network),
-            "quorum": self.charter.quorum(),
-            "seal_message": hex::encode(self.receipt(&self.log, 0).seal.head.message(&self.charter)),
+            "network": hex::encode(self.params.network),
+            "quorum": self.params.quorum(),
+            "seal_message": hex::encode(self.receipt(&self.log, 0).seal.head.message(&self.params)),
             "signed": signed.collect::<Value>(),
             "malformed": malformed.collect::<Value>(),
             "receipts": receipts.collect::<Vec<_>>(),

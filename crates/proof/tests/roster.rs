@@ -23,14 +23,14 @@ fn infinity<const N: usize>() -> [u8; N] {
 
 #[test]
 fn any_two_quorums_share_a_correct_node_and_the_correct_make_one() {
-    let charter = valley(4).roster.charter();
-    for nodes in Charter::NODES_MIN..=Charter::NODES_MAX {
-        let charter = Charter { nodes, ..charter };
-        assert!(2 * charter.quorum() - nodes > charter.faults());
-        assert!(charter.quorum() <= nodes - charter.faults());
+    let params = valley(4).roster.params();
+    for nodes in Params::NODES_MIN..=Params::NODES_MAX {
+        let params = Params { nodes, ..params };
+        assert!(2 * params.quorum() - nodes > params.faults());
+        assert!(params.quorum() <= nodes - params.faults());
     }
-    assert_eq!(Charter { nodes: 1000, ..charter }.quorum(), 667);
-    assert_eq!([4, 64, 1000, 4096].map(Charter::default_pace_ms), [20, 80, 200, 200]);
+    assert_eq!(Params { nodes: 1000, ..params }.quorum(), 667);
+    assert_eq!([4, 64, 1000, 4096].map(Params::default_pace_ms), [20, 80, 200, 200]);
 }
 
 #[test]
@@ -135,17 +135,16 @@ fn node_signatures_and_shared_secrets_belong_to_their_nodes() {
 #[test]
 fn a_receipt_needs_a_quorum_a_path_and_the_sensors_signature() {
     let valley = valley(7);
-    let charter = valley.roster.charter();
+    let params = valley.roster.params();
     let receipt = |sensor, signer: usize, network| {
         let gap = Payload::Gap(Gap { sensor: SensorId(sensor), from: 1, to: 1 });
         let entry = valley.sensors[signer].sign(network, &gap).unwrap();
         let head = Head { round: 9, size: 2, root: merkle::node_hash(&[5; 32], &entry.leaf()) };
         Receipt { entry, index: 1, path: vec![[5; 32]], seal: valley.seal(head) }
     };
-    let sound = receipt(2, 2, &charter.network);
+    let sound = receipt(2, 2, &params.network);
     assert_eq!(sound.verify(&valley.roster), Ok(()));
-    for forged in [receipt(2, 1, &charter.network), receipt(3, 2, &charter.network), receipt(2, 2, &[0; 32])]
-    {
+    for forged in [receipt(2, 1, &params.network), receipt(3, 2, &params.network), receipt(2, 2, &[0; 32])] {
         assert_eq!(forged.verify(&valley.roster), Err(Error::ForgedEntry));
     }
     assert_eq!(Receipt { index: 0, ..sound.clone() }.verify(&valley.roster), Err(Error::NotIncluded));
@@ -153,7 +152,7 @@ fn a_receipt_needs_a_quorum_a_path_and_the_sensors_signature() {
     let head = sound.seal.head;
     let verify = |seal| Receipt { seal, ..sound.clone() }.verify(&valley.roster);
     let four = Signers::of(7, (0..4).map(NodeId));
-    let signature = sum(&valley, &four, &head.message(&charter)).unwrap();
+    let signature = sum(&valley, &four, &head.message(&params)).unwrap();
     assert_eq!(
         verify(Seal { head, signers: four, signature }),
         Err(Error::NoQuorum { signers: 4, quorum: 5 })
@@ -164,6 +163,6 @@ fn a_receipt_needs_a_quorum_a_path_and_the_sensors_signature() {
         verify(Seal { head: Head { round: 10, ..head }, ..sound.seal.clone() }),
         Err(Error::ForgedSeal)
     );
-    let later = Charter { epoch: 2, ..valley.roster.charter() };
+    let later = Params { epoch: 2, ..valley.roster.params() };
     assert!(!valley.roster.check_votes(&sound.seal.signers, &head.message(&later), &sound.seal.signature));
 }

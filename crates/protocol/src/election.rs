@@ -8,7 +8,7 @@
 //! A node's view only moves forward: to a later term, a later start or a better ticket. So gossip brings all nodes to
 //! the same view, and nothing here bears on safety.
 
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{NodeId, Params, Round};
 
 use crate::tuning::{CANDIDATES, TERM_MS};
 pub use crate::wire::ticket::{Office, Ticket};
@@ -17,19 +17,19 @@ use crate::wire::vote::{Certificate, Lane, Statement, Term};
 
 /// One lane's present term, with the evidence for it.
 pub(crate) struct Election {
-    charter: Charter,
+    params: Params,
     lane: Lane,
     office: Office,
-    dismissal: Option<Certificate>,
+    timeout_certificate: Option<Certificate>,
     ticket: Option<Ticket>,
 }
 
 impl Election {
     /// The first term of every lane, given its author.
-    pub(crate) fn first(charter: &Charter, authors: Vec<NodeId>) -> Vec<Self> {
+    pub(crate) fn first(params: &Params, authors: Vec<NodeId>) -> Vec<Self> {
         let election = |(lane, author)| {
             let office = Office { term: 0, start: 0, author: Some(author) };
-            Self { charter: *charter, lane, office, dismissal: None, ticket: None }
+            Self { params: *params, lane, office, timeout_certificate: None, ticket: None }
         };
         (0..).zip(authors).map(election).collect()
     }
@@ -39,8 +39,8 @@ impl Election {
     }
 
     /// The timeout certificate that ended the last term.
-    pub(crate) fn dismissal(&self) -> Option<&Certificate> {
-        self.dismissal.as_ref()
+    pub(crate) fn timeout_certificate(&self) -> Option<&Certificate> {
+        self.timeout_certificate.as_ref()
     }
 
     pub(crate) fn ticket(&self) -> Option<&Ticket> {
@@ -49,8 +49,8 @@ impl Election {
 
     /// The first round past the term. Each lane's terms have a length of their own, so that they seldom end together.
     pub(crate) fn end(&self) -> Round {
-        let rounds = TERM_MS / u64::from(self.charter.pace_ms);
-        self.office.start + rounds + rounds * u64::from(self.lane) / u64::from(self.charter.lanes)
+        let rounds = TERM_MS / u64::from(self.params.pace_ms);
+        self.office.start + rounds + rounds * u64::from(self.lane) / u64::from(self.params.lanes)
     }
 
     /// Who may write in a round.
@@ -66,17 +66,17 @@ impl Election {
     /// Takes a timeout certificate that is news. No node has entered the next term's first round yet, unless the
     /// slot that timed out has closed meanwhile.
     pub(crate) fn dismiss(&mut self, certificate: Certificate) {
-        let &Statement::Dismiss { term, round, .. } = certificate.statement() else { return };
+        let &Statement::Timeout { term, round, .. } = certificate.statement() else { return };
         self.ticket.take_if(|ticket| ticket.term != term + 1);
         let author = self.ticket.as_ref().map(|ticket| ticket.holder);
         self.office = Office { term: term + 1, start: round + OVERLAP, author };
-        self.dismissal = Some(certificate);
+        self.timeout_certificate = Some(certificate);
     }
 
     /// Whether a ticket would win the present term. This costs a hash, so losing tickets cost next to nothing.
     pub(crate) fn is_won_by(&self, ticket: &Ticket) -> bool {
-        let best = self.ticket.as_ref().map_or(CANDIDATES, |best| best.rank(&self.charter));
-        ticket.term > 0 && ticket.term == self.office.term && ticket.rank(&self.charter) < best
+        let best = self.ticket.as_ref().map_or(CANDIDATES, |best| best.rank(&self.params));
+        ticket.term > 0 && ticket.term == self.office.term && ticket.rank(&self.params) < best
     }
 
     /// Takes a valid ticket that wins.

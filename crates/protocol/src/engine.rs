@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{Charter, Entry, Head, NodeId, Round, SensorId};
+use tidewatch_proof::{Entry, Head, NodeId, Params, Round, SensorId};
 
 use crate::{Keys, Rejected};
 
@@ -16,7 +16,7 @@ pub type Time = Duration;
 #[derive(Clone)]
 pub struct Setup {
     /// The valley's size, identity and pace.
-    pub charter: Charter,
+    pub params: Params,
     /// Which node this is.
     pub me: NodeId,
     /// Its keys.
@@ -173,13 +173,13 @@ pub struct Status {
 /// The times from a round's start at which a node's patience ends.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Patience {
-    /// It complains of an author that it has not heard from.
+    /// It votes to dismiss an author that it has not heard from.
     pub silent_ms: u64,
-    /// It complains of a vertex that has begun to arrive.
+    /// It times out on a vertex that has begun to arrive.
     pub late_ms: u64,
-    /// It complains that its echoes have brought no certificate. This one runs from those echoes.
+    /// It times out because its echoes have brought no certificate. This one runs from those echoes.
     pub stuck_ms: u64,
-    /// It readies nil in the slots of a dismissed author. This one runs from its echoes, or from the dismissal.
+    /// It readies nil in the slots of a dismissed author. This one runs from its echoes, or from the timeout certificate.
     pub together_ms: u64,
 }
 

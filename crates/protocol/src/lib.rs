@@ -10,7 +10,8 @@
 //! 5. `safety` again: each node decides alone which vertices are kept ([`order`]), and votes to seal the result.
 //!
 //! `machine` calls them in turn. `sync` brings a node back after an absence, and `peers` decides what is sent to whom,
-//! and how fast. The public modules are the wire format and the rules that tools need in order to speak it.
+//! and how fast. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
+//! need in order to speak it.
 
 mod aggregation;
 mod broadcast;

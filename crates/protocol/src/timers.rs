@@ -1,5 +1,5 @@
-//! How long to wait. Repeats follow the median round trip to random peers. The timeouts for an author follow the
-//! *working trip*, which is that round trip, or more while seals are slow. Liars can stretch both, but only up to a cap.
+//! How long to wait. Repeats follow the median round trip to random peers. The timeouts for an author follow
+//! that round trip too, or a longer one while seals are slow. Liars can stretch both, but only up to a cap.
 //! No wait follows how a lane behaves, which its author controls.
 //!
 //! Keep the start of a wait, and not its end: one probe across a pause can make a round trip of seconds, and
@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 
 use crate::Time;
 use crate::tuning::*;
@@ -36,9 +36,9 @@ pub(crate) struct Timers {
 }
 
 impl Timers {
-    pub(crate) fn new(charter: &Charter, now: Time) -> Self {
+    pub(crate) fn new(params: &Params, now: Time) -> Self {
         Self {
-            pace: Time::from_millis(charter.pace_ms.into()),
+            pace: Time::from_millis(params.pace_ms.into()),
             samples: VecDeque::new(),
             round_trip: ROUND_TRIP_FIRST,
             sealings: [Time::ZERO; 2],
@@ -76,47 +76,47 @@ impl Timers {
         RETRY_MIN + self.round_trip * 5 / 4
     }
 
-    /// From a round's start until a node complains of an author that it has not heard from.
-    pub(crate) fn silent(&self) -> Time {
-        (AUTHOR_TIMEOUT_MIN + self.pace / 4 + self.working_trip() * 9 / 2) * (1 << self.doublings)
+    /// From a round's start until a node votes to dismiss an author that it has not heard from.
+    pub(crate) fn author_timeout(&self) -> Time {
+        (AUTHOR_TIMEOUT_MIN + self.pace / 4 + self.loaded_round_trip() * 9 / 2) * (1 << self.doublings)
     }
 
     /// From a round's start until a node asks for a vertex of which it has seen nothing.
-    pub(crate) fn awaited(&self) -> Time {
+    pub(crate) fn repair_delay(&self) -> Time {
         self.pace / 4 + self.retry() * 3
     }
 
-    /// Until it complains of a vertex that has begun to arrive.
-    pub(crate) fn late(&self) -> Time {
-        self.silent() * 5 / 3
+    /// Until it times out on a vertex that has begun to arrive.
+    pub(crate) fn vertex_timeout(&self) -> Time {
+        self.author_timeout() * 5 / 3
     }
 
-    /// From its echoes of a round until it complains that they have brought no certificate.
-    pub(crate) fn stuck(&self) -> Time {
+    /// From its echoes of a round until it times out because they have brought no certificate.
+    pub(crate) fn certificate_timeout(&self) -> Time {
         let slowest = self.votings.into_iter().fold(Time::ZERO, Time::max).min(LONE_VOTING_MAX);
-        ((self.late() + self.together()) * 2).max(self.late() + slowest * 5 / 4)
+        ((self.vertex_timeout() + self.split_timeout()) * 2).max(self.vertex_timeout() + slowest * 5 / 4)
     }
 
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
     /// disks are, but its votes do.
-    pub(crate) fn together(&self) -> Time {
-        (self.retry() * TOGETHER_RETRIES).max(self.votings.into_iter().fold(Time::MAX, Time::min))
+    pub(crate) fn split_timeout(&self) -> Time {
+        (self.retry() * SPLIT_RETRIES).max(self.votings.into_iter().fold(Time::MAX, Time::min))
     }
 
     /// Until a rival's ticket would have come. It doubles with the waits for a slot, or a node that underrates the round
     /// trip would echo a losing candidate in every term, and a bare quorum would never agree on a vertex.
-    pub(crate) fn gossip(&self) -> Time {
+    pub(crate) fn ticket_spread(&self) -> Time {
         self.retry() * (1 << self.doublings)
     }
 
     /// From a term's first round until a node shows a ticket of this rank. By then it has usually heard of any better one.
-    pub(crate) fn turn(&self, rank: f64) -> Time {
-        self.gossip().mul_f64(rank / 4.0)
+    pub(crate) fn ticket_delay(&self, rank: f64) -> Time {
+        self.ticket_spread().mul_f64(rank / 4.0)
     }
 
     /// From showing its ticket until the new author writes: time for the offers to come.
-    pub(crate) fn canvass(&self) -> Time {
-        self.gossip() * 3 / 2
+    pub(crate) fn offer_wait(&self) -> Time {
+        self.ticket_spread() * 3 / 2
     }
 
     pub(crate) fn measured(&mut self, peer: NodeId, round_trip: Time, now: Time) {
@@ -172,7 +172,7 @@ impl Timers {
         self.sealings[0].min(self.sealings[1]).min((self.round_trip + STRAIN_MAX) * SEAL_ROUND_TRIPS)
     }
 
-    fn working_trip(&self) -> Time {
+    fn loaded_round_trip(&self) -> Time {
         (self.sealing() / SEAL_ROUND_TRIPS).max(self.round_trip)
     }
 }

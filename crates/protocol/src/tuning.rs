@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::{Charter, Round};
+use tidewatch_proof::{Params, Round};
 
 // ---- Vertices ----
 
@@ -14,18 +14,18 @@ pub const SENSOR_ENTRIES_MAX: usize = 512;
 
 /// The cap on a body. It lets the valley log about 1.5 MB a second at any pace and number of lanes. A quick pace gets
 /// the room of 200 ms, since slow links or disks stretch any round that far.
-pub fn body_bytes_max(charter: &Charter) -> usize {
-    (1536 * charter.pace_ms.max(200) as usize / usize::from(charter.lanes)).clamp(48 << 10, 192 << 10)
+pub fn body_bytes_max(params: &Params) -> usize {
+    (1536 * params.pace_ms.max(200) as usize / usize::from(params.lanes)).clamp(48 << 10, 192 << 10)
 }
 
 /// An author on a thin link allows its vertices less room, but not less than this.
-pub(crate) fn crowded_bytes(charter: &Charter) -> usize {
-    (384 * charter.pace_ms as usize / usize::from(charter.lanes)).clamp(8 << 10, 48 << 10)
+pub(crate) fn crowded_bytes(params: &Params) -> usize {
+    (384 * params.pace_ms as usize / usize::from(params.lanes)).clamp(8 << 10, 48 << 10)
 }
 
 /// A vertex further than this past its seal carries no entries, which bounds a node's memory.
-pub(crate) fn unsealed_rounds_max(charter: &Charter) -> Round {
-    Round::from(4000 / charter.pace_ms).clamp(16, 64)
+pub(crate) fn unsealed_rounds_max(params: &Params) -> Round {
+    Round::from(4000 / params.pace_ms).clamp(16, 64)
 }
 
 /// The bytes on a link for each byte of a vertex, if no shard is lost: with headers, Merkle paths and spare shards.
@@ -40,7 +40,7 @@ pub(crate) const VERTEX_LINK_SHARE: f64 = 0.8;
 pub(crate) const MEMPOOL_ENTRIES_MAX: usize = 65_536;
 pub(crate) const RUN_ENTRIES_MAX: usize = 4096;
 
-/// Once the pool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
+/// Once the mempool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
 pub(crate) const FAIR_RUN_ENTRIES: usize = 8;
 
 /// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
@@ -135,8 +135,8 @@ pub(crate) const VERIFIED_SENSORS_MAX: usize = 4096;
 /// size votes are aggregated in one level, and this is also how many nodes a new certificate is sent to.
 pub(crate) const ONE_HOP_NODES_MAX: usize = 128;
 
-/// The collectors in one sample. With a third of all nodes lying, one sample in 750 has no correct one.
-pub(crate) const COLLECTORS: usize = 6;
+/// The root aggregators in one sample. With a third of all nodes lying, one sample in 750 has no correct one.
+pub(crate) const ROOT_AGGREGATORS: usize = 6;
 
 /// The rounds whose shuffles are kept ready, which bounds memory. An evicted one is drawn again.
 pub(crate) const LAYOUTS_MAX: usize = 24;
@@ -221,14 +221,14 @@ pub(crate) const DOUBLINGS_MAX: u32 = 4;
 pub(crate) const CALM_FOR: Duration = Duration::from_secs(10);
 
 /// Retries that the votes of a whole round get, before its orphans are set apart.
-pub(crate) const TOGETHER_RETRIES: u32 = 4;
+pub(crate) const SPLIT_RETRIES: u32 = 4;
 
 // ---- Authors and blame: `election`, `liveness/blame` ----
 
 /// About this many nodes hold a ticket that counts. With a third of them faulty, one term in 40,000 has no author.
 pub(crate) const CANDIDATES: f64 = 16.0;
 
-/// A term lasts at least this long at the charter's pace, unless its author fails. Terms must end, or liars that had
+/// A term lasts at least this long at the valley's pace, unless its author fails. Terms must end, or liars that had
 /// won every lane would keep them. They are long, because one election in three hands a lane to a liar.
 pub(crate) const TERM_MS: u64 = 600_000;
 

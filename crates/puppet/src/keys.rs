@@ -3,7 +3,7 @@
 use tidewatch_proof::{Entry, NodeId, NodeSignature, Signers, VoteSignature};
 use tidewatch_protocol::Keys;
 
-use crate::CHARTER;
+use crate::PARAMS;
 
 pub(crate) const VOTE: VoteSignature = VoteSignature([0; 48]);
 
@@ -19,7 +19,7 @@ impl Keys for Credulous {
     }
 
     fn check_votes(&self, signers: &Signers, _: &[u8], signature: &VoteSignature) -> bool {
-        signers.fits(CHARTER.nodes) && signers.count() > 0 && signature.0[0] == 0
+        signers.fits(PARAMS.nodes) && signers.count() > 0 && signature.0[0] == 0
     }
 
     fn sign_header(&self, _: &[u8]) -> NodeSignature {
@@ -31,6 +31,6 @@ impl Keys for Credulous {
     }
 
     fn check_entries(&self, entries: &[Entry]) -> bool {
-        entries.iter().all(|entry| entry.sensor().index() < CHARTER.sensors && entry.signature()[0] == 0)
+        entries.iter().all(|entry| entry.sensor().index() < PARAMS.sensors && entry.signature()[0] == 0)
     }
 }

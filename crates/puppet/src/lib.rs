@@ -11,18 +11,18 @@ mod peers;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidewatch_proof::{Charter, Entry, NodeId};
+use tidewatch_proof::{Entry, NodeId, Params};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
 use tidewatch_protocol::{Engine, Machine, Refusal, Rejected, Setup, Status, Time};
 
 use self::disk::Mounted;
 pub use self::disk::{Disk, piece};
-pub use self::peers::{author, certificate, complaint, head, probe, reading, shards, slot, ticket};
+pub use self::peers::{author, certificate, head, probe, reading, shards, slot, ticket, timeout_vote};
 
 /// The puppet's valley. Its quorum is five.
-pub const CHARTER: Charter =
-    Charter { network: [1; 32], epoch: 0, nodes: 7, sensors: 4, lanes: 2, pace_ms: 100 };
+pub const PARAMS: Params =
+    Params { network: [1; 32], epoch: 0, nodes: 7, sensors: 4, lanes: 2, pace_ms: 100 };
 
 /// A node on strings.
 pub struct Puppet {
@@ -61,7 +61,7 @@ impl Puppet {
         drop(disk);
         self.starts = self.starts.wrapping_add(1);
         let (keys, entropy) = (Arc::new(keys::Credulous), [self.starts; 32]);
-        let setup = Setup { charter: CHARTER, me: self.me, keys, entropy, trust_lost_journal: false };
+        let setup = Setup { params: PARAMS, me: self.me, keys, entropy, trust_lost_journal: false };
         let (storage, recovered) = Mounted::new(self.disk.clone());
         let node = Machine::start(setup, Box::new(storage), recovered, self.now);
         self.node = Some(node.expect("a node can read its own journal"));
@@ -136,7 +136,7 @@ impl Puppet {
         let mut wire = Vec::new();
         self.node.take_if(|node| node.step(self.now, &mut wire).is_err());
         for (to, payload) in wire {
-            assert!(to != self.me && to.index() < CHARTER.nodes, "a datagram for node {to}");
+            assert!(to != self.me && to.index() < PARAMS.nodes, "a datagram for node {to}");
             for message in Message::decode_all(&payload).expect("a node sends what nodes can read") {
                 if let Message::Vote(Statement::Slots { stage, round, choices }, _) = &message {
                     for &(lane, choice) in choices {

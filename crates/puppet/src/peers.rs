@@ -8,10 +8,10 @@ use tidewatch_protocol::message::{Answer, Hop, Message, Probe};
 use tidewatch_protocol::order::{Edges, Known};
 use tidewatch_protocol::schedule::first_authors;
 use tidewatch_protocol::vertex::{Body, Seat, Vertex};
-use tidewatch_protocol::vote::{Choice, Digest, Lane, Slot, Stage, Statement, Sum, Term};
+use tidewatch_protocol::vote::{Aggregate, Choice, Digest, Lane, Slot, Stage, Statement, Term};
 
 use crate::keys::{Credulous, VOTE};
-use crate::{CHARTER, Disk, Puppet, disk};
+use crate::{Disk, PARAMS, Puppet, disk};
 
 impl Puppet {
     /// A node of a new valley that has joined it and sealed `rounds` empty rounds, enough to serve.
@@ -24,7 +24,7 @@ impl Puppet {
 
     /// Every other node.
     pub fn peers(&self) -> Vec<NodeId> {
-        (0..CHARTER.nodes as u16).map(NodeId).filter(|&node| node != self.me).collect()
+        (0..PARAMS.nodes as u16).map(NodeId).filter(|&node| node != self.me).collect()
     }
 
     /// These peers answer the node's hello.
@@ -45,7 +45,7 @@ impl Puppet {
     /// A peer shows that a quorum of peers signed a statement.
     pub fn certify(&mut self, statement: Statement) {
         let peers = self.peers();
-        _ = self.hear(peers[0], &certificate(statement, &peers[..CHARTER.quorum()]));
+        _ = self.hear(peers[0], &certificate(statement, &peers[..PARAMS.quorum()]));
     }
 
     /// The same for one vote in one slot.
@@ -55,7 +55,7 @@ impl Puppet {
 
     /// A peer shows the timeout certificate that ends a lane's present term, for a failure in this slot.
     pub fn dismiss(&mut self, slot: Slot) {
-        self.certify(complaint(slot, self.status().terms[usize::from(slot.lane)]));
+        self.certify(timeout_vote(slot, self.status().terms[usize::from(slot.lane)]));
     }
 
     /// The [`author`] of a lane's present term shows a ticket that is all but unbeatable.
@@ -80,7 +80,7 @@ impl Puppet {
 
     /// A pace goes by, and the valley commits a vertex in every lane, the first with these entries.
     pub fn commit_round(&mut self, round: Round, entries: &[Entry]) {
-        self.wait_ms(CHARTER.pace_ms.into());
+        self.wait_ms(PARAMS.pace_ms.into());
         let terms = if self.is_running() { self.status().terms } else { Vec::new() };
         for (lane, term) in (0..).zip(terms) {
             let body = Self::body(round, if lane == 0 { entries } else { &[] });
@@ -107,14 +107,14 @@ pub fn slot(round: Round, lane: Lane) -> Slot {
 
 /// The node that the puppet plays. It is not among the first authors.
 pub(crate) fn puppet() -> NodeId {
-    let authors = first_authors(&CHARTER);
+    let authors = first_authors(&PARAMS);
     (0..).map(NodeId).find(|node| !authors.contains(node)).expect("there are more nodes than lanes")
 }
 
 /// The peer that writes a slot in a term, once it has been [elected](Puppet::elect). The peers take turns.
 pub fn author(slot: Slot, term: Term) -> NodeId {
-    let (first, me) = (first_authors(&CHARTER)[usize::from(slot.lane)], puppet());
-    let peers = (0..CHARTER.nodes as u16).map(NodeId).filter(|&node| node != me).cycle();
+    let (first, me) = (first_authors(&PARAMS)[usize::from(slot.lane)], puppet());
+    let peers = (0..PARAMS.nodes as u16).map(NodeId).filter(|&node| node != me).cycle();
     peers.skip_while(|&peer| peer != first).nth(term as usize).expect("a cycle has no end")
 }
 
@@ -125,18 +125,18 @@ pub fn ticket(lane: Lane, term: Term, holder: NodeId, ranks: Range<f64>) -> Tick
         signature.0[1..5].copy_from_slice(&attempt.to_le_bytes());
         Ticket { lane, term, holder, signature }
     };
-    (0..).map(draw).find(|ticket| ranks.contains(&ticket.rank(&CHARTER))).expect("the range is not empty")
+    (0..).map(draw).find(|ticket| ranks.contains(&ticket.rank(&PARAMS))).expect("the range is not empty")
 }
 
 /// A timeout vote against the author of a slot.
-pub fn complaint(Slot { round, lane }: Slot, term: Term) -> Statement {
-    Statement::Dismiss { lane, term, round }
+pub fn timeout_vote(Slot { round, lane }: Slot, term: Term) -> Statement {
+    Statement::Timeout { lane, term, round }
 }
 
-/// The probe of a peer that has seen no dismissal, and lacks every certificate of these rounds.
+/// The probe of a peer that has seen no timeout certificate, and lacks every certificate of these rounds.
 pub fn probe(nonce: u64, sealed: Round, rounds: Range<Round>) -> Message {
     let office = |author| Office { term: 0, start: 0, author: Some(author) };
-    let offices = first_authors(&CHARTER).into_iter().map(office).collect();
+    let offices = first_authors(&PARAMS).into_iter().map(office).collect();
     let (from, known) = (rounds.start, rounds.map(|_| Known::default()).collect());
     Message::Probe(Probe { nonce, sealed, offices, from, known })
 }
@@ -155,14 +155,14 @@ pub fn reading(sensor: u32, number: u64) -> Entry {
 
 /// The true votes of these signers, however few, passed off as a certificate.
 pub fn certificate(statement: Statement, signers: &[NodeId]) -> Message {
-    let signers = Signers::of(CHARTER.nodes, signers.iter().copied());
-    Message::Certificate(Sum { statement, signers, signature: VOTE })
+    let signers = Signers::of(PARAMS.nodes, signers.iter().copied());
+    Message::Certificate(Aggregate { statement, signers, signature: VOTE })
 }
 
 /// A signed vertex: its digest, and just the shards that it takes.
 pub fn shards((slot, term): (Slot, Term), body: Body) -> (Digest, Vec<Message>) {
     let seat = Seat { slot, term, author: author(slot, term) };
-    let (vertex, coded) = Vertex::build(seat, body, 1.0, &CHARTER, &Credulous);
+    let (vertex, coded) = Vertex::build(seat, body, 1.0, &PARAMS, &Credulous);
     let shards = (0..vertex.header().shape.needed).filter_map(|index| coded.shard(index));
     let messages = shards.map(|shard| Message::Shard(Hop::Push, vertex.signed.clone(), shard)).collect();
     (vertex.header().digest(), messages)

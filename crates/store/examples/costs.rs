@@ -9,7 +9,7 @@ use std::time::Instant;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{
-    Charter, Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Seal, SensorId, Signers, VoteSignature,
+    Entry, Head, Kind, Measurement, NodeId, Params, Payload, Reading, Seal, SensorId, Signers, VoteSignature,
 };
 use tidewatch_protocol::{Journal, Log};
 use tidewatch_store::{FolderDisk, Store};
@@ -17,8 +17,8 @@ use tidewatch_store::{FolderDisk, Store};
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const SENSORS: u64 = 4000;
-const CHARTER: Charter =
-    Charter { network: [0; 32], epoch: 0, nodes: 1000, sensors: SENSORS as usize, lanes: 3, pace_ms: 250 };
+const PARAMS: Params =
+    Params { network: [0; 32], epoch: 0, nodes: 1000, sensors: SENSORS as usize, lanes: 3, pace_ms: 250 };
 /// A round is a quarter of a second at 2,000 readings a second.
 const ROUND_ENTRIES: u64 = 500;
 const CHECKPOINT_ROUNDS: u64 = 16;
@@ -30,7 +30,7 @@ fn main() -> Result {
     let millions: f64 = arguments.next().map_or(Ok(1.0), |text| text.parse())?;
     let rounds = (millions * 1e6) as u64 / ROUND_ENTRIES;
 
-    let mut store = Store::create(FolderDisk::open(Path::new(&folder))?, &CHARTER, NodeId(0))?;
+    let mut store = Store::create(FolderDisk::open(Path::new(&folder))?, &PARAMS, NodeId(0))?;
     let before = proc_figure("io", "write_bytes")?;
     (1..=rounds).try_for_each(|round| run_round(&mut store, round))?;
     store.begin_checkpoint()?;
@@ -47,7 +47,7 @@ fn main() -> Result {
 
     drop(store);
     let start = Instant::now();
-    Store::open(FolderDisk::open(Path::new(&folder))?, &CHARTER, NodeId(0))?;
+    Store::open(FolderDisk::open(Path::new(&folder))?, &PARAMS, NodeId(0))?;
     println!("start-up: {:.1?}", start.elapsed());
     Ok(())
 }
@@ -65,7 +65,7 @@ fn run_round(store: &mut Store, round: u64) -> Result {
     }
     store.append(&entries, &entries.iter().map(Entry::leaf).collect::<Vec<_>>())?;
     let head = Head { round, size: store.frontier().size(), root: store.frontier().root() };
-    store.publish(Seal { head, signers: Signers::new(CHARTER.nodes), signature: VoteSignature([0; 48]) })?;
+    store.publish(Seal { head, signers: Signers::new(PARAMS.nodes), signature: VoteSignature([0; 48]) })?;
     if round.is_multiple_of(CHECKPOINT_ROUNDS) {
         store.begin_checkpoint()?;
         store.prune(round)?;

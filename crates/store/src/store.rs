@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Charter, Entry, Hash, NodeId, Round, Seal, SensorId};
+use tidewatch_proof::{Entry, Hash, NodeId, Params, Round, Seal, SensorId};
 use tidewatch_protocol::{Journal, Log, Recovered};
 
 use crate::disk::Disk;
@@ -32,34 +32,30 @@ pub struct Store {
 
 impl Store {
     /// Makes the store of a node that has never voted: its journal is empty, and sound.
-    pub fn create(disk: impl Disk + 'static, charter: &Charter, node: NodeId) -> Result<Self, OpenError> {
-        let owner = Owner { network: charter.network, node };
-        Self::create_with(&Files::new(disk), owner, Geometry::new(charter.sensors))
+    pub fn create(disk: impl Disk + 'static, params: &Params, node: NodeId) -> Result<Self, OpenError> {
+        let owner = Owner { network: params.network, node };
+        Self::create_with(&Files::new(disk), owner, Geometry::new(params.sensors))
     }
 
     /// Recovers a store. An empty disk has a lost journal, since the node may have voted on another.
     pub fn open(
         disk: impl Disk + 'static,
-        charter: &Charter,
+        params: &Params,
         node: NodeId,
     ) -> Result<(Self, Recovered), OpenError> {
-        Self::open_with_segments(disk, charter, node, Geometry::new(charter.sensors).segment_bytes)
+        Self::open_with_segments(disk, params, node, Geometry::new(params.sensors).segment_bytes)
     }
 
     /// The same, with new journal segments of this size. With small ones a short simulation gets to
     /// see what pruning really forgets.
     pub fn open_with_segments(
         disk: impl Disk + 'static,
-        charter: &Charter,
+        params: &Params,
         node: NodeId,
         segment_bytes: u64,
     ) -> Result<(Self, Recovered), OpenError> {
-        let owner = Owner { network: charter.network, node };
-        Self::open_with(
-            &Files::new(disk),
-            owner,
-            Geometry { segment_bytes, ..Geometry::new(charter.sensors) },
-        )
+        let owner = Owner { network: params.network, node };
+        Self::open_with(&Files::new(disk), owner, Geometry { segment_bytes, ..Geometry::new(params.sensors) })
     }
 
     /// Hands the journal's syncs, the log's checkpoints and the making of segments to these runners, so that neither

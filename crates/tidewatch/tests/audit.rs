@@ -36,7 +36,7 @@ impl Bench {
         let (sensor, number) = (SensorId((index % SENSORS) as u32), index / SENSORS + 1);
         let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: -3, value }];
         let payload = Payload::Reading(Reading { sensor, number, time_ms: index, measurements });
-        self.valley.sensors[sensor.index()].sign(&self.valley.roster.charter().network, &payload).unwrap()
+        self.valley.sensors[sensor.index()].sign(&self.valley.roster.params().network, &payload).unwrap()
     }
 
     fn folder(&self, name: &str, entries: &[Entry]) {
@@ -46,7 +46,7 @@ impl Bench {
     /// Stores `entries`, under a seal that was made for `sealed` and then given to `doctor`.
     fn folder_with(&self, name: &str, entries: &[Entry], sealed: &[Entry], doctor: impl Fn(&mut Seal)) {
         let disk = FolderDisk::open(&self.root.path().join(name)).unwrap();
-        let mut store = Store::create(disk, &self.valley.roster.charter(), NodeId(0)).unwrap();
+        let mut store = Store::create(disk, &self.valley.roster.params(), NodeId(0)).unwrap();
         let (under, beyond) = entries.split_at(sealed.len());
         store.append(under, &leaves(sealed)).unwrap();
         let mut seal =

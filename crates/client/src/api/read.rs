@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
-    Charter, Entry, Gap, Hash, Head, NodeId, NodeSecret, NodeSignature, Reading, Receipt, Roster, Seal,
+    Entry, Gap, Hash, Head, NodeId, NodeSecret, NodeSignature, Params, Reading, Receipt, Roster, Seal,
     SensorId,
 };
 
@@ -194,18 +194,18 @@ impl From<Page> for LogPage {
 
 impl Fresh {
     /// Answers a challenge.
-    pub fn sign(charter: &Charter, node: NodeId, secret: &NodeSecret, nonce: &[u8; 32], seal: Seal) -> Self {
-        let signature = secret.sign(&fresh_message(charter, nonce, &seal.head));
+    pub fn sign(params: &Params, node: NodeId, secret: &NodeSecret, nonce: &[u8; 32], seal: Seal) -> Self {
+        let signature = secret.sign(&fresh_message(params, nonce, &seal.head));
         Self { node, seal, signature }
     }
 
     /// Whether the node signed this for `nonce`. The seal is not checked.
     pub fn answers(&self, roster: &Roster, nonce: &[u8; 32]) -> bool {
-        let message = fresh_message(&roster.charter(), nonce, &self.seal.head);
+        let message = fresh_message(&roster.params(), nonce, &self.seal.head);
         roster.check_node(self.node, &message, &self.signature)
     }
 }
 
-fn fresh_message(charter: &Charter, nonce: &[u8; 32], head: &Head) -> Vec<u8> {
-    charter.message("tidewatch/1/fresh", &[&nonce[..], &head.message(charter)].concat())
+fn fresh_message(params: &Params, nonce: &[u8; 32], head: &Head) -> Vec<u8> {
+    params.message("tidewatch/1/fresh", &[&nonce[..], &head.message(params)].concat())
 }

@@ -13,7 +13,7 @@ mod verdict;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewatch_proof::{Charter, Entry, NodeId, Receipt};
+use tidewatch_proof::{Entry, NodeId, Params, Receipt};
 
 pub use self::action::{Action, Full, Refused, Request, RequestId, Trouble};
 use self::choice::Choice;
@@ -79,8 +79,8 @@ struct Open {
 
 impl Submitter {
     /// A submitter that prefers `home`. Give each sensor its own `seed`, so that they spread out.
-    pub fn new(charter: &Charter, home: NodeId, seed: u64) -> Self {
-        let pace = Duration::from_millis(charter.pace_ms.into());
+    pub fn new(params: &Params, home: NodeId, seed: u64) -> Self {
+        let pace = Duration::from_millis(params.pace_ms.into());
         Self {
             pace,
             unsaved: BTreeMap::new(),
@@ -89,8 +89,8 @@ impl Submitter {
             routes: vec![Route::new(home)],
             open: BTreeMap::new(),
             requests: 0,
-            choice: Choice::new(charter.nodes, home, seed),
-            hedge: Hedge::new(charter.faults(), pace),
+            choice: Choice::new(params.nodes, home, seed),
+            hedge: Hedge::new(params.faults(), pace),
             round_trip: ROUND_TRIP_MIN,
             silences: 0,
             trouble: None,

@@ -10,17 +10,16 @@ use rand::{Rng, SeedableRng};
 use tidewatch_client::api::{Inclusion, Outcome, Reason, Submitted};
 use tidewatch_client::{Action, Refused, Request, RequestId, Submitter, Verifier};
 use tidewatch_proof::{
-    Charter, Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Receipt, Seal, SensorId, Valley,
-    merkle,
+    Entry, Head, Kind, Measurement, NodeId, Params, Payload, Reading, Receipt, Seal, SensorId, Valley, merkle,
 };
 
 pub(crate) const HOME: NodeId = NodeId(500);
 /// The stand-in verifier takes every signature but this one.
 pub(crate) const FORGED: [u8; 64] = [0xff; 64];
 
-static TEMPLATE: LazyLock<(Charter, Seal)> = LazyLock::new(|| {
+static TEMPLATE: LazyLock<(Params, Seal)> = LazyLock::new(|| {
     let valley = Valley::new([1; 32], 4, 1).expect("a sound valley");
-    (valley.roster.charter(), valley.seal(Head { round: 1, size: 0, root: [0; 32] }))
+    (valley.roster.params(), valley.seal(Head { round: 1, size: 0, root: [0; 32] }))
 });
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -120,14 +119,14 @@ impl World {
     }
 
     pub(crate) fn paced(seed: u64, pace_ms: u32) -> Self {
-        let charter = Charter { nodes: 1000, pace_ms, ..TEMPLATE.0 };
+        let params = Params { nodes: 1000, pace_ms, ..TEMPLATE.0 };
         Self {
             now: Duration::ZERO,
-            acts: vec![Act::Well; charter.nodes],
+            acts: vec![Act::Well; params.nodes],
             loss: 0.0,
             seal_ms: 450..700,
             quorum: true,
-            submitter: Submitter::new(&charter, HOME, seed),
+            submitter: Submitter::new(&params, HOME, seed),
             log: Vec::new(),
             sent: Vec::new(),
             settled: BTreeMap::new(),

@@ -38,7 +38,7 @@ pub trait Verifier: Send + Sync {
 
 impl Verifier for Roster {
     fn seal(&self, seal: &Seal) -> bool {
-        self.check_votes(&seal.signers, &seal.head.message(&self.charter()), &seal.signature)
+        self.check_votes(&seal.signers, &seal.head.message(&self.params()), &seal.signature)
     }
 
     fn entries(&self, entries: &[Entry]) -> bool {

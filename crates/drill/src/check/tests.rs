@@ -34,9 +34,7 @@ impl Bench {
     fn entry(&self, number: u64, value: i32) -> Entry {
         let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value }];
         let reading = Reading { sensor: SensorId(0), number, time_ms: 0, measurements };
-        self.valley.sensors[0]
-            .sign(&self.valley.roster.charter().network, &Payload::Reading(reading))
-            .unwrap()
+        self.valley.sensors[0].sign(&self.valley.roster.params().network, &Payload::Reading(reading)).unwrap()
     }
 
     fn seal(&self, log: &[Entry]) -> Seal {
@@ -111,7 +109,7 @@ fn a_faithful_history_passes_with_its_waits() {
 fn a_seal_one_vote_short_is_not_certified() {
     let (mut bench, log) = Bench::after_one("");
     let mut receipt = bench.receipt(&log);
-    let message = receipt.seal.head.message(&bench.valley.roster.charter());
+    let message = receipt.seal.head.message(&bench.valley.roster.params());
     let votes = [0, 1].map(|node| bench.valley.nodes[node].sign_vote(&message));
     receipt.seal.signers = Signers::of(4, [NodeId(0), NodeId(1)]);
     receipt.seal.signature = VoteSignature::sum(&votes).unwrap();

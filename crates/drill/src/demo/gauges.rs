@@ -34,7 +34,7 @@ impl Gauges {
     }
 
     pub(super) fn quorum(&self) -> usize {
-        self.valley.roster.charter().quorum()
+        self.valley.roster.params().quorum()
     }
 
     /// Waits for the valley to serve, then sets every gauge but the spare ones reporting.
@@ -84,7 +84,7 @@ impl Gauges {
         let Valley { roster, sensors, .. } = &self.valley;
         let measurements = flood::measure(roster.sensors()[sensor.index()].km, seconds);
         let reading = Reading { sensor, number, time_ms: since_1970().as_millis() as u64, measurements };
-        let signed = sensors[sensor.index()].sign(&roster.charter().network, &Payload::Reading(reading));
+        let signed = sensors[sensor.index()].sign(&roster.params().network, &Payload::Reading(reading));
         signed.expect("the flood makes well-formed readings")
     }
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tidewatch_client::Http;
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 
 use super::gauges::Gauges;
 use super::sniper::{FREEZE, Sniper};
@@ -109,7 +109,7 @@ impl Mischief {
     }
 
     /// Wakes the sniper's victims whose time is up, and lets it strike if the valley can spare another node.
-    pub(super) fn snipe(&mut self, http: &Http, charter: Charter) -> Result<()> {
+    pub(super) fn snipe(&mut self, http: &Http, params: Params) -> Result<()> {
         let is_lying = |node| self.liars[..self.lying].contains(&node);
         let exposed =
             Vec::from_iter(self.ids().filter(|&node| {
@@ -120,7 +120,7 @@ impl Mischief {
             self.faults.end(id);
         }
         if self.nodes - exposed.len() < self.spare
-            && let Some(node) = sniper.aim(http, charter, |node| exposed.contains(&node))
+            && let Some(node) = sniper.aim(http, params, |node| exposed.contains(&node))
         {
             terminal::say(&format!(">> The sniper froze node {node}."));
             let id = self.begin(Effect::Pause, vec![node]);

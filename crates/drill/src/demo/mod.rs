@@ -80,7 +80,7 @@ pub fn run(options: &Options) -> Result<()> {
 
     while interrupt.check().is_ok() {
         mischief.watch_over_nodes()?;
-        mischief.snipe(&http, roster.charter())?;
+        mischief.snipe(&http, roster.params())?;
         if let Ok(Some((order, reply))) = runtime.block_on(timeout(TICK, given.recv())) {
             reply.send(mischief.obey(order)?).ok();
         }

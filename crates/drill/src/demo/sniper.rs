@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tidewatch_client::Http;
 use tidewatch_client::api::path;
 use tidewatch_node::NodeStatus;
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
@@ -32,7 +32,7 @@ impl Sniper {
     pub(super) fn aim(
         &mut self,
         http: &Http,
-        charter: Charter,
+        params: Params,
         exposed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         if self.struck_at.is_some_and(|at| at.elapsed() < RELOAD) {
@@ -41,7 +41,7 @@ impl Sniper {
         self.struck_at = Some(Instant::now());
         let asking = timeout(RELOAD, http.get::<NodeStatus>(self.watched, path::STATUS));
         let state = PublicState::from(Handle::current().block_on(asking).ok()?.ok()?.protocol);
-        let ranking = state.ranking(Choice::Next(1), charter, &[]);
+        let ranking = state.ranking(Choice::Next(1), params, &[]);
         ranking.into_iter().find(|&node| node != self.watched && exposed(node))
     }
 }

@@ -1,6 +1,6 @@
 //! What all the liars of a valley know in advance.
 
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 use tidewatch_protocol::Time;
 
 use crate::network;
@@ -60,8 +60,8 @@ impl Band {
     }
 
     /// Whether the correct nodes are too few for a quorum, and so have to wait for the liars.
-    pub(super) fn has_sway(&self, charter: &Charter) -> bool {
-        self.correct.len() < charter.quorum()
+    pub(super) fn has_sway(&self, params: &Params) -> bool {
+        self.correct.len() < params.quorum()
     }
 
     /// A correct node's side. Neighbours share one, so a side hears its own story before the other's.

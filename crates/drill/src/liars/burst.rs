@@ -26,7 +26,7 @@ impl Trick for Burst {
         let due = kit.status.round / EVERY_ROUNDS;
         if std::mem::replace(&mut self.bursts, due) < due {
             let (offices, known) =
-                (vec![Office::default(); kit.charter.lanes.into()], vec![Known::default(); ASKED_ROUNDS]);
+                (vec![Office::default(); kit.params.lanes.into()], vec![Known::default(); ASKED_ROUNDS]);
             let from = (kit.status.sealed_round + 1).saturating_sub(ASKED_ROUNDS as Round);
             let probe = Message::Probe(Probe { nonce: 0, sealed: 0, offices, from, known }).encode();
             let payload = probe.repeat(PAYLOAD_BYTES_MAX / probe.len());

@@ -68,7 +68,7 @@ impl Trick for Censor {
         for (lane, term) in (0..).zip(kit.status.terms.clone()) {
             let mut near = term.saturating_sub(1)..=term + 1;
             let is_candidate = |&term: &Term| {
-                let rank = || Ticket::draw(&kit.charter, &*kit.keys, kit.me, lane, term).rank(&kit.charter);
+                let rank = || Ticket::draw(&kit.params, &*kit.keys, kit.me, lane, term).rank(&kit.params);
                 *self.ranks.entry((lane, term)).or_insert_with(rank) < DECOY_RANK_MAX
             };
             if kit.status.authors[usize::from(lane)] != Some(kit.me)

@@ -44,7 +44,7 @@ impl Draft {
 
     /// Signs any body for any slot.
     pub(super) fn sign(kit: &Kit, seat: Seat, body: Body) -> Self {
-        let (vertex, coded) = Vertex::build(seat, body, kit.status.shard_yield, &kit.charter, &*kit.keys);
+        let (vertex, coded) = Vertex::build(seat, body, kit.status.shard_yield, &kit.params, &*kit.keys);
         Self { vertex, coded }
     }
 
@@ -62,7 +62,7 @@ impl Draft {
         }
         let (header, body) = (self.header(), self.vertex.body.clone());
         let shard_yield = if header.shape.total > 2 { 1.0 } else { 0.5 };
-        let (vertex, coded) = Vertex::build(header.seat(), body, shard_yield, &kit.charter, &*kit.keys);
+        let (vertex, coded) = Vertex::build(header.seat(), body, shard_yield, &kit.params, &*kit.keys);
         Self { vertex, coded }
     }
 
@@ -90,11 +90,11 @@ impl Draft {
             let is_relay = |node| node != kit.me && kit.status.live.binary_search(&node).is_ok();
             let groups = layout.groups().choose_multiple(&mut kit.rng, 2);
             let relays = Vec::from_iter(groups.iter().map(|group| group.relay(slot, index, is_relay)));
-            match kit.charter.nodes <= DIRECT_NODES_MAX {
+            match kit.params.nodes <= DIRECT_NODES_MAX {
                 true => {
                     self.post(kit, at, Hop::Push, index, &Vec::from_iter(layout.group_of(kit.me).members()))
                 }
-                false => self.post(kit, at, Hop::Feed, index, &relays),
+                false => self.post(kit, at, Hop::FirstRelay, index, &relays),
             }
         }
     }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewatch_proof::{NodeId, Signers, VoteSignature};
 use tidewatch_protocol::Time;
 use tidewatch_protocol::message::Message;
-use tidewatch_protocol::vote::{Certificate, Statement, Sum};
+use tidewatch_protocol::vote::{Aggregate, Certificate, Statement};
 
 use super::band::Side;
 use super::{Draft, Kit, Trick};
@@ -30,7 +30,7 @@ const SEAL_HELD: Time = Time::from_secs(10);
 pub(super) struct Equivocate {
     tallies: VecDeque<Tally>,
     /// Certificates that wait for a rival, and until when.
-    finished: Vec<(Time, Sum)>,
+    finished: Vec<(Time, Aggregate)>,
 }
 
 struct Tally {
@@ -51,20 +51,21 @@ impl Trick for Equivocate {
             let certificate = tally.finish(kit);
             self.finished.extend(certificate.map(|sum| (kit.now + hold(kit, statement), sum)));
             // A seal that the engine finished would get out early, inside its next vertex.
-            return !kit.band.has_sway(&kit.charter);
+            return !kit.band.has_sway(&kit.params);
         }
-        !matches!(message, Message::Sum(_) | Message::Draft(_)) || !kit.band.has_sway(&kit.charter)
+        !matches!(message, Message::Aggregate(_) | Message::UnverifiedAggregate(_))
+            || !kit.band.has_sway(&kit.params)
     }
 
     fn say(&mut self, kit: &mut Kit, to: NodeId, mut message: Message) {
         let held = match (&message, kit.band.side(to)) {
-            (Message::Sum(sum) | Message::Draft(sum), Some(_))
+            (Message::Aggregate(sum) | Message::UnverifiedAggregate(sum), Some(_))
                 if kit.schedule.route(&sum.statement).groups() == 1 =>
             {
                 return;
             }
             (Message::Certificate(sum), Some(_)) if !sum.signers.contains(to) => return,
-            (Message::Vote(statement, _) | Message::Certificate(Sum { statement, .. }), Some(_)) => {
+            (Message::Vote(statement, _) | Message::Certificate(Aggregate { statement, .. }), Some(_)) => {
                 hold(kit, statement)
             }
             _ => Time::ZERO,
@@ -82,8 +83,8 @@ impl Trick for Equivocate {
         let other = draft.rival(kit);
         kit.lied();
         for (side, version) in [draft, other].iter().enumerate() {
-            if kit.charter.nodes <= CONFIDE_NODES_MAX {
-                let everyone = (0..kit.charter.nodes as u16).map(NodeId);
+            if kit.params.nodes <= CONFIDE_NODES_MAX {
+                let everyone = (0..kit.params.nodes as u16).map(NodeId);
                 let audience =
                     Vec::from_iter(everyone.filter(|&node| kit.band.side(node).unwrap_or(0) == side));
                 version.confide(kit, &audience);
@@ -96,9 +97,9 @@ impl Trick for Equivocate {
 
     fn tick(&mut self, kit: &mut Kit) -> Time {
         let statements = Vec::from_iter(self.finished.iter().map(|(_, sum)| sum.statement.clone()));
-        let has_rival = |sum: &Sum| statements.iter().any(|other| are_rivals(&sum.statement, other));
+        let has_rival = |sum: &Aggregate| statements.iter().any(|other| are_rivals(&sum.statement, other));
         let now = kit.now;
-        let is_due = |(until, sum): &mut (Time, Sum)| {
+        let is_due = |(until, sum): &mut (Time, Aggregate)| {
             now >= *until || has_rival(sum) || is_unrivalled(kit, &self.tallies, &sum.statement)
         };
         for (_, sum) in Vec::from_iter(self.finished.extract_if(.., is_due)) {
@@ -153,15 +154,15 @@ impl Tally {
     }
 
     /// The certificate, once.
-    fn finish(&mut self, kit: &Kit) -> Option<Sum> {
-        if self.votes.len() < kit.charter.quorum() || std::mem::replace(&mut self.is_finished, true) {
+    fn finish(&mut self, kit: &Kit) -> Option<Aggregate> {
+        if self.votes.len() < kit.params.quorum() || std::mem::replace(&mut self.is_finished, true) {
             return None;
         }
-        let signers = Signers::of(kit.charter.nodes, self.votes.keys().copied());
+        let signers = Signers::of(kit.params.nodes, self.votes.keys().copied());
         let signature = kit.keys.sum_votes(&Vec::from_iter(self.votes.values().copied()))?;
-        let sum = Sum { statement: self.statement.clone(), signers, signature };
+        let sum = Aggregate { statement: self.statement.clone(), signers, signature };
         // A fellow's bad vote may have spoiled it, and a false certificate would only earn a ban.
-        Certificate::verify(sum.clone(), &kit.charter, &*kit.keys).is_ok().then_some(sum)
+        Certificate::verify(sum.clone(), &kit.params, &*kit.keys).is_ok().then_some(sum)
     }
 }
 
@@ -172,7 +173,7 @@ fn hold(kit: &Kit, statement: &Statement) -> Time {
 }
 
 fn is_decisive(kit: &Kit, statement: &Statement) -> bool {
-    matches!(statement, Statement::Seal(_)) && kit.band.has_sway(&kit.charter)
+    matches!(statement, Statement::Seal(_)) && kit.band.has_sway(&kit.params)
 }
 
 /// Whether too many correct nodes have voted otherwise for any rival of a seal to come. Only the seal then brings
@@ -184,7 +185,7 @@ fn is_unrivalled(kit: &Kit, tallies: &VecDeque<Tally>, statement: &Statement) ->
     let correct = |tally: &Tally| tally.votes.keys().filter(|&&voter| !kit.band.is_liar(voter)).count();
     let round = tallies.iter().filter(|tally| tally.statement.topic() == statement.topic());
     let best_rival = round.clone().filter(|tally| tally.statement != *statement).map(correct).max();
-    round.map(correct).sum::<usize>() - best_rival.unwrap_or(0) > kit.charter.nodes - kit.charter.quorum()
+    round.map(correct).sum::<usize>() - best_rival.unwrap_or(0) > kit.params.nodes - kit.params.quorum()
 }
 
 /// Whether two statements answer the very same question differently. Those for other lanes of a round do not.
@@ -201,7 +202,7 @@ fn opposite(mut statement: Statement) -> Statement {
     match &mut statement {
         Statement::Slots { choices, .. } => choices.iter_mut().for_each(|(_, choice)| *choice = None),
         Statement::Seal(head) => head.root.reverse(),
-        Statement::Dismiss { .. } => {}
+        Statement::Timeout { .. } => {}
     }
     statement
 }

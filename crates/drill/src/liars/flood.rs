@@ -95,7 +95,7 @@ impl Flood {
 
 /// A few bytes that ask for as many as a request can.
 fn request(kit: &mut Kit) -> Message {
-    let (round, size, lanes) = (kit.status.sealed_round, kit.status.log_size, kit.charter.lanes);
+    let (round, size, lanes) = (kit.status.sealed_round, kit.status.log_size, kit.params.lanes);
     match kit.rng.random_range(0..4) {
         0 => {
             let slot = Slot { round, lane: kit.rng.random_range(0..lanes) };

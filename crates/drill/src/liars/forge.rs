@@ -78,7 +78,7 @@ impl Trick for Forge {
 fn forge(kit: &mut Kit, entry: &Entry) -> Entry {
     let (mut payload, mut signature) = (entry.payload(), entry.signature());
     match (&mut payload, kit.rng.random_range(0..8)) {
-        (Payload::Reading(reading), 0) => reading.sensor = SensorId(kit.charter.sensors as u32),
+        (Payload::Reading(reading), 0) => reading.sensor = SensorId(kit.params.sensors as u32),
         (Payload::Reading(reading), 1..6) => reading.measurements[0].value ^= 0x4000,
         _ => kit.rng.fill_bytes(&mut signature),
     }

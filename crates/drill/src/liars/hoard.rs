@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{Charter, Entry, Round, SensorId};
+use tidewatch_proof::{Entry, Params, Round, SensorId};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vertex::{body_bytes_max, sort_key};
 
@@ -35,7 +35,7 @@ impl Hoard {
     }
 
     /// The entries for a round's vertex. There are none if they could not make it crowded.
-    pub(super) fn padding(&mut self, charter: &Charter, round: Round) -> Vec<Entry> {
+    pub(super) fn padding(&mut self, params: &Params, round: Round) -> Vec<Entry> {
         let turn = (round / OVERLAP % 2) as usize;
         if let Some(spent) = self.carried.take_if(|carried| *carried != turn) {
             self.fillers[spent].clear();
@@ -45,9 +45,9 @@ impl Hoard {
         for run in withheld.chunk_by(|a, b| a.sensor() == b.sensor()) {
             padding.extend(run[1..].iter().copied());
         }
-        if !is_crowded(charter, &padding) {
+        if !is_crowded(params, &padding) {
             padding.extend(self.fillers[turn].values());
-            if !is_crowded(charter, &padding) {
+            if !is_crowded(params, &padding) {
                 return Vec::new();
             }
             self.carried = Some(turn);
@@ -55,7 +55,7 @@ impl Hoard {
         let mut bytes = Entry::BYTES_MAX;
         padding.retain(|entry| {
             bytes += entry.bytes().len();
-            bytes <= body_bytes_max(charter)
+            bytes <= body_bytes_max(params)
         });
         padding.sort_by_key(|entry| sort_key(entry));
         padding.into_iter().cloned().collect()
@@ -63,6 +63,6 @@ impl Hoard {
 }
 
 /// A quarter of the largest body counts as crowded at any pace.
-fn is_crowded(charter: &Charter, entries: &[&Entry]) -> bool {
-    entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() >= body_bytes_max(charter) / 4
+fn is_crowded(params: &Params, entries: &[&Entry]) -> bool {
+    entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() >= body_bytes_max(params) / 4
 }

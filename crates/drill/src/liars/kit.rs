@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Charter, NodeId, Round, VoteSignature};
+use tidewatch_proof::{NodeId, Params, Round, VoteSignature};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vote::Statement;
@@ -24,7 +24,7 @@ const SIGNATURES_MAX: usize = 64;
 const LOOKS_PER_ROUND: u32 = 8;
 
 pub(super) struct Kit {
-    pub(super) charter: Charter,
+    pub(super) params: Params,
     pub(super) me: NodeId,
     pub(super) keys: Arc<dyn Keys>,
     pub(super) band: Arc<Band>,
@@ -45,12 +45,12 @@ pub(super) struct Kit {
 impl Kit {
     pub(super) fn new(setup: &Setup, band: Arc<Band>, cue: Cue, status: Status) -> Self {
         Self {
-            charter: setup.charter,
+            params: setup.params,
             me: setup.me,
             keys: setup.keys.clone(),
             band,
             cue,
-            schedule: Schedule::new(setup.charter),
+            schedule: Schedule::new(setup.params),
             rng: ChaCha8Rng::from_seed(blake3::derive_key("tidewatch liar", &setup.entropy)),
             now: Time::ZERO,
             status,
@@ -69,7 +69,7 @@ impl Kit {
     }
 
     pub(super) fn pace(&self) -> Time {
-        Time::from_millis(self.charter.pace_ms.into())
+        Time::from_millis(self.params.pace_ms.into())
     }
 
     pub(super) fn round_trip(&self) -> Time {
@@ -101,7 +101,7 @@ impl Kit {
         if self.signatures.len() == SIGNATURES_MAX {
             self.signatures.remove(0);
         }
-        let signature = self.keys.sign_vote(&statement.message(&self.charter));
+        let signature = self.keys.sign_vote(&statement.message(&self.params));
         self.signatures.push((statement.clone(), signature));
         signature
     }

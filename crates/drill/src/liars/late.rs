@@ -60,7 +60,7 @@ impl Trick for Late {
         let patience = kit.status.patience;
         let topic = match &message {
             Message::Vote(statement, _) => Some(statement.topic()),
-            Message::Sum(sum) | Message::Draft(sum) | Message::Certificate(sum) => {
+            Message::Aggregate(sum) | Message::UnverifiedAggregate(sum) | Message::Certificate(sum) => {
                 Some(sum.statement.topic())
             }
             _ => None,
@@ -105,7 +105,7 @@ impl Trick for Late {
         self.kept.retain(|draft| !release(kit, draft) && draft.header().slot.round > kit.status.sealed_round);
         let round = kit.status.round;
         if std::mem::replace(&mut self.passed, round) < round {
-            for lane in 0..kit.charter.lanes {
+            for lane in 0..kit.params.lanes {
                 let nil = Statement::Slots { stage: Stage::Ready, round, choices: vec![(lane, None)] };
                 let (aggregators, vote) = (kit.aggregators(&nil), kit.vote(nil));
                 aggregators.into_iter().for_each(|to| kit.send(to, &vote));
@@ -144,7 +144,7 @@ fn aim_at_deadline(kit: &mut Kit, draft: &Draft) {
 
 /// Twice as many correct nodes as a dismissal can do without, since some will complain all the same.
 pub(super) fn favourites(kit: &Kit) -> Vec<NodeId> {
-    let needed = Statement::Dismiss { lane: 0, term: 0, round: 1 }.signers_needed(&kit.charter);
+    let needed = Statement::Timeout { lane: 0, term: 0, round: 1 }.signers_needed(&kit.params);
     let spared = kit.band.correct().len().saturating_sub(needed);
     kit.band.correct().iter().copied().take(2 * spared + 1).collect()
 }

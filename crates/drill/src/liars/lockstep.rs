@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewatch_proof::{NodeId, Signers, VoteSignature};
-use tidewatch_protocol::vote::{Lanes, Statement, Sum, Topic};
+use tidewatch_protocol::vote::{Aggregate, Lanes, Statement, Topic};
 use tidewatch_protocol::{Setup, Time};
 
 const TOPICS_MAX: usize = 256;
@@ -45,7 +45,7 @@ impl Lockstep {
         voter: NodeId,
         statement: &Statement,
         signature: VoteSignature,
-    ) -> Vec<Sum> {
+    ) -> Vec<Aggregate> {
         let topic = statement.topic();
         let at = self.topics.iter().position(|&(held, _)| held == topic).unwrap_or_else(|| {
             self.topics.truncate(TOPICS_MAX - 1);
@@ -57,16 +57,16 @@ impl Lockstep {
         if now < *tally.first_at.get_or_insert(now) + HOLD_MAX && !self.is_level(&self.topics[at].1) {
             return Vec::new();
         }
-        let Setup { charter, keys, .. } = &self.setup;
+        let Setup { params, keys, .. } = &self.setup;
         let due = self.topics[at]
             .1
             .iter_mut()
-            .filter(|(_, it)| !it.is_released && it.votes.len() >= charter.quorum());
+            .filter(|(_, it)| !it.is_released && it.votes.len() >= params.quorum());
         due.filter_map(|(statement, Tally { votes, is_released, .. })| {
             *is_released = true;
-            let signers = Signers::of(charter.nodes, votes.keys().copied());
+            let signers = Signers::of(params.nodes, votes.keys().copied());
             let signature = keys.sum_votes(&Vec::from_iter(votes.values().copied()))?;
-            Some(Sum { statement: statement.clone(), signers, signature })
+            Some(Aggregate { statement: statement.clone(), signers, signature })
         })
         .collect()
     }

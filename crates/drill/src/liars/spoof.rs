@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::message::{Answer, Fragment, Message, Span};
-use tidewatch_protocol::vote::{Statement, Sum};
+use tidewatch_protocol::vote::{Aggregate, Statement};
 
 use super::{Kit, Trick};
 
 #[derive(Default)]
 pub(super) struct Spoof {
-    oldest_seal: Option<Sum>,
+    oldest_seal: Option<Aggregate>,
     /// The piece that each peer was served truly.
     bait: BTreeMap<NodeId, Span>,
     /// The piece that was served last, by index, to be passed off as another.
@@ -24,7 +24,7 @@ pub(super) struct Spoof {
 impl Trick for Spoof {
     fn hear(&mut self, kit: &mut Kit, from: NodeId, message: &Message) -> bool {
         match message {
-            Message::Certificate(sum @ Sum { statement: Statement::Seal(_), .. })
+            Message::Certificate(sum @ Aggregate { statement: Statement::Seal(_), .. })
                 if !kit.band.is_liar(from) =>
             {
                 self.oldest_seal.get_or_insert_with(|| sum.clone());

@@ -56,7 +56,7 @@ pub(super) struct Starve {
 impl Trick for Starve {
     fn hear(&mut self, kit: &mut Kit, from: NodeId, message: &Message) -> bool {
         match message {
-            Message::Shard(Hop::Feed, signed, shard) if kit.band.is_liar(from) => {
+            Message::Shard(Hop::FirstRelay, signed, shard) if kit.band.is_liar(from) => {
                 self.relay(kit, signed, shard);
                 self.drain(kit, signed.header.slot);
                 false
@@ -71,7 +71,9 @@ impl Trick for Starve {
         match message {
             Message::Header(_) => {}
             Message::Vote(Statement::Seal(_), _) => kit.lied(),
-            Message::Sum(ref sum) | Message::Draft(ref sum) | Message::Certificate(ref sum)
+            Message::Aggregate(ref sum)
+            | Message::UnverifiedAggregate(ref sum)
+            | Message::Certificate(ref sum)
                 if !is_fellow && matches!(sum.statement, Statement::Seal(_)) => {}
             Message::Fragment(_) if !is_fellow => {}
             Message::Shard(_, ref signed, _)
@@ -107,7 +109,7 @@ impl Starve {
     fn write(&mut self, kit: &mut Kit, draft: &Draft) {
         let header = draft.header();
         let (vertex, coded) =
-            Vertex::build(header.seat(), self.pad(kit, draft), SHARD_YIELD, &kit.charter, &*kit.keys);
+            Vertex::build(header.seat(), self.pad(kit, draft), SHARD_YIELD, &kit.params, &*kit.keys);
         self.padded.insert((header.slot.round, header.digest()), vertex.header().digest());
         if self.padded.len() > REMEMBERED_MAX {
             self.padded.pop_first();
@@ -119,7 +121,9 @@ impl Starve {
         // Each goes twice, since a shard that misses its relay is lost to everyone.
         for shard in shards.clone().chain(shards) {
             match fellows.get((first + usize::from(shard.index) * stride) % fellows.len().max(1)) {
-                Some(&relay) => kit.send(relay, &Message::Shard(Hop::Feed, vertex.signed.clone(), shard)),
+                Some(&relay) => {
+                    kit.send(relay, &Message::Shard(Hop::FirstRelay, vertex.signed.clone(), shard))
+                }
                 None => self.relay(kit, &vertex.signed, &shard),
             }
         }
@@ -130,7 +134,7 @@ impl Starve {
     fn pad(&mut self, kit: &Kit, draft: &Draft) -> Body {
         let mut entries =
             BTreeMap::from_iter(draft.entries().iter().map(|entry| (sort_key(entry), entry.clone())));
-        let (mut limit, mut used) = (body_bytes_max(&kit.charter), draft.header().shape.bytes as usize);
+        let (mut limit, mut used) = (body_bytes_max(&kit.params), draft.header().shape.bytes as usize);
         let mut omitted = BTreeMap::new();
         if self.omits_readings {
             limit = limit.min(PADDING_BYTES);
@@ -157,8 +161,8 @@ impl Starve {
     fn audience(&mut self, kit: &Kit) -> &BTreeSet<NodeId> {
         if self.audience.is_empty() {
             self.audience.extend(kit.band.liars());
-            let (correct, spare) = (kit.band.correct(), kit.charter.nodes * SPARE_PERCENT / 100);
-            let count = kit.charter.quorum().saturating_sub(self.audience.len()) + spare;
+            let (correct, spare) = (kit.band.correct(), kit.params.nodes * SPARE_PERCENT / 100);
+            let count = kit.params.quorum().saturating_sub(self.audience.len()) + spare;
             self.audience.extend((0..count).map(|place| correct[place * correct.len() / count]));
         }
         &self.audience

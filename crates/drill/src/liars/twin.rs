@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidewatch_proof::{Entry, NodeId, Signers, VoteSignature};
 use tidewatch_protocol::message::{Hop, Message};
 use tidewatch_protocol::vertex::SignedHeader;
-use tidewatch_protocol::vote::{Statement, Sum};
+use tidewatch_protocol::vote::{Aggregate, Statement};
 use tidewatch_protocol::{Engine, Machine, Phase, Recovered, Refusal, Rejected, Setup, Status, Time, Wire};
 use tidewatch_store::{MemoryDisk, Store};
 
@@ -40,10 +40,10 @@ impl Twin {
     /// The second copy takes its empty journal as sound, or it would see its twin's votes and stand back.
     fn split(&mut self, now: Time) -> io::Result<()> {
         let lockstep = Lockstep::new(self.setup.clone(), self.band.correct().to_vec(), self.twins());
-        self.lockstep = self.band.has_sway(&self.setup.charter).then_some(lockstep);
+        self.lockstep = self.band.has_sway(&self.setup.params).then_some(lockstep);
         let entropy = blake3::derive_key("tidewatch twin", &self.setup.entropy);
         let setup = Setup { entropy, trust_lost_journal: true, ..self.setup.clone() };
-        let store = Store::create(MemoryDisk::new(), &setup.charter, setup.me).map_err(io::Error::other)?;
+        let store = Store::create(MemoryDisk::new(), &setup.params, setup.me).map_err(io::Error::other)?;
         self.copies.push(Box::new(Machine::start(
             setup,
             Box::new(store),
@@ -82,18 +82,20 @@ impl Twin {
         statement: &Statement,
         vote: VoteSignature,
     ) {
-        let Setup { charter, me, .. } = self.setup;
-        if matches!(statement, Statement::Dismiss { .. }) && self.status(now).seal_age_ms <= DEADLOCK_MS {
+        let Setup { params, me, .. } = self.setup;
+        if matches!(statement, Statement::Timeout { .. }) && self.status(now).seal_age_ms <= DEADLOCK_MS {
             return;
         }
         let mut votes = vec![(voter, vote)];
         if !self.is_twin(voter) {
-            votes.push((me, self.setup.keys.sign_vote(&statement.message(&charter))));
+            votes.push((me, self.setup.keys.sign_vote(&statement.message(&params))));
         }
         for (signer, signature) in votes {
             if signer == me || !self.is_twin(from) {
-                let signers = Signers::of(charter.nodes, [signer]);
-                let relayed = Message::Sum(Sum { statement: statement.clone(), signers, signature }).encode();
+                let signers = Signers::of(params.nodes, [signer]);
+                let relayed =
+                    Message::Aggregate(Aggregate { statement: statement.clone(), signers, signature })
+                        .encode();
                 let fellows = self.twins().into_iter().filter(|&twin| twin != me);
                 self.held.extend(fellows.map(|twin| (now, twin, relayed.clone())));
             }
@@ -104,7 +106,7 @@ impl Twin {
     }
 
     /// Shows a certificate to the correct nodes that signed it, and to the copies that face them.
-    fn reveal(&mut self, now: Time, sum: Sum) {
+    fn reveal(&mut self, now: Time, sum: Aggregate) {
         let signers = Vec::from_iter(sum.signers.iter().filter(|&signer| !self.is_twin(signer)));
         let payload = Message::Certificate(sum).encode();
         for signer in signers {
@@ -125,7 +127,7 @@ impl Twin {
                         if signed.header.author == me && hop != Hop::Repair =>
                     {
                         let pushed = Message::Shard(Hop::Push, signed, shard).encode();
-                        let peers = (0..self.setup.charter.nodes as u16).map(NodeId).filter(|&it| it != me);
+                        let peers = (0..self.setup.params.nodes as u16).map(NodeId).filter(|&it| it != me);
                         direct.extend(peers.map(|peer| (peer, pushed.clone())));
                     }
                     other => rest.extend(other.encode()),
@@ -164,7 +166,7 @@ impl Engine for Twin {
                     Message::Vote(statement, vote) if !self.band.is_liar(from) => {
                         self.on_vote(now, from, from, &statement, vote)
                     }
-                    Message::Sum(Sum { statement, signers, signature })
+                    Message::Aggregate(Aggregate { statement, signers, signature })
                         if side.is_some() && signers.count() == 1 =>
                     {
                         signers.iter().for_each(|voter| self.on_vote(now, from, voter, &statement, signature))
@@ -249,5 +251,5 @@ fn only(payload: &[u8], is_wanted: impl Fn(&Message) -> bool) -> Vec<u8> {
 }
 
 fn is_vote(message: &Message) -> bool {
-    matches!(message, Message::Vote(..) | Message::Sum(_) | Message::Draft(_))
+    matches!(message, Message::Vote(..) | Message::Aggregate(_) | Message::UnverifiedAggregate(_))
 }

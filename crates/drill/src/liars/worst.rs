@@ -51,7 +51,7 @@ pub(super) struct Worst {
 impl Trick for Worst {
     fn hear(&mut self, kit: &mut Kit, from: NodeId, message: &Message) -> bool {
         match message {
-            Message::Shard(Hop::Feed, signed, shard) if kit.band.is_liar(from) => {
+            Message::Shard(Hop::FirstRelay, signed, shard) if kit.band.is_liar(from) => {
                 self.relay(kit, signed, shard)
             }
             Message::Offer(entries) if holds_every_lane(kit) => {
@@ -72,8 +72,11 @@ impl Trick for Worst {
         let is_fellow = kit.band.is_liar(to);
         let is_sent = match &message {
             // The engine's header is a rival of the one that the favourites have.
-            Message::Header(_) | Message::Offer(_) | Message::Sum(_) | Message::Draft(_) => false,
-            Message::Vote(statement, _) => matches!(statement, Statement::Dismiss { .. }),
+            Message::Header(_)
+            | Message::Offer(_)
+            | Message::Aggregate(_)
+            | Message::UnverifiedAggregate(_) => false,
+            Message::Vote(statement, _) => matches!(statement, Statement::Timeout { .. }),
             Message::Ticket(ticket) => is_fellow || kit.band.is_liar(ticket.holder),
             Message::Probed { .. } if !is_fellow => {
                 return kit.send_at(kit.now + kit.round_trip() * PROBE_HELD_TRIPS, to, &message);
@@ -92,20 +95,20 @@ impl Trick for Worst {
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
         let seat = draft.header().seat();
         self.hoard.take_if(|_| !holds_every_lane(kit));
-        let padding = self.hoard.as_mut().map(|hoard| hoard.padding(&kit.charter, seat.slot.round));
+        let padding = self.hoard.as_mut().map(|hoard| hoard.padding(&kit.params, seat.slot.round));
         let body =
             Body { edges: draft.body().edges, entries: padding.unwrap_or_else(|| draft.entries().to_vec()) };
-        let (Vertex { signed, .. }, coded) = Vertex::build(seat, body, SHARD_YIELD, &kit.charter, &*kit.keys);
+        let (Vertex { signed, .. }, coded) = Vertex::build(seat, body, SHARD_YIELD, &kit.params, &*kit.keys);
         let header = Message::Header(signed.clone());
         favourites(kit).repeat(HEADER_COPIES).into_iter().for_each(|to| kit.send(to, &header));
 
         let fellows = Vec::from_iter(kit.band.liars().filter(|&liar| liar != kit.me));
-        let first = seat.slot.round as usize * usize::from(kit.charter.lanes) + usize::from(seat.slot.lane);
+        let first = seat.slot.round as usize * usize::from(kit.params.lanes) + usize::from(seat.slot.lane);
         let shards = (0..signed.header.shape.total).filter_map(|index| coded.shard(index));
         // Each goes twice, since a shard that misses its relay is lost to everyone.
         for shard in shards.clone().chain(shards) {
             match fellows.get((first + usize::from(shard.index) * RELAY_STRIDE) % fellows.len().max(1)) {
-                Some(&relay) => kit.send(relay, &Message::Shard(Hop::Feed, signed.clone(), shard)),
+                Some(&relay) => kit.send(relay, &Message::Shard(Hop::FirstRelay, signed.clone(), shard)),
                 None => self.relay(kit, &signed, &shard),
             }
         }

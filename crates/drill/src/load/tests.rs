@@ -28,7 +28,7 @@ fn load(scenario: &Scenario, here: Range<usize>) -> Load {
     let valley = Valley::new([1; 32], 4, 8).unwrap();
     let sign = move |payload: &Payload| {
         let sensor = Entry::new(payload, [0; 64]).unwrap().sensor();
-        valley.sensors[sensor.index()].sign(&valley.roster.charter().network, payload).unwrap()
+        valley.sensors[sensor.index()].sign(&valley.roster.params().network, payload).unwrap()
     };
     Load::new(scenario, here, Arc::new(sign), 0)
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{NodeId, Params, Round};
 use tidewatch_protocol::schedule::{Schedule, first_authors};
 use tidewatch_protocol::vote::{Lane, Statement, Term};
 use tidewatch_protocol::{SlotState, Status};
@@ -35,9 +35,9 @@ impl From<Status> for PublicState {
 
 impl PublicState {
     /// Ranks the nodes for an event, given the bytes that each sent in the last second.
-    pub fn ranking(&self, choice: Choice, charter: Charter, sent_bytes: &[u64]) -> Vec<NodeId> {
+    pub fn ranking(&self, choice: Choice, params: Params, sent_bytes: &[u64]) -> Vec<NodeId> {
         match choice {
-            Choice::Next(_) => self.next_nodes(charter),
+            Choice::Next(_) => self.next_nodes(params),
             _ => key_nodes(&self.authors, sent_bytes),
         }
     }
@@ -46,17 +46,17 @@ impl PublicState {
     ///
     /// Successors are secret, but the log waits for every lane's dismissal, and anyone can work out the way of a
     /// complaint. So the whole strike goes to one complaint, and holds it up for as many attempts as it can.
-    fn next_nodes(&self, charter: Charter) -> Vec<NodeId> {
+    fn next_nodes(&self, params: Params) -> Vec<NodeId> {
         let (round, lane) = self.awaited;
         let term = self.terms.get(usize::from(lane)).copied().unwrap_or(0);
-        let route = Schedule::new(charter).route(&Statement::Dismiss { lane, term, round });
+        let route = Schedule::new(params).route(&Statement::Timeout { lane, term, round });
         let mut ranking = self.authors.clone();
         match route.groups() {
-            1 => ranking.extend((0..charter.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt))),
+            1 => ranking.extend((0..params.nodes).flat_map(|attempt| route.aggregators(NodeId(0), attempt))),
             _ => ranking.extend(
                 route
-                    .collectors(0..2)
-                    .chain((2..).flat_map(|attempt| route.further_collectors(attempt)).take(charter.nodes)),
+                    .roots(0..2)
+                    .chain((2..).flat_map(|attempt| route.further_roots(attempt)).take(params.nodes)),
             ),
         }
         let mut seen = BTreeSet::new();
@@ -66,8 +66,8 @@ impl PublicState {
 }
 
 /// Ranks the nodes for liars, from the roster alone. Only the first authors can be known from that.
-pub(super) fn first_ranking(charter: Charter) -> Vec<NodeId> {
-    first_authors(&charter)
+pub(super) fn first_ranking(params: Params) -> Vec<NodeId> {
+    first_authors(&params)
 }
 
 /// Ranks nodes by how much their loss would hurt: the authors, then the rest by the bytes that each sent.

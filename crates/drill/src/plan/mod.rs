@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 
 use crate::scenario::{Act, Choice, Effect, Scenario};
 pub use aim::PublicState;
@@ -69,8 +69,8 @@ enum Stage {
 }
 
 impl Plan {
-    /// Deals out the liars. Without the valley's charter, even those of `key:N` and `next:N` are drawn at random.
-    pub fn new(scenario: &Scenario, charter: Option<Charter>) -> Self {
+    /// Deals out the liars. Without the valley's parameters, even those of `key:N` and `next:N` are drawn at random.
+    pub fn new(scenario: &Scenario, params: Option<Params>) -> Self {
         let firings = firings(scenario);
         let mut plan = Self {
             scenario: scenario.clone(),
@@ -81,7 +81,7 @@ impl Plan {
         };
         for (index, group) in scenario.liars.iter().enumerate() {
             let from = Duration::from_secs_f64(group.from);
-            let ranking = charter.map_or(Vec::new(), aim::first_ranking);
+            let ranking = params.map_or(Vec::new(), aim::first_ranking);
             let nodes = plan.choose(group.nodes, &ranking, "liars", index);
             for (node, &act) in nodes.into_iter().zip(group.act.iter().cycle()) {
                 plan.liars[node.index()] = Some(Liar { act, from });

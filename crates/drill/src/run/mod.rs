@@ -93,7 +93,7 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
         None => Machines::alone(scenario.nodes)?,
     };
     let valley = machines.valley(scenario)?;
-    let plan = Plan::new(scenario, Some(valley.roster.charter()));
+    let plan = Plan::new(scenario, Some(valley.roster.params()));
     let mut stage = Stage::set(scenario, options, &machines, &valley, &plan)?;
     stage.boot()?;
     let start = stage.await_start(options.start)?;
@@ -195,7 +195,7 @@ impl Stage {
 }
 
 fn signer(valley: Valley) -> Sign {
-    let network = valley.roster.charter().network;
+    let network = valley.roster.params().network;
     Arc::new(move |payload| {
         let sensor = match payload {
             Payload::Reading(reading) => reading.sensor,

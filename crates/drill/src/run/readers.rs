@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use tidewatch_client::api::{PAGE_ENTRIES_MAX, Page, path};
 use tidewatch_client::{Http, SealCache};
 use tidewatch_node::NodeStatus;
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 use tokio::time::{sleep, timeout};
 
 use super::witness::Witness;
@@ -89,8 +89,8 @@ impl Readers {
         next
     }
 
-    pub(super) fn charter(&self) -> Charter {
-        self.seals.roster().charter()
+    pub(super) fn params(&self) -> Params {
+        self.seals.roster().params()
     }
 
     pub(super) async fn public_state(&self, node: NodeId) -> Option<PublicState> {

@@ -154,7 +154,7 @@ pub(crate) fn weathered_client(
 ) -> Client {
     let home = NodeId(scenario.home(sensor.index()) as u16);
     let mut rng = scenario.rng("client", sensor.0.into());
-    let submitter = Submitter::new(&seals.roster().charter(), home, rng.random());
+    let submitter = Submitter::new(&seals.roster().params(), home, rng.random());
     let paths = Paths { http, home, network, rng: Arc::new(Mutex::new(rng)) };
     Client::spawn(submitter, Arc::new(paths), seals)
 }

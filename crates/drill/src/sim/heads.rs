@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_proof::{Charter, Head, NodeId, Round};
+use tidewatch_proof::{Head, NodeId, Params, Round};
 
 use crate::check::Checker;
 
@@ -26,8 +26,8 @@ struct Backing {
 }
 
 impl Heads {
-    pub(super) fn new(charter: &Charter) -> Self {
-        let sealable = charter.quorum() - charter.faults();
+    pub(super) fn new(params: &Params) -> Self {
+        let sealable = params.quorum() - params.faults();
         Self { rounds: BTreeMap::new(), doubters: BTreeMap::new(), sealable }
     }
 

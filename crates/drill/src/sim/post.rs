@@ -59,7 +59,7 @@ pub(super) enum Evidence {
     Misbehaved(String),
     /// The node decided on this log.
     Ordered(Head),
-    /// The node voted for this log, which it may only have foreseen after the round that it had decided.
+    /// The node voted for this log, which it may only have ordered on the fast path after the round that it had decided.
     Voted(Head, Round),
     /// The node voted to pass a slot of this round.
     Doubted(Round),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewatch_client::api::Outcome;
 use tidewatch_client::{Action, Request, RequestId, Submitter, UNSAVED_MAX, Verifier};
-use tidewatch_proof::{Charter, Entry, SensorId};
+use tidewatch_proof::{Entry, Params, SensorId};
 
 use super::post::{Content, Evidence, Post, Reply};
 use crate::load::{Greedy, Load, Submission};
@@ -19,7 +19,7 @@ pub(super) struct Sensors {
     load: Load,
     /// When the load starts.
     origin: Duration,
-    charter: Charter,
+    params: Params,
     seed: u64,
     verifier: Arc<dyn Verifier>,
     honest: BTreeMap<SensorId, Sensor>,
@@ -41,11 +41,11 @@ impl Sensors {
     pub(super) fn new(
         mut load: Load,
         origin: Duration,
-        charter: Charter,
+        params: Params,
         seed: u64,
         verifier: Arc<dyn Verifier>,
     ) -> Self {
-        Self { greedy: load.take_greedy(), load, origin, charter, seed, verifier, honest: BTreeMap::new() }
+        Self { greedy: load.take_greedy(), load, origin, params, seed, verifier, honest: BTreeMap::new() }
     }
 
     /// When the next reading is due.
@@ -131,7 +131,7 @@ impl Sensors {
     fn push(&mut self, entry: Entry, post: &Post) {
         let seed = self.seed.rotate_left(32) ^ u64::from(entry.sensor().0);
         let new = || Sensor {
-            submitter: Submitter::new(&self.charter, post.me, seed),
+            submitter: Submitter::new(&self.params, post.me, seed),
             spool: VecDeque::new(),
             alarm: None,
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewatch_client::SealCache;
-use tidewatch_proof::{Charter, Entry, NodeId, Payload, Valley};
+use tidewatch_proof::{Entry, NodeId, Params, Payload, Valley};
 use tidewatch_protocol::{Keys, RosterKeys};
 
 use super::stand_in::{StandIn, StandInKeys};
@@ -14,7 +14,7 @@ use crate::scenario::Scenario;
 const WELL_FORMED: &str = "the load signs only well-formed payloads";
 
 pub(super) struct Signatures {
-    pub(super) charter: Charter,
+    pub(super) params: Params,
     pub(super) nodes: Vec<Arc<dyn Keys>>,
     pub(super) sensors: Sign,
     pub(super) clients: Arc<dyn tidewatch_client::Verifier>,
@@ -29,13 +29,13 @@ impl Signatures {
                 file.lanes = scenario.lanes.unwrap_or(file.lanes);
                 file.pace_ms = scenario.pace_ms.unwrap_or(file.pace_ms);
             })?;
-        let (charter, roster) = (roster.charter(), Arc::new(roster));
+        let (params, roster) = (roster.params(), Arc::new(roster));
         let sign = move |payload: &Payload| {
             let sensor = Entry::new(payload, [0; 64]).expect(WELL_FORMED).sensor();
-            sensors[sensor.index()].sign(&charter.network, payload).expect(WELL_FORMED)
+            sensors[sensor.index()].sign(&params.network, payload).expect(WELL_FORMED)
         };
         Ok(Self {
-            charter,
+            params,
             nodes: nodes
                 .into_iter()
                 .map(|secret| Arc::new(RosterKeys::new(roster.clone(), secret)) as _)
@@ -47,18 +47,18 @@ impl Signatures {
     }
 
     pub(super) fn stand_in(scenario: &Scenario) -> Self {
-        let charter = Charter {
+        let params = Params {
             network: scenario.key_seed(),
             epoch: 0,
             nodes: scenario.nodes,
             sensors: scenario.load.sensors,
-            lanes: scenario.lanes.unwrap_or(Charter::default_lanes(scenario.nodes)),
-            pace_ms: scenario.pace_ms.unwrap_or(Charter::default_pace_ms(scenario.nodes)),
+            lanes: scenario.lanes.unwrap_or(Params::default_lanes(scenario.nodes)),
+            pace_ms: scenario.pace_ms.unwrap_or(Params::default_pace_ms(scenario.nodes)),
         };
-        let public = StandIn::new(charter);
+        let public = StandIn::new(params);
         let keys = |me| Arc::new(StandInKeys { public: public.clone(), me: NodeId(me) }) as _;
         Self {
-            charter,
+            params,
             nodes: (0..scenario.nodes as u16).map(keys).collect(),
             sensors: Arc::new(|payload| StandIn::sign_entry(payload).expect(WELL_FORMED)),
             clients: Arc::new(public.clone()),

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_proof::{Charter, Entry, NodeId, NodeSignature, Payload, Seal, Signers, VoteSignature};
+use tidewatch_proof::{Entry, NodeId, NodeSignature, Params, Payload, Seal, Signers, VoteSignature};
 use tidewatch_protocol::Keys;
 
 use crate::check;
@@ -14,7 +14,7 @@ use crate::check;
 /// The checks, which anyone can make.
 #[derive(Clone)]
 pub(super) struct StandIn {
-    charter: Charter,
+    params: Params,
     weights: Arc<[u64]>,
 }
 
@@ -25,9 +25,9 @@ pub(super) struct StandInKeys {
 }
 
 impl StandIn {
-    pub(super) fn new(charter: Charter) -> Self {
-        let weights = (0..charter.nodes as u64).map(|node| digest(node, &charter.network)).collect();
-        Self { charter, weights }
+    pub(super) fn new(params: Params) -> Self {
+        let weights = (0..params.nodes as u64).map(|node| digest(node, &params.network)).collect();
+        Self { params, weights }
     }
 
     pub(super) fn sign_entry(payload: &Payload) -> tidewatch_proof::Result<Entry> {
@@ -36,13 +36,13 @@ impl StandIn {
 
     fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
         let weight = || signers.iter().fold(0u64, |sum, node| sum.wrapping_add(self.weights[node.index()]));
-        signers.fits(self.charter.nodes)
+        signers.fits(self.params.nodes)
             && signers.count() > 0
             && *signature == vote(weight().wrapping_mul(digest(0, message)))
     }
 
     fn check_entry(&self, entry: &Entry) -> bool {
-        entry.sensor().index() < self.charter.sensors
+        entry.sensor().index() < self.params.sensors
             && entry.signature() == spread(digest(0, entry.payload_bytes()))
     }
 }
@@ -82,7 +82,7 @@ impl Keys for StandInKeys {
 
 impl check::Verifier for StandIn {
     fn seal(&self, seal: &Seal) -> bool {
-        self.check_votes(&seal.signers, &seal.head.message(&self.charter), &seal.signature)
+        self.check_votes(&seal.signers, &seal.head.message(&self.params), &seal.signature)
     }
 
     fn entries(&self, entries: &[Entry]) -> bool {
@@ -92,7 +92,7 @@ impl check::Verifier for StandIn {
 
 impl tidewatch_client::Verifier for StandIn {
     fn seal(&self, seal: &Seal) -> Option<Seal> {
-        (seal.signers.count() >= self.charter.quorum() && check::Verifier::seal(self, seal))
+        (seal.signers.count() >= self.params.quorum() && check::Verifier::seal(self, seal))
             .then(|| seal.clone())
     }
 

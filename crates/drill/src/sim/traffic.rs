@@ -49,10 +49,10 @@ fn kind(message: &Message) -> &'static str {
     match message {
         Message::Vote(..) => "vote",
         Message::Header(_) => "header",
-        Message::Sum(_) | Message::Draft(_) | Message::Warning(_) => "sum",
+        Message::Aggregate(_) | Message::UnverifiedAggregate(_) | Message::Warning(_) => "aggregate",
         Message::Certificate(_) => "certificate",
-        Message::Shard(Hop::Feed, ..) => "shard, fed",
-        Message::Shard(Hop::Port, ..) => "shard, ported",
+        Message::Shard(Hop::FirstRelay, ..) => "shard, to first relay",
+        Message::Shard(Hop::GroupRelay, ..) => "shard, to group relay",
         Message::Shard(Hop::Push, ..) => "shard, pushed",
         Message::Shard(Hop::Repair, ..) => "shard, repair",
         Message::Want(_) => "want",

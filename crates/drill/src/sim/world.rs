@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 use tidewatch_store::MemoryDisk;
 
 use super::breakdown::Trace;
@@ -43,7 +43,7 @@ pub(super) struct World {
     /// All that was due before this time has been done.
     pub(super) now: Duration,
     scenario: Scenario,
-    charter: Charter,
+    params: Params,
     options: Options,
     plan: Plan,
     network: Network,
@@ -73,7 +73,7 @@ impl World {
         } else {
             Signatures::stand_in(scenario)
         };
-        Self::with(scenario, options, Plan::new(scenario, Some(signatures.charter)), signatures)
+        Self::with(scenario, options, Plan::new(scenario, Some(signatures.params)), signatures)
     }
 
     pub(super) fn with(
@@ -89,18 +89,18 @@ impl World {
         let network = Arc::new(Network::new(scenario));
         let band = Arc::new(Band::new(scenario, plan.acts()));
         let mailboxes: Mailboxes = everyone().map(|_| Default::default()).collect();
-        let Signatures { charter, nodes: keys, sensors: sign, clients, checker: verifier } = signatures;
+        let Signatures { params, nodes: keys, sensors: sign, clients, checker: verifier } = signatures;
         let mut sites = Vec::with_capacity(scenario.nodes);
         for (node, keys) in everyone().zip(keys) {
             let mut post = Post::new(scenario, node, network.clone(), mailboxes.clone());
             post.tracing = (options.breakdown && !is_liar(node)).then(|| band.clone());
             let mut host =
-                Host::new(scenario, options, charter, node, keys, plan.liars()[node.index()], band.clone())?;
+                Host::new(scenario, options, params, node, keys, plan.liars()[node.index()], band.clone())?;
             host.is_read =
                 !is_liar(node) && (scenario.nodes <= ALL_READ_NODES_MAX || watched.contains(&node));
             host.start(Duration::ZERO, &mut post);
             let load = Load::new(scenario, node.index()..node.index() + 1, sign.clone(), EPOCH_MS);
-            let sensors = Sensors::new(load, options.warm_up, charter, scenario.seed, clients.clone());
+            let sensors = Sensors::new(load, options.warm_up, params, scenario.seed, clients.clone());
             sites.push(Site::new(host, sensors, post));
         }
         let pool = (options.threads > 1)
@@ -110,7 +110,7 @@ impl World {
             checker: Checker::new(scenario, verifier, &correct, &watched),
             now: Duration::ZERO,
             scenario: scenario.clone(),
-            charter,
+            params,
             options: options.clone(),
             plan,
             network: Network::clone(&network),
@@ -121,7 +121,7 @@ impl World {
             next_second: options.warm_up,
             calm_from: None,
             snapshots: BTreeMap::new(),
-            heads: Heads::new(&charter),
+            heads: Heads::new(&params),
             unsaved: (0, Duration::ZERO),
             sent_last_second: vec![0; scenario.nodes],
             traffic: Traffic::default(),
@@ -175,7 +175,7 @@ impl World {
             let second = (signed - self.options.warm_up).as_secs_f64();
             report.excuse.iter().any(|&[from, to]| (from..to).contains(&second))
         };
-        report.breakdown = self.trace.and_then(|trace| trace.breakdown(&self.charter, is_excused));
+        report.breakdown = self.trace.and_then(|trace| trace.breakdown(&self.params, is_excused));
         if !self.options.real_signatures {
             report
                 .notes
@@ -331,10 +331,6 @@ impl World {
     fn key_nodes(&self, choice: Choice) -> Vec<NodeId> {
         let correct = self.sites.iter().map(|site| &site.host).filter(|host| host.liar.is_none());
         let status = correct.max_by_key(|host| host.log_size()).and_then(|host| host.status(self.now));
-        status.map(PublicState::from).unwrap_or_default().ranking(
-            choice,
-            self.charter,
-            &self.sent_last_second,
-        )
+        status.map(PublicState::from).unwrap_or_default().ranking(choice, self.params, &self.sent_last_second)
     }
 }

@@ -140,7 +140,7 @@ impl FollowError {
 impl Gate {
     fn open(reader: Reader, mut plan: Plan, notify: Notify) -> Result<Self, FollowError> {
         let mut bookmark = Bookmark {
-            network: reader.roster().charter().network,
+            network: reader.roster().params().network,
             rules: plan.rules.as_ref().map(Rules::fingerprint),
             from: plan.options.from,
             next: plan.options.from,

@@ -88,7 +88,7 @@ impl Gauge {
     ) -> Result<Self, Error> {
         let roster = reader.roster();
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
-        let network = roster.charter().network;
+        let network = roster.params().network;
         let spool = Spool::open(folder, network, sensor)?;
         Ok(Self {
             client: reader.client(),

@@ -135,7 +135,7 @@ impl Rules {
             return Err(RulesError("`sender` must be an identifier with no space, comma, < or &".into()));
         }
         let is_bound = file.network.is_some() || file.status == Status::Actual;
-        if is_bound && file.network != Some(hex::encode(roster.charter().network)) {
+        if is_bound && file.network != Some(hex::encode(roster.params().network)) {
             return Err(RulesError("`network` must be the one that `tidewatch roster check` prints".into()));
         }
         let mut names = BTreeSet::new();

@@ -129,8 +129,7 @@ pub(crate) fn spawn(
 }
 
 fn router(api: &Arc<Api>, extra: Router) -> Router {
-    let network =
-        HeaderValue::try_from(hex::encode(api.roster.charter().network)).expect("hex fits a header");
+    let network = HeaderValue::try_from(hex::encode(api.roster.params().network)).expect("hex fits a header");
     Router::from(described_routes())
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI.as_str())))
         .merge(page::routes())

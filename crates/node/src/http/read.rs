@@ -168,7 +168,7 @@ pub(super) async fn fresh(
     query: Result<Query<FreshQuery>, QueryRejection>,
 ) -> Answer<Fresh> {
     let nonce = query?.nonce;
-    Ok(Json(Fresh::sign(&api.roster.charter(), api.me, &api.secret, &nonce, api.seal()?)))
+    Ok(Json(Fresh::sign(&api.roster.params(), api.me, &api.secret, &nonce, api.seal()?)))
 }
 
 /// How far a follower has come, and the seal that it was last sent.

@@ -121,17 +121,17 @@ impl Api {
         let ((), freed) = heap::measure(|| drop(shared));
         let _ = CLIENT.try_with(|client| client.add_bytes(-freed));
 
-        let charter = self.roster.charter();
+        let params = self.roster.params();
         let mut protocol = snapshot.status;
         protocol.equivocating_sensors = self.intake.equivocators_with(&protocol.equivocating_sensors);
-        let condition = Condition::of(&protocol, &charter);
-        let mut summary = condition.explain(&protocol, &charter);
+        let condition = Condition::of(&protocol, &params);
+        let mut summary = condition.explain(&protocol, &params);
         summary.extend(snapshot.strangers.iter().map(|sentence| format!(" {sentence}")));
         let health = self.log.health();
         Ok(NodeStatus {
             status: api::Status {
                 node: self.me,
-                network: charter.network,
+                network: params.network,
                 serving: protocol.phase == Phase::Serving,
                 log_size: protocol.log_size,
                 sealed_round: protocol.sealed_round,
@@ -141,9 +141,9 @@ impl Api {
             summary,
             valley: self.roster.name().into(),
             version: env!("CARGO_PKG_VERSION").into(),
-            nodes: charter.nodes,
-            quorum: charter.quorum(),
-            margin: margin(&protocol, &charter),
+            nodes: params.nodes,
+            quorum: params.quorum(),
+            margin: margin(&protocol, &params),
             time_ms: self.clock.wall_ms(),
             uptime_ms: self.clock.now().as_millis() as u64,
             waits: self.intake.waits(),

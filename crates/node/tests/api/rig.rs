@@ -59,7 +59,7 @@ impl Rig {
         let (valley, address, disk) = (valley.unwrap(), addresses[0], MemoryDisk::new());
         let config = Config { limits, data: std::env::temp_dir(), ..Config::new(address) };
         let node = Node::new(config, Arc::new(valley.roster.clone()), valley.nodes[0].clone()).unwrap();
-        let store = Store::create(disk.clone(), &valley.roster.charter(), node.me).unwrap();
+        let store = Store::create(disk.clone(), &valley.roster.params(), node.me).unwrap();
 
         let script = Script { status: well(), sealing: true, refusal: None, waiting: vec![], echoes: vec![] };
         let (script, stop, log) = (Arc::new(Mutex::new(script)), node.stopper(), store.reader());
@@ -87,7 +87,7 @@ impl Rig {
     }
 
     pub(crate) fn sign(&self, sensor: u32, payload: &Payload) -> Entry {
-        self.valley.sensors[sensor as usize % 3].sign(&self.valley.roster.charter().network, payload).unwrap()
+        self.valley.sensors[sensor as usize % 3].sign(&self.valley.roster.params().network, payload).unwrap()
     }
 
     /// Seals sensor 0's readings from 1 to `count`, without HTTP.

@@ -173,7 +173,7 @@ fn a_malformed_request_is_told_what_is_wrong() {
 async fn the_client_library_gets_its_receipts_over_http_2() {
     let rig = Rig::serving();
     let roster = Arc::new(rig.valley.roster.clone());
-    let submitter = Submitter::new(&roster.charter(), NodeId(0), 1);
+    let submitter = Submitter::new(&roster.params(), NodeId(0), 1);
     let client =
         Client::spawn(submitter, Arc::new(Http::new(roster.clone())), Arc::new(SealCache::new(roster)));
     let pending: Vec<_> = (1..=200).map(|number| client.submit(rig.reading(0, number, 0))).collect();

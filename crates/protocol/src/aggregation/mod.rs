@@ -3,8 +3,8 @@
 //! Each message is sent once along many paths, so that nothing depends on knowing which relays are honest:
 //!
 //! 1. A voter sends its vote to a sample of *aggregators* in its group.
-//! 2. Each of them sends the group's sum to a sample of *collectors*, and again when it grows. One that has missed
-//!    many votes also sends it to its fellow aggregators, who add the votes that it lacks.
+//! 2. Each of them sends the group's aggregate to a sample of *root aggregators*, and again when it grows. One that has
+//!    missed many votes also sends it to its fellow aggregators, who add the votes that it lacks.
 //! 3. Whoever holds a quorum's votes makes the certificate, and sends it to many nodes.
 //! 4. Every node forwards a new certificate to its *neighbours*.
 //!
@@ -25,7 +25,7 @@ use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::tuning::{OPENED_STATEMENTS_MAX, STATEMENT_EXPIRY};
 use crate::wire::message::Message;
-use crate::wire::vote::{Certificate, Statement, Sum};
+use crate::wire::vote::{Aggregate, Certificate, Statement};
 use crate::{Rejected, Time};
 
 /// The statements that this node votes for, aggregates or collects.
@@ -50,7 +50,7 @@ impl Aggregation {
     pub(crate) fn cast(&mut self, cx: &mut Context, dag: &Dag, safety: &Safety, statement: &Statement) {
         if dag.is_open(statement)
             && self.tracked.get(statement).is_none_or(|it| it.track.vote.is_none())
-            && let Some(signature) = safety.sign(&cx.charter, &*cx.keys, &mut cx.wal, statement)
+            && let Some(signature) = safety.sign(&cx.params, &*cx.keys, &mut cx.wal, statement)
         {
             self.track(cx, cx.me, statement).cast(cx, statement, signature);
         }
@@ -74,22 +74,22 @@ impl Aggregation {
         self.track(cx, from, &statement).on_vote(cx, from, signature)
     }
 
-    /// Takes an aggregator's sum.
-    pub(crate) fn on_sum(
+    /// Takes a group's aggregate.
+    pub(crate) fn on_aggregate(
         &mut self,
         cx: &mut Context,
         progress: &Progress,
         from: NodeId,
-        sum: Sum,
+        aggregate: Aggregate,
         check: Check,
     ) -> Result<(), Rejected> {
-        if !self.admits(cx, progress, from, &sum.statement)? {
+        if !self.admits(cx, progress, from, &aggregate.statement)? {
             return Ok(());
         }
         if check == Check::Unverified && !cx.wariness.takes_unverified(cx.now) {
             return cx.reply(from, [cx.wariness.warning(cx.now)]);
         }
-        self.track(cx, from, &sum.statement).on_sum(cx, from, sum, check)
+        self.track(cx, from, &aggregate.statement).on_aggregate(cx, from, aggregate, check)
     }
 
     /// Whether to count a peer's votes for a statement. A peer that is behind gets the certificates that it lacks,
@@ -101,7 +101,7 @@ impl Aggregation {
         from: NodeId,
         statement: &Statement,
     ) -> Result<bool, Rejected> {
-        if !statement.fits(&cx.charter) {
+        if !statement.fits(&cx.params) {
             return Err(Rejected::Malformed);
         }
         let is_tracked = self.tracked.contains_key(statement);
@@ -112,11 +112,11 @@ impl Aggregation {
             return Ok(false);
         }
         let is_near = statement.topic().round() <= *window.end()
-            && !matches!(*statement, Statement::Dismiss { lane, term, .. } if term != dag.office(lane).term);
+            && !matches!(*statement, Statement::Timeout { lane, term, .. } if term != dag.office(lane).term);
         let has_room = self
             .opened
             .get(&from)
-            .is_none_or(|&count| count < OPENED_STATEMENTS_MAX.div_ceil(cx.charter.nodes));
+            .is_none_or(|&count| count < OPENED_STATEMENTS_MAX.div_ceil(cx.params.nodes));
         Ok(is_near && (is_tracked || has_room))
     }
 

@@ -1,10 +1,10 @@
-//! Adding up the votes for one statement, and finding whoever spoiled the sum.
+//! Adding up the votes for one statement, and finding whoever spoiled the aggregate.
 //!
-//! Two sums can be added only if they have no signer in common. So a tally takes one sum from each group, and
+//! Two aggregates can be added only if they have no signer in common. So a tally takes one aggregate from each group, and
 //! extends that of its own group by the single votes that it lacks. Every part then has one sender who answers for it.
 //!
 //! A pairing costs a millisecond, so parts are verified together. Only a total that fails is searched, by halves,
-//! and the sender of each bad part is banned. An unverified sum is nobody's fault: see [`crate::peers::wariness`].
+//! and the sender of each bad part is banned. An unverified aggregate is nobody's fault: see [`crate::peers::wariness`].
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use tidewatch_proof::{NodeId, Signers, VoteSignature};
 
 use crate::context::Context;
 use crate::peers::wariness::Check;
-use crate::wire::vote::{Certificate, Statement, Sum};
+use crate::wire::vote::{Aggregate, Certificate, Statement};
 
 /// The votes for one statement that have reached this node.
 pub(super) struct Tally {
@@ -21,8 +21,8 @@ pub(super) struct Tally {
     group: usize,
     /// The single votes of that group.
     votes: BTreeMap<NodeId, VoteSignature>,
-    /// Each aggregator's best sum, this node's included, by group. All are kept, since the largest may be a lie.
-    sums: BTreeMap<(usize, NodeId), Part>,
+    /// Each aggregator's best aggregate, this node's included, by group. All are kept, since the largest may be a lie.
+    aggregates: BTreeMap<(usize, NodeId), Part>,
     /// Whether anything has come since the tally last fell short of a certificate.
     has_changed: bool,
 }
@@ -39,7 +39,7 @@ struct Part {
 
 impl Tally {
     pub(super) fn new(statement: Statement, group: usize) -> Self {
-        Self { statement, group, votes: BTreeMap::new(), sums: BTreeMap::new(), has_changed: false }
+        Self { statement, group, votes: BTreeMap::new(), aggregates: BTreeMap::new(), has_changed: false }
     }
 
     /// The single votes that have come here.
@@ -57,55 +57,60 @@ impl Tally {
         self.has_changed |= self.votes.insert(voter, signature).is_none();
     }
 
-    /// Takes a sum whose sender and signers all belong to `group`.
-    pub(super) fn add_sum(&mut self, group: usize, from: NodeId, sum: Sum, check: Check) {
-        let (count, key) = (sum.signers.count(), (group, from));
-        if self.sums.get(&key).is_none_or(|held| (held.check, held.count) < (check, count)) {
-            self.sums
-                .insert(key, Part { from, signers: sum.signers, count, signature: sum.signature, check });
+    /// Takes an aggregate whose sender and signers all belong to `group`.
+    pub(super) fn add_aggregate(&mut self, group: usize, from: NodeId, aggregate: Aggregate, check: Check) {
+        let (count, key) = (aggregate.signers.count(), (group, from));
+        if self.aggregates.get(&key).is_none_or(|held| (held.check, held.count) < (check, count)) {
+            self.aggregates.insert(
+                key,
+                Part { from, signers: aggregate.signers, count, signature: aggregate.signature, check },
+            );
             self.has_changed = true;
         }
     }
 
-    /// The votes that [`Tally::group_sum`] would hold, if all are valid.
+    /// The votes that [`Tally::group_aggregate`] would hold, if all are valid.
     pub(super) fn group_count(&self, cx: &Context) -> usize {
         self.base(cx, cx.wariness.check(cx.now)).map_or(self.votes.len(), |base| self.reach(base))
     }
 
-    /// The largest sum that this node can make of its group's votes. A wary node verifies it.
-    pub(super) fn group_sum(&mut self, cx: &mut Context) -> Option<(Sum, Check)> {
+    /// The largest aggregate that this node can make of its group's votes. A wary node verifies it.
+    pub(super) fn group_aggregate(&mut self, cx: &mut Context) -> Option<(Aggregate, Check)> {
         let mut check = cx.wariness.check(cx.now);
         loop {
             let parts = self.group_parts(cx, check);
-            let sum = match &parts[..] {
+            let aggregate = match &parts[..] {
                 [] => return None,
                 [own] if own.from == cx.me => {
-                    return Some((own.clone().into_sum(&self.statement), own.check));
+                    return Some((own.clone().into_aggregate(&self.statement), own.check));
                 }
                 _ if check == Check::Unverified => add_up(cx, &parts, check),
                 _ => self.sift(cx, &parts),
             };
-            match sum {
-                Some(sum) => _ = self.sums.insert((self.group, cx.me), sum),
+            match aggregate {
+                Some(aggregate) => _ = self.aggregates.insert((self.group, cx.me), aggregate),
                 None => check = Check::Verified,
             }
         }
     }
 
-    /// The certificate, if the largest valid sums of the groups are enough for one.
+    /// The certificate, if the largest valid aggregates of the groups are enough for one.
     pub(super) fn certify(&mut self, cx: &mut Context) -> Option<Certificate> {
         while std::mem::take(&mut self.has_changed) {
             let foreign = self.largest_of_other_groups(cx);
             let own = self.base(cx, Check::Unverified).map_or(self.votes.len(), |base| self.reach(base));
             if own + foreign.iter().map(|part| part.count).sum::<usize>()
-                < self.statement.signers_needed(&cx.charter)
+                < self.statement.signers_needed(&cx.params)
             {
                 break;
             }
             let mut parts = self.group_parts(cx, Check::Unverified);
             parts.extend(foreign.into_iter().cloned());
-            let total = add_up(cx, &parts, Check::Unverified).map(|total| total.into_sum(&self.statement));
-            if let Some(Ok(certificate)) = total.map(|sum| Certificate::verify(sum, &cx.charter, &*cx.keys)) {
+            let total =
+                add_up(cx, &parts, Check::Unverified).map(|total| total.into_aggregate(&self.statement));
+            if let Some(Ok(certificate)) =
+                total.map(|aggregate| Certificate::verify(aggregate, &cx.params, &*cx.keys))
+            {
                 return Some(certificate);
             }
             if parts.iter().any(|part| part.check == Check::Unverified) {
@@ -119,10 +124,10 @@ impl Tally {
         None
     }
 
-    /// The sum of this node's group that its single votes extend furthest. Of equals, its own is the cheapest.
+    /// The aggregate of this node's group that its single votes extend furthest. Of equals, its own is the cheapest.
     fn base(&self, cx: &Context, least: Check) -> Option<&Part> {
         let group =
-            self.sums.range((self.group, NodeId(0))..(self.group + 1, NodeId(0))).map(|(_, part)| part);
+            self.aggregates.range((self.group, NodeId(0))..(self.group + 1, NodeId(0))).map(|(_, part)| part);
         let usable = group.filter(|part| part.check >= least && !cx.peers.is_banned(part.from, cx.now));
         usable.max_by_key(|part| (self.reach(part), part.from == cx.me, part.count))
     }
@@ -136,7 +141,7 @@ impl Tally {
         let lacking =
             self.votes.iter().filter(|&(&voter, _)| !base.is_some_and(|base| base.signers.contains(voter)));
         let singles = lacking.map(|(&from, &signature)| {
-            let signers = Signers::of(cx.charter.nodes, [from]);
+            let signers = Signers::of(cx.params.nodes, [from]);
             Part { from, signers, count: 1, signature, check: Check::Verified }
         });
         base.cloned().into_iter().chain(singles).collect()
@@ -144,7 +149,7 @@ impl Tally {
 
     fn largest_of_other_groups(&self, cx: &Context) -> Vec<&Part> {
         let mut largest: Vec<(usize, &Part)> = Vec::new();
-        for (&(group, from), part) in &self.sums {
+        for (&(group, from), part) in &self.aggregates {
             if group == self.group || cx.peers.is_banned(from, cx.now) {
                 continue;
             }
@@ -157,10 +162,10 @@ impl Tally {
         largest.into_iter().map(|(_, part)| part).collect()
     }
 
-    /// Drops all unverified sums, and has their senders verify them.
+    /// Drops all unverified aggregates, and has their senders verify them.
     fn return_unverified(&mut self, cx: &mut Context) {
         cx.wariness.raise(cx.now);
-        let dropped = self.sums.extract_if(.., |_, part| part.check == Check::Unverified);
+        let dropped = self.aggregates.extract_if(.., |_, part| part.check == Check::Unverified);
         cx.outbox.send_all(dropped.map(|(_, part)| part.from), &cx.wariness.warning(cx.now));
         cx.after(crate::Time::ZERO);
     }
@@ -168,15 +173,15 @@ impl Tally {
     /// The sum of the valid parts. The senders of the others are banned, and all that they sent is dropped.
     fn sift(&mut self, cx: &mut Context, parts: &[Part]) -> Option<Part> {
         let mut valid = Vec::new();
-        search(cx, &self.statement.message(&cx.charter), parts, &mut valid);
+        search(cx, &self.statement.message(&cx.params), parts, &mut valid);
         self.votes.retain(|&voter, _| !cx.peers.is_banned(voter, cx.now));
         if valid.len() == 1 { valid.pop() } else { add_up(cx, &valid, Check::Verified) }
     }
 }
 
 impl Part {
-    fn into_sum(self, statement: &Statement) -> Sum {
-        Sum { statement: statement.clone(), signers: self.signers, signature: self.signature }
+    fn into_aggregate(self, statement: &Statement) -> Aggregate {
+        Aggregate { statement: statement.clone(), signers: self.signers, signature: self.signature }
     }
 }
 
@@ -188,11 +193,14 @@ fn add_up(cx: &Context, parts: &[Part], check: Check) -> Option<Part> {
     Some(Part { from: cx.me, count: signers.count(), signers, signature, check })
 }
 
-/// Puts sums of the valid parts in `valid`, and bans the senders of the rest.
+/// Puts aggregates of the valid parts in `valid`, and bans the senders of the rest.
 fn search(cx: &mut Context, message: &[u8], parts: &[Part], valid: &mut Vec<Part>) {
-    let sum = add_up(cx, parts, Check::Verified);
-    match (sum.filter(|sum| cx.keys.check_votes(&sum.signers, message, &sum.signature)), parts) {
-        (Some(sum), _) => valid.push(sum),
+    let aggregate = add_up(cx, parts, Check::Verified);
+    match (
+        aggregate.filter(|aggregate| cx.keys.check_votes(&aggregate.signers, message, &aggregate.signature)),
+        parts,
+    ) {
+        (Some(aggregate), _) => valid.push(aggregate),
         (None, []) => {}
         (None, [bad]) => cx.peers.ban(bad.from, cx.now),
         (None, _) => {

@@ -1,4 +1,4 @@
-//! One statement on its way to a certificate: when this node sends its vote, and its group's sum, and to whom.
+//! One statement on its way to a certificate: when this node sends its vote, and its group's aggregate, and to whom.
 
 use tidewatch_proof::{NodeId, VoteSignature};
 
@@ -8,10 +8,10 @@ use crate::peers::schedule::Route;
 use crate::peers::wariness::Check;
 use crate::tuning::MISSING_SHARE_MAX;
 use crate::wire::message::Message;
-use crate::wire::vote::{Certificate, Statement, Sum};
+use crate::wire::vote::{Aggregate, Certificate, Statement};
 use crate::{Rejected, Time};
 
-/// This node's part, as a voter, an aggregator and a collector, in certifying one statement.
+/// This node's part, as a voter, an aggregator and a root aggregator, in certifying one statement.
 pub(super) struct Track {
     route: Route,
     tally: Tally,
@@ -22,7 +22,7 @@ pub(super) struct Track {
     /// As an aggregator: when the first vote came, and what it has sent on.
     first_vote_at: Option<Time>,
     sent: Option<Sent>,
-    /// Whether there may be a better sum to send, and whether one is owed even if there is not.
+    /// Whether there may be a better aggregate to send, and whether one is owed even if there is not.
     has_news: bool,
     owes_repeat: bool,
 }
@@ -33,7 +33,7 @@ struct Sent {
     times: u32,
     count: usize,
     check: Check,
-    /// The single votes that it held when it last sent its sum to its fellows.
+    /// The single votes that it held when it last sent its aggregate to its fellows.
     shared: usize,
 }
 
@@ -72,22 +72,22 @@ impl Track {
         Ok(())
     }
 
-    pub(super) fn on_sum(
+    pub(super) fn on_aggregate(
         &mut self,
         cx: &Context,
         from: NodeId,
-        sum: Sum,
+        aggregate: Aggregate,
         check: Check,
     ) -> Result<(), Rejected> {
         let group = self.route.group_number(from);
         let is_of_group = |signer| self.route.group_number(signer) == group;
-        if !sum.signers.fits(cx.charter.nodes) || !sum.signers.iter().all(is_of_group) {
+        if !aggregate.signers.fits(cx.params.nodes) || !aggregate.signers.iter().all(is_of_group) {
             return Err(Rejected::Malformed);
         }
-        // A sum that claims a vote which this node has not cast is nothing to build on.
-        if self.vote.is_some() || !sum.signers.contains(cx.me) {
+        // An aggregate that claims a vote which this node has not cast is nothing to build on.
+        if self.vote.is_some() || !aggregate.signers.contains(cx.me) {
             self.has_news |= group == self.route.group_number(cx.me);
-            self.tally.add_sum(group, from, sum, check);
+            self.tally.add_aggregate(group, from, aggregate, check);
         }
         Ok(())
     }
@@ -100,8 +100,8 @@ impl Track {
             self.attempt(cx, statement, signature);
         }
         let certificate = self.tally.certify(cx);
-        if certificate.is_none() && self.is_sum_due(cx) {
-            self.send_sum(cx);
+        if certificate.is_none() && self.is_aggregate_due(cx) {
+            self.send_aggregate(cx);
         }
         certificate
     }
@@ -120,7 +120,8 @@ impl Track {
         let is_one_level = self.route.groups() == 1;
         if aggregators.contains(&cx.me) {
             self.add_vote(cx.now, cx.me, signature);
-            // A sum takes so many paths to the collectors that the second attempt is left to look for lost votes.
+            // An aggregate takes so many paths to the root aggregators that the second attempt is left to look for lost
+            // votes.
             self.owes_repeat = self.sent.is_some() && (self.attempts > 1 || is_one_level);
         }
         let vote = Message::Vote(statement.clone(), signature);
@@ -139,15 +140,15 @@ impl Track {
         usual * (self.attempts as u32 / 2).clamp(1, 4)
     }
 
-    /// As an aggregator: whether to send the group's sum now. The first waits until the group has had time to
+    /// As an aggregator: whether to send the group's aggregate now. The first waits until the group has had time to
     /// vote, and each later one a little longer than the last, so that stragglers cannot make many.
-    fn is_sum_due(&mut self, cx: &mut Context) -> bool {
+    fn is_aggregate_due(&mut self, cx: &mut Context) -> bool {
         let Some(first_vote_at) = self.first_vote_at else { return false };
         if self.owes_repeat || self.sent.is_some_and(|sent| sent.check < cx.wariness.check(cx.now)) {
             return true;
         }
         // Its own vote is here only if it is an aggregator for a statement that it agrees with. Liars could
-        // otherwise have any node send sums, and for statements of their own.
+        // otherwise have any node send aggregates, and for statements of their own.
         let is_backed = self.vote.is_some() && self.tally.has_vote_of(cx.me)
             || 2 * self.tally.votes() > self.route.group_of(cx.me).size();
         if !self.has_news || !is_backed {
@@ -161,25 +162,32 @@ impl Track {
         }
     }
 
-    fn send_sum(&mut self, cx: &mut Context) {
+    fn send_aggregate(&mut self, cx: &mut Context) {
         let is_repeat = std::mem::take(&mut self.owes_repeat);
         self.has_news = false;
-        let Some((sum, check)) = self.tally.group_sum(cx) else { return self.sent = None };
+        let Some((aggregate, check)) = self.tally.group_aggregate(cx) else { return self.sent = None };
         let (count, votes, attempt) =
-            (sum.signers.count(), self.tally.votes(), self.attempts.saturating_sub(1));
+            (aggregate.signers.count(), self.tally.votes(), self.attempts.saturating_sub(1));
         let (times, shared) = self.sent.map_or((0, 0), |sent| (sent.times, sent.shared));
         // One or two late votes have probably reached a fellow that had all the rest.
         let is_worth_sharing = (attempt > 0 || self.is_short(cx, count)) && votes > shared + 2;
         let is_shared = self.route.groups() == 1 || is_repeat || is_worth_sharing;
         let mut peers = Vec::from_iter(self.route.fellows(cx.me).filter(|_| is_shared));
         if self.route.groups() > 1 {
-            // Later attempts use a second sample of collectors, and their repeats go through all the others in turn.
-            peers.extend(self.route.collectors(0..1 + usize::from(attempt > 1)));
-            peers.extend(self.route.further_collectors(attempt).filter(|_| is_repeat));
+            // Later attempts use a second sample of root aggregators, and their repeats go through all the others in
+            // turn.
+            peers.extend(self.route.roots(0..1 + usize::from(attempt > 1)));
+            peers.extend(self.route.further_roots(attempt).filter(|_| is_repeat));
         }
         peers.retain(|&peer| attempt > 0 || cx.is_active(peer));
-        cx.outbox
-            .send_all(peers, &if check == Check::Verified { Message::Sum(sum) } else { Message::Draft(sum) });
+        cx.outbox.send_all(
+            peers,
+            &if check == Check::Verified {
+                Message::Aggregate(aggregate)
+            } else {
+                Message::UnverifiedAggregate(aggregate)
+            },
+        );
         let shared = if is_shared { votes } else { shared };
         self.sent = Some(Sent { at: cx.now, times: times + 1, count, check, shared });
     }
@@ -187,13 +195,13 @@ impl Track {
     /// If every group brought this many votes, they would make a quorum with a little to spare.
     fn enough(&self, cx: &Context) -> usize {
         let live = self.live_members(cx);
-        ((live * cx.charter.quorum()).div_ceil(cx.peers.active()) + 1).min(live)
+        ((live * cx.params.quorum()).div_ceil(cx.peers.active()) + 1).min(live)
     }
 
-    /// Whether a sum lacks so many votes that the best of the group's sums may be too small. The fewer nodes the
-    /// valley can spare, the fewer it may lack.
+    /// Whether an aggregate lacks so many votes that the best of the group's aggregates may be too small. The fewer
+    /// nodes the valley can spare, the fewer it may lack.
     fn is_short(&self, cx: &Context, count: usize) -> bool {
-        let spare = 1.0 - cx.charter.quorum() as f64 / cx.peers.active() as f64;
+        let spare = 1.0 - cx.params.quorum() as f64 / cx.peers.active() as f64;
         (count as f64) < self.live_members(cx) as f64 * (1.0 - MISSING_SHARE_MAX.min(3.0 * spare))
     }
 

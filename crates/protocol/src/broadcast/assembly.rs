@@ -22,7 +22,7 @@ pub(crate) struct Assembly {
     /// Whether they came straight from the author.
     pub(crate) is_direct: bool,
     /// The shards that this node has passed on to other groups.
-    pub(crate) fed: Bits,
+    pub(crate) relayed: Bits,
     state: State,
 }
 
@@ -43,7 +43,7 @@ impl Assembly {
             pushed: Bits::default(),
             timely: Bits::default(),
             is_direct: false,
-            fed: Bits::default(),
+            relayed: Bits::default(),
             state: State::Partial(BTreeMap::new()),
         }
     }

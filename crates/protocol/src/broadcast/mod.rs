@@ -112,7 +112,7 @@ impl Broadcast {
         Delivery { hop, signed, shard }: Delivery,
     ) -> Result<(), Rejected> {
         let (slot, index) = (signed.header.slot, shard.index);
-        if !signed.header.fits(&cx.charter) || index >= signed.header.shape.total {
+        if !signed.header.fits(&cx.params) || index >= signed.header.shape.total {
             return Err(Rejected::Malformed);
         }
         if !window.contains(&slot.round) {
@@ -141,7 +141,7 @@ impl Broadcast {
         signed: SignedHeader,
     ) -> Result<(), Rejected> {
         let slot = signed.header.slot;
-        if !signed.header.fits(&cx.charter) {
+        if !signed.header.fits(&cx.params) {
             return Err(Rejected::Malformed);
         }
         if window.contains(&slot.round) {
@@ -154,7 +154,7 @@ impl Broadcast {
     /// since peers drop what is too far ahead.
     pub(crate) fn denounce(&mut self, cx: &mut Context, entered: Round) {
         for pair in self.untold.extract_if(.., |pair| pair[0].header.slot.round <= entered) {
-            let peers = cx.pick_peers(sample_size(cx.charter.nodes));
+            let peers = cx.pick_peers(sample_size(cx.params.nodes));
             for signed in pair {
                 cx.outbox.send_all(peers.iter().copied(), &Message::Header(signed));
             }
@@ -261,7 +261,7 @@ impl Arrival {
         if !is_certified && (!dag.is_in_office(header) || self.equivocated.contains(&header.author)) {
             return Ok(None);
         }
-        if !cx.keys.check_header(header.author, &header.message(&cx.charter), &signed.signature) {
+        if !cx.keys.check_header(header.author, &header.message(&cx.params), &signed.signature) {
             return Err(Rejected::Forged);
         }
         if let Some(rival) = self.assemblies.iter().find(|held| held.signed.header.seat() == header.seat()) {

@@ -33,7 +33,13 @@ pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool)
         let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
         let relays =
             groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_active(it)));
-        send(cx, assembly, index, Hop::Feed, Vec::from_iter(relays).repeat(1 + usize::from(is_doubled)));
+        send(
+            cx,
+            assembly,
+            index,
+            Hop::FirstRelay,
+            Vec::from_iter(relays).repeat(1 + usize::from(is_doubled)),
+        );
     }
 }
 
@@ -53,12 +59,12 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     }
     // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.
     let is_stale = assembly.shortfall().is_none() && cx.now > assembly.latest_at + cx.timers.retry();
-    if relay != cx.me || !matches!(hop, Hop::Feed | Hop::Port) || is_stale {
+    if relay != cx.me || !matches!(hop, Hop::FirstRelay | Hop::GroupRelay) || is_stale {
         return;
     }
-    if hop == Hop::Feed && from == author && assembly.fed.insert(index) {
+    if hop == Hop::FirstRelay && from == author && assembly.relayed.insert(index) {
         let relays = Vec::from_iter(layout.groups().map(relay_of));
-        send(cx, assembly, index, Hop::Port, relays);
+        send(cx, assembly, index, Hop::GroupRelay, relays);
     }
     if assembly.pushed.insert(index) {
         assembly.timely.insert(index);

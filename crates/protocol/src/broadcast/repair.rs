@@ -45,12 +45,12 @@ impl Broadcast {
             return;
         }
         // Requests that are nearly due go now, to the same peers, and so share their datagrams.
-        let holders = dag.certifier(short[0].0).map(|certificate| &certificate.sum().signers);
+        let holders = dag.certifier(short[0].0).map(|certificate| &certificate.aggregate().signers);
         let is_source = |&peer: &NodeId| {
             peer != cx.me && holders.map_or(cx.peers.is_active(peer, cx.now), |it| it.contains(peer))
         };
         let mut peers =
-            cx.peers.all().filter(is_source).choose_multiple(&mut cx.rng, 2 * sample_size(cx.charter.nodes));
+            cx.peers.all().filter(is_source).choose_multiple(&mut cx.rng, 2 * sample_size(cx.params.nodes));
         if peers.is_empty() {
             peers.push(cx.pick_peer());
         }
@@ -79,14 +79,14 @@ impl Broadcast {
         }
         let has_echoed = dag.certifier(want.slot).is_some_and(|it| {
             it.statement().topic() == Topic::Slots(Stage::Echo, want.slot.round)
-                && it.sum().signers.contains(from)
+                && it.aggregate().signers.contains(from)
         });
         if has_echoed && cx.now < assembly.first_at + SIGNERS_WAIT {
             return Ok(());
         }
         let (shape, held) = (assembly.signed.header.shape, Bits(want.held));
         // The peer asks a whole sample, and may not know how large the vertex is.
-        let part = shape.needed.div_ceil(sample_size(cx.charter.nodes) as u16 / 3);
+        let part = shape.needed.div_ceil(sample_size(cx.params.nodes) as u16 / 3);
         let count = usize::from(want.count.min(part)).min(cx.shares.repair_bytes_max() / shape.shard_bytes());
         cx.admit(from, Reply::Repair, count * shape.shard_bytes())?;
         // Several peers are asked at once. Each starts somewhere else, so that they seldom overlap.
@@ -132,7 +132,7 @@ impl Arrival {
         let certified = dag.certified(slot);
         let assembly = self.find(dag, certified);
         let is_fruitful = assembly.is_some_and(|held| held.latest_at > self.asked_at);
-        let sample = sample_size(cx.charter.nodes);
+        let sample = sample_size(cx.params.nodes);
         let unknown = if certified.is_some() { 4 * sample } else { 1 };
         let missing = assembly.and_then(Assembly::shortfall).map_or(unknown, |(missing, _)| missing.max(1));
         // Under half of the requests succeed among liars, and a third if they have starved many nodes.

@@ -1,8 +1,9 @@
 //! When this node votes in one round, and which of its votes it signs together.
 //!
 //! A vote for nil cannot be taken back, and where every correct node is needed, one such vote sinks a slot. So no
-//! timer casts one. A timer only makes the node *complain*, and it still echoes the vertex if that comes. It votes nil
-//! only in an *orphan*, a slot whose author has been dismissed, and all nodes learn of a dismissal at about one moment.
+//! timer casts one. A timer only makes the node cast a *timeout vote*, and it still echoes the vertex if that comes. It
+//! votes nil only in an *orphan*, a slot whose author has been dismissed, and all nodes learn of a timeout certificate
+//! at about one moment.
 //!
 //! Every certificate costs every node a pairing, so a node signs all lanes of a round *together*. If a round with
 //! orphans then finds no quorum, nodes differ in the orphans. The node signs the other lanes *apart* from them, and
@@ -52,7 +53,7 @@ impl Ballot {
 
     /// Casts whichever votes can be decided now.
     pub(crate) fn vote(&mut self, cx: &mut Context, dag: &Dag, broadcast: &Broadcast, safety: &mut Safety) {
-        let (orphans, open) = (dag.orphans(self.round), dag.known_in(self.round).open(cx.charter.lanes));
+        let (orphans, open) = (dag.orphans(self.round), dag.known_in(self.round).open(cx.params.lanes));
         if std::mem::replace(&mut self.orphans, orphans) != orphans {
             self.waiting_since = None;
         }
@@ -67,7 +68,7 @@ impl Ballot {
                 self.waiting_since = None;
             }
             let since = *self.waiting_since.get_or_insert(cx.now);
-            self.is_apart |= orphans != 0 && cx.is_due(since + cx.timers.together());
+            self.is_apart |= orphans != 0 && cx.is_due(since + cx.timers.split_timeout());
         }
         for slot in dag.slots(self.round).filter(|_| self.opened_at.is_some()) {
             let is_given_up = self.is_apart && (open & orphans) >> slot.lane & 1 == 1;
@@ -85,8 +86,8 @@ impl Ballot {
         safety: &Safety,
         hold: Option<Time>,
     ) -> Vec<Statement> {
-        let (known, all) = (dag.known_in(self.round), all_lanes(cx.charter.lanes));
-        let (open, orphans) = (known.open(cx.charter.lanes), self.orphans);
+        let (known, all) = (dag.known_in(self.round), all_lanes(cx.params.lanes));
+        let (open, orphans) = (known.open(cx.params.lanes), self.orphans);
         let mut due = Vec::new();
         if open != 0 {
             due.extend(self.statement(safety, Stage::Echo, all));
@@ -103,7 +104,7 @@ impl Ballot {
             let since = *self.readied_at.get_or_insert(cx.now) + hold;
             if cx.is_due(since) {
                 due.push(together);
-                if undecided & orphans != 0 && cx.is_due(since + cx.timers.together()) {
+                if undecided & orphans != 0 && cx.is_due(since + cx.timers.split_timeout()) {
                     due.extend(self.statement(safety, Stage::Ready, undecided & !orphans));
                 }
             }
@@ -123,24 +124,28 @@ impl Ballot {
         let (slot, election) = (Slot { round: self.round, lane }, dag.election(lane));
         let Some(opened_at) = self.opened_at.filter(|_| self.orphans >> lane & 1 == 0) else { return false };
         let sighting = broadcast.sighting(dag, slot);
-        // A complaint ends the whole term, so a candidate's lie counts only once it cannot lose the election.
+        // A timeout vote ends the whole term, so a candidate's lie counts only once it cannot lose the election.
         let has_lied = sighting == Sighting::Lie && has_outwaited_rivals(cx, dag, lane, opened_at);
         if has_lied || self.round >= election.end() {
             return true;
         }
-        if dag.known_in(self.round).open(cx.charter.lanes) >> lane & 1 == 0 {
+        if dag.known_in(self.round).open(cx.params.lanes) >> lane & 1 == 0 {
             return false;
         }
         if safety.vote(Stage::Echo, slot).is_some() {
             // The vertex is here, so only a long wait shows that nodes differ, unless they had two authors to choose from.
-            let wait = if broadcast.has_rival(dag, slot) { cx.timers.together() } else { cx.timers.stuck() };
+            let wait = if broadcast.has_rival(dag, slot) {
+                cx.timers.split_timeout()
+            } else {
+                cx.timers.certificate_timeout()
+            };
             // Another lane may keep it from signing. If nodes lack different lanes, none is dismissed without this.
-            return cx.is_due(self.waiting_since.unwrap_or(opened_at + cx.timers.late()) + wait);
+            return cx.is_due(self.waiting_since.unwrap_or(opened_at + cx.timers.vertex_timeout()) + wait);
         }
-        let began_at = opened_at + if dag.is_new_term(lane) { cx.timers.canvass() } else { Time::ZERO };
-        let is_heard = |author| cx.peers.is_heard_since(author, began_at + cx.timers.silent() / 2);
+        let began_at = opened_at + if dag.is_new_term(lane) { cx.timers.offer_wait() } else { Time::ZERO };
+        let is_heard = |author| cx.peers.is_heard_since(author, began_at + cx.timers.author_timeout() / 2);
         let is_alive = sighting != Sighting::Nothing || election.author(self.round).is_some_and(is_heard);
-        cx.is_due(began_at + if is_alive { cx.timers.late() } else { cx.timers.silent() })
+        cx.is_due(began_at + if is_alive { cx.timers.vertex_timeout() } else { cx.timers.author_timeout() })
     }
 
     /// This node's votes in these lanes, if there are any and it has cast them all.
@@ -175,5 +180,7 @@ impl Ballot {
 /// and a vertex at once, and have some nodes echo it before they hear of the winner.
 fn has_outwaited_rivals(cx: &mut Context, dag: &Dag, lane: Lane, opened_at: Time) -> bool {
     let ticket = dag.election(lane).ticket().filter(|_| dag.is_new_term(lane));
-    ticket.is_none_or(|it| cx.is_due(opened_at + cx.timers.turn(it.rank(&cx.charter)) + cx.timers.gossip()))
+    ticket.is_none_or(|it| {
+        cx.is_due(opened_at + cx.timers.ticket_delay(it.rank(&cx.params)) + cx.timers.ticket_spread())
+    })
 }

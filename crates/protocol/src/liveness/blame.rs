@@ -1,7 +1,7 @@
-//! Getting rid of bad authors. The complaints of nearly a quorum are a dismissal, which ends a term;
+//! Getting rid of bad authors. The timeout votes of nearly a quorum are a timeout certificate, which ends a term;
 //! no grudge outlasts it.
 //!
-//! A node complains of an author whose slot failed, and of all of them when every lane keeps leaving out
+//! A node votes to dismiss an author whose slot failed, and all of them when every lane keeps leaving out
 //! an entry that the log could take, and then *pleads* that entry to random peers, so that they can
 //! see the same for themselves.
 //!
@@ -26,7 +26,7 @@ use crate::wire::vote::{Lane, Slot, Statement};
 
 #[derive(Default)]
 pub(crate) struct Blame {
-    /// The complaint that this node is sending against each lane.
+    /// The timeout vote that this node is sending against each lane.
     standing: BTreeMap<Lane, Statement>,
     /// The bytes that each lane's author has spent on entries that were logged already, less an allowance for each round.
     wasted: BTreeMap<Lane, usize>,
@@ -55,8 +55,8 @@ impl Blame {
         self.unrest = None;
     }
 
-    /// Complains of a slot's author, in place of any earlier complaint against it.
-    pub(crate) fn complain(
+    /// Votes to dismiss a slot's author, in place of any earlier timeout vote against it.
+    pub(crate) fn vote_timeout(
         &mut self,
         cx: &mut Context,
         dag: &Dag,
@@ -68,11 +68,9 @@ impl Blame {
         if round < office.start {
             return;
         }
-        let complaint = Statement::Dismiss { lane, term: office.term, round };
-        aggregation.cast(cx, dag, safety, &complaint);
-        if let Some(earlier) =
-            self.standing.insert(lane, complaint.clone()).filter(|earlier| *earlier != complaint)
-        {
+        let vote = Statement::Timeout { lane, term: office.term, round };
+        aggregation.cast(cx, dag, safety, &vote);
+        if let Some(earlier) = self.standing.insert(lane, vote.clone()).filter(|earlier| *earlier != vote) {
             aggregation.withdraw(&earlier);
         }
     }
@@ -83,16 +81,19 @@ impl Blame {
         // The charge is the lane's, so a candidate that loses the election must not leave one to the winner.
         let is_winners = dag.is_in_office(header) && !dag.is_new_term(lane)
             || dag.certified(header.slot) == Some(header.digest());
-        if !is_winners || round < dag.office(lane).start || round <= ledger.foreseen() {
+        if !is_winners || round < dag.office(lane).start || round <= ledger.speculated() {
             return;
         }
-        let repeated =
-            vertex.body.entries.iter().filter(|entry| entry.number() <= ledger.last_foreseen(entry.sensor()));
+        let repeated = vertex
+            .body
+            .entries
+            .iter()
+            .filter(|entry| entry.number() <= ledger.last_speculated(entry.sensor()));
         let cost = repeated.map(|entry| {
             entry.bytes().len() * if ledger.has_passed(entry) { SEALED_WASTE_WEIGHT } else { 1 }
         });
         let wasted = self.wasted.entry(lane).or_default();
-        *wasted = (*wasted + cost.sum::<usize>()).saturating_sub(crowded_bytes(&cx.charter));
+        *wasted = (*wasted + cost.sum::<usize>()).saturating_sub(crowded_bytes(&cx.params));
     }
 
     /// Whether a lane's author has lately gone over its allowance. A correct one then writes small vertices until it has not.
@@ -102,7 +103,7 @@ impl Blame {
 
     /// Whether it has gone over by more than two of the largest vertices, and so should lose the lane.
     pub(crate) fn is_wasteful(&self, cx: &Context, lane: Lane) -> bool {
-        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * body_bytes_max(&cx.charter))
+        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * body_bytes_max(&cx.params))
     }
 
     /// Weighs a logged round against the entries that this node answers for. Returns whether one has
@@ -110,7 +111,7 @@ impl Blame {
     pub(crate) fn weigh(
         &mut self,
         cx: &mut Context,
-        pool: &Mempool,
+        mempool: &Mempool,
         ledger: &Ledger,
         entered: Round,
         &Logged { round, room, .. }: &Logged,
@@ -122,7 +123,7 @@ impl Blame {
         };
         let mut earlier = std::mem::take(&mut self.grievances);
         let mut wronged = None;
-        for (sensor, run) in pool.runs() {
+        for (sensor, run) in mempool.runs() {
             let last = ledger.last(sensor);
             let Some(next) = run.chain(last).next().filter(|held| held.is_mine) else { continue };
             let owed = last.saturating_add(run.chain(last).take(OWED_ENTRIES_MAX).count() as u64);
@@ -149,8 +150,8 @@ impl Blame {
     pub(crate) fn scapegoat(&self, cx: &Context, dag: &Dag) -> Option<Lane> {
         self.unrest
             .filter(|&(first, latest)| latest >= first + UNREST_FOR && cx.now < latest + UNREST_FOR)?;
-        let dismissals: u64 = (0..cx.charter.lanes).map(|lane| u64::from(dag.office(lane).term)).sum();
-        Some((dismissals % u64::from(cx.charter.lanes)) as Lane)
+        let dismissals: u64 = (0..cx.params.lanes).map(|lane| u64::from(dag.office(lane).term)).sum();
+        Some((dismissals % u64::from(cx.params.lanes)) as Lane)
     }
 
     /// Whether the node may take up another plea. Each costs every node some work, so they are rationed.

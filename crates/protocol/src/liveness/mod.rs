@@ -1,4 +1,4 @@
-//! What keeps the log moving: when rounds start, when to vote and to complain, and whom to blame. A mistake here costs
+//! What keeps the log moving: when rounds start, when to vote and to time out, and whom to blame. A mistake here costs
 //! time and nothing else, since every vote still has to pass [`crate::safety`].
 
 pub(crate) mod ballot;

@@ -63,8 +63,8 @@ impl Pace {
         // Seals take as long as the quorum's links and processors make them, so an overworked valley runs fewer rounds.
         let pace = (cx.timers.sealing() * 3 / 2).min(SLOWED_PACE_MAX).max(cx.timers.pace());
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
-        let period = pace * 4 / 5 + self.closing_took.min(cx.timers.silent() * 2) / 4;
-        let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.charter));
+        let period = pace * 4 / 5 + self.closing_took.min(cx.timers.author_timeout() * 2) / 4;
+        let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.params));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }
 }

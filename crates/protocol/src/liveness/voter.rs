@@ -42,14 +42,14 @@ impl Voter {
     }
 
     /// Sends the statements that are due, and stops sending those that others have replaced. The order is known or
-    /// foreseen up to round `foreseen`.
+    /// speculative up to round `speculated`.
     pub(crate) fn send(
         &mut self,
         cx: &mut Context,
         dag: &Dag,
         safety: &Safety,
         aggregation: &mut Aggregation,
-        foreseen: Round,
+        speculated: Round,
     ) {
         let mut due = Vec::new();
         for (&round, ballot) in &mut self.ballots {
@@ -57,7 +57,7 @@ impl Voter {
             let mut earlier = (dag.sealed() + 1..=round).rev().step_by(OVERLAP as usize).skip(1);
             let hold = match earlier.any(|earlier| dag.may_need_anchor(earlier)) {
                 true => Some(Time::ZERO),
-                false => (round <= foreseen).then(|| cx.timers.retry() * SEAL_RETRIES),
+                false => (round <= speculated).then(|| cx.timers.retry() * SEAL_RETRIES),
             };
             due.extend(ballot.statements(cx, dag, safety, hold));
         }
@@ -66,7 +66,7 @@ impl Voter {
         self.sending = due;
     }
 
-    /// The oldest slot of a lane that its author has failed. Open slots come first: complaints add up only if they
+    /// The oldest slot of a lane that its author has failed. Open slots come first: timeout votes add up only if they
     /// name one round, and every node comes to see an open slot fail, while a lie in a closed one may be known to few.
     pub(crate) fn failed(
         &self,
@@ -89,7 +89,7 @@ impl Voter {
             let mut missing =
                 dag.slots(round).filter(|&slot| safety.vote(Stage::Echo, slot).is_none()).peekable();
             if missing.peek().is_some()
-                && ballot.opened_at.is_some_and(|at| cx.is_due(at + cx.timers.awaited()))
+                && ballot.opened_at.is_some_and(|at| cx.is_due(at + cx.timers.repair_delay()))
             {
                 awaited.extend(missing);
             }

@@ -77,9 +77,9 @@ impl Machine {
             return Ok(());
         }
         let sealed = self.dag.sealed();
-        let dismissals = self.dag.elections().iter().filter_map(Election::dismissal);
+        let dismissals = self.dag.elections().iter().filter_map(Election::timeout_certificate);
         for certificate in dismissals.chain(self.dag.seal()) {
-            self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.sum().clone()));
+            self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.aggregate().clone()));
         }
         for ticket in self.dag.elections().iter().filter_map(Election::ticket) {
             self.cx.wal.record(sealed + 1, &Record::Ticket(ticket.clone()));
@@ -107,7 +107,7 @@ impl Machine {
     /// fetch is its one way on, which ends in a checkpoint. At any other time the node may yet sign a seal that
     /// rests on them.
     fn reach(&self) -> Reach {
-        let fetched = if self.ledger.is_adrift() { self.dag.floor() } else { 0 };
+        let fetched = if self.ledger.needs_sync() { self.dag.floor() } else { 0 };
         Reach {
             log_size: self.storage.frontier().size(),
             floor: self.ledger.applied().max(fetched),

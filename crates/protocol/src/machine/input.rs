@@ -15,7 +15,7 @@ use crate::sync::probe;
 use crate::tuning::ONE_HOP_NODES_MAX;
 use crate::wire::message::Message;
 use crate::wire::vertex::Vertex;
-use crate::wire::vote::{Certificate, Slot, Stage, Statement, Sum, Topic};
+use crate::wire::vote::{Aggregate, Certificate, Slot, Stage, Statement, Topic};
 use crate::{Refusal, Rejected, Time};
 
 impl Machine {
@@ -31,10 +31,14 @@ impl Machine {
                     self.aggregation.on_vote(cx, from, statement, signature)?;
                 }
             }
-            Message::Sum(sum) => self.aggregation.on_sum(cx, progress, from, sum, Check::Verified)?,
-            Message::Draft(sum) => self.aggregation.on_sum(cx, progress, from, sum, Check::Unverified)?,
+            Message::Aggregate(aggregate) => {
+                self.aggregation.on_aggregate(cx, progress, from, aggregate, Check::Verified)?
+            }
+            Message::UnverifiedAggregate(aggregate) => {
+                self.aggregation.on_aggregate(cx, progress, from, aggregate, Check::Unverified)?
+            }
             Message::Warning(ms) => cx.wariness.on_warning(ms, cx.now),
-            Message::Certificate(sum) => self.on_certificate(from, sum)?,
+            Message::Certificate(aggregate) => self.on_certificate(from, aggregate)?,
             Message::Shard(hop, signed, shard) => {
                 self.broadcast.on_shard(cx, progress, from, Delivery { hop, signed, shard })?
             }
@@ -42,7 +46,9 @@ impl Machine {
             Message::Want(want) => self.broadcast.on_want(cx, dag, from, want)?,
             Message::Ticket(ticket) => self.on_ticket(from, ticket)?,
             Message::Offer(entries) => self.on_offer(from, entries)?,
-            Message::Taken(round, taken) => Forwarder::on_taken(&mut self.pool, entered, from, round, &taken),
+            Message::Taken(round, taken) => {
+                Forwarder::on_taken(&mut self.mempool, entered, from, round, &taken)
+            }
             Message::Plea(entry) => self.on_plea(entry)?,
             Message::Probe(asked) => probe::answer(cx, dag, from, &asked)?,
             Message::Probed { nonce, clock_us } => self.prober.on_probed(cx, from, nonce, clock_us),
@@ -57,16 +63,16 @@ impl Machine {
     /// Checks an entry, and answers for getting it to the log.
     pub(super) fn take_up(&mut self, entry: Entry) -> Result<(), Refusal> {
         let sensor = entry.sensor();
-        if sensor.index() >= self.cx.charter.sensors {
+        if sensor.index() >= self.cx.params.sensors {
             return Err(Refusal::UnknownSensor);
         }
         let last = self.storage.last_number(sensor);
-        let admitted = self.pool.admits(&entry, last);
+        let admitted = self.mempool.admits(&entry, last);
         // A client sends again what was refused, so a node that is short of time must refuse cheaply.
         if entry.number() > last && admitted == Err(Refusal::Overloaded) {
             return admitted;
         }
-        let is_checked = self.pool.holds(&entry) || self.verified.contains(&entry);
+        let is_checked = self.mempool.holds(&entry) || self.verified.contains(&entry);
         if !is_checked && !self.cx.keys.check_entries(std::slice::from_ref(&entry)) {
             return Err(Refusal::BadSignature);
         }
@@ -75,7 +81,7 @@ impl Machine {
         }
         admitted?;
         self.forwarder.hurry(sensor);
-        self.pool.insert(entry, last, true, self.cx.now);
+        self.mempool.insert(entry, last, true, self.cx.now);
         Ok(())
     }
 
@@ -83,14 +89,14 @@ impl Machine {
     pub(super) fn learn(&mut self, from: NodeId, certificate: Certificate) {
         let cx = &mut self.cx;
         if self.rejoin.is_recent(certificate.statement().topic()) {
-            cx.peers.signed(&certificate.sum().signers, cx.now);
-            self.turnout.record(certificate.statement(), &certificate.sum().signers, cx.now);
+            cx.peers.signed(&certificate.aggregate().signers, cx.now);
+            self.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);
         }
         let round = certificate.statement().topic().round();
         aggregation::forward(
             cx,
             round,
-            &Message::Certificate(certificate.sum().clone()),
+            &Message::Certificate(certificate.aggregate().clone()),
             from,
             ONE_HOP_NODES_MAX,
         );
@@ -98,9 +104,9 @@ impl Machine {
         let keep_until = match certificate.statement().topic() {
             Topic::Slots(_, round) => round,
             Topic::Seal(round) => round + 1,
-            Topic::Dismiss(..) => self.dag.sealed() + 1,
+            Topic::Timeout(..) => self.dag.sealed() + 1,
         };
-        cx.wal.record(keep_until, &Record::Certificate(certificate.sum().clone()));
+        cx.wal.record(keep_until, &Record::Certificate(certificate.aggregate().clone()));
         match certificate.statement() {
             Statement::Slots { stage: Stage::Ready, choices, .. }
                 if choices.iter().any(|(_, choice)| choice.is_some()) =>
@@ -121,13 +127,13 @@ impl Machine {
                 }
                 self.sealed_at = cx.now;
             }
-            &Statement::Dismiss { lane, .. } => {
+            &Statement::Timeout { lane, .. } => {
                 self.blame.new_term(lane);
                 self.forwarder.review();
             }
         }
         if let Statement::Slots { stage: Stage::Echo, choices, .. } = certificate.statement()
-            && choices.len() == usize::from(cx.charter.lanes)
+            && choices.len() == usize::from(cx.params.lanes)
             && let Some(at) = self.voter.ballot(round).and_then(|ballot| ballot.echoed_at)
         {
             cx.timers.voted(cx.now - at);
@@ -159,7 +165,7 @@ impl Machine {
     /// Takes in the best ticket so far for a term. Its holder shows it to everyone, since all have entries to offer.
     pub(super) fn elect(&mut self, from: NodeId, ticket: Ticket) {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
-        aggregation::forward(cx, start, &Message::Ticket(ticket.clone()), from, cx.charter.nodes);
+        aggregation::forward(cx, start, &Message::Ticket(ticket.clone()), from, cx.params.nodes);
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));
         cx.peers.heard(ticket.holder, cx.now);
         self.dag.add_ticket(ticket);
@@ -170,7 +176,7 @@ impl Machine {
     /// they are echoed, since the certificates for them may come later.
     pub(super) fn check_vertices(&mut self) {
         for vertex in self.broadcast.finish() {
-            match vertex.is_well_formed(&self.cx.charter) {
+            match vertex.is_well_formed(&self.cx.params) {
                 true => self.batch.add(vertex, self.cx.now),
                 false => self.broadcast.condemn(&vertex),
             }
@@ -208,7 +214,7 @@ impl Machine {
     fn on_ticket(&mut self, from: NodeId, ticket: Ticket) -> Result<(), Rejected> {
         let election = self.dag.elections().get(usize::from(ticket.lane)).ok_or(Rejected::Malformed)?;
         if election.is_won_by(&ticket) {
-            ticket.verify(&self.cx.charter, &*self.cx.keys)?;
+            ticket.verify(&self.cx.params, &*self.cx.keys)?;
             self.elect(from, ticket);
         }
         Ok(())
@@ -218,7 +224,7 @@ impl Machine {
     fn has_forgery(&self, vertices: &[Vertex]) -> bool {
         let entries = vertices.iter().flat_map(|vertex| &vertex.body.entries);
         let entries: Vec<_> = entries
-            .filter(|entry| !self.verified.contains(entry) && !self.pool.holds(entry))
+            .filter(|entry| !self.verified.contains(entry) && !self.mempool.holds(entry))
             .cloned()
             .collect();
         !self.cx.keys.check_entries(&entries)
@@ -226,7 +232,7 @@ impl Machine {
 
     fn on_offer(&mut self, from: NodeId, entries: Vec<Entry>) -> Result<(), Rejected> {
         if let Some(next) = self.next_own_round() {
-            let taken = self.author.on_offer(&mut self.cx, &mut self.pool, &self.ledger, from, entries)?;
+            let taken = self.author.on_offer(&mut self.cx, &mut self.mempool, &self.ledger, from, entries)?;
             // The reply is much shorter than the offer, so a liar gains nothing by asking for it.
             self.cx.outbox.send(from, &Message::Taken(next, taken));
         }
@@ -234,39 +240,39 @@ impl Machine {
     }
 
     /// Verifies a certificate only if it would be news, as that costs a pairing.
-    fn on_certificate(&mut self, from: NodeId, sum: Sum) -> Result<(), Rejected> {
-        if !sum.fits(&self.cx.charter) {
+    fn on_certificate(&mut self, from: NodeId, aggregate: Aggregate) -> Result<(), Rejected> {
+        if !aggregate.fits(&self.cx.params) {
             return Err(Rejected::Forged);
         }
-        if self.shows_forgotten_vote(&sum) {
-            Certificate::verify(sum.clone(), &self.cx.charter, &*self.cx.keys)?;
+        if self.shows_forgotten_vote(&aggregate) {
+            Certificate::verify(aggregate.clone(), &self.cx.params, &*self.cx.keys)?;
             self.rejoin.disown(&mut self.cx, self.dag.sealed());
             self.safety.set_fence(None);
             self.safety.forget(Round::MAX);
         }
-        if self.dag.is_news(&sum.statement) {
-            self.learn(from, Certificate::verify(sum, &self.cx.charter, &*self.cx.keys)?);
+        if self.dag.is_news(&aggregate.statement) {
+            self.learn(from, Certificate::verify(aggregate, &self.cx.params, &*self.cx.keys)?);
         }
         Ok(())
     }
 
-    /// Whether a sum claims a vote of this node's that its journal should hold and does not.
-    fn shows_forgotten_vote(&self, sum: &Sum) -> bool {
-        let Statement::Slots { stage, round, ref choices } = sum.statement else { return false };
+    /// Whether an aggregate claims a vote of this node's that its journal should hold and does not.
+    fn shows_forgotten_vote(&self, aggregate: &Aggregate) -> bool {
+        let Statement::Slots { stage, round, ref choices } = aggregate.statement else { return false };
         self.rejoin.vouches_for(round)
             && round > self.dag.floor()
-            && sum.signers.contains(self.cx.me)
+            && aggregate.signers.contains(self.cx.me)
             && choices
                 .iter()
                 .any(|&(lane, choice)| self.safety.vote(stage, Slot { round, lane }) != Some(choice))
     }
 
     fn on_plea(&mut self, entry: Entry) -> Result<(), Rejected> {
-        if entry.sensor().index() >= self.cx.charter.sensors {
+        if entry.sensor().index() >= self.cx.params.sensors {
             return Err(Rejected::Forged);
         }
         let is_next = entry.follows(self.ledger.last(entry.sensor()));
-        if is_next && !self.pool.holds(&entry) && self.blame.hears_pleas(self.cx.now) {
+        if is_next && !self.mempool.holds(&entry) && self.blame.hears_pleas(self.cx.now) {
             match self.take_up(entry.clone()) {
                 Ok(()) => self.blame.plead(&mut self.cx, entry),
                 Err(Refusal::BadSignature) => return Err(Rejected::Forged),

@@ -48,7 +48,7 @@ pub struct Machine {
     dag: Dag,
     ledger: Ledger,
 
-    pool: Mempool,
+    mempool: Mempool,
     forwarder: Forwarder,
     author: Author,
     broadcast: Broadcast,
@@ -85,8 +85,8 @@ impl Machine {
     ) -> io::Result<Self> {
         let mut cx = Context::new(&setup, now);
         let (mut dag, mut safety) =
-            (Dag::new(&setup.charter, first_authors(&setup.charter)), Safety::default());
-        let (mut ledger, mut broadcast) = (Ledger::new(&setup.charter, &*storage), Broadcast::new());
+            (Dag::new(&setup.params, first_authors(&setup.params)), Safety::default());
+        let (mut ledger, mut broadcast) = (Ledger::new(&setup.params, &*storage), Broadcast::new());
         let (mut memory, records) = match recovered {
             Recovered::Sound(records) => (Memory::Above(0), records),
             Recovered::Lost => (Memory::Lost, Vec::new()),
@@ -103,8 +103,8 @@ impl Machine {
                     broadcast.recall(&vertex, now);
                     dag.add_vertex(vertex);
                 }
-                Record::Certificate(sum) if dag.is_news(&sum.statement) => {
-                    let certificate = Certificate::recall(sum);
+                Record::Certificate(aggregate) if dag.is_news(&aggregate.statement) => {
+                    let certificate = Certificate::recall(aggregate);
                     certificate.to_seal().into_iter().for_each(|seal| seals.add(seal, &ledger, now));
                     dag.add_certificate(certificate);
                 }
@@ -126,9 +126,9 @@ impl Machine {
             pace: Pace::new(safety.voted().max(dag.sealed()), now),
             author: Author::default(),
             fetch: Fetch::default(),
-            turnout: Turnout::new(&setup.charter),
+            turnout: Turnout::new(&setup.params),
             checkpoints: Checkpoints::new(&mut cx, storage.frontier().size(), ledger.applied()),
-            pool: Mempool::default(),
+            mempool: Mempool::default(),
             forwarder: Forwarder::default(),
             batch: Batch::default(),
             verified: Verified::new(),
@@ -152,7 +152,7 @@ impl Machine {
     /// The rounds whose vertices and certificates this node can use. Older ones are in its log or
     /// will be fetched into it, and newer ones cannot have begun.
     fn window(&self) -> RangeInclusive<Round> {
-        let fetched = self.fetch.target().filter(|_| self.ledger.is_adrift()).map_or(0, |head| head.round);
+        let fetched = self.fetch.target().filter(|_| self.ledger.needs_sync()).map_or(0, |head| head.round);
         let horizon = self.pace.entered().max(self.dag.sealed()) + OVERLAP;
         self.ledger.applied().max(fetched).max(self.dag.floor()) + 1..=horizon
     }
@@ -161,7 +161,7 @@ impl Machine {
 impl Engine for Machine {
     fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
         self.cx.now = now;
-        if from == self.cx.me || from.index() >= self.cx.charter.nodes {
+        if from == self.cx.me || from.index() >= self.cx.params.nodes {
             return Err(Rejected::Unauthentic);
         }
         if self.cx.peers.is_banned(from, now) {
@@ -192,7 +192,7 @@ impl Engine for Machine {
     fn submit_all(&mut self, now: Time, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
         let needs_check = |entry: &&Entry| {
             let last = self.storage.last_number(entry.sensor());
-            !self.pool.holds(entry) && self.pool.admits(entry, last) != Err(Refusal::Overloaded)
+            !self.mempool.holds(entry) && self.mempool.admits(entry, last) != Err(Refusal::Overloaded)
         };
         let batch = Vec::from_iter(entries.iter().filter(needs_check).cloned());
         let are_true = batch.len() > 1 && self.cx.keys.check_entries(&batch);

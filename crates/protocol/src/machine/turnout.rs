@@ -8,7 +8,7 @@
 //! always the slowest is in none of them, so now and then one of its own votes is verified instead. The count
 //! can err low, and errs high only for those few seconds after a node has failed.
 
-use tidewatch_proof::{Charter, NodeId, Round, Signers, VoteSignature};
+use tidewatch_proof::{NodeId, Params, Round, Signers, VoteSignature};
 
 use crate::Time;
 use crate::context::Context;
@@ -30,9 +30,9 @@ struct LastVote {
 }
 
 impl Turnout {
-    pub(crate) fn new(charter: &Charter) -> Self {
-        let window = TURNOUT_WINDOW.max(Time::from_millis(charter.pace_ms.into()) * TURNOUT_ROUNDS);
-        Self { window, last: vec![Default::default(); charter.nodes], verify_at: Time::ZERO }
+    pub(crate) fn new(params: &Params) -> Self {
+        let window = TURNOUT_WINDOW.max(Time::from_millis(params.pace_ms.into()) * TURNOUT_ROUNDS);
+        Self { window, last: vec![Default::default(); params.nodes], verify_at: Time::ZERO }
     }
 
     /// Takes verified votes. A round counts once, so a deaf node gains nothing by repeating its last vote.
@@ -58,12 +58,12 @@ impl Turnout {
         let Some((kind, round)) = kind_and_round(statement) else { return };
         let last = self.last[from.index()][kind];
         let is_wanted = cx.now + self.window / 2 > last.counts_until && round > last.round.max(dag.floor());
-        if !is_wanted || cx.now < self.verify_at || !statement.fits(&cx.charter) || dag.is_open(statement) {
+        if !is_wanted || cx.now < self.verify_at || !statement.fits(&cx.params) || dag.is_open(statement) {
             return;
         }
         self.verify_at = cx.now + VERIFY_PAUSE;
-        let signer = Signers::of(cx.charter.nodes, [from]);
-        if cx.keys.check_votes(&signer, &statement.message(&cx.charter), signature) {
+        let signer = Signers::of(cx.params.nodes, [from]);
+        if cx.keys.check_votes(&signer, &statement.message(&cx.params), signature) {
             self.record(statement, &signer, cx.now);
         }
     }
@@ -82,6 +82,6 @@ fn kind_and_round(statement: &Statement) -> Option<(usize, Round)> {
             choices.iter().any(|(_, vertex)| vertex.is_some()).then_some((0, *round))
         }
         Statement::Seal(head) => Some((1, head.round)),
-        Statement::Slots { .. } | Statement::Dismiss { .. } => None,
+        Statement::Slots { .. } | Statement::Timeout { .. } => None,
     }
 }

@@ -38,14 +38,14 @@ impl Author {
     ) -> Option<Ticket> {
         let term = dag.office(lane).term;
         if self.tickets.get(&lane).is_none_or(|ticket| ticket.term != term) {
-            self.tickets.insert(lane, Ticket::draw(&cx.charter, &*cx.keys, cx.me, lane, term));
+            self.tickets.insert(lane, Ticket::draw(&cx.params, &*cx.keys, cx.me, lane, term));
         }
         let ticket = &self.tickets[&lane];
         // A node that is running late would unseat an author whose vertex is on its way.
         let is_fit = cx.timers.lateness() < cx.timers.retry() || dag.office(lane).author.is_none();
         let is_due = is_fit
             && dag.election(lane).is_won_by(ticket)
-            && cx.is_due(opened_at + cx.timers.turn(ticket.rank(&cx.charter)));
+            && cx.is_due(opened_at + cx.timers.ticket_delay(ticket.rank(&cx.params)));
         is_due.then(|| {
             self.shown_at = Some(cx.now);
             ticket.clone()
@@ -53,15 +53,15 @@ impl Author {
     }
 
     /// Whether the offers that its last ticket called for have had time to come.
-    pub(crate) fn has_canvassed(&self, cx: &mut Context) -> bool {
-        self.shown_at.is_none_or(|at| cx.is_due(at + cx.timers.canvass()))
+    pub(crate) fn has_waited_for_offers(&self, cx: &mut Context) -> bool {
+        self.shown_at.is_none_or(|at| cx.is_due(at + cx.timers.offer_wait()))
     }
 
     /// Takes entries for this node's next vertex, and returns their sensors and numbers for the reply.
     pub(crate) fn on_offer(
         &mut self,
         cx: &mut Context,
-        pool: &mut Mempool,
+        mempool: &mut Mempool,
         ledger: &Ledger,
         from: NodeId,
         entries: Vec<Entry>,
@@ -69,20 +69,20 @@ impl Author {
         if entries.is_empty() {
             return Err(Rejected::Malformed);
         }
-        if entries.iter().any(|entry| entry.sensor().index() >= cx.charter.sensors) {
+        if entries.iter().any(|entry| entry.sensor().index() >= cx.params.sensors) {
             return Err(Rejected::Forged);
         }
         let taken = entries.iter().map(|entry| (entry.sensor(), entry.number())).collect();
         for entry in entries {
             let last = ledger.last(entry.sensor());
             let is_new = entry.number() > last
-                && !pool.holds(&entry)
+                && !mempool.holds(&entry)
                 && self.offered.iter().all(|(_, held)| *held != entry);
-            if is_new && pool.admits_offer(&entry, last) {
+            if is_new && mempool.admits_offer(&entry, last) {
                 self.offered.push((from, entry));
             }
             if self.offered.len() >= OFFER_BATCH_ENTRIES {
-                self.check_offers(cx, pool, ledger);
+                self.check_offers(cx, mempool, ledger);
             }
         }
         Ok(taken)
@@ -92,28 +92,28 @@ impl Author {
     pub(crate) fn write(
         &mut self,
         cx: &mut Context,
-        pool: &mut Mempool,
+        mempool: &mut Mempool,
         &Progress { dag, ledger, .. }: &Progress,
         slot: Slot,
         room: usize,
     ) -> Option<Body> {
         let edges = Edges::choose(dag, slot.round, dag.sealed())?;
         let mut body = Body { edges, entries: Vec::new() };
-        self.check_offers(cx, pool, ledger);
-        if slot.round - edges.base <= unsealed_rounds_max(&cx.charter) {
+        self.check_offers(cx, mempool, ledger);
+        if slot.round - edges.base <= unsealed_rounds_max(&cx.params) {
             // A random start gives every sensor its turn. Authors may hold the same backlog, so each
             // favours the sensors whose own lane this is.
-            let first = SensorId(cx.rng.random_range(0..cx.charter.sensors.max(1) as u32));
-            let lanes = u64::from(cx.charter.lanes);
+            let first = SensorId(cx.rng.random_range(0..cx.params.sensors.max(1) as u32));
+            let lanes = u64::from(cx.params.lanes);
             let is_own = |sensor: SensorId| u64::from(sensor.0) % lanes == u64::from(slot.lane);
             let room = room.saturating_sub(encode(&body).len());
-            body.entries = pool.pick(&Outlook::new(dag, ledger), first, is_own, room);
+            body.entries = mempool.pick(&Outlook::new(dag, ledger), first, is_own, room);
         }
         Some(body)
     }
 
-    /// Moves the offers with valid signatures to the pool, and bans whoever sent the others.
-    fn check_offers(&mut self, cx: &mut Context, pool: &mut Mempool, ledger: &Ledger) {
+    /// Moves the offers with valid signatures to the mempool, and bans whoever sent the others.
+    fn check_offers(&mut self, cx: &mut Context, mempool: &mut Mempool, ledger: &Ledger) {
         let offered = std::mem::take(&mut self.offered);
         let entries: Vec<_> = offered.iter().map(|(_, entry)| entry.clone()).collect();
         let all_valid = cx.keys.check_entries(&entries);
@@ -123,8 +123,8 @@ impl Author {
                 && (cx.peers.is_banned(from, cx.now) || !cx.keys.check_entries(std::slice::from_ref(&entry)))
             {
                 cx.peers.ban(from, cx.now);
-            } else if pool.admits_offer(&entry, last) {
-                pool.insert(entry, last, false, cx.now);
+            } else if mempool.admits_offer(&entry, last) {
+                mempool.insert(entry, last, false, cx.now);
             }
         }
     }
@@ -133,7 +133,7 @@ impl Author {
 /// The size of a vertex for a round of this length. Links are taken to be like the author's own, which carries the
 /// vertex to its first relays, and a relay's part of every lane. So longer rounds are fuller.
 pub(crate) fn room(cx: &Context, period: Time, shard_yield: f64) -> usize {
-    let cost = CODING_COST / shard_yield * (usize::from(cx.charter.lanes) + FIRST_RELAYS) as f64;
+    let cost = CODING_COST / shard_yield * (usize::from(cx.params.lanes) + FIRST_RELAYS) as f64;
     let bytes = cx.congestion.rate() * VERTEX_LINK_SHARE * period.as_secs_f64() / cost;
-    (bytes as usize).clamp(crowded_bytes(&cx.charter), body_bytes_max(&cx.charter))
+    (bytes as usize).clamp(crowded_bytes(&cx.params), body_bytes_max(&cx.params))
 }

@@ -62,14 +62,14 @@ impl Forwarder {
     }
 
     pub(crate) fn on_taken(
-        pool: &mut Mempool,
+        mempool: &mut Mempool,
         entered: Round,
         from: NodeId,
         round: Round,
         taken: &[(SensorId, u64)],
     ) {
         for &(sensor, number) in taken {
-            let offers = pool.run_mut(sensor).into_iter().flat_map(|run| run.offers_mut(number));
+            let offers = mempool.run_mut(sensor).into_iter().flat_map(|run| run.offers_mut(number));
             for offer in offers.filter(|offer| offer.author == from) {
                 offer.unanswered = 0;
                 offer.taken_for.get_or_insert(round.clamp(entered, entered + 2));
@@ -81,19 +81,19 @@ impl Forwarder {
     pub(crate) fn step(
         &mut self,
         cx: &mut Context,
-        pool: &mut Mempool,
+        mempool: &mut Mempool,
         &Progress { dag, ledger, entered, .. }: &Progress,
         awaited: &[Slot],
     ) {
         let mut sensors = Vec::from_iter(std::mem::take(&mut self.fresh));
         let pause = cx.timers.retry() * 3 / 4;
-        if pool.len() > 0 && !cx.outbox.is_offering() && cx.is_due(self.rested_at + pause) {
-            sensors = pool.runs().map(|(sensor, _)| sensor).collect();
+        if mempool.len() > 0 && !cx.outbox.is_offering() && cx.is_due(self.rested_at + pause) {
+            sensors = mempool.runs().map(|(sensor, _)| sensor).collect();
             let first = cx.rng.random_range(0..sensors.len().max(1));
             sensors.rotate_left(first);
             self.shunned.retain(|_, until| cx.now < *until);
             // The pause grows with the work, so that reviews never take more than a sliver of the time.
-            let work = Time::from_micros(20 * sensors.len() as u64 + 2 * pool.len() as u64);
+            let work = Time::from_micros(20 * sensors.len() as u64 + 2 * mempool.len() as u64);
             self.rested_at = cx.after(pause + work) - pause;
         }
         let authors = || dag.slots(entered + 1).map(|slot| dag.author(slot));
@@ -103,9 +103,9 @@ impl Forwarder {
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
         let mut pass =
             Pass { dag, entered, authors, awaited, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
-        self.earn(cx, pool.len());
+        self.earn(cx, mempool.len());
         for sensor in sensors {
-            if let Some(run) = pool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
+            if let Some(run) = mempool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
                 let ahead = (AHEAD_ROUNDS * run.per_round()).clamp(AHEAD_ENTRIES_MIN, AHEAD_ENTRIES_MAX);
                 let chain = run.chain_mut(outlook.last(sensor)).take(ahead);
                 self.offer(cx, &mut pass, ledger.last(sensor), chain);
@@ -160,7 +160,7 @@ impl Forwarder {
 
     fn earn(&mut self, cx: &Context, waiting: usize) {
         let elapsed = cx.now - std::mem::replace(&mut self.repeats_at, cx.now);
-        let earned = elapsed.as_secs_f64() * VALLEY_REPEATS_PER_S / cx.charter.nodes as f64;
+        let earned = elapsed.as_secs_f64() * VALLEY_REPEATS_PER_S / cx.params.nodes as f64;
         self.repeats = (self.repeats + earned).min(REPEATS_SAVED_MAX + REPEATS_PER_ENTRY * waiting as f64);
     }
 
@@ -192,7 +192,7 @@ impl Forwarder {
             held.offer = Some(Offer { taken_for: Some(round + 1), spent, ..offer });
             return None;
         }
-        let is_crowded = vertex.is_crowded(&cx.charter);
+        let is_crowded = vertex.is_crowded(&cx.params);
         if is_crowded && offer.taken_for.is_some() {
             let size = |vertex: &Vertex| vertex.header().shape.bytes;
             let mut others = pass.dag.slots(round).filter_map(|slot| pass.dag.likely_vertex(slot));

@@ -33,7 +33,7 @@ pub(crate) struct Outlook<'a> {
 impl<'a> Outlook<'a> {
     pub(crate) fn new(dag: &'a Dag, ledger: &'a Ledger) -> Self {
         let likely = |round| dag.slots(round).filter_map(|slot| dag.likely_vertex(slot)).collect();
-        Self { ledger, rounds: dag.rounds_after(ledger.foreseen()).map(likely).collect() }
+        Self { ledger, rounds: dag.rounds_after(ledger.speculated()).map(likely).collect() }
     }
 
     /// What the sensor's last number will be if they are all kept.
@@ -41,7 +41,7 @@ impl<'a> Outlook<'a> {
         let by_round =
             self.rounds.iter().map(|round| in_order(round.iter().flat_map(|held| held.entries_of(sensor))));
         let follow = |last, entry: &Entry| if entry.follows(last) { entry.number() } else { last };
-        by_round.flatten().fold(self.ledger.last_foreseen(sensor), follow)
+        by_round.flatten().fold(self.ledger.last_speculated(sensor), follow)
     }
 }
 
@@ -173,9 +173,9 @@ mod tests {
 
     #[test]
     fn an_offer_may_run_a_whole_backlog_ahead_but_no_further() {
-        let pool = Mempool::default();
-        assert_eq!(pool.admits(&reading(1024), 0), Err(Refusal::TooFarAhead { next: 1 }));
-        assert!(pool.admits_offer(&reading(1024), 0));
-        assert!(!pool.admits_offer(&reading(RUN_ENTRIES_MAX as u64 + 1), 0));
+        let mempool = Mempool::default();
+        assert_eq!(mempool.admits(&reading(1024), 0), Err(Refusal::TooFarAhead { next: 1 }));
+        assert!(mempool.admits_offer(&reading(1024), 0));
+        assert!(!mempool.admits_offer(&reading(RUN_ENTRIES_MAX as u64 + 1), 0));
     }
 }

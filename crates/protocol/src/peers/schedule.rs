@@ -6,23 +6,23 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{NodeId, Params, Round};
 
-use crate::tuning::{COLLECTORS, GROUP_NODES_MIN, LAYOUTS_MAX, ONE_HOP_NODES_MAX};
+use crate::tuning::{GROUP_NODES_MIN, LAYOUTS_MAX, ONE_HOP_NODES_MAX, ROOT_AGGREGATORS};
 use crate::wire::message::encode;
 use crate::wire::vote::{Slot, Stage, Statement, Topic};
 
 /// The draws of one valley.
 #[derive(Debug, Clone)]
 pub struct Schedule {
-    charter: Charter,
+    params: Params,
     layouts: BTreeMap<u64, Arc<Layout>>,
 }
 
 impl Schedule {
     /// The schedule of a valley.
-    pub fn new(charter: Charter) -> Self {
-        Self { charter, layouts: BTreeMap::new() }
+    pub fn new(params: Params) -> Self {
+        Self { params, layouts: BTreeMap::new() }
     }
 
     /// The groups and samples of a round.
@@ -30,7 +30,7 @@ impl Schedule {
         if self.layouts.len() > LAYOUTS_MAX {
             self.layouts.pop_first();
         }
-        let draw = || Arc::new(Layout::new(shuffle(&self.charter, "round", round)));
+        let draw = || Arc::new(Layout::new(shuffle(&self.params, "round", round)));
         Arc::clone(self.layouts.entry(round).or_insert_with(draw))
     }
 
@@ -39,13 +39,13 @@ impl Schedule {
         let layout = self.layout(statement.topic().round());
         let turn = match statement.topic() {
             Topic::Slots(Stage::Echo, _) => 0,
-            Topic::Slots(Stage::Ready, _) | Topic::Dismiss(_) => 1,
+            Topic::Slots(Stage::Ready, _) | Topic::Timeout(_) => 1,
             Topic::Seal(_) => 2,
         };
         let [a, b, c, d, ..] = *blake3::hash(&encode(statement)).as_bytes();
-        let first_collector = u32::from_le_bytes([a, b, c, d]) as usize % self.charter.nodes;
-        let groups = if self.charter.nodes <= ONE_HOP_NODES_MAX { 1 } else { layout.groups };
-        Route { layout, groups, turn, first_collector }
+        let first_root = u32::from_le_bytes([a, b, c, d]) as usize % self.params.nodes;
+        let groups = if self.params.nodes <= ONE_HOP_NODES_MAX { 1 } else { layout.groups };
+        Route { layout, groups, turn, first_root }
     }
 }
 
@@ -132,15 +132,15 @@ impl<'a> Group<'a> {
     }
 }
 
-/// The way of one statement's votes: to aggregators in the voter's group, and from them to collectors.
+/// The way of one statement's votes: to aggregators in the voter's group, and from them to root aggregators.
 #[derive(Debug, Clone)]
 pub struct Route {
     layout: Arc<Layout>,
     groups: usize,
     /// Which of a round's three topics this is. Each burdens different aggregators.
     turn: usize,
-    /// It comes from the statement's hash, so the collectors of votes for vertices are unknown until those are.
-    first_collector: usize,
+    /// It comes from the statement's hash, so the root aggregators of votes for vertices are unknown until those are.
+    first_root: usize,
 }
 
 impl Route {
@@ -174,18 +174,18 @@ impl Route {
         self.sample(group, (rank + group.size() - self.first_rank(group)) % group.size() / self.sample_size())
     }
 
-    /// The collectors in these samples, counted from 0. The samples go through the whole valley, and round again.
-    pub fn collectors(&self, samples: Range<usize>) -> impl Iterator<Item = NodeId> + '_ {
-        let ranks = samples.start * COLLECTORS..samples.end * COLLECTORS;
-        ranks.map(|rank| self.layout.order[(self.first_collector + rank) % self.layout.order.len()])
+    /// The root aggregators in these samples, counted from 0. The samples go through the whole valley, and round again.
+    pub fn roots(&self, samples: Range<usize>) -> impl Iterator<Item = NodeId> + '_ {
+        let ranks = samples.start * ROOT_AGGREGATORS..samples.end * ROOT_AGGREGATORS;
+        ranks.map(|rank| self.layout.order[(self.first_root + rank) % self.layout.order.len()])
     }
 
-    /// The collectors that a repeated sum goes to as well. Anyone can work them out and cut them off, so they double
-    /// from the third attempt to the fifth. Each attempt has new ones.
-    pub fn further_collectors(&self, attempt: usize) -> impl Iterator<Item = NodeId> + '_ {
+    /// The root aggregators that a repeated aggregate goes to as well. Anyone can work them out and cut them off, so
+    /// they double from the third attempt to the fifth. Each attempt has new ones.
+    pub fn further_roots(&self, attempt: usize) -> impl Iterator<Item = NodeId> + '_ {
         let samples = 1 << attempt.min(4);
         let first = samples * attempt.saturating_sub(3).max(1);
-        self.collectors(first..first + samples)
+        self.roots(first..first + samples)
     }
 
     fn sample<'a>(&self, group: Group<'a>, number: usize) -> impl Iterator<Item = NodeId> + use<'a> {
@@ -203,9 +203,9 @@ impl Route {
 }
 
 /// Each lane's author in its first term. They write from the first round on, so there is nothing to keep secret.
-pub fn first_authors(charter: &Charter) -> Vec<NodeId> {
-    let (order, lanes) = (shuffle(charter, "rota", 0), usize::from(charter.lanes));
-    (0..lanes).map(|lane| order[lane * charter.nodes / lanes]).collect()
+pub fn first_authors(params: &Params) -> Vec<NodeId> {
+    let (order, lanes) = (shuffle(params, "rota", 0), usize::from(params.lanes));
+    (0..lanes).map(|lane| order[lane * params.nodes / lanes]).collect()
 }
 
 /// The peers that a message goes to at once. With a third of them faulty and a fifth of the datagrams lost, each
@@ -215,11 +215,11 @@ pub fn sample_size(nodes: usize) -> usize {
 }
 
 /// Fisher and Yates, spelled out because every build on every machine must draw the same order.
-fn shuffle(charter: &Charter, purpose: &str, draw: u64) -> Vec<NodeId> {
-    let mut noise = vec![0; 4 * charter.nodes];
-    let seed = charter.message(purpose, &draw.to_le_bytes());
+fn shuffle(params: &Params, purpose: &str, draw: u64) -> Vec<NodeId> {
+    let mut noise = vec![0; 4 * params.nodes];
+    let seed = params.message(purpose, &draw.to_le_bytes());
     blake3::Hasher::new().update(&seed).finalize_xof().fill(&mut noise);
-    let mut order: Vec<_> = (0..charter.nodes as u16).map(NodeId).collect();
+    let mut order: Vec<_> = (0..params.nodes as u16).map(NodeId).collect();
     for (last, word) in noise.as_chunks().0.iter().enumerate() {
         let pick = (u64::from(u32::from_le_bytes(*word)) * (last as u64 + 1)) >> 32;
         order.swap(last, pick as usize);
@@ -235,17 +235,17 @@ mod tests {
 
     #[test]
     fn cutting_off_a_hundred_collectors_holds_up_a_complaint_for_four_attempts_at_most() {
-        let charter = Charter { network: [1; 32], epoch: 0, nodes: 1000, sensors: 1, lanes: 1, pace_ms: 100 };
-        let route = Schedule::new(charter).route(&Statement::Dismiss { lane: 0, term: 0, round: 1 });
-        let tried = BTreeSet::from_iter((2..5).flat_map(|attempt| route.further_collectors(attempt)));
+        let params = Params { network: [1; 32], epoch: 0, nodes: 1000, sensors: 1, lanes: 1, pace_ms: 100 };
+        let route = Schedule::new(params).route(&Statement::Timeout { lane: 0, term: 0, round: 1 });
+        let tried = BTreeSet::from_iter((2..5).flat_map(|attempt| route.further_roots(attempt)));
         assert!(tried.len() > 100);
     }
 
     #[test]
     fn a_forwarded_certificate_can_reach_every_node_in_every_round() {
         for nodes in 4..=40 {
-            let charter = Charter { network: [1; 32], epoch: 0, nodes, sensors: 1, lanes: 1, pace_ms: 100 };
-            let mut schedule = Schedule::new(charter);
+            let params = Params { network: [1; 32], epoch: 0, nodes, sensors: 1, lanes: 1, pace_ms: 100 };
+            let mut schedule = Schedule::new(params);
             for round in 0..200 {
                 let layout = schedule.layout(round);
                 let (mut reached, mut senders) = (BTreeSet::from([NodeId(0)]), vec![NodeId(0)]);

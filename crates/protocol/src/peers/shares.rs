@@ -5,7 +5,7 @@
 //! much, whatever the valley's size. A peer needs each byte of the log only once, and no faster than a link like
 //! this node's own can take it.
 
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 
 use crate::tuning::*;
 use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
@@ -37,9 +37,9 @@ struct Account {
 }
 
 impl Shares {
-    pub(crate) fn new(charter: &Charter) -> Self {
-        let share = 1.0 / charter.faults().max(1) as f64;
-        Self { share, data_bytes: 0.0, accounts: vec![Account::default(); charter.nodes] }
+    pub(crate) fn new(params: &Params) -> Self {
+        let share = 1.0 / params.faults().max(1) as f64;
+        Self { share, data_bytes: 0.0, accounts: vec![Account::default(); params.nodes] }
     }
 
     /// Notes more data that peers may need.
@@ -108,8 +108,8 @@ mod tests {
     /// A node that has just started assumes a slow link, and learns its true rate within a second.
     #[test]
     fn what_a_peer_had_at_a_low_rate_does_not_shut_it_out_once_the_rate_has_risen() {
-        let charter = Charter { network: [1; 32], epoch: 0, nodes: 1000, sensors: 4, lanes: 2, pace_ms: 100 };
-        let (mut shares, peer) = (Shares::new(&charter), NodeId(1));
+        let params = Params { network: [1; 32], epoch: 0, nodes: 1000, sensors: 4, lanes: 2, pace_ms: 100 };
+        let (mut shares, peer) = (Shares::new(&params), NodeId(1));
         shares.charge(peer, 50_000, 1.0, 125e3, Time::ZERO);
         assert_eq!(shares.admit(peer, Request::Other, 50_000, 6e6, Time::from_secs(1)), Ok(()));
     }

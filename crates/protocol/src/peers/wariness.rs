@@ -1,7 +1,7 @@
-//! Whether aggregators verify the sums that they pass on.
+//! Whether aggregators verify the aggregates that they pass on.
 //!
 //! Verifying a certificate covers every vote in it, so an aggregator's own check serves only to find a forger.
-//! It would nearly double a node's pairings. Until a sum has failed, aggregators therefore send theirs unverified.
+//! It would nearly double a node's pairings. Until an aggregate has failed, aggregators therefore send theirs unverified.
 //! The node that sees one fail turns *wary*, and warns whoever sends it another, so the whole valley knows within
 //! a few rounds.
 //!
@@ -11,7 +11,7 @@ use crate::Time;
 use crate::tuning::{WARINESS_EASING, WARY_FOR};
 use crate::wire::message::Message;
 
-/// Whether the sender of a sum has verified it, and so answers for it.
+/// Whether the sender of an aggregate has verified it, and so answers for it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Check {
     Unverified,
@@ -24,7 +24,7 @@ pub(crate) struct Wariness {
 }
 
 impl Wariness {
-    /// Notes that a sum with unchecked votes in it has failed.
+    /// Notes that an aggregate with unchecked votes in it has failed.
     pub(crate) fn raise(&mut self, now: Time) {
         self.until = now + WARY_FOR;
     }
@@ -38,7 +38,7 @@ impl Wariness {
         Message::Warning(self.until.saturating_sub(now).as_millis() as u32)
     }
 
-    /// What the sums that this node sends must be.
+    /// What the aggregates that this node sends must be.
     pub(crate) fn check(&self, now: Time) -> Check {
         if now < self.until { Check::Verified } else { Check::Unverified }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{NodeId, Params, Round};
 
 use crate::election::{Election, Office, Ticket};
 use crate::safety::order::{Edges, Known, OVERLAP, View};
@@ -35,15 +35,15 @@ struct Level {
 }
 
 impl Dag {
-    pub(crate) fn new(charter: &Charter, first_authors: Vec<NodeId>) -> Self {
-        let lanes = charter.lanes;
+    pub(crate) fn new(params: &Params, first_authors: Vec<NodeId>) -> Self {
+        let lanes = params.lanes;
         Self {
             lanes,
             floor: 0,
             rounds: BTreeMap::new(),
             seal: None,
             sealed: 0,
-            elections: Election::first(charter, first_authors),
+            elections: Election::first(params, first_authors),
             distrusted: vec![0; lanes.into()],
             version: 0,
         }
@@ -56,14 +56,14 @@ impl Dag {
                 *round > self.floor && self.known_in(*round).is_news(*stage, choices)
             }
             Statement::Seal(head) => head.round > self.sealed,
-            &Statement::Dismiss { lane, term, round } => self.election(lane).is_news(term, round),
+            &Statement::Timeout { lane, term, round } => self.election(lane).is_news(term, round),
         }
     }
 
     /// Whether votes for this statement are still worth sending.
     pub(crate) fn is_open(&self, statement: &Statement) -> bool {
         match *statement {
-            Statement::Dismiss { lane, term, round } => {
+            Statement::Timeout { lane, term, round } => {
                 term >= self.office(lane).term && round + OVERLAP > self.sealed
             }
             _ => statement.topic().round() > self.sealed && self.is_news(statement),
@@ -89,7 +89,7 @@ impl Dag {
                 self.sealed = head.round;
                 self.seal = Some(certificate);
             }
-            &Statement::Dismiss { lane, .. } => {
+            &Statement::Timeout { lane, .. } => {
                 self.distrusted[usize::from(lane)] = 0;
                 self.elections[usize::from(lane)].dismiss(certificate);
             }
@@ -168,8 +168,8 @@ impl Dag {
             && self.rounds.range(start..).all(|(_, level)| level.known.certified >> lane & 1 == 0)
     }
 
-    /// The lanes of a round whose authors have been dismissed. A quorum's nil shows that too, even if the dismissal
-    /// is unknown here, or has given way to one of a later term that names an earlier round.
+    /// The lanes of a round whose authors have been dismissed. A quorum's nil shows that too, even if the timeout
+    /// certificate is unknown here, or has given way to one of a later term that names an earlier round.
     pub(crate) fn orphans(&self, round: Round) -> Lanes {
         let dismissed = (0..self.lanes).filter(|&lane| round < self.office(lane).start);
         dismissed.fold(self.known_in(round).omittable(), |set, lane| set | 1 << lane)
@@ -217,8 +217,8 @@ impl Dag {
                 self.certificates(*round).iter().filter(needed).collect()
             }
             Statement::Slots { .. } | Statement::Seal(_) => self.seal.iter().collect(),
-            Statement::Dismiss { lane, .. } => {
-                self.election(*lane).dismissal().into_iter().chain(&self.seal).collect()
+            Statement::Timeout { lane, .. } => {
+                self.election(*lane).timeout_certificate().into_iter().chain(&self.seal).collect()
             }
         }
     }
@@ -226,7 +226,7 @@ impl Dag {
     /// The newest certificate after round `after` that bears this node's vote in a slot.
     pub(crate) fn vote_of(&self, node: NodeId, after: Round) -> Option<&Certificate> {
         let levels = self.rounds.iter().rev().take_while(|&(&round, _)| round > after);
-        levels.flat_map(|(_, level)| &level.certificates).find(|held| held.sum().signers.contains(node))
+        levels.flat_map(|(_, level)| &level.certificates).find(|held| held.aggregate().signers.contains(node))
     }
 
     pub(crate) fn certified(&self, slot: Slot) -> Choice {

@@ -1,7 +1,7 @@
 //! From the DAG to the sealed log.
 //!
 //! Rounds that are ordered but not yet sealed stay in memory, in the *tail*: first those that the rule
-//! has decided, then those that are only foreseen, which a later decision may undo. The tail needs no
+//! has decided, then those that are only speculative, which a later decision may undo. The tail needs no
 //! sync of its own. The journal holds the vertices and certificates that it came from, and a restart
 //! derives it again. So the log on disk holds sealed entries only, and is never cut back.
 
@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Charter, Entry, Hash, Head, Round, Seal, SensorId};
+use tidewatch_proof::{Entry, Hash, Head, Params, Round, Seal, SensorId};
 
 use crate::Log;
 use crate::safety::dag::Dag;
-use crate::safety::order::{Verdict, decide, foresee, lane_order};
+use crate::safety::order::{Verdict, decide, fast_path, lane_order};
 use crate::tuning::crowded_bytes;
 use crate::wire::vertex::{Vertex, sort_key};
 use crate::wire::vote::{Lanes, Slot};
@@ -26,11 +26,11 @@ pub(crate) struct Ledger {
     tail: VecDeque<Ordered>,
     /// Each sensor's last number in the log, and after the tail.
     last: Vec<u64>,
-    last_foreseen: Vec<u64>,
+    last_speculated: Vec<u64>,
     /// The lanes kept in rounds that were sealed before a restart, and then lost from the log.
     recalled: BTreeMap<Round, Lanes>,
     /// Whether the log can only go on by fetching: it stands between two seals, or the tail is wrong.
-    adrift: bool,
+    needs_sync: bool,
     dag_version: Option<u64>,
 }
 
@@ -61,19 +61,19 @@ pub(crate) enum Room {
 }
 
 impl Ledger {
-    pub(crate) fn new(charter: &Charter, log: &dyn Log) -> Self {
+    pub(crate) fn new(params: &Params, log: &dyn Log) -> Self {
         let head = log.seal().map(|seal| seal.head);
         let applied = head.map_or(0, |head| head.round);
         let last: Vec<_> =
-            (0..charter.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect();
+            (0..params.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect();
         Self {
             applied,
             decided: applied,
             tail: VecDeque::new(),
-            last_foreseen: last.clone(),
+            last_speculated: last.clone(),
             last,
             recalled: BTreeMap::new(),
-            adrift: log.frontier().size() != head.map_or(0, |head| head.size),
+            needs_sync: log.frontier().size() != head.map_or(0, |head| head.size),
             dag_version: None,
         }
     }
@@ -88,8 +88,8 @@ impl Ledger {
         self.decided
     }
 
-    /// The round up to which it is known or foreseen.
-    pub(crate) fn foreseen(&self) -> Round {
+    /// The round up to which it is known, or speculative.
+    pub(crate) fn speculated(&self) -> Round {
         self.applied + self.tail.len() as Round
     }
 
@@ -104,8 +104,8 @@ impl Ledger {
     }
 
     /// A sensor's last number after the tail.
-    pub(crate) fn last_foreseen(&self, sensor: SensorId) -> u64 {
-        self.last_foreseen[sensor.index()]
+    pub(crate) fn last_speculated(&self, sensor: SensorId) -> u64 {
+        self.last_speculated[sensor.index()]
     }
 
     /// The log's head after a round of the tail.
@@ -126,31 +126,31 @@ impl Ledger {
     }
 
     /// Whether the log can only go on by fetching.
-    pub(crate) fn is_adrift(&self) -> bool {
-        self.adrift
+    pub(crate) fn needs_sync(&self) -> bool {
+        self.needs_sync
     }
 
     /// Notes that fetched entries have been appended to the log, so that the tail no longer follows it.
-    pub(crate) fn cast_off(&mut self) {
+    pub(crate) fn discard_tail(&mut self) {
         self.undo_from(self.applied + 1);
-        (self.decided, self.adrift) = (self.applied, true);
+        (self.decided, self.needs_sync) = (self.applied, true);
     }
 
     /// Brings the tail into line with the DAG, as far as the kept vertices are here.
-    pub(crate) fn update(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log) {
-        if self.adrift || self.dag_version.replace(dag.version()) == Some(dag.version()) {
+    pub(crate) fn update(&mut self, params: &Params, dag: &Dag, log: &dyn Log) {
+        if self.needs_sync || self.dag_version.replace(dag.version()) == Some(dag.version()) {
             return;
         }
         for round in self.decided + 1.. {
             let follows_decided = round == self.decided + 1;
             let decided = follows_decided
                 .then(|| self.recalled.get(&round).copied().or_else(|| decide_all(dag, round)));
-            let kept = decided.flatten().or_else(|| foresee(dag, round));
+            let kept = decided.flatten().or_else(|| fast_path(dag, round));
             if self.kept(round).is_some_and(|earlier| Some(earlier) != kept) {
                 self.undo_from(round);
             }
             let is_ordered =
-                round <= self.foreseen() || kept.is_some_and(|kept| self.extend(charter, dag, log, kept));
+                round <= self.speculated() || kept.is_some_and(|kept| self.extend(params, dag, log, kept));
             if !is_ordered {
                 return;
             }
@@ -171,7 +171,7 @@ impl Ledger {
                 // A wrong guess is undone by the rule. A wrong decision takes a bug, or more than f
                 // liars, and the quorum's log wins.
                 if head.round <= self.decided {
-                    self.cast_off();
+                    self.discard_tail();
                 }
                 break;
             }
@@ -194,9 +194,9 @@ impl Ledger {
     }
 
     /// Adds the next round to the tail, unless a vertex that it keeps is missing.
-    fn extend(&mut self, charter: &Charter, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
-        let round = self.foreseen() + 1;
-        let lanes = lane_order(round, charter.lanes).filter(|lane| kept >> lane & 1 == 1);
+    fn extend(&mut self, params: &Params, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
+        let round = self.speculated() + 1;
+        let lanes = lane_order(round, params.lanes).filter(|lane| kept >> lane & 1 == 1);
         let Some(vertices) =
             lanes.map(|lane| dag.certified_vertex(Slot { round, lane })).collect::<Option<Vec<_>>>()
         else {
@@ -204,7 +204,7 @@ impl Ledger {
         };
         let mut entries = Vec::new();
         for entry in in_order(vertices.iter().flat_map(|vertex| &vertex.body.entries)) {
-            let last = &mut self.last_foreseen[entry.sensor().index()];
+            let last = &mut self.last_speculated[entry.sensor().index()];
             if entry.follows(*last) {
                 *last = entry.number();
                 entries.push(entry.clone());
@@ -216,9 +216,9 @@ impl Ledger {
         let head = Head { round, size: frontier.size(), root: frontier.root() };
         // Entries that the log cannot take are padding, and excuse nothing.
         let is_busy =
-            2 * entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() >= crowded_bytes(charter);
+            2 * entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() >= crowded_bytes(params);
         let room = |vertex: &&Vertex| {
-            if is_busy && vertex.is_crowded(charter) { Room::Crowded } else { Room::Plenty }
+            if is_busy && vertex.is_crowded(params) { Room::Crowded } else { Room::Plenty }
         };
         let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
         self.tail.push_back(Ordered { kept, room, entries, leaves, frontier, head });
@@ -227,9 +227,9 @@ impl Ledger {
 
     fn undo_from(&mut self, round: Round) {
         self.tail.truncate((round - self.applied - 1) as usize);
-        self.last_foreseen.clone_from(&self.last);
+        self.last_speculated.clone_from(&self.last);
         for entry in self.tail.iter().flat_map(|ordered| &ordered.entries) {
-            self.last_foreseen[entry.sensor().index()] = entry.number();
+            self.last_speculated[entry.sensor().index()] = entry.number();
         }
     }
 }

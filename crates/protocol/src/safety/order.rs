@@ -87,12 +87,12 @@ pub fn decide(view: &impl View, round: Round) -> Vec<(Lane, Verdict)> {
     verdicts
 }
 
-/// The lanes that a round will keep if nothing goes wrong: all that are certified. `None` unless the
-/// rest are empty, and none is passed.
+/// The fast path: the lanes that a round will keep if nothing goes wrong, which are all that are certified. `None`
+/// unless the rest are empty, and none is passed.
 ///
 /// This is a guess, which a quorum can make true. If q nodes have each readied all these vertices,
 /// none of the slots can ever be passed. No vertex may then omit them, so the rule can only keep them.
-pub fn foresee(view: &impl View, round: Round) -> Option<Lanes> {
+pub fn fast_path(view: &impl View, round: Round) -> Option<Lanes> {
     let known = view.known(round)?;
     let is_plain =
         known.certified | known.empty == all_lanes(view.lanes()) && known.certified & known.passed == 0;

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{Charter, Head, Round, VoteSignature};
+use tidewatch_proof::{Head, Params, Round, VoteSignature};
 
 use crate::Keys;
 use crate::safety::dag::Dag;
@@ -80,7 +80,7 @@ impl Safety {
 
     /// Votes for a head, unless the node has voted for one in that round.
     ///
-    /// A head that is only foreseen keeps some slots that the ordering rule has not decided yet. `undecided` names
+    /// A head that is only speculative keeps some slots that the ordering rule has not decided yet. `undecided` names
     /// them by round. The node must have readied their vertices, so that the seal shows that none can be passed.
     pub(crate) fn cast_head(
         &mut self,
@@ -99,10 +99,10 @@ impl Safety {
     }
 
     /// Signs a statement if the node has cast every vote in it, and they would survive a power cut. If they would
-    /// not yet, it has them synced. A complaint binds the node to nothing, and needs no record.
+    /// not yet, it has them synced. A timeout vote binds the node to nothing, and needs no record.
     pub(crate) fn sign(
         &self,
-        charter: &Charter,
+        params: &Params,
         keys: &dyn Keys,
         wal: &mut Wal,
         statement: &Statement,
@@ -117,9 +117,9 @@ impl Safety {
                 })?
             }
             Statement::Seal(head) => self.rounds.get(&head.round)?.head.filter(|(voted, _)| voted == head)?.1,
-            Statement::Dismiss { .. } => Position::default(),
+            Statement::Timeout { .. } => Position::default(),
         };
-        wal.is_durable(recorded).then(|| keys.sign_vote(&statement.message(charter)))
+        wal.is_durable(recorded).then(|| keys.sign_vote(&statement.message(params)))
     }
 
     /// This node's vote in a slot, if it has cast one.

@@ -14,7 +14,7 @@ use crate::election::Ticket;
 use crate::tuning::{UNSYNCED_BYTES_MAX, UNSYNCED_BYTES_USUAL_MAX};
 use crate::wire::message::encode;
 use crate::wire::vertex::Vertex;
-use crate::wire::vote::{Choice, Lanes, Slot, Stage, Sum};
+use crate::wire::vote::{Aggregate, Choice, Lanes, Slot, Stage};
 
 /// What the journal holds.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -24,10 +24,10 @@ pub(crate) enum Record {
     /// A vertex that it has checked.
     Vertex(Vertex),
     /// A certificate that it has checked.
-    Certificate(Sum),
+    Certificate(Aggregate),
     /// How much of its past this journal can speak for.
     Memory(Memory),
-    /// The lanes that a sealed round kept. They may only have been foreseen, so the rule alone would not tell.
+    /// The lanes that a sealed round kept. They may only have been speculative, so the rule alone would not tell.
     Kept(Round, Lanes),
     /// The head that this node has voted to seal for a round.
     Head(Head),

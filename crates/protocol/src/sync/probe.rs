@@ -138,7 +138,7 @@ impl Prober {
 
     /// Counts a peer's reply to the survey, and tells the controller once enough of them agree.
     fn on_survey_reply(&mut self, cx: &mut Context, peer: NodeId, wait: Time, is_clear: bool) {
-        let (survey, doubted) = (&mut self.survey, cx.charter.faults().min(DOUBTED_MAX));
+        let (survey, doubted) = (&mut self.survey, cx.params.faults().min(DOUBTED_MAX));
         if survey.state != State::Open {
             return;
         }
@@ -246,7 +246,7 @@ fn queue_min(cx: &Context) -> Time {
 
 /// Answers a probe with this node's clock, and with what its sender lacks.
 pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -> Result<(), Rejected> {
-    if probe.offices.len() != usize::from(cx.charter.lanes) || probe.from >= ROUND_MAX {
+    if probe.offices.len() != usize::from(cx.params.lanes) || probe.from >= ROUND_MAX {
         return Err(Rejected::Malformed);
     }
     cx.reply(from, [Message::Probed { nonce: probe.nonce, clock_us: cx.now.as_micros() as u64 }])?;
@@ -254,7 +254,7 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
     for (election, theirs) in dag.elections().iter().zip(&probe.offices) {
         let ours = election.office();
         if (ours.term, ours.start) > (theirs.term, theirs.start) {
-            cx.reply_with(from, election.dismissal())?;
+            cx.reply_with(from, election.timeout_certificate())?;
         }
         if ours.term > theirs.term || ours.term == theirs.term && ours.author != theirs.author {
             cx.reply(from, election.ticket().cloned().map(Message::Ticket))?;
@@ -289,9 +289,9 @@ mod tests {
     /// A node of seven, with a survey of its six peers planned. Its last step was `late_ms` late.
     fn surveyor(late_ms: u64) -> (Context, Prober) {
         let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 7, 1).unwrap();
-        let charter = roster.charter();
+        let params = roster.params();
         let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
-        let setup = Setup { charter, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
+        let setup = Setup { params, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
         let mut cx = Context::new(&setup, Time::from_millis(late_ms));
         cx.timers.stepped(Time::ZERO, cx.now);
 
@@ -306,7 +306,7 @@ mod tests {
     fn exchange(cx: &mut Context, prober: &mut Prober, round_trip_ms: u64, waits_ms: &[u64]) {
         let sent_us = cx.now.as_micros() as u64;
         prober.awaited.clear();
-        prober.step(cx, &Dag::new(&cx.charter, vec![NodeId(0)]), 1..=1);
+        prober.step(cx, &Dag::new(&cx.params, vec![NodeId(0)]), 1..=1);
         cx.now += Time::from_millis(round_trip_ms);
         for ((peer, nonce, _), wait_ms) in prober.awaited.clone().into_iter().zip(waits_ms) {
             prober.on_probed(cx, peer, nonce, sent_us + wait_ms * 1000);

@@ -96,7 +96,7 @@ impl Rejoin {
     pub(crate) fn is_recent(&self, topic: Topic) -> bool {
         match (&self.state, topic) {
             (State::Serving, _) => true,
-            (State::Asking(_), _) | (_, Topic::Dismiss(..)) => false,
+            (State::Asking(_), _) | (_, Topic::Timeout(..)) => false,
             (
                 State::CatchingUp { height, .. } | State::Rejoining { height },
                 Topic::Slots(_, round) | Topic::Seal(round),
@@ -136,7 +136,7 @@ impl Rejoin {
         let highest = dag.certificates(top).first().filter(|_| top > hello.top.max(sealed));
         let forgotten = dag.vote_of(from, hello.voted);
         let evidence = seal.into_iter().chain(highest).chain(forgotten);
-        let evidence = evidence.map(|held| Message::Certificate(held.sum().clone()));
+        let evidence = evidence.map(|held| Message::Certificate(held.aggregate().clone()));
         let answer =
             Answer { nonce: hello.nonce, sound: self.is_sound(sealed), sealed, height: entered.max(top) };
         cx.reply(from, evidence.chain([Message::Answer(answer)]))
@@ -195,13 +195,13 @@ impl Rejoin {
     }
 
     fn answers_needed(&self, cx: &Context) -> usize {
-        cx.charter.quorum() - usize::from(self.memory != Memory::Lost)
+        cx.params.quorum() - usize::from(self.memory != Memory::Lost)
     }
 }
 
 impl Asking {
     fn new(cx: &mut Context) -> Self {
-        let cursor = cx.rng.random_range(0..cx.charter.nodes);
+        let cursor = cx.rng.random_range(0..cx.params.nodes);
         Self { nonce: cx.rng.random(), answers: BTreeMap::new(), cursor, batches: 0, ask_at: cx.now }
     }
 
@@ -211,7 +211,7 @@ impl Asking {
         if !cx.is_due(self.ask_at) {
             return;
         }
-        let nodes = cx.charter.nodes;
+        let nodes = cx.params.nodes;
         let peers = (self.cursor..self.cursor + nodes).map(|at| NodeId((at % nodes) as u16));
         let open = peers.filter(|peer| !self.answers.get(peer).is_some_and(|answer| counts(answer, dag)));
         let mut open = Vec::from_iter(open);

@@ -38,6 +38,6 @@ impl PendingSeals {
 
     /// Since when the log has been behind a seal. One that can only fetch has nothing to wait for.
     pub(crate) fn behind_since(&self, ledger: &Ledger) -> Option<Time> {
-        self.0.front().map(|&(_, at)| if ledger.is_adrift() { Time::ZERO } else { at })
+        self.0.front().map(|&(_, at)| if ledger.needs_sync() { Time::ZERO } else { at })
     }
 }

@@ -32,7 +32,7 @@ struct LinkKeys {
 impl Links {
     /// The links of node `me`, which holds `secret`.
     pub fn new(roster: Arc<Roster>, me: NodeId, secret: NodeSecret) -> Self {
-        let keys = vec![None; roster.charter().nodes];
+        let keys = vec![None; roster.params().nodes];
         Self { roster, me, secret, keys }
     }
 
@@ -64,10 +64,10 @@ impl Links {
     fn keys(&mut self, peer: NodeId) -> &LinkKeys {
         self.keys[peer.index()].get_or_insert_with(|| {
             let shared = self.secret.shared_secret(&self.roster, peer);
-            let charter = self.roster.charter();
+            let params = self.roster.params();
             let key = |from: NodeId, to: NodeId| {
                 let material = [&shared[..], &from.0.to_le_bytes(), &to.0.to_le_bytes()].concat();
-                blake3::derive_key("tidewatch/1/link", &charter.message("link", &material))
+                blake3::derive_key("tidewatch/1/link", &params.message("link", &material))
             };
             LinkKeys { outward: key(self.me, peer), inward: key(peer, self.me) }
         })

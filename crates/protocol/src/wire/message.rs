@@ -8,7 +8,7 @@ use tidewatch_proof::{Entry, Round, SensorId, VoteSignature};
 use crate::wire::coding::Shard;
 use crate::wire::ticket::{Office, Ticket};
 use crate::wire::vertex::SignedHeader;
-use crate::wire::vote::{Choice, Known, Slot, Statement, Sum};
+use crate::wire::vote::{Aggregate, Choice, Known, Slot, Statement};
 use crate::{PAYLOAD_BYTES_MAX, Rejected};
 
 /// One message.
@@ -17,9 +17,9 @@ pub enum Message {
     /// The sender's own vote, for an aggregator.
     Vote(Statement, VoteSignature),
     /// A group's votes, verified by the aggregator that sends them.
-    Sum(Sum),
+    Aggregate(Aggregate),
     /// A quorum's votes.
-    Certificate(Sum),
+    Certificate(Aggregate),
     /// A shard of a vertex.
     Shard(Hop, SignedHeader, Shard),
     /// A request for shards.
@@ -48,8 +48,8 @@ pub enum Message {
     /// Part of a piece of the log.
     Fragment(Fragment),
     /// A group's votes that their aggregator has not verified.
-    Draft(Sum),
-    /// The reply to a draft: votes are being forged, so check them for this many milliseconds.
+    UnverifiedAggregate(Aggregate),
+    /// The reply to an unverified aggregate: votes are being forged, so check them for this many milliseconds.
     Warning(u32),
     /// A header that the receiver may know a rival of. Two for one slot show that their author lies.
     Header(SignedHeader),
@@ -80,9 +80,9 @@ impl Message {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Hop {
     /// From the author to a relay, which passes it to its group and to the relay of every other.
-    Feed,
+    FirstRelay,
     /// From there to a relay, which passes it to its group.
-    Port,
+    GroupRelay,
     /// To a member of the relay's group.
     Push,
     /// To a node that asked for it.

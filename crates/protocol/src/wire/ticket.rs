@@ -1,7 +1,7 @@
 //! What nodes tell each other about [who writes in a lane](crate::election).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Charter, NodeId, Round, Signers, VoteSignature};
+use tidewatch_proof::{NodeId, Params, Round, Signers, VoteSignature};
 
 use crate::wire::message::encode;
 use crate::wire::vote::{Lane, Term};
@@ -22,21 +22,21 @@ pub struct Ticket {
 
 impl Ticket {
     /// The ticket of the node that holds `keys`.
-    pub fn draw(charter: &Charter, keys: &dyn Keys, holder: NodeId, lane: Lane, term: Term) -> Self {
-        Self { lane, term, holder, signature: keys.sign_vote(&message(charter, lane, term)) }
+    pub fn draw(params: &Params, keys: &dyn Keys, holder: NodeId, lane: Lane, term: Term) -> Self {
+        Self { lane, term, holder, signature: keys.sign_vote(&message(params, lane, term)) }
     }
 
     /// How many nodes can be expected to hold a better ticket. The lowest rank wins.
-    pub fn rank(&self, charter: &Charter) -> f64 {
+    pub fn rank(&self, params: &Params) -> f64 {
         let [a, b, c, d, e, f, ..] = *blake3::hash(&encode(self)).as_bytes();
-        u64::from_le_bytes([a, b, c, d, e, f, 0, 0]) as f64 / (1u64 << 48) as f64 * charter.nodes as f64
+        u64::from_le_bytes([a, b, c, d, e, f, 0, 0]) as f64 / (1u64 << 48) as f64 * params.nodes as f64
     }
 
     /// Checks the signature, at the cost of a pairing.
-    pub(crate) fn verify(&self, charter: &Charter, keys: &dyn Keys) -> Result<(), Rejected> {
-        let is_valid = self.holder.index() < charter.nodes && {
-            let signer = Signers::of(charter.nodes, [self.holder]);
-            keys.check_votes(&signer, &message(charter, self.lane, self.term), &self.signature)
+    pub(crate) fn verify(&self, params: &Params, keys: &dyn Keys) -> Result<(), Rejected> {
+        let is_valid = self.holder.index() < params.nodes && {
+            let signer = Signers::of(params.nodes, [self.holder]);
+            keys.check_votes(&signer, &message(params, self.lane, self.term), &self.signature)
         };
         if is_valid { Ok(()) } else { Err(Rejected::Forged) }
     }
@@ -53,6 +53,6 @@ pub struct Office {
     pub author: Option<NodeId>,
 }
 
-fn message(charter: &Charter, lane: Lane, term: Term) -> Vec<u8> {
-    charter.message("ticket", &encode(&(lane, term)))
+fn message(params: &Params, lane: Lane, term: Term) -> Vec<u8> {
+    params.message("ticket", &encode(&(lane, term)))
 }

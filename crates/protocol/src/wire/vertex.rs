@@ -1,7 +1,7 @@
 //! A vertex: one author's batch of entries for one slot, with its edges.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Charter, Entry, Hash, NodeId, NodeSignature, Round, SensorId};
+use tidewatch_proof::{Entry, Hash, NodeId, NodeSignature, Params, Round, SensorId};
 
 use crate::Keys;
 pub use crate::tuning::{SENSOR_ENTRIES_MAX, body_bytes_max};
@@ -53,16 +53,16 @@ impl Header {
     }
 
     /// The bytes that the author signs.
-    pub fn message(&self, charter: &Charter) -> Vec<u8> {
-        charter.message("vertex", &encode(self))
+    pub fn message(&self, params: &Params) -> Vec<u8> {
+        params.message("vertex", &encode(self))
     }
 
-    pub(crate) fn fits(&self, charter: &Charter) -> bool {
+    pub(crate) fn fits(&self, params: &Params) -> bool {
         (1..ROUND_MAX).contains(&self.slot.round)
-            && self.slot.lane < charter.lanes
-            && self.author.index() < charter.nodes
+            && self.slot.lane < params.lanes
+            && self.author.index() < params.nodes
             && self.shape.is_valid()
-            && self.shape.bytes as usize <= body_bytes_max(charter)
+            && self.shape.bytes as usize <= body_bytes_max(params)
     }
 }
 
@@ -109,7 +109,7 @@ impl Vertex {
         Seat { slot, term, author }: Seat,
         body: Body,
         shard_yield: f64,
-        charter: &Charter,
+        params: &Params,
         keys: &dyn Keys,
     ) -> (Self, Coded) {
         let bytes = encode(&body);
@@ -117,7 +117,7 @@ impl Vertex {
         let coded = Coded::encode(shape, &bytes);
         let header =
             Header { slot, term, author, body: blake3::hash(&bytes).into(), shape, shards: coded.root() };
-        let signature = keys.sign_header(&header.message(charter));
+        let signature = keys.sign_header(&header.message(params));
         (Self { signed: SignedHeader { header, signature }, body }, coded)
     }
 
@@ -134,18 +134,18 @@ impl Vertex {
     }
 
     /// Whether it keeps the limits that hold whatever its checker knows.
-    pub(crate) fn is_well_formed(&self, charter: &Charter) -> bool {
+    pub(crate) fn is_well_formed(&self, params: &Params) -> bool {
         let Body { edges, entries } = &self.body;
         let round = self.header().slot.round;
         edges.base < round
-            && (entries.is_empty() || round - edges.base <= unsealed_rounds_max(charter))
+            && (entries.is_empty() || round - edges.base <= unsealed_rounds_max(params))
             && entries.is_sorted_by(|a, b| sort_key(a) < sort_key(b))
             && entries.chunk_by(|a, b| a.sensor() == b.sensor()).all(|run| run.len() <= SENSOR_ENTRIES_MAX)
     }
 
     /// Whether its author may have left entries out for want of room.
-    pub(crate) fn is_crowded(&self, charter: &Charter) -> bool {
-        self.header().shape.bytes as usize + Entry::BYTES_MAX >= crowded_bytes(charter)
+    pub(crate) fn is_crowded(&self, params: &Params) -> bool {
+        self.header().shape.bytes as usize + Entry::BYTES_MAX >= crowded_bytes(params)
     }
 }
 

@@ -1,7 +1,7 @@
 //! What nodes sign, and the certificates that a quorum of signatures makes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Charter, Hash, Head, Round, Seal, Signers, VoteSignature};
+use tidewatch_proof::{Hash, Head, Params, Round, Seal, Signers, VoteSignature};
 
 use crate::{Keys, Rejected};
 
@@ -56,8 +56,8 @@ pub enum Statement {
     },
     /// The log as it stands after a round.
     Seal(Head),
-    /// A timeout vote, or complaint: a lane's author should go.
-    Dismiss {
+    /// A timeout vote: a lane's author should go.
+    Timeout {
         /// The lane.
         lane: Lane,
         /// The term to end.
@@ -75,23 +75,23 @@ pub enum Topic {
     /// A round's seal.
     Seal(Round),
     /// The end of a term, for a failure in one round.
-    Dismiss(Round),
+    Timeout(Round),
 }
 
 impl Topic {
     /// The round that it concerns.
     pub fn round(self) -> Round {
-        let (Self::Slots(_, round) | Self::Seal(round) | Self::Dismiss(round)) = self;
+        let (Self::Slots(_, round) | Self::Seal(round) | Self::Timeout(round)) = self;
         round
     }
 }
 
 impl Statement {
     /// The bytes that are signed.
-    pub fn message(&self, charter: &Charter) -> Vec<u8> {
+    pub fn message(&self, params: &Params) -> Vec<u8> {
         match self {
-            Self::Seal(head) => head.message(charter),
-            _ => charter.message("vote", &crate::wire::message::encode(self)),
+            Self::Seal(head) => head.message(params),
+            _ => params.message("vote", &crate::wire::message::encode(self)),
         }
     }
 
@@ -100,27 +100,27 @@ impl Statement {
         match *self {
             Self::Slots { stage, round, .. } => Topic::Slots(stage, round),
             Self::Seal(head) => Topic::Seal(head.round),
-            Self::Dismiss { round, .. } => Topic::Dismiss(round),
+            Self::Timeout { round, .. } => Topic::Timeout(round),
         }
     }
 
-    /// The signers that its certificate needs. A dismissal bears only on progress. If it took every correct
+    /// The signers that its certificate needs. A timeout certificate bears only on progress. If it took every correct
     /// node, an author could stay in office by serving one of them on time and all others late.
-    pub fn signers_needed(&self, charter: &Charter) -> usize {
-        charter.quorum() - if matches!(self, Self::Dismiss { .. }) { charter.faults() / 4 } else { 0 }
+    pub fn signers_needed(&self, params: &Params) -> usize {
+        params.quorum() - if matches!(self, Self::Timeout { .. }) { params.faults() / 4 } else { 0 }
     }
 
     /// Whether its lanes and round exist in this valley.
-    pub(crate) fn fits(&self, charter: &Charter) -> bool {
+    pub(crate) fn fits(&self, params: &Params) -> bool {
         match self {
             Self::Slots { round, choices, .. } => {
                 (1..ROUND_MAX).contains(round)
                     && choices.is_sorted_by(|a, b| a.0 < b.0)
-                    && choices.last().is_some_and(|&(lane, _)| lane < charter.lanes)
+                    && choices.last().is_some_and(|&(lane, _)| lane < params.lanes)
             }
             Self::Seal(head) => (1..ROUND_MAX).contains(&head.round),
-            Self::Dismiss { lane, term, round } => {
-                *lane < charter.lanes && *term < Term::MAX && (1..ROUND_MAX).contains(round)
+            Self::Timeout { lane, term, round } => {
+                *lane < params.lanes && *term < Term::MAX && (1..ROUND_MAX).contains(round)
             }
         }
     }
@@ -128,7 +128,7 @@ impl Statement {
 
 /// Votes for one statement, added up. Nothing about it has been checked.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Sum {
+pub struct Aggregate {
     /// What was signed.
     pub statement: Statement,
     /// Who signed.
@@ -137,38 +137,42 @@ pub struct Sum {
     pub signature: VoteSignature,
 }
 
-impl Sum {
-    pub(crate) fn fits(&self, charter: &Charter) -> bool {
-        self.statement.fits(charter) && self.signers.fits(charter.nodes)
+impl Aggregate {
+    pub(crate) fn fits(&self, params: &Params) -> bool {
+        self.statement.fits(params) && self.signers.fits(params.nodes)
     }
 }
 
-impl From<Seal> for Sum {
+impl From<Seal> for Aggregate {
     fn from(Seal { head, signers, signature }: Seal) -> Self {
         Self { statement: Statement::Seal(head), signers, signature }
     }
 }
 
-/// A sum known to hold valid votes from [as many as it needs](Statement::signers_needed).
+/// An aggregate known to hold valid votes from [as many as it needs](Statement::signers_needed).
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Certificate(Sum);
+pub struct Certificate(Aggregate);
 
 impl Certificate {
-    /// Checks a sum.
-    pub fn verify(sum: Sum, charter: &Charter, keys: &dyn Keys) -> Result<Self, Rejected> {
-        let valid = sum.fits(charter)
-            && sum.signers.count() >= sum.statement.signers_needed(charter)
-            && keys.check_votes(&sum.signers, &sum.statement.message(charter), &sum.signature);
-        if valid { Ok(Self(sum)) } else { Err(Rejected::Forged) }
+    /// Checks an aggregate.
+    pub fn verify(aggregate: Aggregate, params: &Params, keys: &dyn Keys) -> Result<Self, Rejected> {
+        let valid = aggregate.fits(params)
+            && aggregate.signers.count() >= aggregate.statement.signers_needed(params)
+            && keys.check_votes(
+                &aggregate.signers,
+                &aggregate.statement.message(params),
+                &aggregate.signature,
+            );
+        if valid { Ok(Self(aggregate)) } else { Err(Rejected::Forged) }
     }
 
-    /// Takes back a sum that this node verified before it wrote it to its own disk.
-    pub(crate) fn recall(sum: Sum) -> Self {
-        Self(sum)
+    /// Takes back an aggregate that this node verified before it wrote it to its own disk.
+    pub(crate) fn recall(aggregate: Aggregate) -> Self {
+        Self(aggregate)
     }
 
     /// The votes.
-    pub fn sum(&self) -> &Sum {
+    pub fn aggregate(&self) -> &Aggregate {
         &self.0
     }
 
@@ -263,25 +267,25 @@ mod tests {
     use super::*;
     use crate::RosterKeys;
 
-    /// Thirteen nodes are the fewest at which a dismissal needs less than a quorum.
+    /// Thirteen nodes are the fewest at which a timeout certificate needs less than a quorum.
     #[test]
     fn only_a_dismissal_is_certified_by_less_than_a_quorum() {
         let Valley { roster, nodes, .. } = Valley::new([1; 32], 13, 1).unwrap();
-        let charter = roster.charter();
+        let params = roster.params();
         let keys = RosterKeys::new(Arc::new(roster), Valley::node_secret(&[1; 32], NodeId(0)));
         let slots = |stage| Statement::Slots { stage, round: 1, choices: vec![(0, None)] };
         let seal = Statement::Seal(Head { round: 1, size: 0, root: [0; 32] });
-        let dismissal = Statement::Dismiss { lane: 0, term: 0, round: 1 };
+        let dismissal = Statement::Timeout { lane: 0, term: 0, round: 1 };
         for (statement, needed) in
             [(slots(Stage::Echo), 9), (slots(Stage::Ready), 9), (seal, 9), (dismissal, 8)]
         {
-            let votes = Vec::from_iter(nodes.iter().map(|node| node.sign_vote(&statement.message(&charter))));
+            let votes = Vec::from_iter(nodes.iter().map(|node| node.sign_vote(&statement.message(&params))));
             for count in [needed - 1, needed] {
-                let signers = Signers::of(charter.nodes, (0..count).map(NodeId));
+                let signers = Signers::of(params.nodes, (0..count).map(NodeId));
                 let signature = VoteSignature::sum(&votes[..count.into()]).unwrap();
-                let sum = Sum { statement: statement.clone(), signers, signature };
+                let aggregate = Aggregate { statement: statement.clone(), signers, signature };
                 assert_eq!(
-                    Certificate::verify(sum, &charter, &keys).is_ok(),
+                    Certificate::verify(aggregate, &params, &keys).is_ok(),
                     count == needed,
                     "{statement:?}"
                 );

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_proof::Round;
 use tidewatch_protocol::order::Verdict::{Keep, Skip, Wait};
-use tidewatch_protocol::order::{Edges, Known, OVERLAP, Verdict, View, decide, foresee, lane_order};
+use tidewatch_protocol::order::{Edges, Known, OVERLAP, Verdict, View, decide, fast_path, lane_order};
 use tidewatch_protocol::vote::{Lane, Lanes, Slot};
 
 /// Rounds 6, 9, 12 and so on of two lanes. Lane 0 comes first in rounds 6 and 12, and lane 1 in round 9.
@@ -116,7 +116,7 @@ fn an_anchor_says_nothing_of_the_rounds_under_its_base() {
 
 #[test]
 fn a_round_is_foreseen_only_when_each_slot_is_empty_or_certified_and_not_passed() {
-    let foreseen = ["cm", "ce", "cb", "cp", "c."].map(|picture| foresee(&draw(picture), FIRST));
+    let foreseen = ["cm", "ce", "cb", "cp", "c."].map(|picture| fast_path(&draw(picture), FIRST));
     assert_eq!(foreseen, [Some(0b11), Some(0b01), None, None, None]);
 }
 

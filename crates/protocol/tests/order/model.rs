@@ -3,7 +3,7 @@
 //! A *world* says which certificates exist. Liars write all its vertices, with any base and any links
 //! that the real `Edges::are_justified` lets a correct node echo, whatever that node has sealed. A
 //! *node* holds any of those certificates and any of those vertices, and runs the real `decide`
-//! and `foresee`.
+//! and `fast_path`.
 //!
 //! Vertices are chosen lazily. A run is forked only where the rule reads one, and remembered as the
 //! edges that it *assumed*. Two runs are of one DAG if their assumptions do not clash.
@@ -12,7 +12,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use tidewatch_proof::Round;
-use tidewatch_protocol::order::{Edges, Known, OVERLAP, Verdict, View, decide, foresee};
+use tidewatch_protocol::order::{Edges, Known, OVERLAP, Verdict, View, decide, fast_path};
 use tidewatch_protocol::vote::{Lanes, Slot};
 
 const CERTIFIED: u8 = 1;
@@ -137,10 +137,10 @@ impl<'a> Node<'a> {
         Self { lanes, rounds, vertices, assumed: Cell::default(), missed: RefCell::default() }
     }
 
-    /// Counts what the node foresees as a verdict, if a quorum could seal it. The q - f correct nodes
+    /// Counts what the fast path gives as a verdict, if a quorum could seal it. The q - f correct nodes
     /// of that quorum have readied each kept vertex, which leaves too few to pass its slot.
     fn guess(&self, world: &[u8], verdicts: &mut [BTreeSet<(Verdict, Assumed)>]) {
-        let Some(kept) = foresee(self, OVERLAP) else { return };
+        let Some(kept) = fast_path(self, OVERLAP) else { return };
         let is_kept = |lane: usize| kept >> lane & 1 == 1;
         if (0..verdicts.len()).all(|lane| !is_kept(lane) || world[lane] & PASSED == 0) {
             for (lane, verdicts) in verdicts.iter_mut().enumerate() {

@@ -1,16 +1,16 @@
-//! Terms, dismissals, and vertices from those who are not in office.
+//! Terms, timeout certificates, and vertices from those who are not in office.
 
 use tidewatch_proof::{Round, VoteSignature};
 use tidewatch_protocol::Rejected;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement, Term};
-use tidewatch_puppet::{CHARTER, Puppet, author, certificate, complaint, head, reading, shards, slot};
+use tidewatch_puppet::{PARAMS, Puppet, author, certificate, head, reading, shards, slot, timeout_vote};
 
-use crate::{JOINED, NEXT, elected, entered, has_complained, wait_until, written};
+use crate::{JOINED, NEXT, elected, entered, has_voted_timeout, wait_until, written};
 
 /// The term in which a lane's first author has it again.
-const FULL_CIRCLE: Term = CHARTER.nodes as Term - 1;
+const FULL_CIRCLE: Term = PARAMS.nodes as Term - 1;
 
 /// A long bad night makes every node fail once. With grudges, nobody could write after it.
 #[test]
@@ -32,7 +32,7 @@ fn assert_echoed_after_a_full_circle(mut node: Puppet, round: Round) {
     node.elect(0);
     assert_eq!(node.status().authors[0], Some(author(slot(1, 0), 0)));
     (node.status().sealed_round + 1..round).for_each(|round| node.seal_round(round, &[], &[]));
-    node.wait_ms(2 * u64::from(CHARTER.pace_ms));
+    node.wait_ms(2 * u64::from(PARAMS.pace_ms));
     let digest = node.propose((slot(round, 0), FULL_CIRCLE), Puppet::body(round, &[]));
     node.propose((slot(round, 1), 0), Puppet::body(round, &[]));
     assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(Some(digest)));
@@ -44,23 +44,24 @@ fn one_failed_slot_is_enough_for_a_dismissal() {
     let mut node = entered();
     node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
     node.wait_ms(node.status().patience.silent_ms + 1);
-    assert!(node.has_signed(&complaint(slot(NEXT, 0), 0)));
-    assert!(!has_complained(&node, 1));
+    assert!(node.has_signed(&timeout_vote(slot(NEXT, 0), 0)));
+    assert!(!has_voted_timeout(&node, 1));
 }
 
-/// Nodes that missed a dismissal echo another author and dismiss another term. If the rest had
+/// Nodes that missed a timeout certificate echo another author and dismiss another term. If the rest had
 /// pruned that certificate, the two camps would never agree on the lane again.
 #[test]
 fn a_peer_in_an_old_term_is_shown_the_newest_dismissal_even_after_pruning_and_a_power_cut() {
     let mut node = Puppet::serving(JOINED);
-    let newest = complaint(slot(NEXT, 0), 1);
+    let newest = timeout_vote(slot(NEXT, 0), 1);
     node.certify(newest.clone());
     (NEXT..NEXT + 100).for_each(|round| node.seal_round(round, &[], &[]));
     node.power_cut();
 
     let peers = node.peers();
-    node.hear(peers[1], &Message::Vote(complaint(slot(NEXT + 100, 0), 0), VoteSignature([0; 48]))).unwrap();
-    assert!(node.said.contains(&(peers[1], certificate(newest, &peers[..CHARTER.quorum()]))));
+    node.hear(peers[1], &Message::Vote(timeout_vote(slot(NEXT + 100, 0), 0), VoteSignature([0; 48])))
+        .unwrap();
+    assert!(node.said.contains(&(peers[1], certificate(newest, &peers[..PARAMS.quorum()]))));
 }
 
 /// The term is checked only for an echo. A node that refused what a quorum certified would stop there.
@@ -82,7 +83,7 @@ fn a_reading_in_a_decoy_is_still_offered_to_an_author() {
     let entry = reading(0, 1);
     node.propose((slot(NEXT + 1, 0), 1), Puppet::body(NEXT, std::slice::from_ref(&entry)));
     node.submit(entry.clone()).unwrap();
-    node.wait_ms(CHARTER.pace_ms.into());
+    node.wait_ms(PARAMS.pace_ms.into());
     assert!(node.said.iter().any(|(_, message)| *message == Message::Offer(vec![entry.clone()])));
 }
 
@@ -90,7 +91,7 @@ fn a_reading_in_a_decoy_is_still_offered_to_an_author() {
 #[test]
 fn a_decoy_does_not_stop_the_repair_of_the_real_vertex() {
     let mut node = Puppet::serving(JOINED);
-    node.wait_ms(CHARTER.pace_ms.into());
+    node.wait_ms(PARAMS.pace_ms.into());
     let entries = Vec::from_iter((1..40).map(|number| reading(0, number)));
     let (digest, real) = shards((slot(NEXT, 0), 0), Puppet::body(NEXT, &entries));
     node.hear(author(slot(NEXT, 0), 0), &real[0]).unwrap();

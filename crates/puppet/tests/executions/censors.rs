@@ -5,9 +5,9 @@ use tidewatch_protocol::Refusal;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, author, head, reading, shards, slot};
+use tidewatch_puppet::{PARAMS, Puppet, author, head, reading, shards, slot};
 
-use crate::{JOINED, NEXT, elected, has_complained, written};
+use crate::{JOINED, NEXT, elected, has_voted_timeout, written};
 
 /// An author can show a few nodes a vertex with the reading, and the rest one without. Too few see
 /// the lie to dismiss it, and it can tell it again every round.
@@ -33,7 +33,7 @@ fn a_gap_that_must_wait_does_not_keep_out_one_that_need_not() {
     let mut node = Puppet::serving(JOINED);
     node.submit(gap(10, 20)).unwrap();
     node.submit(gap(1, 20)).unwrap();
-    node.wait_ms(CHARTER.pace_ms.into());
+    node.wait_ms(PARAMS.pace_ms.into());
     assert!(node.said.iter().any(|(_, message)| *message == Message::Offer(vec![gap(1, 20)])));
 }
 
@@ -48,13 +48,13 @@ fn no_author_is_blamed_over_a_sensor_whose_entries_are_being_logged() {
             let (logged, rest) = log.split_at(at * logged_a_round);
             node.seal_round(round, logged, &rest[..logged_a_round]);
         }
-        has_complained(&node, 0)
+        has_voted_timeout(&node, 0)
     };
     assert!(dismisses(0));
     assert!(!dismisses(1));
 }
 
-/// Complaints add up only if they name one round, and each node sees a wrong at a moment of its own.
+/// Timeout votes add up only if they name one round, and each node sees a wrong at a moment of its own.
 #[test]
 fn nodes_that_were_wronged_at_different_times_sign_the_same_complaint() {
     let last_complaints = [0, 1, 2].map(|later| {
@@ -66,7 +66,7 @@ fn nodes_that_were_wronged_at_different_times_sign_the_same_complaint() {
             node.seal_round(round, &[], &[]);
         }
         node.said.iter().rev().find_map(|(_, said)| match *said {
-            Message::Vote(Statement::Dismiss { lane: 0, term: 0, round }, _) => Some(round),
+            Message::Vote(Statement::Timeout { lane: 0, term: 0, round }, _) => Some(round),
             _ => None,
         })
     });
@@ -86,7 +86,7 @@ fn pleas_that_keep_coming_cost_an_author_its_lane() {
             }
             node.seal_round(round, &log[..at], &log[at..=at]);
         }
-        has_complained(&node, 0)
+        has_voted_timeout(&node, 0)
     };
     assert_eq!((dismisses(20), dismisses(80)), (false, true));
 }
@@ -167,8 +167,8 @@ fn pleads_in_a_crowd(crowded_lanes: u8, is_logged: bool) -> bool {
     node.submit(reading(0, 1)).expect("the reading is valid");
     for (round, from) in (NEXT..).zip((0..log.len()).step_by(EACH)) {
         let (crowd, size) = if is_logged { (&log[from..][..EACH], from + EACH) } else { (&log[1..=EACH], 0) };
-        node.wait_ms(CHARTER.pace_ms.into());
-        for lane in 0..CHARTER.lanes {
+        node.wait_ms(PARAMS.pace_ms.into());
+        for lane in 0..PARAMS.lanes {
             let body = Puppet::body(round, if lane < crowded_lanes { crowd } else { &[] });
             let digest = node.propose((slot(round, lane), 0), body);
             node.certify_slot(Stage::Ready, slot(round, lane), Some(digest));
@@ -191,7 +191,7 @@ fn an_author_that_keeps_carrying_logged_entries_is_dismissed() {
             node.certify(Statement::Seal(head(round, &log)));
         }
         assert_eq!(
-            [0, 1].map(|lane| has_complained(&node, lane)),
+            [0, 1].map(|lane| has_voted_timeout(&node, lane)),
             [is_dismissed, false],
             "{repeated} entries"
         );
@@ -211,7 +211,7 @@ fn an_author_whose_lane_has_wasted_its_allowance_writes_small_vertices() {
             node.commit_round(round, if round + 4 < last { &[] } else { &log[..repeated] });
             node.certify(Statement::Seal(head(round, &log)));
         }
-        node.wait_ms(CHARTER.pace_ms.into());
+        node.wait_ms(PARAMS.pace_ms.into());
         (last..last + OVERLAP).rev().find_map(|round| written(&node, round)).unwrap()
     };
     let (thrifty, wasteful) = (last_vertex_bytes(0), last_vertex_bytes(800));
@@ -221,7 +221,7 @@ fn an_author_whose_lane_has_wasted_its_allowance_writes_small_vertices() {
 /// Quick replies show the node a fast link, for which it writes the largest vertices.
 fn answer_probes_for_a_pace(node: &mut Puppet) {
     node.said.clear();
-    for _ in 0..CHARTER.pace_ms {
+    for _ in 0..PARAMS.pace_ms {
         node.wait_ms(1);
         for (peer, said) in std::mem::take(&mut node.said) {
             if let Message::Probe(probe) = said {

@@ -1,15 +1,15 @@
-//! Timers that only complain, and the dismissals and proofs that make a node give up.
+//! Timers that cast only timeout votes, and the timeout certificates and proofs that make a node give up.
 
 use tidewatch_proof::{NodeId, VoteSignature};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vertex::SignedHeader;
 use tidewatch_protocol::vote::{Digest, Stage, Statement, Term};
-use tidewatch_puppet::{CHARTER, Puppet, complaint, head, reading, shards, slot};
+use tidewatch_puppet::{PARAMS, Puppet, head, reading, shards, slot, timeout_vote};
 
-use crate::{FAILED, JOINED, NEXT, elected, entered, has_complained, wait_until, written};
+use crate::{FAILED, JOINED, NEXT, elected, entered, has_voted_timeout, wait_until, written};
 
-const DISMISSAL: Statement = Statement::Dismiss { lane: 0, term: 0, round: NEXT };
+const DISMISSAL: Statement = Statement::Timeout { lane: 0, term: 0, round: NEXT };
 
 /// One of the vertices that a term's author could sign for the next round's first lane.
 fn version(term: Term, sensor: u32) -> (Digest, SignedHeader) {
@@ -33,7 +33,7 @@ fn a_node_that_has_complained_still_echoes_the_vertex() {
     assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digest)));
 }
 
-/// Whatever it has seen of the authors, and however long it has waited. Only a dismissal makes all nodes give up at once.
+/// Whatever it has seen of the authors, and however long it has waited. Only a timeout certificate makes all nodes give up at once.
 #[test]
 fn no_vote_is_nil_without_a_dismissal() {
     for (headers, versions) in [(0, 0), (0, 1), (0, 2), (2, 0), (2, 1)] {
@@ -61,7 +61,7 @@ fn no_vote_is_nil_without_a_dismissal() {
 #[test]
 fn a_node_that_holds_every_vertex_complains_only_after_a_long_wait_for_their_certificate() {
     let mut node = entered();
-    (0..CHARTER.lanes).for_each(|lane| _ = node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
+    (0..PARAMS.lanes).for_each(|lane| _ = node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
     let stuck_ms = node.status().patience.stuck_ms;
     let waited_ms = wait_until(&mut node, |node| node.has_signed(&DISMISSAL));
     assert_eq!(waited_ms / 10, stuck_ms / 10);
@@ -78,7 +78,7 @@ fn a_silent_authors_slot_is_given_up_as_soon_as_it_is_dismissed() {
     assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(None));
 }
 
-/// Other nodes may have echoed the vertex before the dismissal. Such a split must not cost a second timeout, nor
+/// Other nodes may have echoed the vertex before the timeout certificate. Such a split must not cost a second timeout, nor
 /// take the other lane down with it.
 #[test]
 fn split_echoes_of_an_orphan_cost_one_short_wait_and_no_other_lane() {
@@ -147,7 +147,7 @@ fn a_voter_for_another_vertex_is_shown_the_aggregators_header() {
     assert_eq!(told_of_headers(&node), [peers[2]]);
 }
 
-/// If it held back its next vertex, it would turn one slow round into a dismissal.
+/// If it held back its next vertex, it would turn one slow round into a timeout certificate.
 #[test]
 fn an_author_goes_on_writing_after_a_round_that_was_stuck() {
     let mut node = elected();
@@ -157,16 +157,16 @@ fn an_author_goes_on_writing_after_a_round_that_was_stuck() {
     assert!(written(&node, NEXT + OVERLAP).is_some());
 }
 
-/// Complaints add up only if they name one round. Nodes that missed the lie, or have restarted since, name the open one.
+/// Timeout votes add up only if they name one round. Nodes that missed the lie, or have restarted since, name the open one.
 #[test]
 fn a_lie_in_a_closed_slot_does_not_keep_a_node_from_complaining_of_an_open_one() {
     let mut node = entered();
     let digest = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
     node.hear(node.peers()[0], &Message::Header(version(0, 0).1)).unwrap();
     node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
-    assert!(has_complained(&node, 0));
+    assert!(has_voted_timeout(&node, 0));
     node.wait_ms(node.status().patience.stuck_ms);
-    assert!(node.has_signed(&complaint(slot(NEXT + 1, 0), 0)));
+    assert!(node.has_signed(&timeout_vote(slot(NEXT + 1, 0), 0)));
 }
 
 /// Probes come back quickly from a valley whose slowest third is overworked. One slow seal may be an outage.
@@ -193,9 +193,9 @@ fn a_dismissed_authors_vertex_is_not_echoed_in_a_round_that_began_after_the_dism
         node.certify(DISMISSAL);
         assert_eq!(node.status().round, NEXT);
         node.propose((slot(round, 1), 0), Puppet::body(NEXT, &[]));
-        node.wait_ms(CHARTER.pace_ms.into());
+        node.wait_ms(PARAMS.pace_ms.into());
         assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(None));
-        assert!(!has_complained(&node, 0));
+        assert!(!has_voted_timeout(&node, 0));
     }
 }
 

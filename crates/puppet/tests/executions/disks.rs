@@ -3,7 +3,7 @@
 use tidewatch_proof::Round;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, probe, reading, slot};
+use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, probe, reading, slot};
 
 use crate::{JOINED, NEXT, dismiss_all, entered};
 
@@ -12,7 +12,7 @@ const CHECKPOINT_MS: u64 = 5000;
 
 /// Shows the node a vertex in each lane of a round.
 fn propose_all(node: &mut Puppet, round: Round) {
-    for lane in 0..CHARTER.lanes {
+    for lane in 0..PARAMS.lanes {
         node.propose((slot(round, lane), 0), Puppet::body(NEXT, &[]));
     }
 }
@@ -39,7 +39,7 @@ fn a_vote_waits_for_a_sync_that_began_after_it() {
     node.disk().syncs_left = Some(0);
     for round in NEXT..NEXT + 3 {
         propose_all(&mut node, round);
-        node.wait_ms(CHARTER.pace_ms.into());
+        node.wait_ms(PARAMS.pace_ms.into());
     }
     // The first sync began with the first round's echoes. One more is enough for all that came meanwhile.
     for expected in [[false; 3], [true, false, false], [true; 3]] {
@@ -83,7 +83,7 @@ fn a_node_that_gives_up_its_journal_drops_the_votes_that_wait_for_a_sync() {
     node.disk().syncs_left = Some(0);
     dismiss_all(&mut node, 1);
     node.wait_ms(4 * node.status().patience.stuck_ms + CHECKPOINT_MS);
-    let signers = [&node.peers()[1..CHARTER.quorum()], &[node.me]].concat();
+    let signers = [&node.peers()[1..PARAMS.quorum()], &[node.me]].concat();
     let forgotten = Statement::Slots { stage: Stage::Echo, round: 1, choices: vec![(0, Some([9; 32]))] };
     node.hear(signers[0], &certificate(forgotten, &signers)).unwrap();
 
@@ -108,7 +108,7 @@ fn a_node_that_gives_up_its_journal_signs_nothing_below_its_new_fence() {
     node.wait_ms(2001);
     node.propose((slot(1, 0), 0), Puppet::body(1, &[]));
     assert_eq!(node.vote(Stage::Echo, slot(1, 0)), None);
-    let signers = [&node.peers()[1..CHARTER.quorum()], &[node.me]].concat();
+    let signers = [&node.peers()[1..PARAMS.quorum()], &[node.me]].concat();
     let forgotten = Statement::Slots { stage: Stage::Echo, round: 1, choices: vec![(1, Some([9; 32]))] };
     node.hear(signers[0], &certificate(forgotten, &signers)).unwrap();
 

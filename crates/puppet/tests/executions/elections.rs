@@ -8,9 +8,9 @@ use tidewatch_protocol::election::Ticket;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, author, complaint, head, probe, reading, shards, slot, ticket};
+use tidewatch_puppet::{PARAMS, Puppet, author, head, probe, reading, shards, slot, ticket, timeout_vote};
 
-use crate::{FAILED, JOINED, NEXT, entered, has_complained, wait_until, written};
+use crate::{FAILED, JOINED, NEXT, entered, has_voted_timeout, wait_until, written};
 
 /// A node that knows of a new term in the first lane, and has yet to enter its first round, which is the next.
 fn between_terms() -> Puppet {
@@ -34,7 +34,7 @@ fn forgery(holder: NodeId, ranks: Range<f64>) -> Ticket {
     };
     (1..=u8::MAX)
         .map(forge)
-        .find(|ticket| ranks.contains(&ticket.rank(&CHARTER)))
+        .find(|ticket| ranks.contains(&ticket.rank(&PARAMS)))
         .expect("one of so many has the rank")
 }
 
@@ -62,7 +62,7 @@ fn a_forged_ticket_wins_nothing_and_gets_its_sender_banned() {
 
 #[test]
 fn a_ticket_for_no_lane_or_of_no_node_is_refused() {
-    for (lane, holder, refusal) in [(CHARTER.lanes, 1, Rejected::Malformed), (0, 999, Rejected::Forged)] {
+    for (lane, holder, refusal) in [(PARAMS.lanes, 1, Rejected::Malformed), (0, 999, Rejected::Forged)] {
         let (mut node, message) =
             (between_terms(), Message::Ticket(ticket(lane, 1, NodeId(holder), 0.0..1.0)));
         assert_eq!(node.hear(node.peers()[0], &message), Err(refusal));
@@ -112,11 +112,11 @@ fn a_vertex_under_a_poor_ticket_is_not_echoed_before_a_better_ticket_could_come(
         let ranks_last = |&term: &u32| {
             let own =
                 Ticket { lane: 0, term, holder: Puppet::serving(0).me, signature: VoteSignature([0; 48]) };
-            own.rank(&CHARTER) > 5.0
+            own.rank(&PARAMS) > 5.0
         };
         let term = (1..).find(ranks_last).unwrap();
         let (mut node, rival) = (entered(), author(slot(NEXT, 0), term + 1));
-        node.certify(complaint(slot(FAILED, 0), term - 1));
+        node.certify(timeout_vote(slot(FAILED, 0), term - 1));
         show(&mut node, &ticket(0, term, author(slot(NEXT, 0), term), 4.0..5.0)).unwrap();
         let digest = node.propose((slot(NEXT, 0), term), Puppet::body(NEXT, &[]));
         node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
@@ -138,8 +138,8 @@ fn a_lie_under_a_poor_ticket_ends_the_term_only_if_no_better_ticket_comes() {
         for sensor in 0..2 {
             node.propose((slot(NEXT, 0), 1), Puppet::body(NEXT, &[reading(sensor, 1)]));
         }
-        wait_until(&mut node, |node| written(node, NEXT).is_some() || has_complained(node, 0));
-        assert_eq!((written(&node, NEXT).is_some(), has_complained(&node, 0)), (is_beaten, !is_beaten));
+        wait_until(&mut node, |node| written(node, NEXT).is_some() || has_voted_timeout(node, 0));
+        assert_eq!((written(&node, NEXT).is_some(), has_voted_timeout(&node, 0)), (is_beaten, !is_beaten));
     }
 }
 
@@ -162,11 +162,11 @@ fn the_winner_is_not_charged_for_what_a_loser_wasted() {
         });
         node.certify_slot(Stage::Echo, first, own);
         late.iter().for_each(|shard| node.hear(liar, shard).unwrap());
-        assert!(!has_complained(&node, 0), "completed late: {is_completed_late}");
+        assert!(!has_voted_timeout(&node, 0), "completed late: {is_completed_late}");
     }
 }
 
-/// A ticket is shown once. Without it a node echoes nothing in the lane, and complains of a correct author.
+/// A ticket is shown once. Without it a node echoes nothing in the lane, and votes to dismiss a correct author.
 #[test]
 fn a_ticket_outlives_pruning_and_a_power_cut_and_is_shown_to_a_peer_that_lacks_it() {
     for rounds in [1, 100] {
@@ -201,20 +201,20 @@ fn a_term_with_no_ticket_is_ended_like_that_of_a_dead_author() {
     node.dismiss(slot(FAILED - 1, 0));
     node.wait_ms(node.status().patience.silent_ms + 1);
     assert_eq!(node.status().authors[0], None);
-    assert!(node.has_signed(&complaint(slot(NEXT, 0), 1)));
+    assert!(node.has_signed(&timeout_vote(slot(NEXT, 0), 1)));
 }
 
 /// Liars that had won every lane would otherwise keep them for good.
 #[test]
 fn a_term_ends_after_ten_minutes_though_its_author_has_not_failed() {
-    let (mut node, end) = (Puppet::serving(JOINED), Round::from(600_000 / CHARTER.pace_ms));
+    let (mut node, end) = (Puppet::serving(JOINED), Round::from(600_000 / PARAMS.pace_ms));
     node.certify(Statement::Seal(head(end - 10, &[])));
     (end - 9..end - 1).for_each(|round| node.seal_round(round, &[], &[]));
-    assert!(!has_complained(&node, 0));
+    assert!(!has_voted_timeout(&node, 0));
     node.seal_round(end - 1, &[], &[]);
     wait_until(&mut node, |node| node.status().round == end);
-    assert!(node.has_signed(&complaint(slot(end, 0), 0)) && !has_complained(&node, 1));
-    (0..CHARTER.lanes).for_each(|lane| _ = node.propose((slot(end, lane), 0), Puppet::body(end, &[])));
+    assert!(node.has_signed(&timeout_vote(slot(end, 0), 0)) && !has_voted_timeout(&node, 1));
+    (0..PARAMS.lanes).for_each(|lane| _ = node.propose((slot(end, lane), 0), Puppet::body(end, &[])));
     node.dismiss(slot(end, 0));
     assert_eq!(node.vote(Stage::Echo, slot(end, 0)), Some(None));
 }
@@ -224,9 +224,9 @@ fn a_term_ends_after_ten_minutes_though_its_author_has_not_failed() {
 fn of_two_timeout_certificates_for_one_term_the_later_holds_in_either_order() {
     for rounds in [[FAILED, FAILED + 1], [FAILED + 1, FAILED]] {
         let mut node = Puppet::serving(JOINED);
-        node.certify(complaint(slot(rounds[0], 0), 0));
+        node.certify(timeout_vote(slot(rounds[0], 0), 0));
         node.elect(0);
-        node.certify(complaint(slot(rounds[1], 0), 0));
+        node.certify(timeout_vote(slot(rounds[1], 0), 0));
         let digests = [NEXT, NEXT + 1].map(|round| {
             node.propose((slot(round, 1), 0), Puppet::body(NEXT, &[]));
             node.propose((slot(round, 0), 1), Puppet::body(NEXT, &[]))

@@ -4,7 +4,7 @@ use tidewatch_proof::{Entry, NodeId, Round};
 use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_protocol::message::{Fragment, Message, Span};
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, head, piece, reading, slot};
+use tidewatch_puppet::{PARAMS, Puppet, head, piece, reading, slot};
 
 use crate::{JOINED, NEXT};
 
@@ -142,8 +142,8 @@ fn a_seal_vote_after_a_lost_fetch_waits_for_the_vertices_that_replace_it() {
     let log = [reading(0, 1)];
     let (mut node, seal) = (fetched_and_not_checkpointed(&log), Statement::Seal(head(NEXT + 1, &log)));
     // The echoes of a further round have the journal synced.
-    node.wait_ms(CHARTER.pace_ms.into());
-    (0..CHARTER.lanes)
+    node.wait_ms(PARAMS.pace_ms.into());
+    (0..PARAMS.lanes)
         .for_each(|lane| _ = node.propose((slot(NEXT + 2, lane), 0), Puppet::body(NEXT + 1, &[])));
     assert!(node.vote(Stage::Echo, slot(NEXT + 2, 0)).is_some());
     node.power_cut();

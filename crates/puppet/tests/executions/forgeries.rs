@@ -6,7 +6,9 @@ use tidewatch_protocol::order::{Edges, OVERLAP};
 use tidewatch_protocol::vertex::Body;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{Refusal, Rejected};
-use tidewatch_puppet::{CHARTER, Puppet, author, certificate, complaint, head, piece, reading, shards, slot};
+use tidewatch_puppet::{
+    PARAMS, Puppet, author, certificate, head, piece, reading, shards, slot, timeout_vote,
+};
 
 use crate::{JOINED, NEXT, dismiss_all};
 
@@ -23,11 +25,11 @@ fn a_forgery_in_a_batch_of_two_vertices_costs_only_its_own_lane() {
     let forged = Entry::new(&reading(1, 1).payload(), [1; 64]).unwrap();
     let (_, bad) = shards((slot(NEXT, 0), 0), Puppet::body(NEXT, &[forged]));
     let (digest, good) = shards((slot(NEXT, 1), 0), Puppet::body(NEXT, &[reading(0, 1)]));
-    node.wait_ms(CHARTER.pace_ms.into());
+    node.wait_ms(PARAMS.pace_ms.into());
     let payload: Vec<_> = bad.iter().chain(&good).flat_map(Message::encode).collect();
     node.receive(author(slot(NEXT, 0), 0), &payload).unwrap();
     node.wait_ms(node.status().patience.stuck_ms);
-    assert_eq!([0, 1].map(|lane| node.has_signed(&complaint(slot(NEXT, lane), 0))), [true, false]);
+    assert_eq!([0, 1].map(|lane| node.has_signed(&timeout_vote(slot(NEXT, lane), 0))), [true, false]);
     node.dismiss(slot(NEXT, 0));
     assert_eq!([0, 1].map(|lane| node.vote(Stage::Echo, slot(NEXT, lane))), [Some(None), Some(Some(digest))]);
 }
@@ -47,7 +49,7 @@ fn a_forgery_is_echoed_nil_whatever_an_earlier_vertex_held() {
     let forged = Entry::new(&reading(1, 1).payload(), [1; 64]).unwrap();
     for earlier in [reading(1, 1), forged.clone()] {
         let mut node = Puppet::serving(JOINED);
-        node.wait_ms(CHARTER.pace_ms.into());
+        node.wait_ms(PARAMS.pace_ms.into());
         node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[earlier]));
         assert_eq!(echo_of(&mut node, Puppet::body(NEXT, std::slice::from_ref(&forged))), Some(None));
     }
@@ -108,7 +110,7 @@ fn false_history_is_refused_and_the_true_one_fetched_elsewhere() {
 
 /// The node's echo for a vertex in the next round, once it has had time to make up its mind, and the round has been ended.
 fn echo_of(node: &mut Puppet, body: Body) -> Option<Option<[u8; 32]>> {
-    node.wait_ms(CHARTER.pace_ms.into());
+    node.wait_ms(PARAMS.pace_ms.into());
     node.propose((slot(NEXT, 0), 0), body);
     node.wait_ms(node.status().patience.stuck_ms);
     dismiss_all(node, NEXT);

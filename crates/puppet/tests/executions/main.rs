@@ -21,13 +21,13 @@ use tidewatch_proof::Round;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Lane, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, slot};
+use tidewatch_puppet::{PARAMS, Puppet, slot};
 
 /// A new node's fence is behind it after this round, so it votes in the next.
 const JOINED: Round = 4;
 const NEXT: Round = JOINED + 1;
 
-/// A dismissal that names this round makes the next one the first of a term.
+/// A timeout certificate that names this round makes the next one the first of a term.
 const FAILED: Round = NEXT - OVERLAP;
 
 /// A node that has just entered the next round.
@@ -58,14 +58,14 @@ fn wait_until(node: &mut Puppet, is_done: impl Fn(&Puppet) -> bool) -> u64 {
 
 /// Makes orphans of a round's slots, and of those of the two rounds after it.
 fn dismiss_all(node: &mut Puppet, round: Round) {
-    (0..CHARTER.lanes).for_each(|lane| node.dismiss(slot(round, lane)));
+    (0..PARAMS.lanes).for_each(|lane| node.dismiss(slot(round, lane)));
 }
 
 /// Whether the node has complained of a lane's author, over any round.
-fn has_complained(node: &Puppet, of: Lane) -> bool {
+fn has_voted_timeout(node: &Puppet, of: Lane) -> bool {
     node.said
         .iter()
-        .any(|(_, said)| matches!(said, Message::Vote(Statement::Dismiss { lane, .. }, _) if *lane == of))
+        .any(|(_, said)| matches!(said, Message::Vote(Statement::Timeout { lane, .. }, _) if *lane == of))
 }
 
 /// The size of the vertex that the node has written in a round, if it has.

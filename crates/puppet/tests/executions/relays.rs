@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use tidewatch_proof::{Charter, Entry, NodeId, Signers, Valley};
+use tidewatch_proof::{Entry, NodeId, Params, Signers, Valley};
 use tidewatch_protocol::message::{Answer, Hop, Message, Probe};
 use tidewatch_protocol::schedule::first_authors;
 use tidewatch_protocol::vertex::{Seat, Vertex};
-use tidewatch_protocol::vote::{Stage, Statement, Sum, Term};
+use tidewatch_protocol::vote::{Aggregate, Stage, Statement, Term};
 use tidewatch_protocol::{Engine, Keys, Machine, Recovered, RosterKeys, Setup, Time};
 use tidewatch_puppet::{Puppet, reading, slot};
 use tidewatch_store::{MemoryDisk, Store};
 
 type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
 
-/// A node that claims another term, or another node's, holds no slot, so no dismissal could stop it.
+/// A node that claims another term, or another node's, holds no slot, so no timeout certificate could stop it.
 #[test]
 fn a_vertex_from_out_of_office_is_not_relayed() -> Outcome<()> {
     assert_ne!(Relay::new()?.relayed(0.6)?, 0);
@@ -40,7 +40,7 @@ fn a_node_that_sees_no_vote_of_its_own_certified_still_relays() -> Outcome<()> {
 
 /// One node of twelve.
 struct Relay {
-    charter: Charter,
+    params: Params,
     keys: Vec<Arc<RosterKeys>>,
     me: NodeId,
     node: Machine,
@@ -50,22 +50,17 @@ struct Relay {
 impl Relay {
     fn new() -> Outcome<Self> {
         let valley = Valley::new([1; 32], 12, 1)?;
-        let (roster, charter) = (Arc::new(valley.roster.clone()), valley.roster.charter());
+        let (roster, params) = (Arc::new(valley.roster.clone()), valley.roster.params());
         let keys = Vec::from_iter(
             valley.nodes.iter().map(|key| Arc::new(RosterKeys::new(roster.clone(), key.clone()))),
         );
-        let authors = first_authors(&charter);
+        let authors = first_authors(&params);
         let me = (0..12).map(NodeId).find(|node| !authors.contains(node)).ok_or("all are authors")?;
-        let setup = Setup {
-            charter,
-            me,
-            keys: keys[me.index()].clone(),
-            entropy: [0; 32],
-            trust_lost_journal: false,
-        };
-        let store = Box::new(Store::create(MemoryDisk::new(), &charter, me)?);
+        let setup =
+            Setup { params, me, keys: keys[me.index()].clone(), entropy: [0; 32], trust_lost_journal: false };
+        let store = Box::new(Store::create(MemoryDisk::new(), &params, me)?);
         let node = Machine::start(setup, store, Recovered::Sound(Vec::new()), Time::ZERO)?;
-        Ok(Self { charter, keys, me, node, now: Time::ZERO })
+        Ok(Self { params, keys, me, node, now: Time::ZERO })
     }
 
     /// Lets it join, and shows it eight certificates that every other node has signed.
@@ -82,10 +77,10 @@ impl Relay {
         for round in 1..=8 {
             self.step()?;
             let statement = Statement::Slots { stage: Stage::Echo, round, choices: vec![(1, None)] };
-            let message = statement.message(&self.charter);
+            let message = statement.message(&self.params);
             let votes = Vec::from_iter(peers.iter().map(|peer| self.keys[peer.index()].sign_vote(&message)));
             let signature = self.keys[0].sum_votes(&votes).ok_or("no sum")?;
-            let sum = Sum { statement, signers: Signers::of(12, peers.iter().copied()), signature };
+            let sum = Aggregate { statement, signers: Signers::of(12, peers.iter().copied()), signature };
             self.node.receive(self.now, peers[0], &Message::Certificate(sum).encode())?;
         }
         Ok(())
@@ -98,16 +93,16 @@ impl Relay {
 
     /// The same when the first author of any lane claims a term of the first lane.
     fn relayed_for(&mut self, (term, lane): (Term, usize), shard_yield: f64) -> Outcome<usize> {
-        let author = first_authors(&self.charter)[lane];
+        let author = first_authors(&self.params)[lane];
         let entries: Vec<Entry> = (1..400).map(|number| reading(0, number)).collect();
         let (body, keys) = (Puppet::body(1, &entries), &*self.keys[author.index()]);
         let (vertex, coded) =
-            Vertex::build(Seat { slot: slot(1, 0), term, author }, body, shard_yield, &self.charter, keys);
+            Vertex::build(Seat { slot: slot(1, 0), term, author }, body, shard_yield, &self.params, keys);
         for shard in (0..).map_while(|index| coded.shard(index)) {
             self.node.receive(
                 self.now,
                 author,
-                &Message::Shard(Hop::Feed, vertex.signed.clone(), shard).encode(),
+                &Message::Shard(Hop::FirstRelay, vertex.signed.clone(), shard).encode(),
             )?;
         }
         let mut relayed = 0;

@@ -7,7 +7,7 @@ use tidewatch_protocol::message::{Message, Want};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{Machine, Phase, Recovered, RosterKeys, Setup, Time};
-use tidewatch_puppet::{CHARTER, Disk, Puppet, certificate, head, probe, reading, slot};
+use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, probe, reading, slot};
 use tidewatch_store::{MemoryDisk, Store};
 
 use crate::{JOINED, NEXT, dismiss_all, wait_until};
@@ -19,7 +19,7 @@ const STALL_MS: u64 = 30_000;
 #[test]
 fn a_vote_outlives_a_power_cut() {
     let mut node = Puppet::serving(JOINED);
-    node.wait_ms(CHARTER.pace_ms.into());
+    node.wait_ms(PARAMS.pace_ms.into());
     let first = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(0, 1)]));
     let other = node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
     assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(first)));
@@ -80,7 +80,7 @@ fn a_saved_reading_outlives_a_power_cut_after_a_seal_from_ahead() {
 fn the_certificates_behind_a_vote_outlive_a_blackout() {
     let mut node = Puppet::serving(JOINED);
     for round in NEXT..NEXT + OVERLAP {
-        (0..CHARTER.lanes).for_each(|lane| node.certify_slot(Stage::Ready, slot(round, lane), None));
+        (0..PARAMS.lanes).for_each(|lane| node.certify_slot(Stage::Ready, slot(round, lane), None));
     }
     dismiss_all(&mut node, NEXT + OVERLAP);
     wait_until(&mut node, |node| node.vote(Stage::Echo, slot(NEXT + OVERLAP, 0)).is_some());
@@ -88,9 +88,9 @@ fn the_certificates_behind_a_vote_outlive_a_blackout() {
     node.power_cut();
     let peers = node.peers();
     node.hear(peers[0], &probe(0, JOINED, NEXT..NEXT + 1)).unwrap();
-    for lane in 0..CHARTER.lanes {
+    for lane in 0..PARAMS.lanes {
         let passed = Statement::Slots { stage: Stage::Ready, round: NEXT, choices: vec![(lane, None)] };
-        assert!(node.said.contains(&(peers[0], certificate(passed, &peers[..CHARTER.quorum()]))));
+        assert!(node.said.contains(&(peers[0], certificate(passed, &peers[..PARAMS.quorum()]))));
     }
 }
 
@@ -131,7 +131,7 @@ fn a_wiped_node_keeps_its_fence_through_a_second_crash() {
 fn a_wiped_node_needs_a_quorum_of_other_nodes_that_remember() {
     let mut node = Puppet::start(Disk::lost());
     let peers = node.peers();
-    let (few, rest) = peers.split_at(CHARTER.quorum() - 1);
+    let (few, rest) = peers.split_at(PARAMS.quorum() - 1);
     node.answer(few, 0, true);
     node.answer(rest, 0, false);
     assert_eq!(node.status().phase, Phase::Asking);
@@ -144,7 +144,7 @@ fn a_wiped_node_needs_a_quorum_of_other_nodes_that_remember() {
 fn a_sound_node_does_not_take_the_word_of_peers_that_have_forgotten() {
     let mut node = Puppet::start(Disk::default());
     let peers = node.peers();
-    let (few, rest) = peers.split_at(CHARTER.quorum() - 2);
+    let (few, rest) = peers.split_at(PARAMS.quorum() - 2);
     node.answer(few, 0, true);
     node.answer(rest, 0, false);
     assert_eq!(node.status().phase, Phase::Asking);
@@ -156,7 +156,7 @@ fn a_sound_node_does_not_take_the_word_of_peers_that_have_forgotten() {
 #[test]
 fn a_node_that_is_shown_a_forgotten_vote_gives_up_its_journal() {
     let mut node = Puppet::start(Disk::default());
-    let signers = [&node.peers()[1..CHARTER.quorum()], &[node.me]].concat();
+    let signers = [&node.peers()[1..PARAMS.quorum()], &[node.me]].concat();
     let forgotten = Statement::Slots { stage: Stage::Echo, round: 1, choices: vec![(0, Some([9; 32]))] };
     node.hear(signers[0], &certificate(forgotten, &signers)).unwrap();
     node.wait_ms(1);
@@ -179,10 +179,10 @@ fn assert_fenced(node: &mut Puppet) {
 #[test]
 fn a_journal_of_another_version_is_refused_in_plain_words() {
     let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 4, 1).unwrap();
-    let (charter, me) = (roster.charter(), NodeId(0));
+    let (params, me) = (roster.params(), NodeId(0));
     let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
-    let setup = Setup { charter, me, keys, entropy: [0; 32], trust_lost_journal: false };
-    let store = Box::new(Store::create(MemoryDisk::new(), &charter, me).unwrap());
+    let setup = Setup { params, me, keys, entropy: [0; 32], trust_lost_journal: false };
+    let store = Box::new(Store::create(MemoryDisk::new(), &params, me).unwrap());
     let error =
         Machine::start(setup, store, Recovered::Sound(vec![vec![u8::MAX]]), Time::ZERO).err().unwrap();
     assert!(error.to_string().contains("written by another version"), "{error}");

@@ -1,7 +1,7 @@
 //! Votes for a seal that stand in for readies.
 
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, head, reading, shards, slot};
+use tidewatch_puppet::{PARAMS, Puppet, head, reading, shards, slot};
 
 use crate::{JOINED, NEXT, dismiss_all, wait_until};
 
@@ -16,7 +16,7 @@ fn give_up(node: &mut Puppet) {
 fn a_node_that_readied_nil_does_not_vote_for_a_seal_that_keeps_the_slot() {
     for is_in_time in [true, false] {
         let mut node = Puppet::serving(JOINED);
-        node.wait_ms(CHARTER.pace_ms.into());
+        node.wait_ms(PARAMS.pace_ms.into());
         if !is_in_time {
             give_up(&mut node);
         }
@@ -33,7 +33,7 @@ fn a_node_that_readied_nil_does_not_vote_for_a_seal_that_keeps_the_slot() {
 #[test]
 fn a_seal_is_followed_over_the_nodes_own_guess() {
     let mut node = Puppet::serving(JOINED);
-    node.wait_ms(CHARTER.pace_ms.into());
+    node.wait_ms(PARAMS.pace_ms.into());
     let digest = node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(0, 1)]));
     node.certify_slot(Stage::Echo, slot(NEXT, 0), Some(digest));
     node.certify_slot(Stage::Echo, slot(NEXT, 1), None);

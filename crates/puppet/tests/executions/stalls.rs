@@ -2,9 +2,9 @@
 
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, complaint, head, reading, slot};
+use tidewatch_puppet::{PARAMS, Puppet, head, reading, slot, timeout_vote};
 
-use crate::{FAILED, JOINED, NEXT, dismiss_all, entered, has_complained, wait_until, written};
+use crate::{FAILED, JOINED, NEXT, dismiss_all, entered, has_voted_timeout, wait_until, written};
 
 /// A node that has restarted would make the rest wait for all its timers, in slots that they gave up long ago.
 #[test]
@@ -15,12 +15,12 @@ fn a_node_that_has_restarted_gives_up_orphans_without_waiting_for_their_authors(
     node.certify(Statement::Seal(head(JOINED, &[])));
     dismiss_all(&mut node, NEXT);
     wait_until(&mut node, |node| node.vote(Stage::Echo, slot(NEXT, 0)) == Some(None));
-    assert!(!has_complained(&node, 0) && !has_complained(&node, 1));
+    assert!(!has_voted_timeout(&node, 0) && !has_voted_timeout(&node, 1));
     node.wait_ms(node.status().patience.together_ms + 1);
     assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
 }
 
-/// The dismissal may need its complaint. It joins nobody, so the rest wait for its fence and its shortest timer.
+/// The timeout certificate may need its timeout vote. It joins nobody, so the rest wait for its fence and its shortest timer.
 #[test]
 fn a_node_that_has_restarted_complains_of_a_silent_author_one_timer_after_its_fence_lifts() {
     let mut node = entered();
@@ -29,16 +29,16 @@ fn a_node_that_has_restarted_complains_of_a_silent_author_one_timer_after_its_fe
     node.certify(Statement::Seal(head(JOINED, &[])));
     wait_until(&mut node, |node| node.status().fence.is_none());
     node.wait_ms(node.status().patience.silent_ms + 1);
-    assert!(node.has_signed(&complaint(slot(NEXT, 0), 0)));
+    assert!(node.has_signed(&timeout_vote(slot(NEXT, 0), 0)));
 }
 
-/// Two liars can time their dismissals so that some nodes give up one lane first, some the other, and some both at once.
+/// Two liars can time their timeout certificates so that some nodes give up one lane first, some the other, and some both at once.
 #[test]
 fn nodes_that_gave_up_two_lanes_at_different_times_come_to_sign_one_statement() {
     for (first, is_apart) in [(0, true), (1, true), (0, false)] {
         let mut node = entered();
         let together_ms = node.status().patience.together_ms + 1;
-        (0..CHARTER.lanes).for_each(|lane| _ = node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
+        (0..PARAMS.lanes).for_each(|lane| _ = node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
         node.dismiss(slot(NEXT, first));
         node.wait_ms(if is_apart { together_ms } else { 0 });
         node.dismiss(slot(NEXT, 1 - first));
@@ -63,10 +63,10 @@ fn a_slot_that_a_quorum_has_given_up_does_not_hold_back_the_other_lane() {
 fn the_one_live_candidate_writes_before_any_timer_runs_out_whatever_its_rank() {
     for term in 0..20 {
         let mut node = Puppet::serving(JOINED);
-        node.certify(complaint(slot(FAILED, 0), term));
+        node.certify(timeout_vote(slot(FAILED, 0), term));
         wait_until(&mut node, |node| node.status().round == NEXT);
         node.wait_ms(node.status().patience.silent_ms);
-        assert!(written(&node, NEXT).is_some() && !has_complained(&node, 0), "term {term}");
+        assert!(written(&node, NEXT).is_some() && !has_voted_timeout(&node, 0), "term {term}");
     }
 }
 
@@ -76,7 +76,7 @@ fn a_good_lane_is_not_given_up_while_it_waits_for_a_silent_one() {
     let mut node = entered();
     let digests = [0, 1, 2].map(|later| node.propose((slot(NEXT + later, 0), 0), Puppet::body(NEXT, &[])));
     node.wait_ms(node.status().patience.stuck_ms);
-    assert!(has_complained(&node, 1) && !has_complained(&node, 0));
+    assert!(has_voted_timeout(&node, 1) && !has_voted_timeout(&node, 0));
     node.dismiss(slot(NEXT, 1));
     for (round, digest) in (NEXT..).zip(digests) {
         assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(Some(digest)));
@@ -84,12 +84,12 @@ fn a_good_lane_is_not_given_up_while_it_waits_for_a_silent_one() {
 }
 
 /// After a blackout, nodes may each be unable to echo a different lane. If each complained of that lane alone, no
-/// complaint would find its quorum.
+/// timeout vote would find its quorum.
 #[test]
 fn a_node_that_lacks_one_vertex_comes_to_complain_of_the_other_lanes_too() {
     let mut node = entered();
     node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
-    wait_until(&mut node, |node| node.has_signed(&complaint(slot(NEXT, 0), 0)));
+    wait_until(&mut node, |node| node.has_signed(&timeout_vote(slot(NEXT, 0), 0)));
 }
 
 /// A node that has restarted may have pruned the certificates behind a vertex's edges, and can then never echo it.

@@ -5,7 +5,7 @@ use tidewatch_protocol::message::{Hello, Message};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{CHARTER, Puppet, head, probe, slot};
+use tidewatch_puppet::{PARAMS, Puppet, head, probe, slot};
 
 use crate::{JOINED, NEXT};
 
@@ -13,7 +13,7 @@ use crate::{JOINED, NEXT};
 #[test]
 fn later_rounds_start_while_one_is_still_open() {
     let mut node = Puppet::serving(JOINED);
-    node.wait_ms(20 * u64::from(CHARTER.pace_ms));
+    node.wait_ms(20 * u64::from(PARAMS.pace_ms));
     assert_eq!(node.status().round, JOINED + OVERLAP);
 }
 
@@ -23,7 +23,7 @@ fn a_lane_that_keeps_failing_does_not_lengthen_the_waits() {
     let mut node = Puppet::serving(JOINED);
     let before = node.status().patience;
     for round in NEXT..NEXT + 100 {
-        node.wait_ms(CHARTER.pace_ms.into());
+        node.wait_ms(PARAMS.pace_ms.into());
         let digest = node.propose((slot(round, 0), 0), Puppet::body(round, &[]));
         node.certify_slot(Stage::Ready, slot(round, 0), Some(digest));
         node.certify_slot(Stage::Echo, slot(round, 1), None);
@@ -56,7 +56,7 @@ fn late_replies_to_probes_do_not_lengthen_the_waits() {
 #[test]
 fn a_small_valley_also_times_a_peer_whose_votes_are_left_out() {
     let mut node = Puppet::serving(JOINED);
-    let left_out = node.peers()[CHARTER.quorum()];
+    let left_out = node.peers()[PARAMS.quorum()];
     for round in NEXT..NEXT + 40 {
         if round == NEXT + 10 {
             node.said.clear();
@@ -90,13 +90,15 @@ fn a_vote_does_not_make_an_aggregator_of_a_node_outside_the_sample() {
     for round in NEXT..NEXT + 10 {
         node.commit_round(round, &[]);
         let seal = Statement::Seal(head(round, &[]));
-        if Schedule::new(CHARTER).route(&seal).aggregators(node.me, 0).all(|it| it != node.me) {
+        if Schedule::new(PARAMS).route(&seal).aggregators(node.me, 0).all(|it| it != node.me) {
             rounds_outside += 1;
             assert!(node.has_signed(&seal));
             node.said.clear();
             node.hear(node.peers()[0], &Message::Vote(seal.clone(), VoteSignature([0; 48]))).unwrap();
             node.wait_ms(100);
-            let is_sum = |message: &Message| matches!(message, Message::Sum(_) | Message::Draft(_));
+            let is_sum = |message: &Message| {
+                matches!(message, Message::Aggregate(_) | Message::UnverifiedAggregate(_))
+            };
             assert!(!node.said.iter().any(|(_, message)| is_sum(message)), "round {round}");
         }
         node.certify(seal);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewatch_proof::{Charter, Entry, Seal};
+use tidewatch_proof::{Entry, Params, Seal};
 
 use super::archive::Archive;
 use super::checkpoint::{CHECKPOINT, Checkpoint};
@@ -27,11 +27,11 @@ pub struct Inspection {
 
 impl Inspection {
     /// Reads the checkpoint of any node of the network.
-    pub fn open(disk: impl Disk + 'static, charter: &Charter) -> Result<Self, OpenError> {
+    pub fn open(disk: impl Disk + 'static, params: &Params) -> Result<Self, OpenError> {
         let files = Files::new(disk);
-        let newest = Register::peek(&files, CHECKPOINT, &charter.network)?.ok_or(OpenError::NoCheckpoint)?;
+        let newest = Register::peek(&files, CHECKPOINT, &params.network)?.ok_or(OpenError::NoCheckpoint)?;
         Ok(Self {
-            archive: Archive::new(&files, &charter.network, Geometry::new(charter.sensors)),
+            archive: Archive::new(&files, &params.network, Geometry::new(params.sensors)),
             checkpoint: newest.value,
             next: 0,
             frame_end: 0,

@@ -53,7 +53,7 @@ impl Args {
             opened.push((folder.display().to_string(), open_folder(folder, &roster)));
         }
         for node in self.node.iter().copied().map(NodeId) {
-            ensure!(node.index() < roster.charter().nodes, "the roster has no node {node}");
+            ensure!(node.index() < roster.params().nodes, "the roster has no node {node}");
             let page = http.page(node, 0, 1).await.context("it could not be read");
             opened.push((format!("node {node}"), page.map(|page| (Source::Node(node), page.seal))));
         }
@@ -99,7 +99,7 @@ impl Args {
 }
 
 fn open_folder(folder: &Path, roster: &Roster) -> anyhow::Result<(Source, Seal)> {
-    let inspection = Inspection::open(FolderDisk::read_only(folder)?, &roster.charter())?;
+    let inspection = Inspection::open(FolderDisk::read_only(folder)?, &roster.params())?;
     let seal = inspection.seal().context("it holds no seal yet, so nothing in it can be confirmed")?.clone();
     Ok((Source::Folder(Box::new(inspection)), seal))
 }

@@ -100,17 +100,17 @@ impl Settings {
 }
 
 pub(super) fn describe(roster: &Roster, path: &Path) -> String {
-    let charter = roster.charter();
+    let params = roster.params();
     format!(
         "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nNames: {}\nNetwork: {}",
         path.display(),
         roster.name(),
-        charter.nodes,
-        charter.sensors,
-        charter.quorum(),
-        charter.faults(),
+        params.nodes,
+        params.sensors,
+        params.quorum(),
+        params.faults(),
         names_digest(roster),
-        hex::encode(charter.network)
+        hex::encode(params.network)
     )
 }
 
@@ -121,15 +121,15 @@ fn names_digest(roster: &Roster) -> String {
 }
 
 pub(super) fn summary(roster: &Roster, path: &Path) -> serde_json::Value {
-    let charter = roster.charter();
+    let params = roster.params();
     json!({
         "roster": path.display().to_string(),
         "name": roster.name(),
-        "network": hex::encode(charter.network),
+        "network": hex::encode(params.network),
         "names": names_digest(roster),
-        "nodes": charter.nodes,
-        "sensors": charter.sensors,
-        "quorum": charter.quorum(),
-        "faults": charter.faults(),
+        "nodes": params.nodes,
+        "sensors": params.sensors,
+        "quorum": params.quorum(),
+        "faults": params.faults(),
     })
 }

@@ -37,7 +37,7 @@ impl Args {
             None if self.urls.is_empty() => vec![format!("http://{HTTP_DEFAULT}")],
             None => self.urls.clone(),
         };
-        let asking = ask(urls, roster.map(|roster| roster.charter().network));
+        let asking = ask(urls, roster.map(|roster| roster.params().network));
         let asked = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(asking);
 
         let lines = match &asked[..] {

@@ -31,7 +31,7 @@ fn save(site: &Site, agent: &ureq::Agent, sensor: u32, first: u64, levels: impl 
         let measurements = vec![format!("level={level}").parse().expect("a measurement")];
         let reading = Reading { sensor: SensorId(sensor), number, time_ms: number * APART_MS, measurements };
         let secret = &site.valley.sensors[sensor as usize];
-        secret.sign(&site.valley.roster.charter().network, &Payload::Reading(reading)).expect("a reading")
+        secret.sign(&site.valley.roster.params().network, &Payload::Reading(reading)).expect("a reading")
     };
     let body = json!({ "entries": (first..).zip(levels).map(sign).collect::<Vec<_>>() }).to_string();
     let url = format!("http://{}/v1/entries", site.address(1 + sensor as usize % 3));

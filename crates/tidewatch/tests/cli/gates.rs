@@ -220,7 +220,7 @@ fn rules_refuse_a_roster_with_other_names_and_a_bookmark_refuses_another_start()
         site.write("actual.toml", &(network + &actual));
         assert!(site.fail("follow --rules actual.toml", "").contains("`network` must be"));
     }
-    let network = hex::encode(site.valley.roster.charter().network);
+    let network = hex::encode(site.valley.roster.params().network);
     site.write("actual.toml", &format!("network = '{network}'\n{actual}"));
     let follow = "follow --rules actual.toml --bookmark bookmark --state state";
     let mut follower = site.spawn(&format!("{follow} --from 99999"));

@@ -119,7 +119,7 @@ async fn gauge_waits(site: &Site, sensors: impl Iterator<Item = u32>, homes: usi
     let mut waits = Vec::new();
     for sensor in sensors {
         let home = NodeId((sensor as usize % homes) as u16);
-        let submitter = Submitter::new(&roster.charter(), home, sensor.into());
+        let submitter = Submitter::new(&roster.params(), home, sensor.into());
         let client = Client::spawn(submitter, Arc::new(Http::new(roster.clone())), seals.clone());
         for number in 1..=4 {
             let due = start + Duration::from_millis(2000 * number - 5 * u64::from(sensor % 400));
@@ -283,7 +283,7 @@ fn fill_log(site: &Site) -> Vec<Entry> {
 fn reading(site: &Site, sensor: u32, number: u64) -> Entry {
     let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: -3, value: 1 }];
     let payload = Payload::Reading(Reading { sensor: SensorId(sensor), number, time_ms: 1, measurements });
-    let network = site.valley.roster.charter().network;
+    let network = site.valley.roster.params().network;
     site.valley.sensors[sensor as usize].sign(&network, &payload).expect("a sound reading")
 }
 

@@ -138,7 +138,7 @@ async fn fresh(
         let blanks = stream::repeat(Ok::<_, Infallible>(Bytes::from_static(&[b' '; 10_000]))).take(1500);
         return Ok(Body::from_stream(blanks.chain(stream::pending())).into_response());
     }
-    let old = Fresh::sign(&liar.roster.charter(), liar.node, &liar.secret, &nonce, liar.old.seal.clone());
+    let old = Fresh::sign(&liar.roster.params(), liar.node, &liar.secret, &nonce, liar.old.seal.clone());
     Ok(Json(match liar.lie {
         Lie::VouchesForOldSeals => old,
         Lie::ReplaysChallenges => {

@@ -37,7 +37,7 @@ fn a_node_with_another_roster_is_named_by_its_peers_and_told_what_to_compare() {
     let warning = site.node(0).wait_for("another roster");
     assert!(warning.contains("WARN") && warning.contains("node 3 "), "{warning}");
     site.wait_for_status(0, |status| status.summary.contains("another roster"));
-    let network = hex::encode(other.charter().network);
+    let network = hex::encode(other.params().network);
     site.wait_for_status(3, |status| {
         status.summary.contains("roster check") && status.summary.contains(&network)
     });
@@ -52,7 +52,7 @@ fn a_client_with_another_roster_says_so() {
     let receipt = site.submit(0, "level=1").to_string();
     let other = other_roster(&site);
     let gap = Gap { sensor: SensorId(1), from: 1, to: 1 };
-    let entry = site.valley.sensors[1].sign(&other.charter().network, &Payload::Gap(gap));
+    let entry = site.valley.sensors[1].sign(&other.params().network, &Payload::Gap(gap));
     let resend = format!("submit --timeout 5s --entry {}", hex::encode(entry.unwrap().bytes()));
 
     for command in ["tail --once", "submit --timeout 1s --key sensors/1.key level=1", &resend] {

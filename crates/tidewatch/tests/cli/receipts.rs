@@ -42,7 +42,7 @@ fn a_receipt_verifies_offline_and_no_doctored_one_does() {
 #[test]
 fn saved_waiting_and_refused_are_told_apart() {
     let mut site = Site::start();
-    let (network, secrets) = (site.valley.roster.charter().network, site.valley.sensors.clone());
+    let (network, secrets) = (site.valley.roster.params().network, site.valley.sensors.clone());
     let submit = |key: usize, number, level: &str| {
         let measurements = vec![level.parse().unwrap()];
         let reading = Payload::Reading(Reading { sensor: SensorId(0), number, time_ms: 0, measurements });

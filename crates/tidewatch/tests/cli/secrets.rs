@@ -94,7 +94,7 @@ fn a_secret_file_in_place_of_any_other_is_not_quoted() {
         measurements: vec!["level=1".parse().unwrap()],
     };
     let entry = site.valley.sensors[0]
-        .sign(&site.valley.roster.charter().network, &Payload::Reading(reading))
+        .sign(&site.valley.roster.params().network, &Payload::Reading(reading))
         .unwrap();
     let seal = site.valley.seal(Head { round: 1, size: 1, root: entry.leaf() });
     site.write("receipt.json", &json!(Receipt { entry, index: 0, path: Vec::new(), seal }).to_string());

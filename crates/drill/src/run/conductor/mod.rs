@@ -184,7 +184,7 @@ impl Conductor {
             |node| notes.iter().find_map(|note| note.send_rates.get(&node)).copied().unwrap_or_default();
         let rates: Vec<_> = crate::run::fleet::ids(0..self.nodes).map(rate).collect();
         let newest = notes.into_iter().map(|note| note.state).max().unwrap_or_default();
-        Ok(newest.ranking(choice, self.readers.charter(), &rates))
+        Ok(newest.ranking(choice, self.readers.params(), &rates))
     }
 
     fn here<'a>(&'a self, fault: &'a Fault) -> impl Iterator<Item = NodeId> + 'a {

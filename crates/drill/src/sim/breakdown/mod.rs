@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewatch_proof::{Charter, NodeId, Receipt, Round, SensorId, Signers};
+use tidewatch_proof::{NodeId, Params, Receipt, Round, SensorId, Signers};
 use tidewatch_protocol::message::{Hop, Message};
-use tidewatch_protocol::vote::{Slot, Statement, Sum};
+use tidewatch_protocol::vote::{Aggregate, Slot, Statement};
 
 use self::rounds::Rounds;
 use super::post::Evidence;
@@ -34,7 +34,7 @@ pub(super) enum Event {
     /// It sent its own vote.
     Voted(Statement),
     /// It sent or received a certificate.
-    Certificate(Box<Sum>),
+    Certificate(Box<Aggregate>),
 }
 
 impl Event {
@@ -149,10 +149,10 @@ impl Trace {
     /// The breakdown of the saved readings that were not signed at an excused time, if there are any.
     pub(super) fn breakdown(
         &self,
-        charter: &Charter,
+        params: &Params,
         is_excused: impl Fn(Duration) -> bool,
     ) -> Option<Breakdown> {
-        let rounds = Rounds::new(self, charter);
+        let rounds = Rounds::new(self, params);
         let readings = self.readings.values().filter(|reading| !is_excused(reading.signed));
         let mut waits = Vec::from_iter(readings.filter_map(|reading| rounds.split(reading)));
         waits.sort_by_key(|wait| wait.spent.iter().sum::<Duration>());

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_proof::{Charter, NodeId, Round, Signers};
+use tidewatch_proof::{NodeId, Params, Round, Signers};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Choice, Lane, Slot, Stage, Statement};
 
@@ -66,11 +66,11 @@ pub(super) struct Wait {
 }
 
 impl Rounds {
-    pub(super) fn new(trace: &Trace, charter: &Charter) -> Self {
+    pub(super) fn new(trace: &Trace, params: &Params) -> Self {
         let certificates = Certificates::new(trace);
         let last = certificates.seals.keys().last().copied().unwrap_or(0);
         // Going backwards, this is when each node first served the seal of the round or of a later one.
-        let mut served = vec![None; charter.nodes];
+        let mut served = vec![None; params.nodes];
         let mut rounds = Vec::new();
         for round in (1..=last).rev() {
             for (earliest, at) in served.iter_mut().zip(trace.served.get(&round).iter().flat_map(|it| &it.0))
@@ -80,10 +80,10 @@ impl Rounds {
             let mut times = Vec::from_iter(served.iter().flatten().copied());
             times.sort();
             let sealed = times.get(times.len() / 2).copied().unwrap_or_default();
-            rounds.extend(certificates.timeline(trace, charter, round, sealed));
+            rounds.extend(certificates.timeline(trace, params, round, sealed));
         }
         rounds.reverse();
-        Self { rounds, pace: Duration::from_millis(charter.pace_ms.into()) }
+        Self { rounds, pace: Duration::from_millis(params.pace_ms.into()) }
     }
 
     /// Accounts for a saved reading's whole wait.
@@ -143,7 +143,7 @@ impl<'a> Certificates<'a> {
                     all.slots.entry(round).or_default().push(certificate);
                 }
                 Statement::Seal(head) => _ = all.seals.insert(head.round, (made, signers, votes)),
-                Statement::Dismiss { .. } => all.dismissals.push(made),
+                Statement::Timeout { .. } => all.dismissals.push(made),
             }
         }
         all.slots.values_mut().for_each(|round| round.sort_by_key(|certificate| certificate.made));
@@ -151,14 +151,14 @@ impl<'a> Certificates<'a> {
     }
 
     /// `None` for a round in which nobody wrote, or whose head no correct node voted for.
-    fn timeline(&self, trace: &Trace, charter: &Charter, round: Round, sealed: Duration) -> Option<Timeline> {
+    fn timeline(&self, trace: &Trace, params: &Params, round: Round, sealed: Duration) -> Option<Timeline> {
         let (size, certificates) = (trace.heads.get(&round)?.0, self.slots.get(&round)?);
         let (_, (_, sealers, seal)) = self.seals.range(round..).min_by_key(|(_, (made, ..))| made)?;
         let vertices = trace.written.range(Slot { round, lane: 0 }..=Slot { round, lane: Lane::MAX });
         let (begun, written) = (*vertices.clone().map(|it| it.1).min()?, *vertices.map(|it| it.1).max()?);
 
         let covering = |lane| certificates.iter().filter(move |it| it.choices.iter().any(|it| it.0 == lane));
-        let lanes = || (0..charter.lanes).map(covering);
+        let lanes = || (0..params.lanes).map(covering);
         let closer = lanes().filter_map(|mut lane| lane.next()).max_by_key(|it| it.made)?;
         let closed_at = |node: NodeId| {
             lanes().filter_map(|lane| lane.filter_map(|it| it.votes.held.get(node)).min()).max()

@@ -51,7 +51,7 @@ impl Conduct {
                 return Some(Evidence::Misbehaved(format!("votes again in round {round} after a wipe")));
             }
             Message::Vote(statement, _) => statement,
-            Message::Sum(sum) | Message::Draft(sum) | Message::Certificate(sum)
+            Message::Aggregate(sum) | Message::UnverifiedAggregate(sum) | Message::Certificate(sum)
                 if sum.signers.contains(self.me) =>
             {
                 &sum.statement
@@ -79,7 +79,7 @@ impl Conduct {
                     }
                 }
             }
-            Statement::Dismiss { .. } => None,
+            Statement::Timeout { .. } => None,
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Charter, NodeId};
+use tidewatch_proof::{NodeId, Params};
 use tidewatch_protocol::{Keys, Machine, Setup, Status};
 use tidewatch_store::{Counts, MemoryDisk, OpenError, Store};
 
@@ -49,7 +49,7 @@ pub(super) struct Host {
     /// Whether a reader fetches the node's whole log, again after each start, and then follows it.
     pub(super) is_read: bool,
     me: NodeId,
-    charter: Charter,
+    params: Params,
     /// When the load starts.
     origin: Duration,
     meter: Arc<Meter>,
@@ -75,14 +75,14 @@ impl Host {
     pub(super) fn new(
         scenario: &Scenario,
         options: &Options,
-        charter: Charter,
+        params: Params,
         me: NodeId,
         keys: Arc<dyn Keys>,
         liar: Option<Liar>,
         band: Arc<Band>,
     ) -> Result<Self, OpenError> {
         let disk = MemoryDisk::new();
-        Store::create(disk.clone(), &charter, me)?;
+        Store::create(disk.clone(), &params, me)?;
         Ok(Self {
             disk,
             liar,
@@ -91,7 +91,7 @@ impl Host {
             band,
             is_read: false,
             me,
-            charter,
+            params,
             origin: options.warm_up,
             meter: Arc::new(Meter::new(keys, options.cpu_factor)),
             uplink: Uplink::new(scenario, me, 0),
@@ -108,10 +108,7 @@ impl Host {
             old_refusals: 0,
             process: None,
             doom: None,
-            sent: Sent {
-                conduct: liar.is_none().then(|| Conduct::new(me, charter.nodes)),
-                ..Sent::default()
-            },
+            sent: Sent { conduct: liar.is_none().then(|| Conduct::new(me, params.nodes)), ..Sent::default() },
             reported: Default::default(),
         })
     }
@@ -210,7 +207,7 @@ impl Host {
             return self.doom(
                 effect,
                 operations,
-                now + Duration::from_millis(self.charter.pace_ms.into()) / 4,
+                now + Duration::from_millis(self.params.pace_ms.into()) / 4,
             );
         }
         self.stop(now, post);
@@ -289,18 +286,18 @@ impl Host {
 
     fn boot(&mut self, now: Duration) -> Result<Process, Box<dyn Error>> {
         let (store, recovered) = match self.segment_bytes {
-            Some(bytes) => Store::open_with_segments(self.disk.clone(), &self.charter, self.me, bytes)?,
-            None => Store::open(self.disk.clone(), &self.charter, self.me)?,
+            Some(bytes) => Store::open_with_segments(self.disk.clone(), &self.params, self.me, bytes)?,
+            None => Store::open(self.disk.clone(), &self.params, self.me)?,
         };
         let ((journal, syncs), (checkpointer, checkpoints)) = (Syncer::new(), Syncer::new());
         let (preparer, segments) = Syncer::new();
         let store = store.with_runners(syncs, checkpoints, segments);
         let log = store.reader();
-        let (charter, me, keys) = (self.charter, self.me, self.meter.clone());
-        let setup = Setup { charter, me, keys, entropy: self.rng.random(), trust_lost_journal: false };
+        let (params, me, keys) = (self.params, self.me, self.meter.clone());
+        let setup = Setup { params, me, keys, entropy: self.rng.random(), trust_lost_journal: false };
         let engine = Box::new(Machine::start(setup.clone(), Box::new(store), recovered, now)?);
         let engine = liars::wrap(engine, &setup, &self.band, &self.cue);
-        Ok(Process::new(engine, log, [journal, checkpointer, preparer], &charter, now))
+        Ok(Process::new(engine, log, [journal, checkpointer, preparer], &params, now))
     }
 
     /// A disk error stops the node. That is wrong only if nothing was wrong with the disk.

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use tidewatch_proof::{Charter, Head, Round};
+use tidewatch_proof::{Head, Params, Round};
 use tidewatch_protocol::{Engine, Phase, Rejected, Wire};
 use tidewatch_store::Reader;
 
@@ -52,7 +52,7 @@ impl Process {
         engine: Box<dyn Engine>,
         log: Reader,
         syncers: [Syncer; 3],
-        charter: &Charter,
+        params: &Params,
         now: Duration,
     ) -> Self {
         Self {
@@ -67,7 +67,7 @@ impl Process {
             due: now,
             rested_at: now,
             held_until: now,
-            wake_gap: tidewatch_node::wake_gap(charter).max(STEP_GAP_MIN),
+            wake_gap: tidewatch_node::wake_gap(params).max(STEP_GAP_MIN),
             scrub_at: now,
             decided: Vec::new(),
             answered: None,

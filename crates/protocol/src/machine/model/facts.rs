@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use borsh::BorshSerialize;
-use tidewatch_proof::{Charter, Head, Round};
+use tidewatch_proof::{Head, Params, Round};
 
 use super::sensor;
 use crate::safety::order::OVERLAP;
@@ -13,12 +13,12 @@ use crate::wire::vote::{Choice, Slot, Stage, Statement};
 /// A set of slots, with one bit for each slot's sensor.
 pub(super) type Slots = u64;
 
-pub(super) fn only(charter: &Charter, slot: Slot) -> Slots {
-    1 << sensor(charter, slot).0
+pub(super) fn only(params: &Params, slot: Slot) -> Slots {
+    1 << sensor(params, slot).0
 }
 
-pub(super) fn up_to(charter: &Charter, round: Round) -> Slots {
-    (1 << (round * Round::from(charter.lanes))) - 1
+pub(super) fn up_to(params: &Params, round: Round) -> Slots {
+    (1 << (round * Round::from(params.lanes))) - 1
 }
 
 /// One vote, or a certificate for it.
@@ -93,8 +93,8 @@ impl Decisions {
         );
     }
 
-    pub(super) fn add_head(&mut self, charter: &Charter, head: Head, kept: Slots) {
-        self.add_slots(kept, up_to(charter, head.round) & !kept);
+    pub(super) fn add_head(&mut self, params: &Params, head: Head, kept: Slots) {
+        self.add_slots(kept, up_to(params, head.round) & !kept);
         self.add_root(head);
     }
 
@@ -104,17 +104,17 @@ impl Decisions {
     }
 
     /// Takes in a new certificate, which must agree with the earlier ones too.
-    pub(super) fn add_certificate(&mut self, charter: &Charter, vote: Vote, earlier: &[Vote]) {
+    pub(super) fn add_certificate(&mut self, params: &Params, vote: Vote, earlier: &[Vote]) {
         for &other in earlier {
             assert!(!other.conflicts_with(vote), "certificates for both {other:?} and {vote:?}");
-            check_foresight(charter, vote, other, earlier);
-            check_foresight(charter, other, vote, earlier);
+            check_foresight(params, vote, other, earlier);
+            check_foresight(params, other, vote, earlier);
         }
         match vote {
-            Vote::Slot(Stage::Ready, slot, Some(_)) => self.add_slots(only(charter, slot), 0),
-            Vote::Slot(Stage::Echo, slot, None) => self.add_slots(0, only(charter, slot)),
+            Vote::Slot(Stage::Ready, slot, Some(_)) => self.add_slots(only(params, slot), 0),
+            Vote::Slot(Stage::Echo, slot, None) => self.add_slots(0, only(params, slot)),
             Vote::Slot(..) => {}
-            Vote::Head(head, kept) => self.add_head(charter, head, kept),
+            Vote::Head(head, kept) => self.add_head(params, head, kept),
         }
     }
 
@@ -132,9 +132,9 @@ pub(super) fn check_ready(signed: Vote, certificates: &[Vote]) {
 }
 
 /// A seal may keep a passed slot only on the word of an anchor. Without one, the next vertex may yet omit the slot.
-fn check_foresight(charter: &Charter, seal: Vote, pass: Vote, certificates: &[Vote]) {
+fn check_foresight(params: &Params, seal: Vote, pass: Vote, certificates: &[Vote]) {
     if let (Vote::Head(_, kept), Vote::Slot(Stage::Ready, slot, None)) = (seal, pass)
-        && kept & only(charter, slot) != 0
+        && kept & only(params, slot) != 0
     {
         let is_later = |round: Round| round > slot.round && (round - slot.round).is_multiple_of(OVERLAP);
         let is_anchor =

@@ -15,7 +15,7 @@ mod search;
 mod walk;
 
 use tidewatch_proof::{
-    Charter, Entry, Gap, NodeId, NodeSignature, Payload, Round, SensorId, Signers, VoteSignature,
+    Entry, Gap, NodeId, NodeSignature, Params, Payload, Round, SensorId, Signers, VoteSignature,
 };
 
 use crate::Keys;
@@ -23,32 +23,32 @@ use crate::safety::order::Edges;
 use crate::wire::coding::Shape;
 use crate::wire::message::encode;
 use crate::wire::vertex::{Body, Header, SignedHeader, Vertex};
-use crate::wire::vote::{Slot, Statement, Sum};
+use crate::wire::vote::{Aggregate, Slot, Statement};
 
 /// The correct nodes are 0, 1 and 2.
 const CORRECT: usize = 3;
 const LIAR: NodeId = NodeId(3);
 
 /// A valley of four, with a sensor for each slot. Its pace is so slow that a node prunes three rounds behind its seal.
-fn charter(lanes: u8, rounds: Round) -> Charter {
+fn params(lanes: u8, rounds: Round) -> Params {
     let sensors = usize::from(lanes) * rounds as usize;
-    Charter { network: [0; 32], epoch: 0, nodes: CORRECT + 1, sensors, lanes, pace_ms: 500 }
+    Params { network: [0; 32], epoch: 0, nodes: CORRECT + 1, sensors, lanes, pace_ms: 500 }
 }
 
 /// The sensor that only this slot carries, so that a log shows which slots it has kept.
-fn sensor(charter: &Charter, slot: Slot) -> SensorId {
-    SensorId((slot.round as u32 - 1) * u32::from(charter.lanes) + u32::from(slot.lane))
+fn sensor(params: &Params, slot: Slot) -> SensorId {
+    SensorId((slot.round as u32 - 1) * u32::from(params.lanes) + u32::from(slot.lane))
 }
 
 /// A vertex with one entry. Vertices that differ in `variant` give different logs.
-fn vertex(charter: &Charter, slot: Slot, edges: Edges, variant: u64) -> Vertex {
-    let gap = Gap { sensor: sensor(charter, slot), from: 1, to: 1 + variant };
+fn vertex(params: &Params, slot: Slot, edges: Edges, variant: u64) -> Vertex {
+    let gap = Gap { sensor: sensor(params, slot), from: 1, to: 1 + variant };
     let body = Body { edges, entries: vec![Entry::new(&Payload::Gap(gap), [0; 64]).unwrap()] };
     let bytes = encode(&body);
     let header = Header {
         slot,
         term: 0,
-        author: crate::peers::schedule::first_authors(charter)[usize::from(slot.lane)],
+        author: crate::peers::schedule::first_authors(params)[usize::from(slot.lane)],
         body: blake3::hash(&bytes).into(),
         shape: Shape::choose(bytes.len(), 1.0),
         shards: Default::default(),
@@ -57,9 +57,9 @@ fn vertex(charter: &Charter, slot: Slot, edges: Edges, variant: u64) -> Vertex {
 }
 
 /// The votes of some correct nodes, with the liar's added.
-fn with_liar(statement: Statement, correct: impl Iterator<Item = NodeId>) -> Sum {
+fn with_liar(statement: Statement, correct: impl Iterator<Item = NodeId>) -> Aggregate {
     let signers = Signers::of(CORRECT + 1, correct.chain([LIAR]));
-    Sum { statement, signers, signature: VoteSignature([0; 48]) }
+    Aggregate { statement, signers, signature: VoteSignature([0; 48]) }
 }
 
 /// Signatures are taken on trust, since the checker itself keeps track of who has signed what.

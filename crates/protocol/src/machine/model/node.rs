@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use tidewatch_proof::{Charter, NodeId, Round, SensorId};
+use tidewatch_proof::{NodeId, Params, Round, SensorId};
 
 use super::disk::Disk;
 use super::facts::{Decisions, Slots, Vote, only, up_to};
@@ -13,7 +13,7 @@ use crate::liveness::pace::Pace;
 use crate::safety::order::{Verdict, decide};
 use crate::wire::message::{Answer, Hello, Message};
 use crate::wire::vertex::Vertex;
-use crate::wire::vote::{Choice, Slot, Stage, Statement, Sum};
+use crate::wire::vote::{Aggregate, Choice, Slot, Stage, Statement};
 use crate::{Machine, Phase, Setup, Time};
 
 /// One thing that can happen to a node.
@@ -30,7 +30,7 @@ pub(super) enum Step {
     /// It votes for the heads that it may.
     Heads,
     /// A certificate arrives.
-    Learn(Vote, Sum),
+    Learn(Vote, Aggregate),
     /// Any other message arrives.
     Receive(NodeId, Message),
     /// Peers answer its hello with these heights, the liar first.
@@ -60,9 +60,9 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub(super) fn new(charter: Charter, me: NodeId) -> Self {
+    pub(super) fn new(params: Params, me: NodeId) -> Self {
         let keys = Arc::new(TrustingKeys);
-        let setup = Setup { charter, me, keys, entropy: [0; 32], trust_lost_journal: false };
+        let setup = Setup { params, me, keys, entropy: [0; 32], trust_lost_journal: false };
         let disk = Disk::default();
         let machine = start(&setup, &disk, 0, Time::ZERO);
         Self { machine, disk, setup, signed: BTreeSet::new(), forgotten: 0, heads: BTreeSet::new() }
@@ -91,7 +91,7 @@ impl Node {
     /// The votes that `Safety` signs just now, with or without those that it has signed since it last lost its disk.
     pub(super) fn sign(&mut self, again: bool) -> Vec<Vote> {
         let Machine { cx, dag, safety, .. } = &mut self.machine;
-        let mut signs = |statement| safety.sign(&cx.charter, &*cx.keys, &mut cx.wal, &statement).is_some();
+        let mut signs = |statement| safety.sign(&cx.params, &*cx.keys, &mut cx.wal, &statement).is_some();
         let is_wanted = |vote: &Vote| again || vote.round() <= self.forgotten || !self.signed.contains(vote);
         let mut votes = Vec::from_iter(self.heads.iter().copied().filter(is_wanted));
         votes.retain(|vote| signs(vote.statement()));
@@ -116,7 +116,7 @@ impl Node {
         let mut decisions = Decisions::default();
         for round in dag.rounds_after(dag.floor()) {
             for (lane, verdict) in decide(dag, round) {
-                let slot = only(&cx.charter, Slot { round, lane });
+                let slot = only(&cx.params, Slot { round, lane });
                 match verdict {
                     Verdict::Keep => decisions.add_slots(slot, 0),
                     Verdict::Skip => decisions.add_slots(0, slot),
@@ -128,7 +128,7 @@ impl Node {
         for head in
             (ledger.applied() + 1..=ledger.decided()).filter_map(|round| ledger.head(round)).chain(logged)
         {
-            decisions.add_head(&cx.charter, head, self.kept(head.round));
+            decisions.add_head(&cx.params, head, self.kept(head.round));
         }
         decisions
     }
@@ -165,8 +165,8 @@ impl Node {
     /// The slots up to a round whose entries are in the log, or in the ledger's tail.
     fn kept(&self, round: Round) -> Slots {
         let Machine { cx, ledger, .. } = &self.machine;
-        let sensors = (0..cx.charter.sensors as u32).filter(|&it| ledger.last_foreseen(SensorId(it)) > 0);
-        sensors.fold(0, |kept, sensor| kept | 1 << sensor) & up_to(&cx.charter, round)
+        let sensors = (0..cx.params.sensors as u32).filter(|&it| ledger.last_speculated(SensorId(it)) > 0);
+        sensors.fold(0, |kept, sensor| kept | 1 << sensor) & up_to(&cx.params, round)
     }
 
     fn take(&mut self, step: &Step) {
@@ -189,7 +189,9 @@ impl Node {
                 machine.vote_for_seals();
                 self.note_heads();
             }
-            Step::Learn(_, sum) => machine.handle(LIAR, Message::Certificate(sum.clone())).unwrap(),
+            Step::Learn(_, aggregate) => {
+                machine.handle(LIAR, Message::Certificate(aggregate.clone())).unwrap()
+            }
             // A peer that asks too often is refused, which is no more than a lost message.
             Step::Receive(from, message) => drop(machine.handle(*from, message.clone())),
             Step::Answers(heights) => self.answer(heights),

@@ -13,11 +13,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{NodeId, Params, Round};
 
 use super::facts::{Decisions, Vote, check_ready};
 use super::node::{Node, Step};
-use super::{CORRECT, charter, vertex, with_liar};
+use super::{CORRECT, params, vertex, with_liar};
 use crate::Machine;
 use crate::safety::order::{Edges, Known};
 use crate::wire::message::encode;
@@ -60,7 +60,7 @@ fn every_execution_within_larger_bounds_is_safe() {
 
 /// A valley of one lane, in which only some rounds are used.
 struct Bounds {
-    charter: Charter,
+    params: Params,
     slots: Vec<Slot>,
     vertices: Vec<Vertex>,
     /// What may strike any node at any moment, any number of times.
@@ -72,14 +72,14 @@ struct Bounds {
 impl Bounds {
     /// Takes the rounds, each with the edges of the vertices that its author writes.
     fn new(rounds: &[(Round, &[Edges])], faults: &[Step]) -> Self {
-        let charter = charter(1, rounds.last().unwrap().0);
+        let params = params(1, rounds.last().unwrap().0);
         let (mut slots, mut vertices) = (Vec::new(), Vec::new());
         for &(round, edges) in rounds {
             let slot = Slot { round, lane: 0 };
-            vertices.extend((0..).zip(edges).map(|(variant, &edges)| vertex(&charter, slot, edges, variant)));
+            vertices.extend((0..).zip(edges).map(|(variant, &edges)| vertex(&params, slot, edges, variant)));
             slots.push(slot);
         }
-        Self { charter, slots, vertices, faults: faults.to_vec(), nil_stages: &[Stage::Echo, Stage::Ready] }
+        Self { params, slots, vertices, faults: faults.to_vec(), nil_stages: &[Stage::Echo, Stage::Ready] }
     }
 }
 
@@ -158,7 +158,7 @@ impl Search {
         let signed = |node: usize| &self.sets[world.nodes[node].1].signed;
         let mut options = Vec::new();
         for &vote in BTreeSet::from_iter((0..CORRECT).flat_map(signed)) {
-            let needed = vote.statement().signers_needed(&self.bounds.charter) - 1;
+            let needed = vote.statement().signers_needed(&self.bounds.params) - 1;
             for signers in (0..1u8 << CORRECT).filter(|signers| signers.count_ones() as usize == needed) {
                 let has_all =
                     (0..CORRECT).all(|node| signers >> node & 1 == 0 || signed(node).contains(&vote));
@@ -179,7 +179,7 @@ impl Search {
         self.trace.0.clone_from(&world.certificates);
         let mut decisions = Decisions::default();
         for &vote in &world.certificates {
-            decisions.add_certificate(&self.bounds.charter, vote, &world.certificates);
+            decisions.add_certificate(&self.bounds.params, vote, &world.certificates);
         }
         for (node, (height, _)) in world.nodes.iter_mut().enumerate() {
             *height = signed_by(node).map_or(0, Vote::round).max(*height);
@@ -241,7 +241,7 @@ impl Search {
     fn replay(&mut self, origin: Option<(StateId, StepId)>) -> StateId {
         let path = std::iter::successors(origin, |&(state, _)| self.states[state].origin);
         self.trace.1 = path.map(|(_, step)| step).collect();
-        let mut node = Node::new(self.bounds.charter, NodeId(0));
+        let mut node = Node::new(self.bounds.params, NodeId(0));
         node.apply(&Step::Answers(vec![0, 0]));
         self.settle(&mut node);
         for &step in self.trace.1.iter().rev() {
@@ -280,7 +280,7 @@ impl Search {
     /// so it arrives no sooner.
     fn own_steps(&self, Machine { dag, safety, ledger, .. }: &mut Machine) -> Vec<Step> {
         let mut steps = self.bounds.faults.clone();
-        steps.extend((ledger.foreseen() > dag.sealed()).then_some(Step::Heads));
+        steps.extend((ledger.speculated() > dag.sealed()).then_some(Step::Heads));
         for vertex in &self.bounds.vertices {
             let (slot, choice) = (vertex.header().slot, Some(vertex.header().digest()));
             if dag.certified(slot) == choice && dag.certified_vertex(slot).is_none() {
@@ -337,7 +337,7 @@ fn fingerprint(node: &mut Node, bounds: &Bounds) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
     let Machine { cx, dag, ledger, rejoin, pace, storage, .. } = &mut node.machine;
     let slots = bounds.slots.iter().map(|&it| (dag.known_in(it.round), dag.vertices(it).count()));
-    let rounds = [dag.sealed(), pace.entered(), ledger.applied(), ledger.decided(), ledger.foreseen()];
+    let rounds = [dag.sealed(), pace.entered(), ledger.applied(), ledger.decided(), ledger.speculated()];
     let start = (rejoin.phase() == crate::Phase::Asking, rejoin.fence(), rejoin.is_sound(dag.sealed()));
     let ghosts = (&node.signed, node.forgotten, node.disk.contents().is_lost);
     hasher.update(&encode(&(Vec::from_iter(slots), rounds, start, ghosts)));

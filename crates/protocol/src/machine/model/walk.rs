@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{Charter, NodeId, Round};
+use tidewatch_proof::{NodeId, Params, Round};
 
 use super::facts::{Decisions, Vote, check_ready};
 use super::node::{Node, Step};
-use super::{CORRECT, LIAR, charter, vertex, with_liar};
+use super::{CORRECT, LIAR, params, vertex, with_liar};
 use crate::Machine;
 use crate::safety::order::{Edges, OVERLAP, Verdict, decide};
 use crate::wire::message::{Answer, Message};
@@ -44,7 +44,7 @@ struct Walk {
     seed: u64,
     rng: ChaCha8Rng,
     odds: Odds,
-    charter: Charter,
+    params: Params,
     nodes: Vec<Node>,
     vertices: Vec<Vertex>,
     certificates: Vec<Vote>,
@@ -70,7 +70,7 @@ struct Odds {
 impl Walk {
     fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let charter = charter(rng.random_range(1..=3), ROUNDS);
+        let params = params(rng.random_range(1..=3), ROUNDS);
         let mut draw = |odds: &[f64]| *odds.choose(&mut rng).unwrap();
         let odds = Odds {
             nil: [(); CORRECT].map(|()| [draw(&[0.02, 0.1, 0.4]), draw(&[0.0, 0.2, 0.7])]),
@@ -80,9 +80,9 @@ impl Walk {
             withheld_seal: draw(&[0.0, 0.0, 0.9, 1.0]),
             withheld_pass: draw(&[0.0, 0.95]),
         };
-        let nodes = (0..CORRECT as u16).map(|me| Node::new(charter, NodeId(me))).collect();
+        let nodes = (0..CORRECT as u16).map(|me| Node::new(params, NodeId(me))).collect();
         let (vertices, certificates, in_flight, decisions, trace) = Default::default();
-        Self { seed, rng, odds, charter, nodes, vertices, certificates, in_flight, decisions, trace }
+        Self { seed, rng, odds, params, nodes, vertices, certificates, in_flight, decisions, trace }
     }
 
     /// Most draws find no step of their kind, and a valley that has stalled offers few.
@@ -143,7 +143,7 @@ impl Walk {
         for &vote in self.nodes[me].signed.iter().filter(|_| has_signed) {
             check_ready(vote, &self.certificates);
             if !self.certificates.contains(&vote) && self.certificate(vote).is_some() {
-                self.decisions.add_certificate(&self.charter, vote, &self.certificates);
+                self.decisions.add_certificate(&self.params, vote, &self.certificates);
                 self.certificates.push(vote);
             }
         }
@@ -152,10 +152,10 @@ impl Walk {
     /// The step that delivers a vote's certificate, if its signers and the liar make one.
     fn certificate(&self, vote: Vote) -> Option<Step> {
         let signers = (0..).zip(&self.nodes).filter(|(_, node)| node.signed.contains(&vote));
-        let sum = with_liar(vote.statement(), signers.map(|(id, _)| NodeId(id)));
-        Certificate::verify(sum.clone(), &self.charter, &super::TrustingKeys)
+        let aggregate = with_liar(vote.statement(), signers.map(|(id, _)| NodeId(id)));
+        Certificate::verify(aggregate.clone(), &self.params, &super::TrustingKeys)
             .ok()
-            .map(|_| Step::Learn(vote, sum))
+            .map(|_| Step::Learn(vote, aggregate))
     }
 
     /// The liar answers every hello by saying that nothing has happened yet.
@@ -198,7 +198,7 @@ impl Walk {
                 ))
             }
             63..75 => node.disk.is_syncing().then_some(Step::Synced),
-            75..80 => (node.machine.ledger.foreseen() > dag.sealed()).then_some(Step::Heads),
+            75..80 => (node.machine.ledger.speculated() > dag.sealed()).then_some(Step::Heads),
             80..95 => {
                 let mine = (0..self.in_flight.len()).filter(|&at| self.in_flight[at].1.index() == me);
                 let at = *Vec::from_iter(mine).choose(rng)?;
@@ -207,11 +207,11 @@ impl Walk {
                     if is_repeated { self.in_flight[at].clone() } else { self.in_flight.swap_remove(at) };
                 Some(Step::Receive(from, message))
             }
-            // A dismissal binds nobody, so any may exist. It makes the real voter give up slots.
+            // A timeout certificate binds nobody, so any may exist. It makes the real voter give up slots.
             95 if rng.random_bool(0.2) => {
-                let lane = rng.random_range(0..self.charter.lanes);
+                let lane = rng.random_range(0..self.params.lanes);
                 let dismissal =
-                    Statement::Dismiss { lane, term: dag.office(lane).term, round: dag.sealed() + 1 };
+                    Statement::Timeout { lane, term: dag.office(lane).term, round: dag.sealed() + 1 };
                 Some(Step::Receive(LIAR, Message::Certificate(with_liar(dismissal, (0..2).map(NodeId)))))
             }
             95 => Some(Step::Voter(ROUNDS.min(dag.top() + 1))),
@@ -271,7 +271,7 @@ impl Walk {
         let written = Vec::from_iter(self.vertices.iter().filter(|vertex| vertex.header().slot == slot));
         let edges = if rng.random_bool(self.odds.false_vertex) {
             let linked = slot.round.checked_sub(OVERLAP * rng.random_range(1..=2)).filter(|&round| round > 0);
-            let links = linked.zip(Some(rng.random_range(0..=all_lanes(self.charter.lanes))));
+            let links = linked.zip(Some(rng.random_range(0..=all_lanes(self.params.lanes))));
             let base = rng.random_range(0..slot.round.min(dag.sealed() + 2));
             Edges { base, links: links.filter(|&(_, lanes)| lanes != 0) }
         } else if let Some(&vertex) = written.choose(rng).filter(|_| rng.random_bool(0.9)) {
@@ -279,7 +279,7 @@ impl Walk {
         } else if rng.random_bool(0.5) {
             let base = rng.random_range(dag.floor()..=dag.sealed());
             let earlier = (base + 1..slot.round).filter(|round| (slot.round - round).is_multiple_of(OVERLAP));
-            let needed = |round| (round, all_lanes(self.charter.lanes) & !dag.known_in(round).omittable());
+            let needed = |round| (round, all_lanes(self.params.lanes) & !dag.known_in(round).omittable());
             Edges { base, links: earlier.map(needed).rfind(|&(_, lanes)| lanes != 0) }
         } else {
             // An author echoes its own vertex without asking whether it may.
@@ -290,7 +290,7 @@ impl Walk {
             );
             edges
         };
-        self.vertices.push(vertex(&self.charter, slot, edges, written.len() as u64));
+        self.vertices.push(vertex(&self.params, slot, edges, written.len() as u64));
         self.vertices.last().cloned()
     }
 }
@@ -299,7 +299,7 @@ impl Drop for Walk {
     fn drop(&mut self) {
         if std::thread::panicking() {
             self.trace.iter().for_each(|(node, step)| println!("Node {node} {step}"));
-            println!("That was seed {}, with {} lanes.", self.seed, self.charter.lanes);
+            println!("That was seed {}, with {} lanes.", self.seed, self.params.lanes);
         }
     }
 }

@@ -4,7 +4,7 @@ use crate::Hash;
 
 /// A valley's identity, size and pace: what the protocol needs of a roster, without the keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Charter {
+pub struct Params {
     /// A hash of the roster's name, lanes, pace and keys. Every signature covers it.
     pub network: Hash,
     /// The roster's edition. Nodes' signatures cover it; sensors' do not.
@@ -19,7 +19,7 @@ pub struct Charter {
     pub pace_ms: u32,
 }
 
-impl Charter {
+impl Params {
     /// The most lanes that a round may have.
     pub const LANES_MAX: u8 = 16;
     /// The fewest nodes that can bear one liar.
