@@ -153,6 +153,11 @@ impl Outcome {
         Self::Refused { reason, retry: reason.may_retry(), message: reason.to_string(), logged: None }
     }
 
+    /// Whether it shows what the log holds, and so needs a seal. In later lines such an outcome is [`Outcome::Told`].
+    pub fn has_proof(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Refused { logged: Some(_), .. })
+    }
+
     /// The outcome for `submitted`, given what the log holds for its number.
     pub fn from_log(submitted: &Entry, logged: Inclusion) -> Self {
         if logged.entry.payload_bytes() == submitted.payload_bytes() {

@@ -102,7 +102,7 @@ impl Waiter {
                 Some(Ok(receipt)) => Outcome::from_log(entry, receipt.into()),
                 Some(Err(_)) => Outcome::refused(Reason::NotReady),
             };
-            *standing = matches!(outcome, Outcome::Saved(_)).then_some(Outcome::Told);
+            *standing = outcome.has_proof().then_some(Outcome::Told);
             outcome
         };
         let outcomes = self.call.request.entries.iter().zip(&mut self.standing).map(outcome).collect();

@@ -184,7 +184,7 @@ impl Run {
             Standing::Logged => {
                 // Damage is the same to a client as a node that is not ready: it should ask another.
                 let outcome = found.next().flatten().map(|found| compare(&self.api, entry, found));
-                if matches!(outcome, Some(Outcome::Saved(_))) {
+                if outcome.as_ref().is_some_and(Outcome::has_proof) {
                     *standing = Standing::Told;
                 }
                 outcome.unwrap_or_else(|| Outcome::refused(Reason::NotReady))
@@ -258,11 +258,9 @@ fn compare(api: &Api, entry: &Entry, Found { entry: logged, index, path }: Found
 }
 
 fn submitted(outcomes: Vec<Outcome>, seal: Option<Seal>) -> Submitted {
-    let has_path =
-        |outcome: &Outcome| matches!(outcome, Outcome::Saved(_) | Outcome::Refused { logged: Some(_), .. });
     let may_retry = outcomes.iter().any(|outcome| matches!(outcome, Outcome::Refused { retry: true, .. }));
     Submitted {
-        seal: seal.filter(|_| outcomes.iter().any(has_path)),
+        seal: seal.filter(|_| outcomes.iter().any(Outcome::has_proof)),
         retry_after_ms: may_retry.then_some(RETRY_AFTER_S * 1000),
         lag_ms: None,
         outcomes,

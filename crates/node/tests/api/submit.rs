@@ -65,6 +65,19 @@ fn each_receipt_of_a_run_is_in_one_line_only() {
 }
 
 #[test]
+fn the_proof_that_a_number_is_taken_is_in_one_line_only() {
+    let rig = Rig::serving();
+    rig.submit(&[rig.reading(0, 1, 5)], LONG);
+    rig.script().sealing = false;
+    let run = [rig.reading(0, 1, 6), rig.reading(0, 2, 6)];
+    let mut answers = lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &submission(&run)));
+    let first = answers.next().unwrap();
+    assert!(matches!(first.outcomes[..], [Outcome::Refused { logged: Some(_), .. }, Outcome::Waiting]));
+    rig.script().sealing = true;
+    assert!(matches!(answers.next().unwrap().outcomes[..], [Outcome::Told, Outcome::Saved(_)]));
+}
+
+#[test]
 fn an_entry_from_long_ago_still_gets_its_receipt() {
     let rig = Rig::serving();
     let entries = rig.fill(20_000);
