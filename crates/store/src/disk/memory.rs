@@ -27,6 +27,8 @@ pub struct Counts {
     pub syncs: u64,
     /// Bytes given to writes.
     pub written_bytes: u64,
+    /// Reads.
+    pub reads: u64,
     /// Bytes returned by reads.
     pub bytes_read: u64,
     /// Writes that failed because the disk was full.
@@ -201,6 +203,7 @@ impl DiskFile for MemoryFile {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         content.read(offset, buffer);
+        state.counts.reads += 1;
         state.counts.bytes_read += buffer.len() as u64;
         Ok(())
     }

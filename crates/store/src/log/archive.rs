@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -50,6 +51,17 @@ pub(super) struct Counters {
     pub(super) scrub_next: AtomicU64,
 }
 
+/// Stretches of the files that were read in one call each, for a reader that needs many cells or frames of them.
+#[derive(Debug, Default)]
+pub(super) struct ReadAhead(Vec<Stretch>);
+
+#[derive(Debug)]
+struct Stretch {
+    file: (Part, u64),
+    start: u64,
+    bytes: Vec<u8>,
+}
+
 /// A stored piece that passed its checksum.
 #[derive(Debug)]
 pub(super) struct Frame {
@@ -69,13 +81,19 @@ impl Archive {
         }
     }
 
-    pub(super) fn read_frame(&self, piece: u64, start: u64) -> Option<Frame> {
-        let file = self.existing(Part::Entries, self.geometry.volume_of(piece))?;
-        let length = borsh::from_slice::<u32>(&file.read(start, LENGTH_BYTES)?).ok()? as usize;
+    /// If this fails, the reads that it should have served go to the disk, and so find out what is damaged.
+    pub(super) fn read_ahead(&self, ahead: &mut ReadAhead, file: (Part, u64), range: Range<u64>) {
+        let bytes = self.read(ahead, file, range.start, range.end.saturating_sub(range.start) as usize);
+        ahead.0.extend(bytes.map(|bytes| Stretch { file, start: range.start, bytes }));
+    }
+
+    pub(super) fn read_frame(&self, ahead: &ReadAhead, piece: u64, start: u64) -> Option<Frame> {
+        let file = (Part::Entries, self.geometry.volume_of(piece));
+        let length = borsh::from_slice::<u32>(&self.read(ahead, file, start, LENGTH_BYTES)?).ok()? as usize;
         if length > PIECE_ENTRIES as usize * Entry::BYTES_MAX {
             return None;
         }
-        let wrapped = file.read(start + LENGTH_BYTES as u64, length + CHECKSUM_BYTES)?;
+        let wrapped = self.read(ahead, file, start + LENGTH_BYTES as u64, length + CHECKSUM_BYTES)?;
         self.salt.at(piece).check(&wrapped)?;
         Some(Frame { end: start + (LENGTH_BYTES + wrapped.len()) as u64, wrapped })
     }
@@ -90,12 +108,12 @@ impl Archive {
     }
 
     pub(super) fn is_intact(&self, cell: Cell) -> bool {
-        self.read_cell::<()>(cell).is_some()
+        self.read_cell::<()>(&ReadAhead::default(), cell).is_some()
     }
 
     /// The value at the front of a cell, if the cell is intact.
-    pub(super) fn read_cell<T: BorshDeserialize>(&self, cell: Cell) -> Option<T> {
-        let wrapped = self.existing(Part::Index, cell.volume)?.read(cell.offset, cell.bytes as usize)?;
+    pub(super) fn read_cell<T: BorshDeserialize>(&self, ahead: &ReadAhead, cell: Cell) -> Option<T> {
+        let wrapped = self.read(ahead, (Part::Index, cell.volume), cell.offset, cell.bytes as usize)?;
         T::deserialize(&mut self.cell_salt(cell).check(&wrapped)?).ok()
     }
 
@@ -155,6 +173,13 @@ impl Archive {
 
     pub(super) fn damaged_pieces(&self) -> u64 {
         self.damaged.lock().len() as u64
+    }
+
+    fn read(&self, ahead: &ReadAhead, file: (Part, u64), offset: u64, length: usize) -> Option<Vec<u8>> {
+        let held = ahead.0.iter().filter(|stretch| stretch.file == file).find_map(|stretch| {
+            stretch.bytes.get(offset.checked_sub(stretch.start)? as usize..)?.get(..length)
+        });
+        held.map(<[u8]>::to_vec).or_else(|| self.existing(file.0, file.1)?.read(offset, length))
     }
 
     fn cell_salt(&self, cell: Cell) -> Salt {

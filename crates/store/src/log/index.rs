@@ -3,12 +3,13 @@
 //! A cell that is rebuilt is written back. A piece that is damaged is reported, and the read fails.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidewatch_proof::merkle::node_hash;
 use tidewatch_proof::{Entry, Hash, SensorId};
 
-use super::archive::{Archive, Frame};
+use super::archive::{Archive, Frame, Part, ReadAhead};
 use super::layout::{Node, ROW_SENSORS, row_of};
 use super::piece::{Piece, Summary};
 
@@ -22,17 +23,40 @@ type Row = [u64; ROW_SENSORS];
 #[derive(Debug)]
 pub(super) struct Index<'a> {
     archive: &'a Archive,
+    ahead: ReadAhead,
     rebuilds_left: u64,
 }
 
 impl<'a> Index<'a> {
     pub(super) fn new(archive: &'a Archive) -> Self {
-        Self { archive, rebuilds_left: REBUILT_CELLS_MAX }
+        Self { archive, ahead: ReadAhead::default(), rebuilds_left: REBUILT_CELLS_MAX }
     }
 
     /// For start-up, when nothing can go on until the answer is known.
     pub(super) fn patient(archive: &'a Archive) -> Self {
-        Self { archive, rebuilds_left: u64::MAX }
+        Self { rebuilds_left: u64::MAX, ..Self::new(archive) }
+    }
+
+    /// Takes the summaries and nodes of some pieces of one span in a single read, and forgets what was read before.
+    pub(super) fn read_cells_ahead(&mut self, pieces: Range<u64>) {
+        self.ahead = ReadAhead::default();
+        if !pieces.is_empty() {
+            let (volume, cells) = self.archive.geometry.tree_cells(pieces);
+            self.archive.read_ahead(&mut self.ahead, (Part::Index, volume), cells);
+        }
+    }
+
+    /// Does the same, and then takes the entries of the pieces that are `of_use` in a second read. Returns those
+    /// pieces, which leave out any whose summary is beyond repair.
+    pub(super) fn read_ahead(&mut self, pieces: Range<u64>, of_use: impl Fn(&Summary) -> bool) -> Vec<u64> {
+        self.read_cells_ahead(pieces.clone());
+        let chosen =
+            Vec::from_iter(pieces.filter_map(|piece| Some((piece, self.summary(piece).filter(&of_use)?))));
+        if let (Some((piece, first)), Some((_, last))) = (chosen.first(), chosen.last()) {
+            let file = (Part::Entries, self.archive.geometry.volume_of(*piece));
+            self.archive.read_ahead(&mut self.ahead, file, first.start..last.end);
+        }
+        chosen.into_iter().map(|(piece, _)| piece).collect()
     }
 
     pub(super) fn summary(&mut self, piece: u64) -> Option<Summary> {
@@ -68,7 +92,7 @@ impl<'a> Index<'a> {
             return Some(self.summary(node.position)?.root);
         }
         let cell = self.archive.geometry.node_cell(node);
-        self.archive.read_cell(cell).or_else(|| {
+        self.archive.read_cell(&self.ahead, cell).or_else(|| {
             let [left, right] = node.children();
             let hash = node_hash(&self.node(left)?, &self.node(right)?);
             self.rebuilt(1, self.archive.write_cells(cell, &[hash]));
@@ -79,7 +103,7 @@ impl<'a> Index<'a> {
     /// A sensor's last number as of the end of a span.
     pub(super) fn number(&mut self, span: u64, sensor: SensorId) -> Option<u64> {
         let (row, place) = row_of(sensor);
-        match self.archive.read_cell::<Row>(self.archive.geometry.row_cell(span, row)) {
+        match self.archive.read_cell::<Row>(&self.ahead, self.archive.geometry.row_cell(span, row)) {
             Some(row) => Some(row[place]),
             None => self.numbers(self.archive.geometry.span(span).end)?.get(sensor.index()).copied(),
         }
@@ -119,12 +143,13 @@ impl<'a> Index<'a> {
     }
 
     fn stored_summary(&self, piece: u64) -> Option<Summary> {
-        self.archive.read_cell(self.archive.geometry.summary_cell(piece))
+        self.archive.read_cell(&self.ahead, self.archive.geometry.summary_cell(piece))
     }
 
     fn stored_table(&self, span: u64) -> Option<Vec<u64>> {
         let geometry = self.archive.geometry;
-        let rows = (0..geometry.rows()).map(|row| self.archive.read_cell(geometry.row_cell(span, row)));
+        let rows =
+            (0..geometry.rows()).map(|row| self.archive.read_cell(&self.ahead, geometry.row_cell(span, row)));
         let mut numbers = rows.collect::<Option<Vec<Row>>>()?.into_flattened();
         numbers.truncate(geometry.sensors);
         Some(numbers)
@@ -141,7 +166,7 @@ impl<'a> Index<'a> {
     }
 
     fn frame(&self, piece: u64, start: u64) -> Option<Frame> {
-        self.unless_damaged(piece, self.archive.read_frame(piece, start))
+        self.unless_damaged(piece, self.archive.read_frame(&self.ahead, piece, start))
     }
 
     fn unless_damaged<T>(&self, piece: u64, read: Option<T>) -> Option<T> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewatch_proof::{Entry, Params, Seal};
 
-use super::archive::Archive;
+use super::archive::{Archive, ReadAhead};
 use super::checkpoint::{CHECKPOINT, Checkpoint};
 use super::layout::entries_of;
 use super::piece::Summary;
@@ -53,8 +53,10 @@ impl Inspection {
         let (archive, geometry) = (&self.archive, self.archive.geometry);
         self.damaged_cells += geometry.cells(piece).filter(|cell| !archive.is_intact(*cell)).count() as u64;
         let by_predecessor = if geometry.starts_volume(piece) { 0 } else { self.frame_end };
-        let summary = archive.read_cell::<Summary>(geometry.summary_cell(piece));
-        let frame = archive.read_frame(piece, summary.map_or(by_predecessor, |summary| summary.start))?;
+        let ahead = &ReadAhead::default();
+        let summary = archive.read_cell::<Summary>(ahead, geometry.summary_cell(piece));
+        let frame =
+            archive.read_frame(ahead, piece, summary.map_or(by_predecessor, |summary| summary.start))?;
         self.frame_end = frame.end;
         frame.entries()
     }

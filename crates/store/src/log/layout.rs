@@ -99,6 +99,13 @@ impl Geometry {
         std::iter::once(self.summary_cell(piece)).chain(nodes).chain(rows)
     }
 
+    /// The volume and the bytes of its index that hold the summaries and nodes of some pieces of one span.
+    pub(super) fn tree_cells(&self, pieces: Range<u64>) -> (u64, Range<u64>) {
+        let (first, last) = (self.summary_cell(pieces.start), self.summary_cell(pieces.end - 1));
+        let nodes = u64::from((pieces.end - 1).trailing_ones()) * NODE_CELL_BYTES;
+        (first.volume, first.offset..last.offset + last.bytes + nodes)
+    }
+
     fn cell(&self, piece: u64, skip: u64, bytes: u64) -> Cell {
         let volume = self.volume_of(piece);
         let offset = self.index_bytes(piece) - self.index_bytes(volume * self.volume_pieces) + skip;

@@ -13,7 +13,7 @@ use tidewatch_protocol::PIECE_ENTRIES;
 use super::Shared;
 use super::index::Index;
 use super::layout::{Node, PIECE_HEIGHT, entries_of};
-use super::piece::Piece;
+use super::piece::{Piece, Summary};
 
 #[derive(Debug)]
 pub(super) struct Lookup<'a> {
@@ -57,22 +57,23 @@ impl<'a> Lookup<'a> {
         Some(hash)
     }
 
-    /// A piece, unless it is damaged, or the index shows that it has no entry of these sensors.
-    pub(super) fn piece_with_any(
-        &mut self,
-        number: u64,
-        mut sensors: impl Iterator<Item = SensorId>,
-    ) -> Option<Arc<Piece>> {
-        if self.shared.view.lock().piece(number).is_none() {
-            let summary = self.index.summary(number)?;
-            sensors.find(|&sensor| summary.may_hold(sensor))?;
-        }
-        self.piece(number)
+    /// Those of some pieces of one span that may hold entries of these sensors, read from the disk all at once.
+    pub(super) fn read_ahead(&mut self, pieces: Range<u64>, sensors: &[SensorId]) -> Vec<u64> {
+        let cold = self.cold(&pieces);
+        let of_use = |summary: &Summary| sensors.iter().any(|&sensor| summary.may_hold(sensor));
+        self.index.read_ahead(cold.clone(), of_use).into_iter().chain(cold.end..pieces.end).collect()
+    }
+
+    /// A piece's entries. Unlike a proof, this does not hash them.
+    pub(super) fn entries(&mut self, piece: u64) -> Option<Vec<Entry>> {
+        let hot = self.shared.view.lock().piece(piece).cloned();
+        hot.map(|hot| hot.entries().to_vec()).or_else(|| self.index.entries(piece))
     }
 
     /// The first of a sensor's entries that reaches a sealed `number`, which is the one that took it.
     pub(super) fn find(&mut self, sensor: SensorId, number: u64) -> Option<(u64, Entry)> {
         let (_, pieces) = self.span_of(sensor, number)?;
+        self.index.read_cells_ahead(self.cold(&pieces));
         for piece in pieces {
             let mut entries = self.of_sensor(piece, sensor)?.into_iter();
             if let Some(found) = entries.find(|(_, entry)| entry.number() >= number) {
@@ -92,6 +93,7 @@ impl<'a> Lookup<'a> {
         let mut found = Vec::new();
         while last > 0 {
             let (span, pieces) = self.span_of(sensor, last)?;
+            self.index.read_cells_ahead(self.cold(&pieces));
             for piece in pieces.rev() {
                 let entries = self.of_sensor(piece, sensor)?.into_iter().rev();
                 for (index, entry) in entries.filter(|(_, entry)| entry.number() <= last) {
@@ -123,6 +125,11 @@ impl<'a> Lookup<'a> {
         }
         let pieces = geometry.span(low);
         Some((low, pieces.start..pieces.end.min(stored + 1)))
+    }
+
+    /// Those of the pieces that are on disk alone.
+    fn cold(&self, pieces: &Range<u64>) -> Range<u64> {
+        pieces.start..self.shared.view.lock().first_hot().clamp(pieces.start, pieces.end)
     }
 
     fn of_sensor(&mut self, piece: u64, sensor: SensorId) -> Option<Vec<(u64, Entry)>> {

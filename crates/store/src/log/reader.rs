@@ -9,8 +9,7 @@ use tidewatch_proof::{Entry, Hash, Receipt, Seal, SensorId, merkle};
 use super::Shared;
 use super::index::Index;
 use super::lookup::Lookup;
-use super::scan::Found;
-use super::view::Latest;
+use super::scan::{Found, Wanted};
 use crate::error::ReadError::{self, Damaged, NotSealed};
 
 /// The most entries that [`Reader::range`] gives at once.
@@ -127,18 +126,36 @@ impl Reader {
     /// The sensor's last sealed entry and its index. Only the first call after a restart reads the disk.
     pub fn latest(&self, sensor: SensorId) -> Result<Option<(u64, Entry)>, ReadError> {
         let latest = self.0.view.lock().sensors.get(sensor.index()).cloned().unwrap_or_default();
-        self.entry_of(sensor, latest)
+        if latest.number == 0 || latest.entry.is_some() {
+            return Ok(latest.entry);
+        }
+        let (index, entry) = Lookup::new(&self.0).find(sensor, latest.number).ok_or(Damaged)?;
+        Ok(Some(self.remember(index, entry)))
     }
 
     /// The same for every sensor that has one.
     pub fn latest_of_all(&self) -> Result<Selection, ReadError> {
-        let (size, sensors) = {
+        let (size, mut sensors) = {
             let view = self.0.view.lock();
             (view.sealed_size(), view.sensors.clone())
         };
-        let entries =
-            (0..).zip(sensors).filter_map(|(id, latest)| self.entry_of(SensorId(id), latest).transpose());
-        Ok(Selection { size, entries: entries.collect::<Result<_, _>>()?, next: None })
+        let forgotten = (0..).zip(&sensors).filter(|(_, latest)| latest.number > 0 && latest.entry.is_none());
+        let mut wanted = Vec::from_iter(forgotten.map(|(id, latest)| Wanted {
+            sensor: SensorId(id),
+            number: latest.number,
+            size,
+        }));
+        while !wanted.is_empty() {
+            for (place, found) in self.scan(&wanted).into_iter().rev() {
+                let Found { index, entry, .. } = found?;
+                sensors[wanted.swap_remove(place).sensor.index()].entry = Some(self.remember(index, entry));
+            }
+        }
+        Ok(Selection {
+            size,
+            entries: sensors.into_iter().filter_map(|latest| latest.entry).collect(),
+            next: None,
+        })
     }
 
     /// A sensor's last `readings` among its sealed entries that end below the number `before`, with the gaps
@@ -192,16 +209,12 @@ impl Reader {
         }
     }
 
-    fn entry_of(&self, sensor: SensorId, latest: Latest) -> Result<Option<(u64, Entry)>, ReadError> {
-        if latest.number == 0 || latest.entry.is_some() {
-            return Ok(latest.entry);
+    /// Keeps an entry that was read from disk, unless a seal has brought its sensor a newer one meanwhile.
+    fn remember(&self, index: u64, entry: Entry) -> (u64, Entry) {
+        let kept = &mut self.0.view.lock().sensors[entry.sensor().index()];
+        if kept.number == entry.number() {
+            kept.entry = Some((index, entry.clone()));
         }
-        let found = Lookup::new(&self.0).find(sensor, latest.number).ok_or(Damaged)?;
-        // A seal may have come meanwhile.
-        let kept = &mut self.0.view.lock().sensors[sensor.index()];
-        if kept.number == latest.number {
-            kept.entry = Some(found.clone());
-        }
-        Ok(Some(found))
+        (index, entry)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! To find one old entry takes tens of reads, and to prove it takes hashing its whole piece. But those who ask
 //! after an outage all want entries from the same few spans. So a scan reads one span, and answers everyone who wants
-//! anything in it. Its cost has a bound, however many they are.
+//! anything in it. Its cost has a bound, however many they are. It takes the span in two
+//! reads, because a disk that is cold or busy is slow by the read, and not by the byte.
 
 use std::collections::BTreeMap;
 
@@ -51,11 +52,11 @@ impl Reader {
         for (place, wanted) in wanted.iter().enumerate() {
             places.entry((wanted.sensor, wanted.number)).or_default().push(place);
         }
-        for number in lookup.span_of(first.sensor, first.number).map_or(0..0, |(_, pieces)| pieces) {
-            let Some(piece) = lookup.piece_with_any(number, places.keys().map(|&(sensor, _)| sensor)) else {
-                continue;
-            };
-            for (index, entry) in entries_of(number).zip(piece.entries()) {
+        let pieces = lookup.span_of(first.sensor, first.number).map_or(0..0, |(_, pieces)| pieces);
+        let mut sensors = Vec::from_iter(places.keys().map(|&(sensor, _)| sensor));
+        sensors.dedup();
+        for piece in lookup.read_ahead(pieces, &sensors) {
+            for (index, entry) in entries_of(piece).zip(lookup.entries(piece).unwrap_or_default()) {
                 for place in places.remove(&(entry.sensor(), entry.number())).into_iter().flatten() {
                     answers.insert(place, self.prove(&mut lookup, index, wanted[place].size));
                 }

@@ -108,7 +108,7 @@ impl View {
         None
     }
 
-    fn first_hot(&self) -> u64 {
+    pub(super) fn first_hot(&self) -> u64 {
         self.stored - self.hot.len() as u64
     }
 }

@@ -83,7 +83,11 @@ impl History {
 }
 
 pub(super) fn create(disk: &MemoryDisk) -> Result<Store, OpenError> {
-    Store::create_with(&Files::new(disk.clone()), OWNER, GEOMETRY)
+    create_with(disk, GEOMETRY)
+}
+
+pub(super) fn create_with(disk: &MemoryDisk, geometry: Geometry) -> Result<Store, OpenError> {
+    Store::create_with(&Files::new(disk.clone()), OWNER, geometry)
 }
 
 pub(super) fn open(disk: &MemoryDisk) -> Result<(Store, Recovered), OpenError> {

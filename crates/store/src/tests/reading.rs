@@ -1,9 +1,10 @@
 //! What reads give, and what reads, syncs and starts cost, counted in the disk's own work.
 
-use tidewatch_proof::{SensorId, merkle};
+use tidewatch_proof::{Entry, SensorId, merkle};
 use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES};
 
-use super::model::{GEOMETRY, HISTORY, SENSORS, append, check_log, create, open, publish};
+use super::model::{GEOMETRY, HISTORY, SENSORS, append, check_log, create, create_with, open, publish};
+use crate::geometry::Geometry;
 use crate::{Counts, EXCERPT_ENTRIES_MAX, MemoryDisk, ReadError, Store, Wanted};
 
 fn sealed_store(size: u64) -> (MemoryDisk, Store) {
@@ -23,6 +24,7 @@ fn cost<T>(disk: &MemoryDisk, work: impl FnOnce() -> T) -> Counts {
         writes: after.writes - before.writes,
         syncs: after.syncs - before.syncs,
         written_bytes: after.written_bytes - before.written_bytes,
+        reads: after.reads - before.reads,
         bytes_read: after.bytes_read - before.bytes_read,
         refusals: after.refusals - before.refusals,
     }
@@ -244,4 +246,18 @@ fn a_scan_answers_a_whole_span_and_reads_it_once() {
     }
     let whole = cost(&disk, || reader.range(span)).bytes_read;
     assert!(cost(&disk, || reader.scan(&wanted)).bytes_read < whole * 11 / 10);
+}
+
+/// On a busy disk each read took milliseconds. At four for each piece, a scan outlasted the gauges' patience.
+#[test]
+fn a_scan_takes_fewer_reads_than_its_span_has_pieces() {
+    let (disk, geometry) = (MemoryDisk::new(), Geometry { span_pieces: 8, volume_pieces: 16, ..GEOMETRY });
+    let mut store = create_with(&disk, geometry).unwrap();
+    append(&mut store, 15 * PIECE_ENTRIES).unwrap();
+    publish(&mut store).unwrap();
+    let (reader, span) = (store.reader(), &HISTORY.entries[..8 * PIECE_ENTRIES as usize]);
+    let want = |entry: &Entry| Wanted { sensor: entry.sensor(), number: entry.number(), size: reader.size() };
+    let wanted = Vec::from_iter(span.iter().map(want));
+    let reads = cost(&disk, || assert_eq!(reader.scan(&wanted).len(), span.len())).reads;
+    assert!(reads < geometry.span_pieces, "{reads} reads");
 }
