@@ -29,7 +29,7 @@ pub struct Submission {
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
 #[serde(deny_unknown_fields)]
 pub struct SubmitQuery {
-    /// Milliseconds: 5,000 if left out, 30,000 at most, and 0 for an answer at once.
+    /// Milliseconds: 5,000 if left out, 30,000 at most, and 0 not to wait for a seal.
     pub wait_ms: Option<u32>,
 }
 

@@ -10,6 +10,7 @@ mod intake;
 mod metrics;
 pub mod page;
 mod read;
+mod run;
 mod scanner;
 mod server;
 mod socket;

@@ -2,7 +2,7 @@
 //!
 //! After an outage, thousands of gauges ask at once. Served one by one, they would wait until they gave up and asked
 //! again. So all that is wanted waits in one table, and each [scan](tidewatch_store::Reader::scan) of the disk serves
-//! whoever it can: the more there are, the less each costs, and nobody need be refused. Addresses take turns to choose
+//! whoever it can: the more there are, the less each costs. Addresses take turns to choose
 //! where the next scan reads, so a client that asks for entries from all over the log delays others by one scan a turn.
 
 use std::collections::BTreeMap;
@@ -12,8 +12,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidewatch_store::{Found, ReadError, Reader, Wanted};
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
-use super::client::{CLIENT, Client};
+use super::client::Client;
 use crate::heap;
 
 /// The most entries that one scan looks for, which bounds its time and the memory of its answers.
@@ -41,19 +42,24 @@ struct Request {
 struct Waiting<'a>(&'a Scanner, Ticket);
 
 impl Scanner {
-    /// Waits until all of these entries have been looked for, and answers in their order.
-    pub(super) async fn find(&self, wanted: Vec<Wanted>) -> Vec<Answer> {
+    /// Answers for these entries in their order, with `None` for those that no scan has reached by the deadline.
+    pub(super) async fn find(
+        &self,
+        client: &Arc<Client>,
+        wanted: Vec<Wanted>,
+        deadline: Instant,
+    ) -> Vec<Option<Answer>> {
         if wanted.is_empty() {
             return Vec::new();
         }
-        let (client, answered) = (CLIENT.get(), Arc::new(Notify::new()));
+        let (client, answered) = (client.clone(), Arc::new(Notify::new()));
         let waiting = Waiting(self, (client.address, self.arrivals.fetch_add(1, Relaxed)));
         let entries = wanted.into_iter().map(|wanted| (wanted, None)).collect();
         self.requests().insert(waiting.1, Request { client, entries, answered: answered.clone() });
         self.has_work.notify_one();
-        answered.notified().await;
+        let _ = timeout_at(deadline, answered.notified()).await;
         let request = self.requests().remove(&waiting.1).expect("only its client removes a request");
-        request.entries.into_iter().filter_map(|(_, answer)| answer).collect()
+        request.entries.into_iter().map(|(_, answer)| answer).collect()
     }
 
     /// Scans for ever, on one of the disk's threads at a time.
@@ -113,19 +119,46 @@ impl Drop for Waiting<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures_util::FutureExt;
     use tidewatch_proof::SensorId;
 
     use super::*;
 
-    #[test]
-    fn addresses_take_turns_to_lead_a_scan_and_a_client_that_leaves_is_forgotten() {
-        let scanner = Scanner::default();
-        let host = |host| IpAddr::from([192, 0, 2, host]);
+    const LONG: Duration = Duration::from_secs(3600);
+
+    fn host(host: u8) -> IpAddr {
+        IpAddr::from([192, 0, 2, host])
+    }
+
+    fn client(address: u8) -> Arc<Client> {
+        Arc::new(Client::new(host(address), Default::default()))
+    }
+
+    fn wanted(number: u64) -> Wanted {
+        Wanted { sensor: SensorId(0), number, size: 9 }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_keeps_what_was_found_by_its_deadline() {
+        let (scanner, client) = (Scanner::default(), client(1));
+        let deadline = Instant::now() + LONG;
+        let mut request = Box::pin(scanner.find(&client, vec![wanted(1), wanted(2)], deadline));
+        assert!(request.as_mut().now_or_never().is_none());
+        scanner.requests().values_mut().for_each(|request| request.settle(1, &Err(ReadError::Damaged)));
+        assert_eq!(request.await, [None, Some(Err(ReadError::Damaged))]);
+        assert!(scanner.requests().is_empty());
+    }
+
+    #[tokio::test]
+    async fn addresses_take_turns_to_lead_a_scan_and_a_client_that_leaves_is_forgotten() {
+        let scanner = &Scanner::default();
         let ask = |(address, number)| {
-            let client = Arc::new(Client::new(host(address), Default::default()));
-            let wanted = vec![Wanted { sensor: SensorId(0), number, size: 9 }];
-            let mut request = Box::pin(CLIENT.scope(client, scanner.find(wanted)));
+            let find = async move {
+                scanner.find(&client(address), vec![wanted(number)], Instant::now() + LONG).await
+            };
+            let mut request = Box::pin(find);
             assert!(request.as_mut().now_or_never().is_none());
             request
         };

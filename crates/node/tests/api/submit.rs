@@ -1,5 +1,6 @@
 use std::sync::{Arc, Barrier};
 use std::thread;
+use std::time::Instant;
 
 use tidewatch_client::api::{BODY_BYTES_MAX, LINES, Outcome, Problem, Reason, Submitted};
 use tidewatch_client::{Client, Http, SealCache, Submitter};
@@ -85,6 +86,28 @@ fn an_entry_from_long_ago_still_gets_its_receipt() {
     let (code, answer) = rig.submit(&[entries[2].clone(), entries[19_999].clone()], 0);
     assert_eq!(code, 200);
     assert_eq!(receipts(&rig, &answer).iter().map(|receipt| receipt.index).collect::<Vec<_>>(), [2, 19_999]);
+}
+
+/// Held to the end of the wait, they came too late for a client that gives a busy node little more than that.
+#[test]
+fn receipts_do_not_wait_long_for_the_rest_of_their_run() {
+    let rig = Rig::serving();
+    let run = [rig.fill(1).remove(0), rig.reading(0, 2, 5)];
+    rig.script().sealing = false;
+    let (wait_ms, asked) = (12_000, Instant::now());
+    let (code, answer) = rig.submit(&run, wait_ms);
+    assert!(asked.elapsed().as_millis() < wait_ms.into());
+    assert_eq!((code, &receipts(&rig, &answer)[0].entry), (202, &run[0]));
+}
+
+#[test]
+fn a_submission_is_answered_though_the_protocol_is_held_up() {
+    let rig = Rig::serving();
+    let run = [rig.fill(1).remove(0), rig.reading(0, 2, 5)];
+    let _engine_waits_for_this = rig.script();
+    let (_, answer) = rig.submit(&run, 0);
+    assert_eq!(receipts(&rig, &answer)[0].entry, run[0]);
+    assert_eq!(answer.outcomes[1], Outcome::refused(Reason::Overloaded));
 }
 
 /// After an outage, every gauge behind a gateway asks at once for receipts that have left the node's memory.

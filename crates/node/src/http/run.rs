@@ -1,0 +1,246 @@
+//! From a submitted entry to its receipt, whatever carried the request.
+//!
+//! The engine only ever says "waiting" or "refused". "Saved" comes from the sealed log alone: from its
+//! memory if the entry is recent, and otherwise through the [scanner](super::scanner).
+//!
+//! Receipts are the costly part of an answer, and a client that has left will ask for them again. So they are made
+//! early in the wait, while it is still there, and every step ends at a deadline with whatever it has by then.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt, stream};
+use tidewatch_client::api::{Inclusion, Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
+use tidewatch_proof::{Entry, Seal};
+use tidewatch_protocol::Refusal;
+use tidewatch_store::{Found, Wanted};
+use tokio::time::{Instant, timeout_at};
+
+use super::client::Client;
+use super::failure::RETRY_AFTER_S;
+use super::{Api, SENSOR_PLACES};
+use crate::bridge::Request;
+
+/// The time that the node has for its own work, however short the client's wait for a seal.
+const WORK_MIN: Duration = Duration::from_secs(1);
+/// In a single answer, a receipt is held back for the other entries for this fraction of the wait that is left.
+const HOLD_DIVISOR: u32 = 4;
+
+/// One submission, for as long as its client waits.
+pub(super) struct Run {
+    api: Arc<Api>,
+    client: Arc<Client>,
+    entries: Vec<(Entry, Standing)>,
+    arrived: Instant,
+    wait: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Waiting,
+    Refused(Reason),
+    /// Its number is in the sealed log.
+    Logged,
+    /// Its receipt has been sent, or that of the entry which took its number.
+    Told,
+}
+
+impl Run {
+    /// Hands the engine those of the entries that are new and truly signed.
+    pub(super) async fn hand_in(
+        api: Arc<Api>,
+        client: Arc<Client>,
+        entries: Vec<Entry>,
+        wait: Duration,
+    ) -> Self {
+        let arrived = Instant::now();
+        let serving = api.seal().is_ok();
+        let standing = |entry: &Entry| match serving {
+            false => Standing::Refused(Reason::NotReady),
+            true if is_logged(&api, entry) => Standing::Logged,
+            true => Standing::Waiting,
+        };
+        let mut entries: Vec<_> =
+            entries.into_iter().map(|entry| (entry.clone(), standing(&entry))).collect();
+        check_signatures(&api, &client, &mut entries);
+
+        let mut run = Self { api, client, entries, arrived, wait };
+        run.ask_engine().await;
+        for (_, standing) in &run.entries {
+            run.api.intake.note_submitted(if let Standing::Refused(reason) = *standing {
+                Some(reason)
+            } else {
+                None
+            });
+        }
+        run
+    }
+
+    /// The one answer to a client that cannot take several. It comes when all entries are settled or the wait is
+    /// over, but sooner if it has receipts: a backlog is sealed bit by bit, and may outlast many waits.
+    pub(super) async fn answer(mut self) -> Submitted {
+        let wait_ends = self.arrived + self.wait;
+        if self.has(Standing::Logged) || self.more_settled(wait_ends).await {
+            let now = Instant::now();
+            let hold_ends = now + wait_ends.saturating_duration_since(now) / HOLD_DIVISOR;
+            while self.more_settled(hold_ends).await {}
+        }
+        self.line().await
+    }
+
+    /// An answer at once, with the node's lag, and another whenever more entries are settled.
+    pub(super) async fn lines(mut self) -> impl Stream<Item = Submitted> {
+        let first = self.line().await.with_lag(self.api.bridge.lag());
+        let later = stream::unfold(self, async |mut run| {
+            if run.more_settled(run.arrived + run.wait).await { Some((run.line().await, run)) } else { None }
+        });
+        stream::iter([first]).chain(later)
+    }
+
+    async fn ask_engine(&mut self) {
+        let (api, deadline) = (&self.api, self.work_ends());
+        let new: Vec<_> =
+            self.entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
+        let Some((first, _)) = new.first() else { return };
+        let ask = async {
+            let places = (new.len() * SENSOR_PLACES).div_ceil(RUN_ENTRIES_MAX) as u32;
+            let place =
+                api.queue_places[first.sensor().index()].clone().acquire_many_owned(places).await.ok();
+            let handed = new.iter().map(|(entry, _)| entry.clone()).collect();
+            api.bridge.ask(|reply| Request::Submit(handed, place, reply)).await
+        };
+        let answers = timeout_at(deadline, ask).await.ok().flatten();
+        let answers = answers.unwrap_or_else(|| vec![Err(Refusal::Overloaded); new.len()]);
+        for ((_, standing), answer) in new.into_iter().zip(answers) {
+            *standing = answer.err().and_then(reason).map_or(Standing::Waiting, Standing::Refused);
+        }
+    }
+
+    /// Waits until the log holds the number of one more entry. False if none is left, or time is up.
+    async fn more_settled(&mut self, deadline: Instant) -> bool {
+        // Subscribed before the first look, so that no seal can slip between the two.
+        let mut growth = self.api.bridge.sealed_size.subscribe();
+        while self.has(Standing::Waiting) {
+            let mut settled = false;
+            for (entry, standing) in &mut self.entries {
+                if *standing == Standing::Waiting && is_logged(&self.api, entry) {
+                    (*standing, settled) = (Standing::Logged, true);
+                    self.api.intake.note_wait(self.arrived.elapsed());
+                }
+            }
+            if settled {
+                return true;
+            }
+            if timeout_at(deadline, growth.changed()).await.is_err() {
+                break;
+            }
+        }
+        false
+    }
+
+    /// What is known now. A later line does not repeat the proofs of this one.
+    async fn line(&mut self) -> Submitted {
+        // Taken after the standings were, so it covers every entry that they call logged.
+        let seal = self.api.seal().ok();
+        let mut found = self.find_logged(seal.as_ref()).await.into_iter();
+        let outcomes = self.entries.iter_mut().map(|(entry, standing)| match *standing {
+            Standing::Waiting => Outcome::Waiting,
+            Standing::Told => Outcome::Told,
+            Standing::Refused(reason) => Outcome::refused(reason),
+            Standing::Logged => {
+                let found = found.next().unwrap_or(Err(Reason::NotReady));
+                let outcome = found.map_or_else(Outcome::refused, |found| compare(&self.api, entry, found));
+                if outcome.has_proof() {
+                    *standing = Standing::Told;
+                }
+                outcome
+            }
+        });
+        submitted(outcomes.collect(), seal)
+    }
+
+    /// What holds the number of each logged entry in turn, under this seal. Without a seal, nothing is looked for.
+    async fn find_logged(&self, seal: Option<&Seal>) -> Vec<Result<Found, Reason>> {
+        let Some(size) = seal.map(|seal| seal.head.size) else { return Vec::new() };
+        let (mut recent, mut old) = (Vec::new(), Vec::new());
+        for (entry, _) in self.entries.iter().filter(|(_, standing)| *standing == Standing::Logged) {
+            let wanted = Wanted { sensor: entry.sensor(), number: entry.number(), size };
+            let found = self.api.log.find_recent(wanted);
+            old.extend(found.is_none().then_some(wanted));
+            recent.push(found);
+        }
+        let old = self.api.scanner.find(&self.client, old, self.work_ends()).await;
+        // Damage is the same to a client as a node that is not ready: it should ask another.
+        let mut old =
+            old.into_iter().map(|answer| answer.ok_or(Reason::Overloaded)?.or(Err(Reason::NotReady)));
+        recent.into_iter().filter_map(|found| found.map(Ok).or_else(|| old.next())).collect()
+    }
+
+    fn has(&self, standing: Standing) -> bool {
+        self.entries.iter().any(|(_, own)| *own == standing)
+    }
+
+    /// When the engine and the disk are waited for no longer.
+    fn work_ends(&self) -> Instant {
+        self.arrived + self.wait.max(WORK_MIN)
+    }
+}
+
+/// Refuses waiting entries that their sensors did not sign, and lets the rest vouch for their connection.
+///
+/// The engine checks them again. But here a forgery costs its sender's own turn, and never gets into the queue
+/// for the protocol's thread, which all gauges share.
+fn check_signatures(api: &Api, client: &Client, entries: &mut [(Entry, Standing)]) {
+    let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
+    let batch: Vec<_> = new.iter().map(|(entry, _)| entry.clone()).collect();
+    let are_all_true = batch.len() > 1 && api.roster.check_entries(&batch);
+    for (entry, standing) in new {
+        if api.roster.sensor(entry.sensor()).is_none() {
+            *standing = Standing::Refused(Reason::UnknownSensor);
+        } else if are_all_true || api.roster.check_entries(std::slice::from_ref(entry)) {
+            client.note_new_entry(entry);
+        } else {
+            *standing = Standing::Refused(Reason::BadSignature);
+        }
+    }
+}
+
+fn is_logged(api: &Api, entry: &Entry) -> bool {
+    entry.number() <= api.log.last_number(entry.sensor())
+}
+
+/// `None` if the log will give the answer.
+fn reason(refusal: Refusal) -> Option<Reason> {
+    match refusal {
+        Refusal::AlreadyLogged => None,
+        Refusal::UnknownSensor => Some(Reason::UnknownSensor),
+        Refusal::BadSignature => Some(Reason::BadSignature),
+        Refusal::TooFarAhead { .. } => Some(Reason::TooFarAhead),
+        Refusal::Overloaded => Some(Reason::Overloaded),
+        Refusal::NotReady => Some(Reason::NotReady),
+    }
+}
+
+/// The outcome for an entry, given the one that holds its number in the log.
+fn compare(api: &Api, entry: &Entry, Found { entry: logged, index, path }: Found) -> Outcome {
+    if logged != *entry {
+        // The engine may never have seen this one. Unchecked, anyone could frame a sensor for equivocating.
+        if !api.roster.check_entries(std::slice::from_ref(entry)) {
+            return Outcome::refused(Reason::BadSignature);
+        }
+        if !logged.is_gap() && !entry.is_gap() && logged.payload_bytes() != entry.payload_bytes() {
+            api.intake.note_equivocation(entry.sensor());
+        }
+    }
+    Outcome::from_log(entry, Inclusion { entry: logged, index, path })
+}
+
+fn submitted(outcomes: Vec<Outcome>, seal: Option<Seal>) -> Submitted {
+    let may_retry = outcomes.iter().any(|outcome| matches!(outcome, Outcome::Refused { retry: true, .. }));
+    Submitted {
+        seal: seal.filter(|_| outcomes.iter().any(Outcome::has_proof)),
+        retry_after_ms: may_retry.then_some(RETRY_AFTER_S * 1000),
+        lag_ms: None,
+        outcomes,
+    }
+}
