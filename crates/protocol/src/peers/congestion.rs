@@ -79,14 +79,18 @@ impl Congestion {
 
     /// Notes the reply to a probe sent at `at`. No wait is longer than the round trip, so this proof is certain.
     pub(crate) fn on_reply(&mut self, at: Time, now: Time) {
+        let before = self.rate();
         self.estimate.proved = self.estimate.proved.max(self.carried(at, now - at));
+        // What was charged at the lower rate leaves that much sooner.
+        self.idle_at = now + self.idle_at.saturating_sub(now).mul_f64(before / self.rate());
     }
 
     /// Notes that a probe sent at `at` seems to have waited no longer than this, which is too short to call a queue.
-    /// One such measurement may be far out, so it proves only a little more than was known.
+    /// One such measurement may be far out, so near the link's limit it proves only a little more than was known.
     pub(crate) fn on_clear(&mut self, at: Time, wait: Time) {
         let Estimate { proved, gain } = self.estimate;
-        let proved = self.carried(at, wait).clamp(proved, proved * RAISE_MAX);
+        let raise_max = if gain < GAIN_MAX { RAISE_MAX } else { gain };
+        let proved = self.carried(at, wait).clamp(proved, proved * raise_max);
         self.estimate = Estimate { proved, gain: GAIN_MAX.min(gain + GAIN_STEP) };
     }
 
@@ -107,5 +111,34 @@ impl Congestion {
     /// Takes back the last queue, because the delay was not of this node's making.
     pub(crate) fn undo(&mut self) {
         self.estimate = self.earlier;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node that has just started answers every peer's hello, at a rate that it has yet to learn.
+    #[test]
+    fn what_was_sent_at_a_low_rate_does_not_hold_up_a_link_that_has_proved_quicker() {
+        let (mut link, ms) = (Congestion::new(), Time::from_millis);
+        link.on_sent(100_000, ms(0));
+        link.on_reply(ms(1), ms(30));
+        assert!(link.clear_at(Time::ZERO) < ms(50));
+    }
+
+    #[test]
+    fn a_link_that_has_had_no_queue_is_believed_sooner_than_one_that_has() {
+        let raised = |has_queued: bool| {
+            let (mut link, ms) = (Congestion::new(), Time::from_millis);
+            if has_queued {
+                link.on_queue(ms(0), ms(100), ms(0));
+            }
+            let before = link.rate();
+            link.on_sent(100_000, ms(0));
+            link.on_clear(ms(1), ms(20));
+            link.rate() / before
+        };
+        assert!(raised(true) < 1.2 && raised(false) > 1.9);
     }
 }
