@@ -3,6 +3,7 @@
 //! No promise about the log rests on any value here: a bad one costs time, memory or traffic. All nodes of a valley must
 //! agree on those that decide whether a vertex or a ticket is valid, or who is in which group.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewatch_proof::{Params, Round};
@@ -287,11 +288,12 @@ pub(crate) const SEALS_MAX: usize = 64;
 /// Pieces asked for and not yet appended, which bounds memory.
 pub(crate) const PIECES_MAX: usize = 128;
 
-/// The pieces that are on the wire at least, and at most. Between these the window follows the delay.
+/// The pieces that are on the wire at least, and at most, with as many again for each 100 ms of round trip. More would
+/// queue at peers that serve many laggards, until they were asked of others and sent in vain.
 pub(crate) const WINDOW_PIECES_MIN: usize = 2;
-pub(crate) const WINDOW_PIECES_MAX: usize = 64;
+pub(crate) const WINDOW_PIECES_MAX: usize = 12;
 
-/// First fragments that all take this much longer than two of the quickest have waited in a queue.
+/// First fragments that all take this much longer than the quickest have waited in a queue.
 pub(crate) const FETCH_QUEUE_MAX: Duration = Duration::from_millis(50);
 
 /// The most first fragments whose delays are compared. With more, the window would be slow to see a queue.
@@ -306,22 +308,12 @@ pub(crate) const ENTRY_BYTES_USUAL: u64 = 100;
 /// What a request is charged beyond its reply, since even one fragment costs reading its piece.
 pub(crate) const READING_COST_BYTES: usize = 4096;
 
-/// The random peers, and the proven ones, among which a piece's source is chosen. Among so many, one is nearly always
-/// free.
-pub(crate) const RANDOM_CANDIDATES: usize = 8;
-pub(crate) const PROVEN_CANDIDATES: usize = 4;
+/// How many pieces' worth may be asked of one peer at a time. In a small valley, fewer would not fill a link.
+pub(crate) const PEER_PIECES_MAX: f64 = 4.0;
 
-/// How many pieces' worth may be asked of one peer at a time, which is the burst of its [share](crate::peers::shares).
-/// In a small valley a share is much of a link, so a proven peer is asked for more until it declines.
-pub(crate) const PEER_PIECES_MAX: f64 = 2.0;
-pub(crate) const PROVEN_PIECES_MAX: f64 = 4.0;
-
-/// The retries for which a peer that declines a piece is left alone. It may only be busy.
-pub(crate) const DECLINED_RETRIES: u32 = 1;
-
-/// The same for one that fails a piece, as honest peers do when requests are lost. This doubles each time in a row.
-pub(crate) const FAILED_RETRIES: u32 = 8;
-pub(crate) const BACKOFF_MAX: Duration = Duration::from_secs(3);
+/// A peer that declines a piece is left alone for a retry, since it may only be busy, and twice as long each further
+/// time. One that fails a piece starts at the first of these doublings, as honest peers too fail when requests are lost.
+pub(crate) const BACKOFF_DOUBLINGS: RangeInclusive<u32> = 3..=6;
 
 /// A target that no peer serves for this long gives way to the newest seal.
 pub(crate) const TARGET_EXPIRY: Duration = Duration::from_secs(2);
@@ -379,7 +371,8 @@ pub(crate) const GAIN_MIN: f64 = 0.85;
 pub(crate) const GAIN_MAX: f64 = 2.0;
 pub(crate) const GAIN_STEP: f64 = 0.005;
 
-/// The most that one measured wait raises the proved rate, as a factor, since one measurement may be far out.
+/// The most that one measured wait raises the proved rate, as a factor, on a link that has lately had a queue. One
+/// measurement may be far out.
 pub(crate) const RAISE_MAX: f64 = 1.1;
 
 /// A measurement looks back this far for the start of a queue. No more than this is ever owed to the link, either.

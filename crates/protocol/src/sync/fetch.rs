@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use rand::seq::SliceRandom;
+use rand::Rng;
 use tidewatch_proof::merkle::verify_range;
 use tidewatch_proof::{Entry, Hash, Head, NodeId, Seal};
 
@@ -26,22 +26,18 @@ pub(crate) struct Fetch {
     pieces: VecDeque<Piece>,
     mending: Option<Piece>,
     window: Window,
-    sources: Sources,
+    sources: BTreeMap<NodeId, Source>,
 }
 
-/// What is known of the peers that pieces may come from.
-#[derive(Default)]
-struct Sources {
-    /// Those that have served a piece, latest first.
-    proven: VecDeque<NodeId>,
-    /// Those that have declined or failed one, and served none since.
-    backoffs: BTreeMap<NodeId, Backoff>,
-}
-
-#[derive(Default)]
-struct Backoff {
-    length: Time,
-    until: Time,
+/// What is known of a peer that has been asked for a piece.
+#[derive(Clone, Copy, Default)]
+struct Source {
+    has_served: bool,
+    /// Its backoff has doubled this often since it last served a piece.
+    doublings: u32,
+    asked_at: Time,
+    /// It is left alone until then.
+    free_at: Time,
 }
 
 /// How many pieces' worth may be on the wire, which keeps this node's downlink full and its queue short. As in TCP
@@ -158,8 +154,9 @@ impl Fetch {
         else {
             return Ok(());
         };
+        let source = self.sources.entry(from).or_default();
         if fragment.count == 0 {
-            self.sources.on_declined(cx, from);
+            source.back_off(cx, 0);
             piece.unassign();
             return Ok(());
         }
@@ -172,7 +169,7 @@ impl Fetch {
         piece.add(cx, fragment)?;
         if let State::Checked(entries, _) = &piece.state {
             cx.shares.add_data(entries.iter().map(|entry| entry.bytes().len() as u64).sum());
-            self.sources.on_served(from);
+            (source.has_served, source.doublings) = (true, 0);
         }
         Ok(())
     }
@@ -214,18 +211,19 @@ impl Fetch {
         let mut loads = BTreeMap::new();
         for piece in self.pieces.iter_mut().chain(&mut self.mending) {
             if let Some(failed) = piece.expire(cx) {
-                self.sources.on_failed(cx, failed);
+                self.sources.entry(failed).or_default().back_off(cx, *BACKOFF_DOUBLINGS.start());
             }
             piece.peer().into_iter().for_each(|peer| *loads.entry(peer).or_default() += piece.missing());
             piece.ask(cx);
         }
         let pieces = self.mending.iter_mut().chain(&mut self.pieces);
         for piece in pieces.filter(|piece| matches!(piece.state, State::Unassigned)) {
-            let Some(peer) = self.sources.choose(cx, piece, self.target.as_ref(), &loads) else {
+            let Some(peer) = choose(cx, &self.sources, &loads, piece, self.target.as_ref()) else {
                 cx.after(cx.timers.retry() / 2);
                 return;
             };
             *loads.entry(peer).or_default() += piece.missing();
+            self.sources.entry(peer).or_default().asked_at = cx.now;
             let (since, heard_at, ask_at) = (cx.now, cx.now, cx.now);
             piece.state = State::Asked(Transfer { peer, has_answered: false, since, heard_at, ask_at });
             piece.ask(cx);
@@ -273,60 +271,46 @@ pub(crate) fn serve(
     Ok(())
 }
 
-impl Sources {
-    /// A peer for a piece, or `None` if those worth asking are all busy. `loads` is what each has yet to send.
-    ///
-    /// Each peer gives only its share, so first tries go round the seal's signers, who held its log. A retry holds
-    /// up all that follows, so it goes to a peer that has just served a piece.
-    fn choose(
-        &self,
-        cx: &mut Context,
-        piece: &Piece,
-        target: Option<&Seal>,
-        loads: &BTreeMap<NodeId, f64>,
-    ) -> Option<NodeId> {
-        let mut candidates = cx.pick_peers(RANDOM_CANDIDATES);
-        candidates.extend(&self.proven);
-        candidates.shuffle(&mut cx.rng);
-        // In a stall most peers have nothing to say, so a sign of life counts until the valley goes on without them.
-        let seems_up =
-            |&peer: &NodeId| cx.peers.is_heard_since(peer, Time::ZERO) && !cx.peers.is_gone(peer, cx.now);
-        if candidates.iter().any(seems_up) {
-            candidates.retain(seems_up);
+/// A peer for a piece, or `None` if those worth asking are all busy. `loads` is what each has yet to send.
+///
+/// Each peer gives only its share, so pieces go round the seal's signers, who held its log. One that a peer has
+/// failed holds up all that follows, so it goes to a peer that has served another.
+fn choose(
+    cx: &mut Context,
+    sources: &BTreeMap<NodeId, Source>,
+    loads: &BTreeMap<NodeId, f64>,
+    piece: &Piece,
+    target: Option<&Seal>,
+) -> Option<NodeId> {
+    let first = cx.rng.random_range(0..cx.params.nodes);
+    let peers = cx.peers.all().skip(first).chain(cx.peers.all().take(first));
+    // In a stall most peers have nothing to say, so a sign of life counts until the valley goes on without them.
+    let seems_up = |&peer: &NodeId| {
+        cx.peers.is_heard_since(peer, Time::ZERO)
+            && !cx.peers.is_gone(peer, cx.now)
+            && !cx.peers.is_banned(peer, cx.now)
+    };
+    let ranked = peers.filter(|&peer| peer != cx.me).filter(seems_up).filter_map(|peer| {
+        let Source { has_served, asked_at, free_at, .. } = sources.get(&peer).copied().unwrap_or_default();
+        let has_log = has_served || target.is_some_and(|seal| seal.signers.contains(peer));
+        let is_free =
+            free_at <= cx.now && loads.get(&peer).unwrap_or(&0.0) + piece.missing() <= PEER_PIECES_MAX;
+        is_free.then_some(((!has_log, piece.failures > 0 && !has_served, asked_at), peer))
+    });
+    ranked.min_by_key(|&(rank, _)| rank).map(|(_, peer)| peer)
+}
+
+impl Source {
+    /// Leaves the peer alone for a retry, doubled at least this often.
+    fn back_off(&mut self, cx: &Context, doublings: u32) {
+        // All that it was asked for at one time may be declined or lost together, which counts once.
+        if self.free_at <= cx.now {
+            let doublings = self.doublings.max(doublings);
+            (self.free_at, self.doublings) = (
+                cx.now + cx.timers.retry() * (1 << doublings),
+                (doublings + 1).min(*BACKOFF_DOUBLINGS.end()),
+            );
         }
-        let load = |peer| loads.get(&peer).copied().unwrap_or(0.0);
-        let is_free = |peer| self.backoffs.get(&peer).is_none_or(|backoff| backoff.until <= cx.now);
-        let room = |peer| if self.proven.contains(&peer) { PROVEN_PIECES_MAX } else { PEER_PIECES_MAX };
-        candidates.retain(|&peer| is_free(peer) && load(peer) + piece.missing() <= room(peer));
-        candidates.into_iter().min_by_key(|&peer| {
-            let is_proven = self.proven.contains(&peer);
-            let has_signed = target.is_some_and(|seal| seal.signers.contains(peer));
-            let preference = if piece.failures > 0 { !is_proven } else { load(peer) > 0.0 || is_proven };
-            (!has_signed && !is_proven, self.backoffs.contains_key(&peer), preference)
-        })
-    }
-
-    fn on_served(&mut self, peer: NodeId) {
-        self.proven.retain(|&other| other != peer);
-        self.proven.truncate(PROVEN_CANDIDATES - 1);
-        self.proven.push_front(peer);
-        self.backoffs.remove(&peer);
-    }
-
-    fn on_declined(&mut self, cx: &Context, peer: NodeId) {
-        let backoff = self.demote(peer);
-        backoff.until = backoff.until.max(cx.now + cx.timers.retry() * DECLINED_RETRIES);
-    }
-
-    fn on_failed(&mut self, cx: &Context, peer: NodeId) {
-        let backoff = self.demote(peer);
-        backoff.length = (backoff.length * 2).max(cx.timers.retry() * FAILED_RETRIES).min(BACKOFF_MAX);
-        backoff.until = cx.now + backoff.length;
-    }
-
-    fn demote(&mut self, peer: NodeId) -> &mut Backoff {
-        self.proven.retain(|&other| other != peer);
-        self.backoffs.entry(peer).or_default()
     }
 }
 
@@ -344,8 +328,9 @@ impl Window {
         let delay = self.delays.iter().fold(took, |least, &delay| least.min(delay));
         // So few pieces make little queue, so if they are slow, the path is.
         self.quickest = if self.pieces == WINDOW_PIECES_MIN { delay } else { self.quickest.min(delay) };
-        let is_queued = delay > self.quickest * 2 + FETCH_QUEUE_MAX + lateness;
-        self.pieces = if is_queued { self.pieces - 1 } else { WINDOW_PIECES_MAX.min(self.pieces + 1) };
+        let is_queued = delay > self.quickest + FETCH_QUEUE_MAX + lateness;
+        let most = WINDOW_PIECES_MAX * (1 + self.quickest.as_millis() as usize / 100);
+        self.pieces = if is_queued { self.pieces - 1 } else { most.min(self.pieces + 1) };
     }
 }
 

@@ -232,6 +232,26 @@ fn a_declined_piece_goes_to_another_peer_at_once_but_not_round_and_round() {
     assert!(newest_request(&node).is_some());
 }
 
+/// Signers whose shares are spent would be asked round and round, and the other peers never.
+#[test]
+fn peers_that_keep_declining_are_asked_ever_less_often() {
+    let mut node = fetching(&[reading(0, 1), reading(0, 2)], NEXT + 1);
+    node.welcome(NEXT);
+    let requests = [(); 2].map(|()| {
+        let mut requests = 0;
+        for _ in 0..1000 {
+            node.wait_ms(1);
+            if let Some((peer, span, _)) = newest_request(&node) {
+                node.said.clear();
+                node.hear(peer, &declined(span)).unwrap();
+                requests += 1;
+            }
+        }
+        requests
+    });
+    assert!(requests[1] < requests[0] / 2, "{requests:?}");
+}
+
 /// It was kept for three times as long, since it had once answered.
 #[test]
 fn a_peer_that_dies_in_the_middle_of_a_piece_is_left_as_soon_as_one_that_never_answered() {
