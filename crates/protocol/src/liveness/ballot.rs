@@ -61,7 +61,8 @@ impl Ballot {
             self.echo(cx, dag, broadcast, safety, opened_at);
         }
         let has_echoed = |slot| safety.vote(Stage::Echo, slot).is_some();
-        if open != 0 && (open & !orphans == 0 || dag.slots(self.round).all(has_echoed)) {
+        let has_echoed_all = open != 0 && (open & !orphans == 0 || dag.slots(self.round).all(has_echoed));
+        if has_echoed_all && !safety.is_fenced(self.round) {
             self.echoed_at.get_or_insert(cx.now);
             // The wait begins once the node's own disk has let its echoes go.
             if !safety.has_synced_echoes(&mut cx.wal, self.round) {
@@ -140,7 +141,8 @@ impl Ballot {
                 cx.timers.certificate_timeout()
             };
             // Another lane may keep it from signing. If nodes lack different lanes, none is dismissed without this.
-            return cx.is_due(self.waiting_since.unwrap_or(opened_at + cx.timers.vertex_timeout()) + wait);
+            let since = self.waiting_since.unwrap_or(opened_at + cx.timers.vertex_timeout());
+            return !safety.is_fenced(self.round) && cx.is_due(since + wait);
         }
         let began_at = opened_at + if dag.is_new_term(lane) { cx.timers.offer_wait() } else { Time::ZERO };
         let is_heard = |author| cx.peers.is_heard_since(author, began_at + cx.timers.author_timeout() / 2);

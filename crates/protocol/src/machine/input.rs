@@ -115,8 +115,9 @@ impl Machine {
             }
             Statement::Slots { .. } => {}
             Statement::Seal(head) => {
-                // The waits are long enough for the valley, even if this node is too slow to log the round.
-                if self.dag.known_in(head.round).certified != 0 {
+                // The waits are long enough for the valley, even if this node is too slow to log the round, or
+                // to hear how it closed.
+                if self.dag.known_in(head.round).certified != 0 || !self.dag.is_closed(head.round) {
                     cx.timers.committed(cx.now);
                 }
                 certificate.to_seal().into_iter().for_each(|seal| self.seals.add(seal, &self.ledger, cx.now));
@@ -207,7 +208,8 @@ impl Machine {
         let is_unwritten =
             |slot| self.dag.author(slot) == Some(self.cx.me) && self.safety.vote(Stage::Echo, slot).is_none();
         (entered..=entered + 1).find(|&round| {
-            self.rejoin.fence().is_some_and(|fence| round > fence) && self.dag.slots(round).any(is_unwritten)
+            self.rejoin.fence().round().is_some_and(|fence| round > fence)
+                && self.dag.slots(round).any(is_unwritten)
         })
     }
 
@@ -247,7 +249,7 @@ impl Machine {
         if self.shows_forgotten_vote(&aggregate) {
             Certificate::verify(aggregate.clone(), &self.cx.params, &*self.cx.keys)?;
             self.rejoin.disown(&mut self.cx, self.dag.sealed());
-            self.safety.set_fence(None);
+            self.safety.set_fence(self.rejoin.fence());
             self.safety.forget(Round::MAX);
         }
         if self.dag.is_news(&aggregate.statement) {
@@ -264,7 +266,7 @@ impl Machine {
             && aggregate.signers.contains(self.cx.me)
             && choices
                 .iter()
-                .any(|&(lane, choice)| self.safety.vote(stage, Slot { round, lane }) != Some(choice))
+                .any(|&(lane, choice)| self.safety.released_vote(stage, Slot { round, lane }) != Some(choice))
     }
 
     fn on_plea(&mut self, entry: Entry) -> Result<(), Rejected> {

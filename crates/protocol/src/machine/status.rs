@@ -18,7 +18,7 @@ impl Machine {
             answers,
             answers_needed,
             peers_lost,
-            fence: self.rejoin.fence().filter(|&fence| fence > dag.sealed()),
+            fence: self.rejoin.fence().round().filter(|&fence| fence > dag.sealed()),
             round,
             sealed_round: dag.sealed(),
             sealed_size: dag.seal().and_then(Certificate::to_seal).map_or(0, |seal| seal.head.size),

@@ -49,8 +49,14 @@ impl Peers {
         signers.iter().for_each(|peer| self.heard(peer, now));
         self.certified_at.truncate(SILENT_CERTIFICATES - 1);
         self.certified_at.push_front(now);
-        self.stale_before =
-            self.certified_at.get(SILENT_CERTIFICATES - 1).map(|&at| at.min(now.saturating_sub(SILENT_FOR)));
+        if let Some(&at) = self.certified_at.get(SILENT_CERTIFICATES - 1) {
+            self.pass_over_silent_since(at.min(now.saturating_sub(SILENT_FOR)), now);
+        }
+    }
+
+    /// Makes the peers inactive that have shown no sign of life since then.
+    pub(crate) fn pass_over_silent_since(&mut self, since: Time, now: Time) {
+        self.stale_before = Some(since);
         self.active = self.all().filter(|&peer| self.is_active(peer, now)).count();
     }
 

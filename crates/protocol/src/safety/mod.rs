@@ -7,4 +7,4 @@ pub mod order;
 mod votes;
 pub(crate) mod wal;
 
-pub(crate) use self::votes::Safety;
+pub(crate) use self::votes::{Fence, Safety};

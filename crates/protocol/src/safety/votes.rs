@@ -3,8 +3,8 @@
 //! 1. A node casts at most one echo and one ready in a slot, and votes for at most one head in a round.
 //! 2. It echoes only a vertex that it has checked, and whose edges its own certificates justify.
 //! 3. It readies only a vertex that it knows to be certified.
-//! 4. It casts no new vote at or below its fence, nor before the round three earlier has closed.
-//! 5. It signs a vote only once the record of that vote is durable, and with it all earlier records.
+//! 4. It casts no vote in a round whose votes it has forgotten, nor before the round three earlier has closed.
+//! 5. It signs a vote only above its fence, and once the record of that vote is durable, with all earlier records.
 //!
 //! Other modules choose when to vote, and whether for nil. A choice that breaks a rule is a bug, and stops the node.
 
@@ -21,9 +21,24 @@ use crate::wire::vote::{Choice, Lane, Lanes, Slot, Stage, Statement};
 /// This node's votes in the rounds that it has not pruned.
 #[derive(Default)]
 pub(crate) struct Safety {
-    /// The round up to which no new vote is cast, or `None` while nothing is signed at all.
-    fence: Option<Round>,
+    fence: Fence,
     rounds: BTreeMap<Round, Cast>,
+}
+
+/// The rounds above which a node that has restarted may vote. `None` allows no vote at all.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Fence {
+    /// It has lost the votes up to this round, so it never casts one there.
+    pub(crate) casts_above: Option<Round>,
+    /// It may have lost the votes up to this round unawares, so those that it casts there wait in its journal.
+    pub(crate) signs_above: Option<Round>,
+}
+
+impl Fence {
+    /// The round up to which no new vote leaves the node.
+    pub(crate) fn round(self) -> Option<Round> {
+        Some(self.casts_above?.max(self.signs_above?))
+    }
 }
 
 /// The votes of one round, each with its place in the write-ahead log.
@@ -46,8 +61,13 @@ impl Safety {
     }
 
     /// Moves the fence, as [`crate::sync::rejoin`] has worked it out.
-    pub(crate) fn set_fence(&mut self, fence: Option<Round>) {
+    pub(crate) fn set_fence(&mut self, fence: Fence) {
         self.fence = fence;
+    }
+
+    /// Whether votes in a round must stay in this node for now.
+    pub(crate) fn is_fenced(&self, round: Round) -> bool {
+        self.fence.signs_above.is_none_or(|fence| round <= fence)
     }
 
     /// Forgets the votes up to a round, so that they are never signed again. The caller casts no new ones there:
@@ -58,7 +78,7 @@ impl Safety {
 
     /// Whether new votes may be cast in a round.
     pub(crate) fn may_vote(&self, dag: &Dag, round: Round) -> bool {
-        self.fence.is_some_and(|fence| round > fence.max(dag.sealed()))
+        self.fence.casts_above.is_some_and(|fence| round > fence.max(dag.sealed()))
             && dag.is_closed(round.saturating_sub(OVERLAP))
     }
 
@@ -107,8 +127,10 @@ impl Safety {
         wal: &mut Wal,
         statement: &Statement,
     ) -> Option<VoteSignature> {
-        self.fence?;
+        self.fence.signs_above?;
         let recorded = match statement {
+            Statement::Timeout { .. } => Position::default(),
+            _ if self.is_fenced(statement.topic().round()) => return None,
             Statement::Slots { stage, round, choices } => {
                 let cast = self.rounds.get(round)?;
                 choices.iter().try_fold(Position::default(), |latest, &(lane, choice)| {
@@ -117,7 +139,6 @@ impl Safety {
                 })?
             }
             Statement::Seal(head) => self.rounds.get(&head.round)?.head.filter(|(voted, _)| voted == head)?.1,
-            Statement::Timeout { .. } => Position::default(),
         };
         wal.is_durable(recorded).then(|| keys.sign_vote(&statement.message(params)))
     }
@@ -125,6 +146,12 @@ impl Safety {
     /// This node's vote in a slot, if it has cast one.
     pub(crate) fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
         self.rounds.get(&slot.round)?.slots.get(&(stage, slot.lane)).map(|&(choice, _)| choice)
+    }
+
+    /// The same, unless the vote cannot have left the node: it was cast since the start, and is behind the fence.
+    pub(crate) fn released_vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
+        let &(choice, position) = self.rounds.get(&slot.round)?.slots.get(&(stage, slot.lane))?;
+        (position == Position::default() || !self.is_fenced(slot.round)).then_some(choice)
     }
 
     /// Whether all its echoes in a round would survive a power cut. If not, it has them synced, even if it cannot sign them.

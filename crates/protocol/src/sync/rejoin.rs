@@ -2,12 +2,12 @@
 //!
 //! It asks a quorum how far the valley has come, and catches up to the newest seal among the answers.
 //! If h is the highest round that they name, it cannot have voted above h + 3 before: entering a round
-//! takes a quorum's votes three rounds earlier, and two quorums share a correct node. So it casts no
-//! new vote up to h + 3, its *fence*.
+//! takes a quorum's votes three rounds earlier, and two quorums share a correct node. So it signs no
+//! vote up to h + 3, its *fence*.
 //!
 //! A node that trusts its journal knows its old votes, and the fence only guards against a rollback
-//! that it could not see. It lifts the fence if the valley stalls, or a blackout would never end. A
-//! node whose journal is lost never does.
+//! that it could not see. It lifts the fence if the valley stalls, or a blackout would never end, and
+//! has its votes ready for that moment. A node whose journal is lost casts no vote there, ever.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +15,7 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::context::{Context, Progress};
+use crate::safety::Fence;
 use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
 use crate::safety::wal::{Memory, Position, Record};
@@ -31,8 +32,9 @@ pub(crate) struct Rejoin {
     vouched: Round,
     /// The fence that a stall may lift.
     fence: Round,
-    /// When a quorum had answered. A stall counts from then, so it can pass while the node catches up.
-    answered_at: Time,
+    /// When the node started, or learned of the newest seal among the answers. A stall counts from then, so it can
+    /// pass while the node asks and catches up.
+    stalled_at: Time,
     state: State,
 }
 
@@ -60,7 +62,7 @@ impl Rejoin {
             trusting,
             vouched,
             fence: 0,
-            answered_at: cx.now,
+            stalled_at: cx.now,
             state: State::Asking(Asking::new(cx)),
         };
         rejoin.record(cx, sealed);
@@ -76,10 +78,12 @@ impl Rejoin {
         }
     }
 
-    /// The round up to which no new vote is cast, or `None` while no vote is sent at all.
-    pub(crate) fn fence(&self) -> Option<Round> {
-        let Memory::Above(forgotten) = self.memory else { return None };
-        (self.phase() >= Phase::Rejoining).then_some(self.fence.max(forgotten))
+    pub(crate) fn fence(&self) -> Fence {
+        let Memory::Above(forgotten) = self.memory else { return Fence::default() };
+        Fence {
+            casts_above: (self.phase() > Phase::Asking).then_some(forgotten),
+            signs_above: (self.phase() > Phase::CatchingUp).then_some(self.fence),
+        }
     }
 
     /// Whether every vote that this node has forgotten is behind the seal.
@@ -172,7 +176,9 @@ impl Rejoin {
                 self.record(cx, dag.sealed());
             }
             self.state = State::CatchingUp { sealed: dag.sealed(), height };
-            self.answered_at = cx.now;
+            self.stalled_at = sealed_at;
+            // Whoever is up has answered by now, or will soon. After a blackout no certificate shows who is not.
+            cx.peers.pass_over_silent_since(Time::ZERO, cx.now);
         }
         // A long catch-up leaves the node behind the seals that came meanwhile, so it goes on to those.
         if let State::CatchingUp { sealed, height } = self.state
@@ -184,11 +190,11 @@ impl Rejoin {
         if matches!(self.state, State::Rejoining { height } if applied >= height.max(1)) {
             self.state = State::Serving;
         }
-        // A seal up to the height may come from old votes, and does not show that the valley goes on.
-        let progress_at = if dag.sealed() + OVERLAP > self.fence { sealed_at } else { Time::ZERO };
+        // A seal up to the height may be an old one that liars have kept back, and does not show that the valley goes on.
+        let stalled_at = if dag.sealed() + OVERLAP > self.fence { sealed_at } else { self.stalled_at };
         if self.phase() >= Phase::Rejoining
             && self.fence > dag.sealed()
-            && cx.is_due(progress_at.max(self.answered_at) + FENCE_TIMEOUT)
+            && cx.is_due(stalled_at + FENCE_TIMEOUT)
         {
             self.fence = 0;
         }

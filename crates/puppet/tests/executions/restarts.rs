@@ -7,13 +7,16 @@ use tidewatch_protocol::message::{Message, Want};
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{Machine, Phase, Recovered, RosterKeys, Setup, Time};
-use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, probe, reading, slot};
+use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, probe, reading, slot, timeout_vote};
 use tidewatch_store::{MemoryDisk, Store};
 
 use crate::{JOINED, NEXT, dismiss_all, wait_until};
 
 /// Far longer than any node waits before it lifts a fence or complains.
 const STALL_MS: u64 = 30_000;
+
+/// The stall after which a sound node lifts its fence.
+const FENCE_MS: u64 = 2_000;
 
 /// An author that shows another vertex after each power cut would get two certified.
 #[test]
@@ -104,6 +107,44 @@ fn a_sound_node_lifts_its_fence_when_the_valley_stalls() {
     assert_eq!(node.vote(Stage::Echo, slot(1, 0)), Some(None));
 }
 
+/// A thousand nodes that start together take a second to hear from a quorum, in which the valley stalls too.
+#[test]
+fn the_stall_that_lifts_a_fence_counts_from_the_start() {
+    let mut node = Puppet::start(Disk::default());
+    node.wait_ms(1_500);
+    node.welcome(0);
+    dismiss_all(&mut node, 1);
+    assert_eq!(1_500 + wait_until(&mut node, |node| node.vote(Stage::Echo, slot(1, 0)).is_some()), FENCE_MS);
+}
+
+/// A node with an old disk that was cut off at its start would vote at once, where the valley has no need of it.
+#[test]
+fn the_stall_counts_afresh_from_a_seal_that_comes_with_the_answers() {
+    let mut node = Puppet::start(Disk::default());
+    node.wait_ms(STALL_MS);
+    node.seal_round(1, &[], &[]);
+    node.welcome(1);
+    dismiss_all(&mut node, 2);
+    assert_eq!(wait_until(&mut node, |node| node.vote(Stage::Echo, slot(2, 0)).is_some()), FENCE_MS);
+}
+
+/// After a blackout, the authors that did not come back would cost a timeout on top of the fence. And a vertex that
+/// one of them wrote before it would be lost on those nodes that got it late, which splits the vote.
+#[test]
+fn a_fenced_node_dismisses_a_silent_author_and_has_its_votes_ready() {
+    let mut node = Puppet::start(Disk::default());
+    node.welcome(0);
+    let last = node.propose((slot(1, 0), 0), Puppet::body(1, &[reading(0, 1)]));
+    node.propose((slot(1, 1), 0), Puppet::body(1, &[]));
+    wait_until(&mut node, |node| node.has_signed(&timeout_vote(slot(2, 0), 0)));
+    node.dismiss(slot(2, 0));
+    assert_eq!((node.status().fence, node.vote(Stage::Echo, slot(1, 0))), (Some(OVERLAP), None));
+
+    wait_until(&mut node, |node| node.status().fence.is_none());
+    assert_eq!(node.vote(Stage::Echo, slot(1, 0)), Some(Some(last)));
+    assert!(!node.has_signed(&timeout_vote(slot(1, 1), 0)), "it blames an author for its own fence");
+}
+
 /// A liar can make the valley stall, and then has a second vote from the wiped node for a fork.
 #[test]
 fn a_wiped_node_keeps_its_fence_however_long_the_valley_stalls() {
@@ -162,6 +203,19 @@ fn a_node_that_is_shown_a_forgotten_vote_gives_up_its_journal() {
     node.wait_ms(1);
     node.welcome(0);
     assert_fenced(&mut node);
+}
+
+/// It has not signed the new vote yet, so the one in the certificate is old, and others may be too.
+#[test]
+fn a_forgotten_vote_is_seen_though_the_node_has_cast_it_again_behind_its_fence() {
+    let mut node = Puppet::start(Disk::default());
+    node.welcome(0);
+    let digest = node.propose((slot(1, 0), 0), Puppet::body(1, &[]));
+    node.wait_ms(PARAMS.pace_ms.into());
+    let signers = [&node.peers()[1..PARAMS.quorum()], &[node.me]].concat();
+    let forgotten = Statement::Slots { stage: Stage::Echo, round: 1, choices: vec![(0, Some(digest))] };
+    node.hear(signers[0], &certificate(forgotten, &signers)).unwrap();
+    assert!(node.status().journal_lost);
 }
 
 fn assert_fenced(node: &mut Puppet) {

@@ -268,7 +268,7 @@ impl Search {
     /// crashes, nothing is gained by a slow sync.
     fn settle(&self, node: &mut Node) {
         let Machine { rejoin, dag, .. } = &node.machine;
-        if rejoin.fence().is_some_and(|fence| fence > dag.sealed()) {
+        if rejoin.fence().round().is_some_and(|fence| fence > dag.sealed()) {
             node.apply(&Step::Wait);
         }
         while self.bounds.faults.is_empty() && node.disk.is_syncing() {
@@ -338,7 +338,8 @@ fn fingerprint(node: &mut Node, bounds: &Bounds) -> blake3::Hash {
     let Machine { cx, dag, ledger, rejoin, pace, storage, .. } = &mut node.machine;
     let slots = bounds.slots.iter().map(|&it| (dag.known_in(it.round), dag.vertices(it).count()));
     let rounds = [dag.sealed(), pace.entered(), ledger.applied(), ledger.decided(), ledger.speculated()];
-    let start = (rejoin.phase() == crate::Phase::Asking, rejoin.fence(), rejoin.is_sound(dag.sealed()));
+    let start =
+        (rejoin.phase() == crate::Phase::Asking, rejoin.fence().round(), rejoin.is_sound(dag.sealed()));
     let ghosts = (&node.signed, node.forgotten, node.disk.contents().is_lost);
     hasher.update(&encode(&(Vec::from_iter(slots), rounds, start, ghosts)));
     rejoin.record(cx, dag.sealed());
