@@ -24,7 +24,8 @@ use crate::bridge::Request;
 /// The time that the node has for its own work, however short the client's wait for a seal.
 const WORK_MIN: Duration = Duration::from_secs(1);
 /// In a single answer, a receipt is held back for the other entries for this fraction of the wait that is left.
-const HOLD_DIVISOR: u32 = 4;
+/// If it is held longer it comes too late on a busy node, and if less the rest are handed in again too often.
+const HOLD_DIVISOR: u32 = 2;
 
 /// One submission, for as long as its client waits.
 pub(super) struct Run {

@@ -25,7 +25,7 @@ use super::{Api, lines};
 /// Submit entries, and wait for their receipts
 ///
 /// Handing in the same entries again is harmless, and gives their receipts however old they are. The status
-/// code follows the worst outcome. Once one entry is saved, the rest get only a quarter of the wait that is left.
+/// code follows the worst outcome. Once one entry is saved, the rest get only half of the wait that is left.
 /// With `Accept: application/x-ndjson` it is always 200, and the answer comes
 /// as lines: one at once, with the node's lag, and one whenever more entries are settled. Each receipt is in one line only.
 #[utoipa::path(post, path = path::SUBMIT, tag = "submit", params(SubmitQuery), request_body = Submission, responses(
