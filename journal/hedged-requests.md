@@ -4,11 +4,11 @@
 
 A gauge whose own node lies lost 0.75 s at p99, whatever the ordering, and single readings waited 12 s. The client had 1,315 lines for
 judging nodes: cures, trials, excuses, witnesses and two kinds of doubt, each added for one trace. No other client could have copied them.
-They are replaced by [one paragraph](../docs/gauges.md#which-nodes-it-asks) and 790 lines. We had aimed at 650. What remains is mostly not
-judgement: it repeats what was lost, keeps the window over a backlog, and checks answers.
+They are replaced by [one paragraph](../docs/gauges.md#which-nodes-it-asks) and 757 lines. We had aimed at 657. The judgement is 150 of them. The rest
+repeats what was lost, keeps the window over a backlog, and checks answers. The rules as they stand are [the last that we tried](#votes).
 
 Figures are simulated unless marked. `lying-homes.toml` is cut to 61 nodes and 600 gauges, with five lanes and a pace of 200 ms as in a
-valley of 1,000. All but the last table were taken before authors were elected by ticket.
+valley of 1,000. The first two tables were taken before authors were elected by ticket.
 
 ## Why the plain rule is not enough
 
@@ -115,10 +115,53 @@ We also tried these.
 | No early copies once the timeout has nearly doubled, as before | Lying homes added 337 ms for seed 2, not 198. Six seeds of `hamlet` missed |
 | Hedging a reading at once if it grew late behind another | The longest wait after a stall was still 9 s |
 
+## Votes
+
+The rules above had four findings, each with its own bounds on the lowest and the highest lag, and a wait that doubled with each hedge. Nobody could have copied them,
+and the doubling was what kept the longest wait over 5 s. Now each helper casts one vote, and the timeout simply follows the helpers' lag.
+`stalled-homes.toml` is new, and failed with the old rules.
+
+The valleys are as in the last table, and `valley` has 60 nodes. `worst` is 61 nodes and 1,600 gauges for 30 s, of which 20 nodes turn `worst` after 4 s.
+Times are in ms, for seeds 1, 2 and so on.
+
+| | Before | After |
+|---|--:|--:|
+| `stalled-homes`: the longest wait | **5,585**, 3,924, 2,690, **9,304**, 3,799, 4,609 | 2,270, 3,430, 2,547, 2,905, 3,261, 3,076 |
+| added by lying homes, which had earned trust | 402, 910, 77, 691, 442, 746 | 255, 907, 20, 662, 810, 500 |
+| `lying-homes`: added by lying homes | 87, 279, 164, 201, 158, 204 | 141, 256, 159, 224, 120, 232 |
+| p99 | 677, 1,557, 586, 700, 598, 594 | 806, 1,312, 562, 886, 751, 609 |
+| the longest wait | 2,108, 4,438, 2,183, 3,752, 2,115, 1,850 | 4,051, 3,050, 2,212, 2,372, 2,454, 2,148 |
+| `worst`: p99 | 2,591, 2,589, 2,367, 2,226 | 2,393, 2,335, 2,077, 1,949 |
+| added by lying homes | 916, 1,046, 937, 857 | 851, 436, 644, 652 |
+| the longest wait | 12,679, 6,431, 10,053, 5,939 | **7,504, 7,501**, 4,921, **6,547** |
+| requests a reading | 3.8, 3.5, 3.7, 3.2 | 3.0, 2.6, 2.9, 2.6 |
+| `valley`: requests a reading | 1.37, 1.37, 1.25 | 1.38, 1.38, 1.25 |
+| p99 | 424, 422, 442 | 430, 437, 449 |
+| `hamlet`, 36 seeds: the median p99; seeds over 3 s | 2,716; 9 | 2,626; 9 |
+| requests a reading | 2.5 | **2.8** |
+
+Traces of the slowest readings gave four of the rules.
+
+- **Who is first with the receipt is the wrong node to move to.** Under `worst` it was often a liar that had been asked a moment before, so gauges went from liar to liar.
+  A gauge now moves to the helper whose lag best foretold the receipt. A liar can still win by telling the truth, but only as often as a correct node.
+- **A reading that grew late behind another** got a whole new timeout, and the one behind it another.
+- **A helper that gave a short lag keeps its vote** through later hedges. Otherwise the last word went to a liar who called the log stalled.
+- **A censor at home won its gauge back** after 16 s whenever a helper had happened to be first with the receipt.
+
+| Option | Result |
+|---|---|
+| A vote against that counts as much as one in favour | One correct helper and one liar cancel out, and over a tenth of the censors kept their gauges |
+| A fixed head start | 2.9 requests a reading against 2.4 in the scripted test of a slow log, and 4 to 8 in `hamlet` |
+| A vote against for any wait that is not in favour, unless the node is trusted | No better under `worst`, and 2.6 requests against 2.4 |
+| Walking the nodes in a random stride, to save firmware a table | Liars at every other place were met in step. Drawing each node afresh needs no table either |
+| Asking helpers again for a receipt that may have been lost | 2.6 requests against 2.4, for 0.2 s at p99.9. The next hedge fetches it |
+
 ## What is left
 
-- Under liars a gauge sends more than it did: 1.7 to 2.4 requests a reading, against 1.5, and about 4 while they slow the log too.
+- **5 s is likely, and not certain.** A gauge cannot tell liars who call the log stalled from a real stall, and the test of stalls allows it three copies in 5 s.
+  So a node that has earned trust and then drops a reading wins if the next three nodes lie too: one time in 27 if all liars call the log stalled, and about one in 100 with the
+  drills' liars, of whom half do. When 1,300 gauges are betrayed at once, a few will wait longer. Ruling that out takes about nine copies in 4 s, in real stalls too.
+- A node that has earned trust costs a whole timeout once, which is why lying homes add more than 0.3 s to a short run in which they all turn at once.
+  While the log takes a second, the head start is 0.7 s and not 0.3.
 - Every gauge sends its first two readings three times. In a valley whose gauges all start at once, on full machines, that is load at a bad moment.
-- A node that earns trust and then drops a reading costs a whole timeout once. If the next nodes are liars who call the log stalled, it asks them one at a time, and three
-  such in a row can pass 5 s. A gauge cannot tell that from a real stall, in which it must not send more.
 - No act of the drills refuses readings. Only the client's scripted tests cover a node that does.

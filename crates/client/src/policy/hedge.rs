@@ -1,103 +1,101 @@
-//! When a late entry goes to more nodes, and what its receipt then shows.
+//! When a late entry goes to more nodes, the *helpers*, and what its receipt then shows.
 //!
-//! Who is first with a receipt does not show who got the entry saved: a censor drops it, sees another node's copy
-//! come into the log, and hands over a true receipt. But each node that gets a copy says how long rounds are taking,
-//! its *lag*, and no copy is saved sooner than that.
+//! Who is first with a receipt does not show who got the entry saved: a censor drops it, sees a helper's copy come
+//! into the log, and hands over a true receipt. But each helper says how long rounds are taking, its *lag*, and no
+//! copy is saved sooner than that. A liar may give any lag, so each counts as one vote.
 
-use std::time::Duration;
+use core::time::Duration;
 
-/// The longest timeout, which leaves time for another node within the promised 3 s.
+/// The longest timeout, which leaves time for a helper within the promised 3 s.
 const TIMEOUT_MAX: Duration = Duration::from_millis(1_800);
-/// Hedges that are followed by a plain timeout. After later ones it doubles.
-const EVEN_HEDGES: u32 = 2;
+/// The pause between hedges. While the log is slow, each may be longer than the last by as much again.
+const PAUSE: Duration = Duration::from_millis(800);
+/// The scores at which a node is trusted, and at which it is left.
+const TRUSTED: i32 = 3;
+const LEFT: i32 = -3;
 
-/// What a receipt shows of the node that had the entry first. Liars give any lag, so trust and blame need all to agree.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Finding {
-    /// The receipt came before an early copy could have been saved.
-    Timely,
-    /// A copy may have done the work, but the wait was within two lags.
-    SlowLog,
-    /// Only some of the lags that were given explain the wait.
-    Disputed,
-    Late,
+/// Whether a helper with this lag says that the log has stalled, so that more copies would only add to its work.
+pub(super) fn is_stall(lag: Duration) -> bool {
+    lag * 2 > TIMEOUT_MAX
 }
 
+/// One sensor's timeout, and the score of the node that it relies on. `lags` are what its helpers last said.
 #[derive(Default)]
 pub(super) struct Hedge {
-    /// The nodes that a hedge adds: two, or one in a valley that allows for a single liar.
-    copies: usize,
+    /// The helpers that a hedge adds: two, or one in a valley that allows for a single liar.
+    helpers: usize,
     timeout_min: Duration,
-    /// It grows only toward waits that were seen, and shrinks with the first sign that the log is quick again.
     timeout: Duration,
-    /// When nodes were last added or dropped. No wait is counted from before that.
-    since: Duration,
+    /// When helpers were last added, and last dropped. No wait is counted from before either.
+    hedged: Duration,
+    ended: Duration,
     hedges: u32,
-    /// The number of the last hedge that was answered, with the lowest and the highest lag given since.
-    lags: Option<(u32, Duration, Duration)>,
+    score: i32,
 }
 
 impl Hedge {
     pub(super) fn new(faults: usize, pace: Duration) -> Self {
-        let timeout = Duration::from_millis(400) + pace * 2;
-        Self { copies: faults.clamp(1, 2), timeout_min: timeout, timeout, ..Self::default() }
+        let timeout = (Duration::from_millis(400) + pace * 2).min(TIMEOUT_MAX);
+        let helpers = faults.clamp(1, 2);
+        Self { helpers, timeout_min: timeout, timeout, ..Self::default() }
     }
 
     /// When to hedge an entry that went to the sensor's node at `sent`.
-    pub(super) fn due(&self, sent: Duration, is_trusted: bool) -> Duration {
-        let timeout = self.timeout * (1 << self.hedges.saturating_sub(EVEN_HEDGES).min(3));
-        sent.max(self.since) + if is_trusted || self.hedges > 0 { timeout } else { self.early() }
+    pub(super) fn due(&self, sent: Duration, lags: &[Duration]) -> Duration {
+        if self.hedges == 0 {
+            // An entry that grew late behind another does not get a whole timeout again.
+            let wait = if self.score < TRUSTED { self.head_start() } else { self.timeout };
+            return (sent + wait).max(self.ended + self.head_start());
+        }
+        let pause = lags.iter().min().map_or(PAUSE, |&lag| lag * 2).clamp(PAUSE, PAUSE * self.hedges.min(10));
+        sent.max(self.hedged) + pause
     }
 
-    /// Counts a hedge, and returns the number of nodes to add for it.
-    pub(super) fn fire(&mut self, now: Duration, is_trusted: bool) -> usize {
-        (self.since, self.hedges) = (now, self.hedges + 1);
-        if self.is_log_slow(is_trusted) { 1 } else { self.copies }
+    /// Whether to spare the log: the node is trusted, and no helper has said that the log is moving.
+    pub(super) fn is_sparing(&self, lags: &[Duration]) -> bool {
+        self.score >= TRUSTED && lags.iter().copied().all(is_stall)
     }
 
-    /// Takes the lag that a node with a copy has given. A stall outgrows what was said before the last hedge.
-    pub(super) fn hear(&mut self, lag: Duration) {
-        let (_, low, high) = self.lags.filter(|&(hedge, ..)| hedge == self.hedges).unwrap_or((0, lag, lag));
-        self.lags = Some((self.hedges, low.min(lag), high.max(lag)));
-        self.shrink(lag * 3);
+    /// Counts a hedge, and returns the number of helpers to add.
+    pub(super) fn fire(&mut self, now: Duration, lags: &[Duration]) -> usize {
+        (self.hedged, self.hedges) = (now, self.hedges + 1);
+        if self.is_sparing(lags) { 1 } else { self.helpers }
     }
 
-    /// Whether copies would only add to the work of a slow log. A trusted node has the benefit of the doubt.
-    pub(super) fn is_log_slow(&self, is_trusted: bool) -> bool {
-        self.lags.map_or(is_trusted, |(_, low, _)| low * 2 > self.timeout)
-    }
-
-    /// Learns from the receipt of an entry that went to the sensor's node at `sent`. One that came along with a
-    /// hedged entry shows nothing.
-    pub(super) fn learn(&mut self, now: Duration, sent: Duration) -> Option<Finding> {
-        let (wait, early) = (now - sent, self.early());
-        let Some((_, low, high)) = self.lags else {
-            let is_own = self.hedges > 0 || sent >= self.since;
-            self.shrink((wait * 3).min(self.timeout * 63 / 64));
-            return is_own.then_some(Finding::Timely);
+    /// Scores the node on the receipt of an entry that went there at `sent`, and returns whether to leave it.
+    pub(super) fn judge(&mut self, now: Duration, sent: Duration, lags: &[Duration], is_first: bool) -> bool {
+        let (wait, head_start) = (now - sent, self.head_start());
+        let vote = |&lag: &Duration| match wait {
+            _ if wait < lag + head_start => 1,
+            // In a stall, the wait may have doubled since the lag was given.
+            _ if wait <= lag * 2 => 0,
+            _ => -2,
         };
-        if wait >= high + high.max(early) {
-            return Some(Finding::Late);
-        }
-        // Only a needless hedge makes the timeout grow. If the copy did the work, the wait says nothing of the log.
-        if now < self.since + low {
-            self.timeout = self.timeout.max((wait.min(self.timeout) * 3 / 2).min(low * 3).min(TIMEOUT_MAX));
-        }
-        let slow = if wait < low * 2 { Finding::SlowLog } else { Finding::Disputed };
-        Some(if wait < low + early && self.hedges <= 1 { Finding::Timely } else { slow })
+        let votes = match lags.iter().map(vote).sum::<i32>() {
+            0 if self.hedges == 0 && is_first => 2,
+            votes @ ..=0 if !is_first => votes - 1,
+            votes => votes,
+        };
+        // An entry that was sent before the last helpers were dropped may have been saved by them.
+        let votes = if sent < self.ended { votes.min(0) } else { votes };
+        self.score = if votes < 0 && self.score >= TRUSTED { votes } else { TRUSTED.min(self.score + votes) };
+        let timeout = lags.iter().min().map_or((wait * 3).min(self.timeout * 63 / 64), |&lag| lag * 5 / 2);
+        self.timeout = timeout.clamp(self.timeout_min, TIMEOUT_MAX);
+        self.score <= LEFT
     }
 
     /// Notes that the sensor is down to one node again.
     pub(super) fn end(&mut self, now: Duration) {
-        (self.since, self.hedges, self.lags) = (now + Duration::from_nanos(1), 0, None);
+        (self.ended, self.hedges) = (now + Duration::from_nanos(1), 0);
     }
 
-    /// The wait for a node that is not trusted yet.
-    fn early(&self) -> Duration {
+    /// Notes that the sensor relies on another node.
+    pub(super) fn forget_score(&mut self) {
+        self.score = 0;
+    }
+
+    /// How long a node that is not trusted has an entry to itself.
+    fn head_start(&self) -> Duration {
         self.timeout * 3 / 8
-    }
-
-    fn shrink(&mut self, seen: Duration) {
-        self.timeout = seen.clamp(self.timeout_min, self.timeout);
     }
 }

@@ -17,7 +17,7 @@ use tidewatch_proof::{Entry, NodeId, Params, Receipt};
 
 pub use self::action::{Action, Full, Refused, Request, RequestId, Trouble};
 use self::choice::Choice;
-use self::hedge::{Finding, Hedge};
+use self::hedge::{Hedge, is_stall};
 use self::route::{REPEAT_MAX, Route};
 use self::verdict::{Verdict, verdict};
 use crate::Verifier;
@@ -26,7 +26,7 @@ use crate::api::{Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
 /// The most entries that a submitter holds. More are refused with [`Full`].
 pub const UNSAVED_MAX: usize = 65_536;
 /// The most nodes in use at once. A further one replaces the oldest but the one relied on.
-const ROUTES_MAX: usize = 4;
+const ROUTES_MAX: usize = 5;
 /// The most entries that a hedge copies.
 const COPIES_MAX: usize = 10;
 /// The bounds of the window. The upper one is half of what a node holds for one sensor.
@@ -41,12 +41,22 @@ const OPEN_MAX: usize = 2 * RUN_ENTRIES_MAX;
 const WAIT: Duration = Duration::from_secs(10);
 /// How long a request stays open once it is needless. Most end by themselves, which is cheaper than cancelling.
 const LINGER: Duration = Duration::from_secs(1);
+/// How often a sensor that is away sends its home node a copy, to see if it is well.
+const PROBE_EVERY: Duration = Duration::from_secs(16);
+/// The pause instead if home hands over the receipt of an entry that it was left for, as a censor does.
+const PROBE_CENSOR_AFTER: Duration = Duration::from_secs(240);
 
 /// Gets one sensor's entries saved.
 ///
 /// After every input, and at [`Submitter::deadline`], call [`Submitter::poll`] until it returns `None`.
 pub struct Submitter {
     pace: Duration,
+    home: NodeId,
+    /// The node relied on. The other routes are helpers.
+    node: NodeId,
+    /// When home next gets a copy, and whether it has had one, so that a receipt of its brings the sensor back.
+    probe_at: Duration,
+    is_probing: bool,
     unsaved: BTreeMap<Place, Entry>,
     pushed: Place,
     /// How many entries may be in flight. It doubles with each window saved in time, and halves in trouble, as TCP's does.
@@ -83,13 +93,17 @@ impl Submitter {
         let pace = Duration::from_millis(params.pace_ms.into());
         Self {
             pace,
+            home,
+            node: home,
+            probe_at: Duration::ZERO,
+            is_probing: false,
             unsaved: BTreeMap::new(),
             pushed: 0,
             window: WINDOW_MIN,
             routes: vec![Route::new(home)],
             open: BTreeMap::new(),
             requests: 0,
-            choice: Choice::new(params.nodes, home, seed),
+            choice: Choice::new(params.nodes, seed),
             hedge: Hedge::new(params.faults(), pace),
             round_trip: ROUND_TRIP_MIN,
             silences: 0,
@@ -115,8 +129,9 @@ impl Submitter {
             if let Some(&oldest) = self.unsaved.keys().next() {
                 self.add_nodes(now);
                 (0..self.routes.len()).for_each(|index| self.send_due(now, index));
-                if self.routes.len() == 1 && self.choice.take_probe(now) {
-                    self.send(now, self.choice.home, &[oldest]);
+                if self.node != self.home && now >= self.probe_at {
+                    (self.probe_at, self.is_probing) = (now + self.choice.jitter(PROBE_EVERY), true);
+                    self.send(now, self.home, &[oldest]);
                 }
             }
         }
@@ -145,14 +160,14 @@ impl Submitter {
             return self.fail(now, node, Trouble::Lied(node));
         }
         self.silences = 0;
-        self.route(node).into_iter().for_each(|route| route.heard(now));
         // Where even a first line is slow, so is everything, whatever the log does.
-        let lag = answer.lag_ms.map(|ms| Duration::from_millis(ms.into()).max(took));
-        if let Some(lag) = lag.filter(|_| node != self.node() && self.route(node).is_some()) {
-            self.hedge.hear(lag);
-        }
+        let lag = answer
+            .lag_ms
+            .filter(|_| answer.is_waiting())
+            .map(|ms| took.max(Duration::from_millis(ms.into())));
+        self.route(node).into_iter().for_each(|route| route.heard(now, lag));
         for ((place, entry), outcome) in entries.into_iter().zip(answer.outcomes) {
-            if !self.unsaved.contains_key(&place) && !self.choice.would_return_to(now, node) {
+            if !self.unsaved.contains_key(&place) && !self.is_home_left(node) {
                 continue;
             }
             match verdict(&entry, outcome, answer.seal.as_ref(), verifier) {
@@ -187,7 +202,7 @@ impl Submitter {
 
     /// The node that the sensor relies on at present.
     pub fn node(&self) -> NodeId {
-        self.choice.current
+        self.node
     }
 
     /// What last held the sensor up, unless an entry has been saved since.
@@ -201,12 +216,22 @@ impl Submitter {
 
     /// When an entry first went to the node relied on.
     fn first_sent(&self, place: Place) -> Option<Duration> {
-        let route = self.routes.iter().find(|route| route.node == self.node())?;
+        let route = self.routes.iter().find(|route| route.node == self.node)?;
         Some(route.sent.get(&place)?.first)
     }
 
     fn hedge_at(&self) -> Option<Duration> {
-        Some(self.hedge.due(self.first_sent(*self.unsaved.keys().next()?)?, self.choice.is_trusted()))
+        Some(self.hedge.due(self.first_sent(*self.unsaved.keys().next()?)?, &self.lags()))
+    }
+
+    /// Whether `node` is home, and is not in use.
+    fn is_home_left(&self, node: NodeId) -> bool {
+        node == self.home && node != self.node && self.routes.iter().all(|route| route.node != node)
+    }
+
+    /// What the helpers last said.
+    fn lags(&self) -> Vec<Duration> {
+        self.routes.iter().filter(|route| route.node != self.node).filter_map(|route| route.lag).collect()
     }
 
     /// Replaces a node that has failed, and hedges a receipt that is late.
@@ -214,17 +239,19 @@ impl Submitter {
         let mut count = usize::from(self.choice.replace_at.is_some_and(|until| until <= now));
         if self.hedge_at().is_some_and(|due| due <= now) {
             self.window = (self.window / 2).max(WINDOW_MIN);
-            self.trouble.get_or_insert(Trouble::Overdue(self.node()));
-            count += self.hedge.fire(now, self.choice.is_trusted());
+            self.trouble.get_or_insert(Trouble::Overdue(self.node));
+            count += self.hedge.fire(now, &self.lags());
+            // A stall soon outgrows what was said of it.
+            self.routes.iter_mut().for_each(|route| route.lag = route.lag.filter(|&lag| !is_stall(lag)));
         }
         for _ in 0..count {
             if self.routes.len() >= ROUTES_MAX {
-                self.routes.remove(usize::from(self.routes[0].node == self.node()));
+                self.routes.remove(usize::from(self.routes[0].node == self.node));
             }
-            let picked = self.choice.pick(|node| self.routes.iter().any(|route| route.node == node));
-            let Some(node) = picked else { return };
-            if self.route(self.node()).is_none() {
-                self.choice.move_to(now, node);
+            let picked = self.choice.pick(|node| self.routes.iter().any(|route| route.node.0 == node));
+            let Some(node) = picked.map(NodeId) else { return };
+            if self.route(self.node).is_none() {
+                self.move_to(now, node);
             }
             self.routes.push(Route::new(node));
         }
@@ -246,12 +273,8 @@ impl Submitter {
     /// How many of the oldest entries may be in flight on a route.
     fn room(&self, route: &Route) -> usize {
         let in_flight = route.sent.len();
-        if route.node != self.node() {
-            return in_flight.max(if self.hedge.is_log_slow(self.choice.is_trusted()) {
-                1
-            } else {
-                COPIES_MAX
-            });
+        if route.node != self.node {
+            return in_flight.max(if self.hedge.is_sparing(&self.lags()) { 1 } else { COPIES_MAX });
         }
         // Only a quarter of the window may be unanswered, so that no request overtakes another by more than a node allows.
         let answered = route.sent.values().filter(|sent| sent.is_answered).count();
@@ -280,10 +303,10 @@ impl Submitter {
     }
 
     /// The node has taken the entry. On the way from any node but home a receipt may be lost without a sign, so the
-    /// sensor asks again from when the node's lag says that it is due.
+    /// sensor asks the node that it relies on again, from when that node's lag says that the receipt is due.
     fn await_receipt(&mut self, now: Duration, node: NodeId, place: Place, lag: Duration) {
-        let is_spare = node != self.node() && self.hedge.is_log_slow(self.choice.is_trusted());
-        let (asks_again, pace, soon) = (node != self.choice.home && !is_spare, self.pace, self.round_trip);
+        let asks_again = node != self.home && node == self.node;
+        let (pace, soon) = (self.pace, self.round_trip);
         let Some(route) = self.route(node) else { return };
         let first = route.sent.get(&place).map_or(now, |sent| sent.first);
         let due = (first + pace / 2 + lag * 4 / 3).max(now + soon.max(lag / 3).max((now - first) / 8));
@@ -311,8 +334,12 @@ impl Submitter {
             self.actions.push_back(Action::Settled { entry, result });
             self.window = (self.window + 1).min(self.unsaved.len()).clamp(WINDOW_MIN, WINDOW_MAX);
         }
-        if is_proven && self.choice.would_return_to(now, node) {
-            self.rely_on(now, node);
+        if is_proven && self.is_home_left(node) {
+            if self.is_probing {
+                self.rely_on(now, node);
+            } else {
+                self.probe_at = now + self.choice.jitter(PROBE_CENSOR_AFTER);
+            }
         }
         self.routes.iter_mut().for_each(|route| _ = route.sent.remove(&place));
         for open in self.open.values_mut() {
@@ -324,26 +351,20 @@ impl Submitter {
 
     /// Chooses the node to stay with, now that `first` has brought the oldest entry's receipt.
     fn end_wait(&mut self, now: Duration, first: NodeId, place: Place) {
-        let finding = self.first_sent(place).and_then(|sent| self.hedge.learn(now, sent));
-        let is_left = self.choice.score(now, finding, first == self.node());
-        let answering =
-            Vec::from_iter(self.routes.iter().filter(|route| !route.is_silent()).map(|route| route.node));
-        // One of these got the entry saved, so early copies go to them again. A lone witness is drawn afresh each time.
-        if !self.choice.is_trusted() {
-            let late = (finding == Some(Finding::Late)).then_some(self.node());
-            answering.iter().filter(|&&node| Some(node) != late).for_each(|&node| self.choice.prefer(node));
-        }
-        let others = answering.iter().copied().filter(|&node| node != self.node());
-        let next = others.max_by_key(|&node| node == first);
-        let is_gone = first != self.node() && !answering.contains(&self.node());
-        self.rely_on(now, next.filter(|_| is_left || is_gone).unwrap_or(self.node()));
+        let (lags, is_first) = (self.lags(), first == self.node || self.route(first).is_none());
+        let is_left = self.first_sent(place).is_some_and(|sent| self.hedge.judge(now, sent, &lags, is_first));
+        let is_gone = !is_first && self.route(self.node).is_none_or(|route| !route.is_alive);
+        let helpers = self.routes.iter().filter(|route| route.node != self.node && route.is_alive);
+        let next = helpers.min_by_key(|route| route.forecast.map_or(PROBE_EVERY, |due| due.abs_diff(now)));
+        self.rely_on(now, next.filter(|_| is_left || is_gone).map_or(self.node, |route| route.node));
+        self.choice.succeeded();
         self.trouble = None;
     }
 
     /// Drops every other node.
     fn rely_on(&mut self, now: Duration, node: NodeId) {
-        if node != self.node() {
-            self.choice.move_to(now, node);
+        if node != self.node {
+            self.move_to(now, node);
         }
         if self.routes.extract_if(.., |route| route.node != node).count() > 0 {
             self.hedge.end(now);
@@ -351,6 +372,14 @@ impl Submitter {
         if self.routes.is_empty() {
             self.routes.push(Route::new(node));
         }
+    }
+
+    fn move_to(&mut self, now: Duration, node: NodeId) {
+        if self.node == self.home || node == self.home {
+            (self.probe_at, self.is_probing) = (now + self.choice.jitter(PROBE_EVERY), false);
+        }
+        self.node = node;
+        self.hedge.forget_score();
     }
 
     fn fail(&mut self, now: Duration, node: NodeId, trouble: Trouble) {

@@ -17,6 +17,12 @@ pub(super) const REPEAT_MAX: Duration = Duration::from_secs(2);
 pub(super) struct Route {
     pub(super) node: NodeId,
     pub(super) sent: BTreeMap<Place, Sent>,
+    /// The last lag that it gave.
+    pub(super) lag: Option<Duration>,
+    /// When the first receipt is due, by the first lag that it gave.
+    pub(super) forecast: Option<Duration>,
+    /// Whether it has answered, and not gone silent since.
+    pub(super) is_alive: bool,
     misses: u32,
 }
 
@@ -29,13 +35,14 @@ pub(super) struct Sent {
 
 impl Route {
     pub(super) fn new(node: NodeId) -> Self {
-        Self { node, sent: BTreeMap::new(), misses: 0 }
+        Self { node, sent: BTreeMap::new(), lag: None, forecast: None, is_alive: false, misses: 0 }
     }
 
     /// The entries of `window` to send now: the new ones, and those that need repeating. These take others of their
     /// run along, so that it costs one request, but silence is no reason to repeat what was answered.
     pub(super) fn take_due(&mut self, now: Duration, window: &[Place], timeout: Duration) -> Vec<Place> {
         self.misses += u32::from(self.sent.values().any(|sent| sent.again <= now && !sent.is_answered));
+        self.is_alive &= !self.is_silent();
         let again = now + (timeout * (1 << self.misses.saturating_sub(MISSES_SILENT).min(5))).min(REPEAT_MAX);
         let mut places = Vec::new();
         for run in window.chunks(RUN_ENTRIES_MAX) {
@@ -58,7 +65,9 @@ impl Route {
     }
 
     /// What was held back while the node did not answer goes now, unless this answer covers it.
-    pub(super) fn heard(&mut self, now: Duration) {
+    pub(super) fn heard(&mut self, now: Duration, lag: Option<Duration>) {
+        (self.lag, self.is_alive) = (lag.or(self.lag), true);
+        self.forecast = self.forecast.or(lag.map(|lag| now + lag));
         if std::mem::take(&mut self.misses) > 1 {
             self.sent.values_mut().filter(|sent| !sent.is_answered).for_each(|sent| sent.again = now);
         }

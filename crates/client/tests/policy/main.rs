@@ -168,11 +168,26 @@ fn one_quick_receipt_ends_the_patience_that_a_slow_spell_taught() {
 }
 
 #[test]
-fn early_copies_go_to_the_nodes_that_helped_last() {
-    let mut world = World::new(1);
+fn a_sensor_moves_to_the_helper_whose_lag_came_true() {
+    for seed in 0..40 {
+        let mut world = World::new(seed);
+        world.acts = (0..1000).map(|node| if node % 3 == 0 { Act::Covers } else { Act::Well }).collect();
+        world.acts[HOME.index()] = Act::Swallows;
+        world.report(4, 10_000);
+        assert_eq!(world.acts[world.submitter.node().index()], Act::Well, "{seed}");
+    }
+}
+
+#[test]
+fn a_reading_that_grew_late_behind_another_does_not_wait_a_whole_timeout_again() {
+    let mut world = settled_in(1);
+    (world.quorum, world.acts[HOME.index()]) = (false, Act::Censors);
     world.report(2, 2_000);
-    let asked: BTreeSet<_> = world.sent.iter().map(|(_, request)| request.to).collect();
-    assert_eq!((world.sent.len(), asked.len()), (6, 3));
+    world.quorum = true;
+    world.pass(100);
+    assert_eq!(world.submitter.unsaved(), 1, "a helper has a copy of the first alone");
+    world.pass(1_400);
+    assert_eq!(world.submitter.unsaved(), 0);
 }
 
 #[test]
