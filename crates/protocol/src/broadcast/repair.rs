@@ -3,8 +3,6 @@
 //! A node asks many peers for a little each. More than a third of all nodes hold a certified vertex and are
 //! correct, so nothing that its author and the other liars do can keep it from a node for more than a few round trips.
 
-use std::ops::RangeInclusive;
-
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tidewatch_proof::{NodeId, Round};
@@ -26,7 +24,7 @@ impl Broadcast {
         &mut self,
         cx: &mut Context,
         dag: &Dag,
-        rounds: RangeInclusive<Round>,
+        rounds: impl Iterator<Item = Round>,
         awaited: &[Slot],
     ) {
         let mut short = Vec::new();
