@@ -4,7 +4,7 @@
 //! correct, so nothing that its author and the other liars do can keep it from a node for more than a few round trips.
 
 use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use tidewatch_proof::{NodeId, Round};
 
 use super::{Arrival, Broadcast};
@@ -43,15 +43,7 @@ impl Broadcast {
             return;
         }
         // Requests that are nearly due go now, to the same peers, and so share their datagrams.
-        let holders = dag.certifier(short[0].0).map(|certificate| &certificate.aggregate().signers);
-        let is_source = |&peer: &NodeId| {
-            peer != cx.me && holders.map_or(cx.peers.is_active(peer, cx.now), |it| it.contains(peer))
-        };
-        let mut peers =
-            cx.peers.all().filter(is_source).choose_multiple(&mut cx.rng, 2 * sample_size(cx.params.nodes));
-        if peers.is_empty() {
-            peers.push(cx.pick_peer());
-        }
+        let mut peers = Vec::from_iter(cx.peers.all().filter(|&peer| peer != cx.me));
         peers.shuffle(&mut cx.rng);
         let soon = cx.now + cx.timers.retry() / 3;
         for (slot, _) in short.into_iter().filter(|&(_, at)| at <= soon) {
@@ -125,7 +117,7 @@ impl Arrival {
         Some(if certified.is_some() { Time::ZERO } else { pushed_at }.max(self.asked_at + pause))
     }
 
-    /// Asks as many of these peers as it takes.
+    /// Asks as many of these peers as it takes: the certificate's signers first, and those that are active first.
     fn ask(&mut self, cx: &mut Context, dag: &Dag, slot: Slot, peers: &[NodeId]) {
         let certified = dag.certified(slot);
         let assembly = self.find(dag, certified);
@@ -135,12 +127,14 @@ impl Arrival {
         let missing = assembly.and_then(Assembly::shortfall).map_or(unknown, |(missing, _)| missing.max(1));
         // Under half of the requests succeed among liars, and a third if they have starved many nodes.
         let shards = if certified.is_some() { 4 * missing + sample } else { 2 * missing + sample / 2 };
-        let peers = &peers[..shards.min(peers.len())];
+        let (signers, mut peers) = (dag.certifier(slot).map(|it| &it.aggregate().signers), peers.to_vec());
+        peers.sort_by_cached_key(|&peer| (signers.is_some_and(|it| !it.contains(peer)), !cx.is_active(peer)));
+        peers.truncate(shards.min(2 * sample));
         let held: Bits =
             assembly.and_then(Assembly::shortfall).into_iter().flat_map(|(_, held)| held).collect();
         let digest = assembly.map(|held| held.digest).or(certified);
         let count = shards.div_ceil(peers.len()).min(missing) as u16;
-        cx.outbox.send_all(peers.iter().copied(), &Message::Want(Want { slot, digest, count, held: held.0 }));
+        cx.outbox.send_all(peers, &Message::Want(Want { slot, digest, count, held: held.0 }));
         (self.fruitless, self.asked_at) = (if is_fruitful { 1 } else { self.fruitless + 1 }, cx.now);
     }
 }
