@@ -15,10 +15,8 @@ pub(crate) struct Assembly {
     pub(crate) first_at: Time,
     /// When the last shard came that was of use.
     pub(crate) latest_at: Time,
-    /// The shards that came unasked, by their proper route.
+    /// The shards that this node has pushed, or that were pushed to it before it would have asked for repair.
     pub(crate) pushed: Bits,
-    /// Those of them that came before the node would have asked for repair.
-    pub(crate) timely: Bits,
     /// Whether they came straight from the author.
     pub(crate) is_direct: bool,
     /// The shards that this node has passed on to other groups.
@@ -41,7 +39,6 @@ impl Assembly {
             first_at: now,
             latest_at: now,
             pushed: Bits::default(),
-            timely: Bits::default(),
             is_direct: false,
             relayed: Bits::default(),
             state: State::Partial(BTreeMap::new()),

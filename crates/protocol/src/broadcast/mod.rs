@@ -223,14 +223,14 @@ impl Broadcast {
             let held =
                 dag.certified(slot).and_then(|certified| self.slots.get(&slot)?.find(dag, Some(certified)));
             // Shards leave in order, so those past the last to arrive may be late, or never sent, rather than lost.
-            let Some((held, last)) = held.and_then(|held| Some((held, held.timely.last()?))) else {
+            let Some((held, last)) = held.and_then(|held| Some((held, held.pushed.last()?))) else {
                 continue;
             };
             let Yield { arrived, pushed } = &mut self.yields[usize::from(held.is_direct)];
             let counted = f64::from(last).min(YIELD_SHARDS_EACH_MAX);
             let memory = 1.0 - counted / YIELD_SHARDS;
             *arrived =
-                *arrived * memory + counted * f64::from(held.timely.count() - 1) / f64::from(last.max(1));
+                *arrived * memory + counted * f64::from(held.pushed.count() - 1) / f64::from(last.max(1));
             *pushed = *pushed * memory + counted;
             cx.lossy = *arrived < *pushed * YIELD_CLEAN;
         }

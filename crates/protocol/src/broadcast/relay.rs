@@ -50,11 +50,9 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     let layout = cx.schedule.layout(slot.round);
     let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
-    if hop == Hop::Push && (from == relay || from == author) {
+    let is_timely = cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness();
+    if hop == Hop::Push && (from == relay || from == author) && is_timely {
         assembly.pushed.insert(index);
-        if cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness() {
-            assembly.timely.insert(index);
-        }
         assembly.is_direct |= from == author;
     }
     // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.
@@ -67,7 +65,6 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
         send(cx, assembly, index, Hop::GroupRelay, relays);
     }
     if assembly.pushed.insert(index) {
-        assembly.timely.insert(index);
         let mut members = active_members(cx, layout.group_of(cx.me));
         members.retain(|&member| member != author);
         send(cx, assembly, index, Hop::Push, members);
