@@ -190,8 +190,7 @@ impl Machine {
                 continue;
             }
             self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
-            let new = vertex.body.entries.iter().filter(|entry| !self.ledger.has_passed(entry));
-            new.for_each(|entry| self.verified.insert(entry));
+            vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
             self.keep(vertex);
         }
     }
