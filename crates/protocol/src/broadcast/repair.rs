@@ -77,8 +77,11 @@ impl Broadcast {
         let (shape, held) = (assembly.signed.header.shape, Bits(want.held));
         // The peer asks a whole sample, and may not know how large the vertex is.
         let part = shape.needed.div_ceil(sample_size(cx.params.nodes) as u16 / 3);
-        let count = usize::from(want.count.min(part)).min(cx.shares.repair_bytes_max() / shape.shard_bytes());
-        cx.admit(from, Reply::Repair, count * shape.shard_bytes())?;
+        let count =
+            usize::from(want.count.min(part)).min(cx.allowance(from, Reply::Repair) / shape.shard_bytes());
+        if count == 0 {
+            return Err(Rejected::OverBudget);
+        }
         // Several peers are asked at once. Each starts somewhere else, so that they seldom overlap.
         let first = cx.rng.random_range(0..shape.total);
         let lacking = (first..shape.total).chain(0..first).filter(|&index| !held.contains(index));

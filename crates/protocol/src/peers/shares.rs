@@ -7,16 +7,9 @@
 
 use tidewatch_proof::{NodeId, Params};
 
+use crate::peers::outbox::Reply;
 use crate::tuning::*;
-use crate::{PAYLOAD_BYTES_MAX, Rejected, Time};
-
-/// What a peer has asked for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Request {
-    Certificates,
-    Repair,
-    Other,
-}
+use crate::{PAYLOAD_BYTES_MAX, Time};
 
 pub(crate) struct Shares {
     share: f64,
@@ -47,29 +40,20 @@ impl Shares {
         self.data_bytes += bytes as f64;
     }
 
-    /// Whether a peer may have a reply of this size from a link of this rate. One reply takes half of what is left
-    /// at most, so that a peer which has had a large one can still ask for the parts of it that were lost.
-    pub(crate) fn admit(
-        &mut self,
-        peer: NodeId,
-        request: Request,
-        bytes: usize,
-        rate: f64,
-        now: Time,
-    ) -> Result<(), Rejected> {
-        let burst = match request {
-            Request::Certificates => CERTIFICATES_BURST_BYTES,
-            Request::Repair => self.repair_burst(),
-            Request::Other => HISTORY_BURST_BYTES,
+    /// The most that one reply to a peer may hold, from a link of this rate. That is half of what is left of its burst,
+    /// so that a peer which has had a large reply can still ask for the parts of it that were lost.
+    pub(crate) fn allowance(&mut self, peer: NodeId, kind: Reply, rate: f64, now: Time) -> usize {
+        let burst = match kind {
+            Reply::Repair => HISTORY_BURST_BYTES.min(REPAIR_BURSTS_BYTES * self.share),
+            Reply::History(_) => HISTORY_BURST_BYTES,
         };
-        let Account { had, backlog, .. } = *self.account(peer, rate, now);
-        let of_data = LOG_COPIES * self.data_bytes * self.share - had;
-        if 2.0 * bytes as f64 <= burst + of_data.min(-backlog) { Ok(()) } else { Err(Rejected::OverBudget) }
+        (burst - self.excess(peer, rate, now)) as usize / 2
     }
 
-    /// The most bytes of shards that one reply can hold. It is half of what could be admitted on an idle account.
-    pub(crate) fn repair_bytes_max(&self) -> usize {
-        self.repair_burst() as usize / 4
+    /// The bytes that a peer has had beyond its share of the data or of the rate.
+    pub(crate) fn excess(&mut self, peer: NodeId, rate: f64, now: Time) -> f64 {
+        let Account { had, backlog, .. } = *self.account(peer, rate, now);
+        backlog.max(had - LOG_COPIES * self.data_bytes * self.share)
     }
 
     /// Charges a peer for a reply, whose bytes count `weight` times against the rate. Returns the reply's place in the
@@ -85,10 +69,6 @@ impl Shares {
     /// Whether a peer has lately had more than its share of the rate.
     pub(crate) fn has_backlog(&mut self, peer: NodeId, rate: f64, now: Time) -> bool {
         self.account(peer, rate, now).backlog > PAYLOAD_BYTES_MAX as f64
-    }
-
-    fn repair_burst(&self) -> f64 {
-        HISTORY_BURST_BYTES.min(REPAIR_BURSTS_BYTES * self.share)
     }
 
     fn account(&mut self, peer: NodeId, rate: f64, now: Time) -> &mut Account {
@@ -111,6 +91,6 @@ mod tests {
         let params = Params { network: [1; 32], epoch: 0, nodes: 1000, sensors: 4, lanes: 2, pace_ms: 100 };
         let (mut shares, peer) = (Shares::new(&params), NodeId(1));
         shares.charge(peer, 50_000, 1.0, 125e3, Time::ZERO);
-        assert_eq!(shares.admit(peer, Request::Other, 50_000, 6e6, Time::from_secs(1)), Ok(()));
+        assert!(shares.allowance(peer, Reply::History(0), 6e6, Time::from_secs(1)) >= 50_000);
     }
 }

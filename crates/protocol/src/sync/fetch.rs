@@ -253,7 +253,7 @@ pub(crate) fn serve(
     let would_queue = bytes > PAYLOAD_BYTES_MAX
         && cx.outbox.history_bytes() as f64 > rate * cx.timers.retry().as_secs_f64()
         && cx.shares.has_backlog(from, rate, cx.now);
-    if would_queue || cx.admit(from, kind, bytes).is_err() {
+    if would_queue || bytes >= cx.allowance(from, kind) {
         if !cx.outbox.is_replying_to(from, kind) {
             cx.reply(from, declined())?;
         }
