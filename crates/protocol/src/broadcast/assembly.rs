@@ -17,8 +17,6 @@ pub(crate) struct Assembly {
     pub(crate) latest_at: Time,
     /// The shards that this node has pushed, or that were pushed to it before it would have asked for repair.
     pub(crate) pushed: Bits,
-    /// Whether they came straight from the author.
-    pub(crate) is_direct: bool,
     /// The shards that this node has passed on to other groups.
     pub(crate) relayed: Bits,
     state: State,
@@ -39,7 +37,6 @@ impl Assembly {
             first_at: now,
             latest_at: now,
             pushed: Bits::default(),
-            is_direct: false,
             relayed: Bits::default(),
             state: State::Partial(BTreeMap::new()),
         }

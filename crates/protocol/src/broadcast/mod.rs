@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{NodeId, Round};
 
-pub(crate) use self::relay::is_direct;
 use crate::broadcast::assembly::Assembly;
 use crate::context::{Context, Progress};
 use crate::peers::schedule::sample_size;
@@ -32,8 +31,8 @@ pub(crate) struct Broadcast {
     stirred: Vec<Slot>,
     /// Pairs of headers that one author signed for one slot, until peers have been told.
     untold: Vec<[SignedHeader; 2]>,
-    /// Of relayed vertices, and of those that came straight from their authors, up to round `measured`.
-    yields: [Yield; 2],
+    /// Of the vertices up to round `measured`.
+    shard_yield: Yield,
     measured: Round,
 }
 
@@ -77,21 +76,21 @@ impl Broadcast {
             slots: BTreeMap::new(),
             stirred: Vec::new(),
             untold: Vec::new(),
-            yields: [Yield { arrived: 6.0, pushed: 10.0 }; 2],
+            shard_yield: Yield { arrived: 6.0, pushed: 10.0 },
             measured: 0,
         }
     }
 
     /// The share of pushed shards that lately reached this node.
-    pub(crate) fn shard_yield(&self, is_direct: bool) -> f64 {
-        let Yield { arrived, pushed } = self.yields[usize::from(is_direct)];
+    pub(crate) fn shard_yield(&self) -> f64 {
+        let Yield { arrived, pushed } = self.shard_yield;
         (arrived / pushed).clamp(YIELD_MIN, 1.0)
     }
 
     /// Sends this node's own vertex on its way.
-    pub(crate) fn push(&mut self, cx: &mut Context, vertex: &Vertex, coded: Coded, is_direct: bool) {
-        let mut assembly = Assembly::whole(vertex, Some(coded), cx.now);
-        relay::launch(cx, &mut assembly, is_direct);
+    pub(crate) fn push(&mut self, cx: &mut Context, vertex: &Vertex, coded: Coded) {
+        let assembly = Assembly::whole(vertex, Some(coded), cx.now);
+        relay::launch(cx, &assembly);
         self.slots.entry(vertex.header().slot).or_default().assemblies.push(assembly);
     }
 
@@ -118,7 +117,7 @@ impl Broadcast {
         if !window.contains(&slot.round) {
             return Ok(());
         }
-        let shard_yield = self.shard_yield(false);
+        let shard_yield = self.shard_yield();
         let Some(assembly) = self.slots.entry(slot).or_default().admit(cx, dag, signed, &mut self.untold)?
         else {
             return Ok(());
@@ -226,7 +225,7 @@ impl Broadcast {
             let Some((held, last)) = held.and_then(|held| Some((held, held.pushed.last()?))) else {
                 continue;
             };
-            let Yield { arrived, pushed } = &mut self.yields[usize::from(held.is_direct)];
+            let Yield { arrived, pushed } = &mut self.shard_yield;
             let counted = f64::from(last).min(YIELD_SHARDS_EACH_MAX);
             let memory = 1.0 - counted / YIELD_SHARDS;
             *arrived =

@@ -2,7 +2,7 @@
 //! from each relay to its group. Relays pass a shard on as it comes, without waiting for the vertex.
 
 use rand::seq::IteratorRandom;
-use tidewatch_proof::{NodeId, Round};
+use tidewatch_proof::NodeId;
 
 use crate::broadcast::assembly::Assembly;
 use crate::context::Context;
@@ -11,25 +11,17 @@ use crate::tuning::FIRST_RELAYS;
 use crate::wire::message::{Hop, Message};
 use crate::wire::vertex::Header;
 
-/// Whether an author should send a body of this size to everyone itself, which saves a hop in a valley of one group.
-pub(crate) fn is_direct(cx: &mut Context, round: Round, bytes: usize) -> bool {
-    cx.schedule.layout(round).groups().len() == 1 && is_quick(cx, 2 * bytes * cx.peers.active())
-}
-
 /// Starts each shard of this node's own vertex on its way. The author alone knows in which groups, so where there
 /// are more than two, nobody can attack the first relays in advance.
-pub(super) fn launch(cx: &mut Context, assembly: &mut Assembly, is_direct: bool) {
+pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     let Header { slot, shape, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);
-    // With one group, one lost datagram costs everyone the shard, so it goes twice if the link has room.
+    // With one group, one lost datagram costs everyone the shard, so it goes twice if that takes under half a hop.
+    let quick_bytes = cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0;
     let is_doubled = layout.groups().len() == 1
         && cx.lossy
-        && is_quick(cx, usize::from(shape.total) * shape.shard_bytes());
+        && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
     for index in 0..shape.total {
-        if is_direct {
-            send(cx, assembly, index, Hop::Push, active_members(cx, layout.group_of(cx.me)));
-            continue;
-        }
         let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
         let relays =
             groups.iter().map(|group| group.relay(slot, index, |it| it != cx.me && cx.is_active(it)));
@@ -51,9 +43,8 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
     let is_timely = cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness();
-    if hop == Hop::Push && (from == relay || from == author) && is_timely {
+    if hop == Hop::Push && from == relay && is_timely {
         assembly.pushed.insert(index);
-        assembly.is_direct |= from == author;
     }
     // If this node has had the whole vertex for a while, so has its group, and a liar has held the shard back.
     let is_stale = assembly.shortfall().is_none() && cx.now > assembly.latest_at + cx.timers.retry();
@@ -65,19 +56,10 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
         send(cx, assembly, index, Hop::GroupRelay, relays);
     }
     if assembly.pushed.insert(index) {
-        let mut members = active_members(cx, layout.group_of(cx.me));
-        members.retain(|&member| member != author);
+        let members =
+            layout.group_of(cx.me).members().filter(|&it| it != author && cx.is_active(it)).collect();
         send(cx, assembly, index, Hop::Push, members);
     }
-}
-
-/// Whether this node can send so many bytes in half the time that a hop takes.
-fn is_quick(cx: &Context, bytes: usize) -> bool {
-    bytes as f64 <= cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0
-}
-
-fn active_members(cx: &Context, group: Group) -> Vec<NodeId> {
-    group.members().filter(|&member| cx.is_active(member)).collect()
 }
 
 fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<NodeId>) {

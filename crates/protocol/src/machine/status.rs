@@ -38,7 +38,7 @@ impl Machine {
                 stuck_ms: cx.timers.certificate_timeout().as_millis() as u64,
                 together_ms: cx.timers.split_timeout().as_millis() as u64,
             },
-            shard_yield: self.broadcast.shard_yield(false),
+            shard_yield: self.broadcast.shard_yield(),
             send_rate: cx.congestion.rate(),
             dag: shown.map(round_status).collect(),
         }
