@@ -66,7 +66,7 @@ impl Congestion {
     ///
     /// All that was sent from any earlier moment on had left the link by `at + wait`. For the moment at which
     /// the queue began that gives the rate exactly, unless the queue overflowed.
-    pub(crate) fn carried(&self, at: Time, wait: Time) -> f64 {
+    fn carried(&self, at: Time, wait: Time) -> f64 {
         let before =
             self.sent.iter().rev().filter(|&&(sent_at, _)| sent_at < at && sent_at + QUEUE_HISTORY >= at);
         let (mut bytes, mut carried) = (0, RATE_MIN);

@@ -55,8 +55,8 @@ struct Survey {
 /// What a survey is to find out.
 #[derive(Clone, Copy)]
 enum Question {
-    /// Whether a link of this rate has a queue.
-    IsQueued(f64),
+    /// Whether the link has a queue.
+    IsQueued,
     /// Whether the delay that the last survey found has gone, now that the link has been left to drain.
     HasDrained { at: Time, delay: Time },
 }
@@ -71,15 +71,7 @@ enum State {
 impl Prober {
     /// Probes a peer about some of `rounds`, more often while the node's rate holds it back.
     pub(crate) fn step(&mut self, cx: &mut Context, dag: &Dag, rounds: RangeInclusive<Round>) {
-        // A queue may come and go with each vertex, so a survey waits until a link of the suspected rate would have one.
-        let is_ripe = |cx: &Context, survey: &Survey| match survey.question {
-            Question::IsQueued(rate) => {
-                cx.congestion.carried(cx.now, queue_min(cx) * 5 / 4) >= rate
-                    || cx.now > survey.at + SURVEY_EVERY
-            }
-            Question::HasDrained { .. } => true,
-        };
-        if self.survey.state == State::Planned && cx.is_due(self.survey.at) && is_ripe(cx, &self.survey) {
+        if self.survey.state == State::Planned && cx.is_due(self.survey.at) {
             (self.survey.at, self.survey.state) = (cx.now, State::Open);
             for peer in Vec::from_iter(self.panel.iter().map(|member| member.peer)) {
                 let probe = self.probe(cx, dag, peer, None);
@@ -130,7 +122,7 @@ impl Prober {
                     survey.state == State::Closed || cx.now > survey.at + wait + cx.timers.retry() * 2;
                 if sent_at > survey.at && is_over {
                     let at = survey.at.max(cx.now.saturating_sub(SURVEY_EVERY)) + SURVEY_EVERY;
-                    *survey = Survey::planned(at, Question::IsQueued(cx.congestion.carried(sent_at, wait)));
+                    *survey = Survey::planned(at, Question::IsQueued);
                 }
             }
         }
@@ -157,11 +149,11 @@ impl Prober {
         }
         survey.state = State::Closed;
         match (survey.question, is_clear) {
-            (Question::IsQueued(_), true) => {}
+            (Question::IsQueued, true) => {}
             (Question::HasDrained { at, delay }, true) => {
                 cx.congestion.on_drained(at, delay.saturating_sub(survey.shortest))
             }
-            (Question::IsQueued(_), false) => {
+            (Question::IsQueued, false) => {
                 let drained_at = cx.congestion.on_queue(survey.at, survey.delay, cx.now);
                 *survey =
                     Survey::planned(drained_at, Question::HasDrained { at: survey.at, delay: survey.delay });
@@ -221,7 +213,7 @@ impl Prober {
 
 impl Default for Survey {
     fn default() -> Self {
-        Self { state: State::Closed, ..Self::planned(Time::ZERO, Question::IsQueued(0.0)) }
+        Self { state: State::Closed, ..Self::planned(Time::ZERO, Question::IsQueued) }
     }
 }
 
@@ -296,7 +288,7 @@ mod tests {
         cx.timers.stepped(Time::ZERO, cx.now);
 
         let panel = (1..7).map(|peer| Member { peer: NodeId(peer), quickest_us: Some(0) }).collect();
-        let survey = Survey::planned(cx.now, Question::IsQueued(0.0));
+        let survey = Survey::planned(cx.now, Question::IsQueued);
         let prober = Prober { panel, survey, sent_at: Some(cx.now), ..Prober::default() };
         (cx, prober)
     }
