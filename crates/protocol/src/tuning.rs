@@ -124,9 +124,6 @@ pub(crate) const REPAIR_SLOTS_MAX: usize = 24;
 /// peer is served too once the vertex is this old.
 pub(crate) const SIGNERS_WAIT: Duration = Duration::from_secs(2);
 
-/// With fewer lanes, waiting to check a round's vertices together saves no more than its wake-ups cost.
-pub(crate) const BATCH_LANES_MIN: u8 = 4;
-
 /// The sensors whose last verified entry is remembered. Any more share places.
 pub(crate) const VERIFIED_SENSORS_MAX: usize = 4096;
 

@@ -8,7 +8,7 @@ use tidewatch_proof::Entry;
 use crate::Time;
 use crate::context::Context;
 use crate::safety::dag::Dag;
-use crate::tuning::{BATCH_LANES_MIN, VERIFIED_SENSORS_MAX};
+use crate::tuning::VERIFIED_SENSORS_MAX;
 use crate::wire::vertex::Vertex;
 use crate::wire::vote::Slot;
 
@@ -56,7 +56,7 @@ impl Batch {
             let slot = held.header().slot;
             dag.certified(slot).is_some() || dag.slots(slot.round).filter(is_missing).count() <= 1
         };
-        let may_wait = cx.params.lanes >= BATCH_LANES_MIN && !self.vertices.iter().any(is_needed);
+        let may_wait = !self.vertices.iter().any(is_needed);
         if self.vertices.is_empty() || may_wait && !cx.is_due(self.opened_at + cx.timers.pace() / 4) {
             return Vec::new();
         }
