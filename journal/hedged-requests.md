@@ -151,6 +151,7 @@ Traces of the slowest readings gave four of the rules.
 | Option | Result |
 |---|---|
 | A vote against that counts as much as one in favour | One correct helper and one liar cancel out, and over a tenth of the censors kept their gauges |
+| Letting votes excuse a trusted node though a helper brought the receipt first | A node that was cut off kept its gauges, and the test of laggards failed again: 2.6 s against its limit of 1.5. It is 1.3 s now |
 | A fixed head start | 2.9 requests a reading against 2.4 in the scripted test of a slow log, and 4 to 8 in `hamlet` |
 | A vote against for any wait that is not in favour, unless the node is trusted | No better under `worst`, and 2.6 requests against 2.4 |
 | Walking the nodes in a random stride, to save firmware a table | Liars at every other place were met in step. Drawing each node afresh needs no table either |

@@ -73,7 +73,7 @@ impl Hedge {
         };
         let votes = match lags.iter().map(vote).sum::<i32>() {
             0 if self.hedges == 0 && is_first => 2,
-            votes @ ..=0 if !is_first => votes - 1,
+            votes if !is_first && (votes <= 0 || self.score >= TRUSTED) => votes.min(0) - 1,
             votes => votes,
         };
         // An entry that was sent before the last helpers were dropped may have been saved by them.
