@@ -179,10 +179,13 @@ impl Ballot {
 }
 
 /// Whether any better ticket than the author's would have arrived by now. A liar could otherwise show a poor ticket
-/// and a vertex at once, and have some nodes echo it before they hear of the winner.
+/// and a vertex at once, and have some nodes echo it before they hear of the winner. The author itself waits as long as
+/// its vertex takes to reach the others. If it lost after echoing, a bare quorum would have no certificate.
 fn has_outwaited_rivals(cx: &mut Context, dag: &Dag, lane: Lane, opened_at: Time) -> bool {
     let ticket = dag.election(lane).ticket().filter(|_| dag.is_new_term(lane));
     ticket.is_none_or(|it| {
-        cx.is_due(opened_at + cx.timers.ticket_delay(it.rank(&cx.params)) + cx.timers.ticket_spread())
+        let shown_at = opened_at + cx.timers.ticket_delay(it.rank(&cx.params));
+        let writing = if it.holder == cx.me { cx.timers.offer_wait() } else { Time::ZERO };
+        cx.is_due(shown_at + writing + cx.timers.ticket_spread())
     })
 }

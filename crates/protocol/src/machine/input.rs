@@ -204,11 +204,9 @@ impl Machine {
     /// The round of this node's next vertex, if it holds a lane.
     fn next_own_round(&self) -> Option<Round> {
         let entered = self.pace.entered();
-        let is_unwritten =
-            |slot| self.dag.author(slot) == Some(self.cx.me) && self.safety.vote(Stage::Echo, slot).is_none();
         (entered..=entered + 1).find(|&round| {
             self.rejoin.fence().round().is_some_and(|fence| round > fence)
-                && self.dag.slots(round).any(is_unwritten)
+                && self.dag.slots(round).any(|slot| self.is_to_write(slot))
         })
     }
 
