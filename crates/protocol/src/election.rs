@@ -20,8 +20,11 @@ pub(crate) struct Election {
     params: Params,
     lane: Lane,
     office: Office,
-    timeout_certificate: Option<Certificate>,
     ticket: Option<Ticket>,
+    /// The term before, if this node saw it.
+    predecessor: Office,
+    /// The timeout certificates of that term that name the earliest and the latest round.
+    timeouts: Option<[Certificate; 2]>,
 }
 
 impl Election {
@@ -29,7 +32,14 @@ impl Election {
     pub(crate) fn first(params: &Params, authors: Vec<NodeId>) -> Vec<Self> {
         let election = |(lane, author)| {
             let office = Office { term: 0, start: 0, author: Some(author) };
-            Self { params: *params, lane, office, timeout_certificate: None, ticket: None }
+            Self {
+                params: *params,
+                lane,
+                office,
+                ticket: None,
+                predecessor: Office::default(),
+                timeouts: None,
+            }
         };
         (0..).zip(authors).map(election).collect()
     }
@@ -38,9 +48,10 @@ impl Election {
         self.office
     }
 
-    /// The timeout certificate that ended the last term.
-    pub(crate) fn timeout_certificate(&self) -> Option<&Certificate> {
-        self.timeout_certificate.as_ref()
+    /// The timeout certificates that ended the last term, the one that sets the present term's start first.
+    pub(crate) fn timeout_certificates(&self) -> impl Iterator<Item = &Certificate> {
+        let [earliest, latest] = self.timeouts.as_ref().map_or([None; 2], |both| both.each_ref().map(Some));
+        latest.into_iter().chain(earliest.filter(|_| earliest != latest))
     }
 
     pub(crate) fn ticket(&self) -> Option<&Ticket> {
@@ -53,24 +64,54 @@ impl Election {
         self.office.start + rounds + rounds * u64::from(self.lane) / u64::from(self.params.lanes)
     }
 
-    /// Who may write in a round.
-    pub(crate) fn author(&self, round: Round) -> Option<NodeId> {
-        self.office.author.filter(|_| (self.office.start..self.end()).contains(&round))
+    /// The term that a round belongs to. Rounds before the last term count as part of it, since nodes differ in how much
+    /// they know of older ones.
+    pub(crate) fn term_of(&self, round: Round) -> Term {
+        self.office.term - Term::from(round < self.office.start)
     }
 
-    /// Whether a timeout certificate for this term and round would be the latest.
+    /// Who may write in a round. A dismissed author keeps the rounds before the one that it failed.
+    pub(crate) fn author(&self, round: Round) -> Option<NodeId> {
+        match round < self.office.start {
+            true => self.predecessor.author.filter(|_| !self.is_orphan(round)),
+            false => self.office.author.filter(|_| round < self.end()),
+        }
+    }
+
+    /// Whether a timeout certificate here shows that the last term's author has failed this round or an earlier one.
+    pub(crate) fn has_timed_out(&self, round: Round) -> bool {
+        let failed = self.timeouts.as_ref().map_or(0, |[earliest, _]| earliest.statement().topic().round());
+        (failed..self.office.start).contains(&round)
+    }
+
+    /// Whether nobody waits for the lane's vertex in a round any more.
+    pub(crate) fn is_orphan(&self, round: Round) -> bool {
+        self.has_timed_out(round) || round < self.predecessor.start.min(self.office.start)
+    }
+
+    /// Whether a timeout certificate for this term and round would start a later term, start the present one later, or
+    /// make further orphans.
     pub(crate) fn is_news(&self, term: Term, round: Round) -> bool {
-        (term + 1, round + OVERLAP) > (self.office.term, self.office.start)
+        let is_last_term = term + 1 == self.office.term;
+        term >= self.office.term
+            || is_last_term && (round + OVERLAP > self.office.start || !self.has_timed_out(round))
     }
 
     /// Takes a timeout certificate that is news. No node has entered the next term's first round yet, unless the
     /// slot that timed out has closed meanwhile.
     pub(crate) fn dismiss(&mut self, certificate: Certificate) {
         let &Statement::Timeout { term, round, .. } = certificate.statement() else { return };
-        self.ticket.take_if(|ticket| ticket.term != term + 1);
-        let author = self.ticket.as_ref().map(|ticket| ticket.holder);
-        self.office = Office { term: term + 1, start: round + OVERLAP, author };
-        self.timeout_certificate = Some(certificate);
+        match &mut self.timeouts {
+            Some([_, latest]) if term < self.office.term && round + OVERLAP > self.office.start => {
+                (*latest, self.office.start) = (certificate, round + OVERLAP);
+            }
+            Some([earliest, _]) if term < self.office.term => *earliest = certificate,
+            _ => {
+                self.predecessor = if term == self.office.term { self.office } else { Office::default() };
+                self.office = Office { term: term + 1, start: round + OVERLAP, author: None };
+                (self.ticket, self.timeouts) = (None, Some([certificate.clone(), certificate]));
+            }
+        }
     }
 
     /// Whether a ticket would win the present term. This costs a hash, so losing tickets cost next to nothing.

@@ -112,7 +112,7 @@ impl Aggregation {
             return Ok(false);
         }
         let is_near = statement.topic().round() <= *window.end()
-            && !matches!(*statement, Statement::Timeout { lane, term, .. } if term != dag.office(lane).term);
+            && !matches!(*statement, Statement::Timeout { lane, term, .. } if term > dag.office(lane).term);
         let has_room = self
             .opened
             .get(&from)

@@ -123,14 +123,20 @@ impl Ballot {
         lane: Lane,
     ) -> bool {
         let (slot, election) = (Slot { round: self.round, lane }, dag.election(lane));
-        let Some(opened_at) = self.opened_at.filter(|_| self.orphans >> lane & 1 == 0) else { return false };
+        let known = dag.known_in(self.round);
+        let is_open = known.open(cx.params.lanes) >> lane & 1 == 1;
+        // A dismissed author's earlier slots still time out, but only if they are open.
+        let is_moot = election.has_timed_out(self.round)
+            || known.omittable() >> lane & 1 == 1
+            || self.round < election.office().start && !is_open;
+        let Some(opened_at) = self.opened_at.filter(|_| !is_moot) else { return false };
         let sighting = broadcast.sighting(dag, slot);
         // A timeout vote ends the whole term, so a candidate's lie counts only once it cannot lose the election.
         let has_lied = sighting == Sighting::Lie && has_outwaited_rivals(cx, dag, lane, opened_at);
         if has_lied || self.round >= election.end() {
             return true;
         }
-        if dag.known_in(self.round).open(cx.params.lanes) >> lane & 1 == 0 {
+        if !is_open {
             return false;
         }
         if safety.vote(Stage::Echo, slot).is_some() {

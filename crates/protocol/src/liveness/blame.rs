@@ -31,6 +31,8 @@ pub(crate) struct Blame {
     /// The bytes that each lane's author has spent on entries that were logged already, less an allowance for each round.
     wasted: BTreeMap<Lane, usize>,
     grievances: BTreeMap<SensorId, Grievance>,
+    /// Whether the last logged round left one of them wronged.
+    is_wronged: bool,
     plea_at: Time,
     /// The first and the latest of the pleas that have kept coming under these authors.
     unrest: Option<(Time, Time)>,
@@ -52,7 +54,7 @@ impl Blame {
     pub(crate) fn new_term(&mut self, lane: Lane) {
         self.wasted.remove(&lane);
         self.grievances.clear();
-        self.unrest = None;
+        (self.is_wronged, self.unrest) = (false, None);
     }
 
     /// Votes to dismiss a slot's author, in place of any earlier timeout vote against it.
@@ -64,11 +66,7 @@ impl Blame {
         aggregation: &mut Aggregation,
         Slot { round, lane }: Slot,
     ) {
-        let office = dag.office(lane);
-        if round < office.start {
-            return;
-        }
-        let vote = Statement::Timeout { lane, term: office.term, round };
+        let vote = Statement::Timeout { lane, term: dag.election(lane).term_of(round), round };
         aggregation.cast(cx, dag, safety, &vote);
         if let Some(earlier) = self.standing.insert(lane, vote.clone()).filter(|earlier| *earlier != vote) {
             aggregation.withdraw(&earlier);
@@ -101,13 +99,15 @@ impl Blame {
         self.wasted.get(&lane).is_some_and(|&wasted| wasted > 0)
     }
 
-    /// Whether it has gone over by more than two of the largest vertices, and so should lose the lane.
-    pub(crate) fn is_wasteful(&self, cx: &Context, lane: Lane) -> bool {
+    /// Whether a lane's author should go, though it may have failed no slot: because it has gone over its allowance by
+    /// more than two of the largest vertices, because all lanes leave an entry out, or because pleas keep coming.
+    pub(crate) fn blames(&self, cx: &Context, dag: &Dag, lane: Lane) -> bool {
         self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * body_bytes_max(&cx.params))
+            || self.is_wronged
+            || self.scapegoat(cx, dag) == Some(lane)
     }
 
-    /// Weighs a logged round against the entries that this node answers for. Returns whether one has
-    /// been wronged, having pleaded it.
+    /// Weighs a logged round against the entries that this node answers for, and pleads one that has been wronged.
     pub(crate) fn weigh(
         &mut self,
         cx: &mut Context,
@@ -115,7 +115,7 @@ impl Blame {
         ledger: &Ledger,
         entered: Round,
         &Logged { round, room, .. }: &Logged,
-    ) -> bool {
+    ) {
         let weight = match room {
             Room::NoVertex => 0,
             Room::Crowded => 1,
@@ -143,11 +143,11 @@ impl Blame {
         {
             self.plead(cx, entry.clone());
         }
-        wronged.is_some()
+        self.is_wronged = wronged.is_some();
     }
 
     /// The lane to dismiss because pleas keep coming. One correct author is enough to end them, so lanes take turns.
-    pub(crate) fn scapegoat(&self, cx: &Context, dag: &Dag) -> Option<Lane> {
+    fn scapegoat(&self, cx: &Context, dag: &Dag) -> Option<Lane> {
         self.unrest
             .filter(|&(first, latest)| latest >= first + UNREST_FOR && cx.now < latest + UNREST_FOR)?;
         let dismissals: u64 = (0..cx.params.lanes).map(|lane| u64::from(dag.office(lane).term)).sum();

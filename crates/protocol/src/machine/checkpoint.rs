@@ -77,7 +77,7 @@ impl Machine {
             return Ok(());
         }
         let sealed = self.dag.sealed();
-        let dismissals = self.dag.elections().iter().filter_map(Election::timeout_certificate);
+        let dismissals = self.dag.elections().iter().flat_map(Election::timeout_certificates);
         for certificate in dismissals.chain(self.dag.seal()) {
             self.cx.wal.record(sealed + 1, &Record::Certificate(certificate.aggregate().clone()));
         }

@@ -64,7 +64,12 @@ impl Dag {
     pub(crate) fn is_open(&self, statement: &Statement) -> bool {
         match *statement {
             Statement::Timeout { lane, term, round } => {
-                term >= self.office(lane).term && round + OVERLAP > self.sealed
+                let election = self.election(lane);
+                let is_awaited = round > self.sealed
+                    && self.known_in(round).open(self.lanes) >> lane & 1 == 1
+                    && !election.has_timed_out(round);
+                term >= election.office().term && round + OVERLAP > self.sealed
+                    || term == election.term_of(round) && is_awaited
             }
             _ => statement.topic().round() > self.sealed && self.is_news(statement),
         }
@@ -158,7 +163,8 @@ impl Dag {
 
     /// Whether a header is by its slot's author. Any other may be a decoy that nobody will echo.
     pub(crate) fn is_in_office(&self, header: &Header) -> bool {
-        header.term == self.office(header.slot.lane).term && self.author(header.slot) == Some(header.author)
+        header.term == self.election(header.slot.lane).term_of(header.slot.round)
+            && self.author(header.slot) == Some(header.author)
     }
 
     /// Whether a lane's term has yet to bring a certified vertex.
@@ -171,7 +177,7 @@ impl Dag {
     /// The lanes of a round whose authors have been dismissed. A quorum's nil shows that too, even if the timeout
     /// certificate is unknown here, or has given way to one of a later term that names an earlier round.
     pub(crate) fn orphans(&self, round: Round) -> Lanes {
-        let dismissed = (0..self.lanes).filter(|&lane| round < self.office(lane).start);
+        let dismissed = (0..self.lanes).filter(|&lane| self.election(lane).is_orphan(round));
         dismissed.fold(self.known_in(round).omittable(), |set, lane| set | 1 << lane)
     }
 
@@ -218,7 +224,7 @@ impl Dag {
             }
             Statement::Slots { .. } | Statement::Seal(_) => self.seal.iter().collect(),
             Statement::Timeout { lane, .. } => {
-                self.election(*lane).timeout_certificate().into_iter().chain(&self.seal).collect()
+                self.election(*lane).timeout_certificates().chain(&self.seal).collect()
             }
         }
     }

@@ -246,7 +246,7 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
     for (election, theirs) in dag.elections().iter().zip(&probe.offices) {
         let ours = election.office();
         if (ours.term, ours.start) > (theirs.term, theirs.start) {
-            cx.reply_with(from, election.timeout_certificate())?;
+            cx.reply_with(from, election.timeout_certificates())?;
         }
         if ours.term > theirs.term || ours.term == theirs.term && ours.author != theirs.author {
             cx.reply(from, election.ticket().cloned().map(Message::Ticket))?;
