@@ -154,7 +154,7 @@ impl Starve {
         if room >= Entry::BYTES_MAX {
             self.padding.extend(entries.clone());
         }
-        Body { edges: draft.body().edges, entries: entries.into_values().collect() }
+        Body { edges: draft.body().edges, entries: entries.into_values().collect(), is_full: true }
     }
 
     /// The liars, and correct nodes from all along the valley.

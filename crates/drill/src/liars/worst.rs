@@ -96,8 +96,10 @@ impl Trick for Worst {
         let seat = draft.header().seat();
         self.hoard.take_if(|_| !holds_every_lane(kit));
         let padding = self.hoard.as_mut().map(|hoard| hoard.padding(&kit.params, seat.slot.round));
-        let body =
-            Body { edges: draft.body().edges, entries: padding.unwrap_or_else(|| draft.entries().to_vec()) };
+        let mut body = draft.body().clone();
+        if let Some(entries) = padding {
+            body = Body { entries, is_full: true, ..body };
+        }
         let (Vertex { signed, .. }, coded) = Vertex::build(seat, body, SHARD_YIELD, &kit.params, &*kit.keys);
         let header = Message::Header(signed.clone());
         favourites(kit).repeat(HEADER_COPIES).into_iter().for_each(|to| kit.send(to, &header));

@@ -98,7 +98,7 @@ impl Author {
         room: usize,
     ) -> Option<Body> {
         let edges = Edges::choose(dag, slot.round, dag.sealed())?;
-        let mut body = Body { edges, entries: Vec::new() };
+        let mut body = Body { edges, entries: Vec::new(), is_full: false };
         self.check_offers(cx, mempool, ledger);
         if slot.round - edges.base <= unsealed_rounds_max(&cx.params) {
             // A random start gives every sensor its turn. Authors may hold the same backlog, so each
@@ -108,6 +108,8 @@ impl Author {
             let is_own = |sensor: SensorId| u64::from(sensor.0) % lanes == u64::from(slot.lane);
             let room = room.saturating_sub(encode(&body).len());
             body.entries = mempool.pick(&Outlook::new(dag, ledger), first, is_own, room);
+            body.is_full =
+                body.entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() + Entry::BYTES_MAX > room;
         }
         Some(body)
     }

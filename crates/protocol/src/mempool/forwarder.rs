@@ -22,7 +22,6 @@ use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
 use crate::tuning::*;
 use crate::wire::message::Message;
-use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Lane, Slot};
 use crate::{PAYLOAD_BYTES_MAX, Time};
 
@@ -46,6 +45,8 @@ struct Pass<'a> {
     authors: Vec<Option<NodeId>>,
     /// The slots whose vertices are overdue.
     awaited: &'a [Slot],
+    /// Whether each lane's latest vertex was crowded.
+    crowded: Vec<bool>,
     parcels: BTreeMap<NodeId, Vec<Entry>>,
     room: usize,
 }
@@ -101,8 +102,21 @@ impl Forwarder {
             return;
         }
         let (authors, outlook) = (Vec::from_iter(authors()), Outlook::new(dag, ledger));
-        let mut pass =
-            Pass { dag, entered, authors, awaited, parcels: BTreeMap::new(), room: PASS_ENTRIES_MAX };
+        let latest = |lane| {
+            let rounds = (dag.office(lane).start.max(dag.floor() + 1)..=entered).rev();
+            rounds.map(move |round| Slot { round, lane }).find_map(|slot| dag.likely_vertex(slot))
+        };
+        let is_crowded = |lane| latest(lane).is_some_and(|vertex| vertex.is_crowded(&cx.params));
+        let crowded = (0..cx.params.lanes).map(is_crowded).collect();
+        let mut pass = Pass {
+            dag,
+            entered,
+            authors,
+            awaited,
+            crowded,
+            parcels: BTreeMap::new(),
+            room: PASS_ENTRIES_MAX,
+        };
         self.earn(cx, mempool.len());
         for sensor in sensors {
             if let Some(run) = mempool.run_mut(sensor).filter(|run| pass.room > 0 && run.has_mine()) {
@@ -193,21 +207,21 @@ impl Forwarder {
             return None;
         }
         let is_crowded = vertex.is_crowded(&cx.params);
-        if is_crowded && offer.taken_for.is_some() {
-            let size = |vertex: &Vertex| vertex.header().shape.bytes;
-            let mut others = pass.dag.slots(round).filter_map(|slot| pass.dag.likely_vertex(slot));
-            let last =
-                round + if others.any(|other| 2 * size(other) < size(vertex)) { 1 } else { CROWDED_ROUNDS };
-            if vertex_in(last).is_none() && last > pass.dag.sealed() {
-                return None;
-            }
+        let last = round + CROWDED_ROUNDS;
+        let is_in_queue =
+            is_crowded && offer.taken_for.is_some() && vertex_in(last).is_none() && last > pass.dag.sealed();
+        if is_in_queue && pass.crowded.iter().all(|&is_crowded| is_crowded) {
+            return None;
         }
         // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.
-        let is_censor = offer.taken_for.is_some() && !is_crowded && !carried.contains(&held.entry);
+        let has_heard = offer.taken_for.is_some() || offer.unanswered >= SENDS_PER_DOUBLING;
+        let is_censor = has_heard && !is_crowded && !carried.contains(&held.entry);
         let shunned = self.shunned.entry(offer.author).or_default();
         *shunned = (cx.now + if is_censor { SHUN_CENSOR } else { SHUN_EXCUSED }).max(*shunned);
+        let way = self.lane_for(cx, pass, held)?;
+        // The next offer is a new one, even if it goes to the same author.
         held.offer = Some(Offer { taken_for: Some(round), ..offer });
-        self.lane_for(cx, pass, held)
+        Some(way)
     }
 
     /// The lane that can carry an entry soonest, of those whose authors are neither shunned nor overdue. Among equals
@@ -216,6 +230,9 @@ impl Forwarder {
     fn lane_for(&self, cx: &Context, pass: &Pass, held: &Waiting) -> Option<(Lane, NodeId)> {
         let (sensor, lanes) = (held.entry.sensor().index(), pass.authors.len());
         let others = (0..lanes - 1).map(|turn| sensor + 1 + (sensor / lanes + turn) % (lanes - 1));
+        // One lane with room could not take the entries of all the others.
+        let has_choice =
+            held.offer.is_some() || pass.crowded.iter().filter(|&&is_crowded| !is_crowded).count() > 1;
         let faults = |&lane: &Lane| {
             let (author, election) = (pass.authors[usize::from(lane)], pass.dag.election(lane));
             let shunned_until = author
@@ -223,7 +240,8 @@ impl Forwarder {
                 .map_or(cx.now, |&until| until.max(cx.now));
             let is_overdue =
                 pass.awaited.iter().any(|slot| slot.lane == lane) || pass.entered + 1 >= election.end();
-            (shunned_until, is_overdue, election.office().start.max(pass.entered + 1))
+            let is_crowded = has_choice && pass.crowded[usize::from(lane)];
+            (shunned_until, is_overdue, is_crowded, election.office().start.max(pass.entered + 1))
         };
         let lane =
             [sensor].into_iter().chain(others).map(|lane| (lane % lanes) as Lane).min_by_key(faults)?;

@@ -92,6 +92,8 @@ pub struct Body {
     pub edges: Edges,
     /// The entries, sorted by [`sort_key`].
     pub entries: Vec<Entry>,
+    /// Whether its author had no room for more. That excuses what it leaves out, and sends new entries to other lanes.
+    pub is_full: bool,
 }
 
 /// A whole vertex.
@@ -135,7 +137,7 @@ impl Vertex {
 
     /// Whether it keeps the limits that hold whatever its checker knows.
     pub(crate) fn is_well_formed(&self, params: &Params) -> bool {
-        let Body { edges, entries } = &self.body;
+        let Body { edges, entries, .. } = &self.body;
         let round = self.header().slot.round;
         edges.base < round
             && (entries.is_empty() || round - edges.base <= unsealed_rounds_max(params))
@@ -143,9 +145,9 @@ impl Vertex {
             && entries.chunk_by(|a, b| a.sensor() == b.sensor()).all(|run| run.len() <= SENSOR_ENTRIES_MAX)
     }
 
-    /// Whether its author may have left entries out for want of room.
+    /// Whether its author says that it had no more room, and has used the room that every author has.
     pub(crate) fn is_crowded(&self, params: &Params) -> bool {
-        self.header().shape.bytes as usize + Entry::BYTES_MAX >= crowded_bytes(params)
+        self.body.is_full && self.header().shape.bytes as usize + Entry::BYTES_MAX >= crowded_bytes(params)
     }
 }
 
