@@ -201,7 +201,7 @@ impl Track {
     /// Whether an aggregate lacks so many votes that the best of the group's aggregates may be too small. The fewer
     /// nodes the valley can spare, the fewer it may lack.
     fn is_short(&self, cx: &Context, count: usize) -> bool {
-        let spare = 1.0 - cx.params.quorum() as f64 / cx.peers.active() as f64;
+        let spare = 1.0 - cx.params.quorum() as f64 / cx.peers.voting() as f64;
         (count as f64) < self.live_members(cx) as f64 * (1.0 - MISSING_SHARE_MAX.min(3.0 * spare))
     }
 

@@ -90,6 +90,7 @@ impl Machine {
         let cx = &mut self.cx;
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.aggregate().signers, cx.now);
+            cx.peers.voted(&certificate.aggregate().signers);
             self.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);
         }
         let round = certificate.statement().topic().round();

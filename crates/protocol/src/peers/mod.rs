@@ -26,6 +26,9 @@ pub(crate) struct Peers {
     /// What a peer did before this no longer counts.
     stale_before: Option<Time>,
     active: usize,
+    /// The signers of the last few certificates of a whole quorum, and how many nodes they are in all.
+    signers: VecDeque<Signers>,
+    voting: usize,
 }
 
 impl Peers {
@@ -37,6 +40,8 @@ impl Peers {
             certified_at: VecDeque::new(),
             stale_before: None,
             active: nodes,
+            signers: VecDeque::new(),
+            voting: nodes,
         }
     }
 
@@ -58,6 +63,18 @@ impl Peers {
     pub(crate) fn pass_over_silent_since(&mut self, since: Time, now: Time) {
         self.stale_before = Some(since);
         self.active = self.all().filter(|&peer| self.is_active(peer, now)).count();
+    }
+
+    /// Takes the signers of a certificate that needs a whole quorum.
+    pub(crate) fn voted(&mut self, signers: &Signers) {
+        self.signers.truncate(SILENT_CERTIFICATES / 2 - 1);
+        self.signers.push_front(signers.clone());
+        self.voting = self.all().filter(|&peer| self.signers.iter().any(|it| it.contains(peer))).count();
+    }
+
+    /// How many nodes have lately voted. Liars can be active and cast no votes.
+    pub(crate) fn voting(&self) -> usize {
+        self.voting
     }
 
     /// How many nodes were active at the last certificate, this one included.
