@@ -44,13 +44,13 @@ impl Pace {
         }
         let next = self.entered + 1;
         let earlier = next.saturating_sub(OVERLAP);
-        // The log waits for an anchor, and candidates for a term should all start their turns together.
+        // The log waits for an anchor, and a dismissed author's entries wait for the next term.
         let is_anchor = dag.known_in(earlier).passed != 0 && dag.may_need_anchor(earlier);
-        let is_claimed = dag.elections().iter().any(|it| it.office().start >= next && it.ticket().is_some());
+        let is_vacant = dag.elections().iter().any(|it| it.office().start >= next);
         let may_enter = dag.is_closed(earlier)
             && (dag.top() >= next
                 || is_anchor
-                || is_claimed
+                || is_vacant
                 || cx.is_due(self.entered_at + self.period(cx, dag)));
         may_enter.then(|| {
             (self.entered, self.entered_at) = (next, cx.now);
