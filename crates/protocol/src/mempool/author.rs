@@ -35,17 +35,23 @@ impl Author {
         dag: &Dag,
         lane: Lane,
         opened_at: Time,
+        room: usize,
     ) -> Option<Ticket> {
         let term = dag.office(lane).term;
         if self.tickets.get(&lane).is_none_or(|ticket| ticket.term != term) {
             self.tickets.insert(lane, Ticket::draw(&cx.params, &*cx.keys, cx.me, lane, term));
         }
         let ticket = &self.tickets[&lane];
+        // A node whose link is too thin for a second lane lets all the others go first.
+        let is_full = room <= crowded_bytes(&cx.params)
+            && dag.elections().iter().any(|it| it.office().author == Some(cx.me));
+        let rank = ticket.rank(&cx.params)
+            + if is_full { CANDIDATES.min(cx.params.nodes as f64) + 4.0 } else { 0.0 };
         // A node that is running late would unseat an author whose vertex is on its way.
-        let is_fit = cx.timers.lateness() < cx.timers.retry() || dag.office(lane).author.is_none();
-        let is_due = is_fit
+        let is_fit = !is_full && cx.timers.lateness() < cx.timers.retry();
+        let is_due = (is_fit || dag.office(lane).author.is_none())
             && dag.election(lane).is_won_by(ticket)
-            && cx.is_due(opened_at + cx.timers.ticket_delay(ticket.rank(&cx.params)));
+            && cx.is_due(opened_at + cx.timers.ticket_delay(rank));
         is_due.then(|| {
             self.shown_at = Some(cx.now);
             ticket.clone()
