@@ -252,9 +252,6 @@ pub(crate) const UNREST_FOR: Duration = Duration::from_secs(5);
 pub(crate) const PLEA_PEERS: usize = 6;
 pub(crate) const PLEA_PAUSE: Duration = Duration::from_millis(250);
 
-/// A correct author may repeat an entry of a vertex that it has not seen yet, but seldom one that is sealed.
-pub(crate) const SEALED_WASTE_WEIGHT: usize = 4;
-
 // ---- The disk ----
 
 /// Records are synced once they take this much memory, though nothing waits for them.

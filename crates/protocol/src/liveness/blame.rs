@@ -73,7 +73,8 @@ impl Blame {
         }
     }
 
-    /// Charges an author for the entries of its new vertex that earlier rounds have ordered already.
+    /// Charges an author for the entries of its new vertex that are sealed already. A correct author often repeats an
+    /// entry of a vertex that it has not seen yet, but that vertex is seldom sealed before its own arrives.
     pub(crate) fn charge(&mut self, cx: &Context, dag: &Dag, ledger: &Ledger, vertex: &Vertex) {
         let (header, Slot { round, lane }) = (vertex.header(), vertex.header().slot);
         // The charge is the lane's, so a candidate that loses the election must not leave one to the winner.
@@ -82,27 +83,16 @@ impl Blame {
         if !is_winners || round < dag.office(lane).start || round <= ledger.speculated() {
             return;
         }
-        let repeated = vertex
-            .body
-            .entries
-            .iter()
-            .filter(|entry| entry.number() <= ledger.last_speculated(entry.sensor()));
-        let cost = repeated.map(|entry| {
-            entry.bytes().len() * if ledger.has_passed(entry) { SEALED_WASTE_WEIGHT } else { 1 }
-        });
+        let sealed = vertex.body.entries.iter().filter(|entry| ledger.has_passed(entry));
+        let cost: usize = sealed.map(|entry| entry.bytes().len()).sum();
         let wasted = self.wasted.entry(lane).or_default();
-        *wasted = (*wasted + cost.sum::<usize>()).saturating_sub(crowded_bytes(&cx.params));
-    }
-
-    /// Whether a lane's author has lately gone over its allowance. A correct one then writes small vertices until it has not.
-    pub(crate) fn has_wasted(&self, lane: Lane) -> bool {
-        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 0)
+        *wasted = (*wasted + cost).saturating_sub(crowded_bytes(&cx.params) / 4);
     }
 
     /// Whether a lane's author should go, though it may have failed no slot: because it has gone over its allowance by
-    /// more than two of the largest vertices, because all lanes leave an entry out, or because pleas keep coming.
+    /// more than two crowded vertices, because all lanes leave an entry out, or because pleas keep coming.
     pub(crate) fn blames(&self, cx: &Context, dag: &Dag, lane: Lane) -> bool {
-        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * body_bytes_max(&cx.params))
+        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * crowded_bytes(&cx.params))
             || self.is_wronged
             || self.scapegoat(cx, dag) == Some(lane)
     }

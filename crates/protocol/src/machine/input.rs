@@ -149,11 +149,6 @@ impl Machine {
 
     fn on_closed(&mut self, round: Round) {
         let (cx, dag) = (&mut self.cx, &self.dag);
-        // An author charges itself now, having seen all that the voters had seen when its vertex came.
-        let vertices = dag.slots(round).filter_map(|slot| dag.certified_vertex(slot));
-        for own in vertices.filter(|held| held.header().author == cx.me) {
-            self.blame.charge(cx, dag, &self.ledger, own);
-        }
         if let Some(ballot) = self.voter.ballot(round)
             && let Some(opened_at) = ballot.opened_at
         {
