@@ -175,12 +175,18 @@ impl Broadcast {
     }
 
     /// The vertices that have become whole. Their bodies are still unchecked.
-    pub(crate) fn finish(&mut self) -> Vec<Vertex> {
-        let mut whole = Vec::new();
+    pub(crate) fn finish(&mut self, cx: &mut Context, dag: &Dag) -> Vec<Vertex> {
+        let (mut whole, shard_yield) = (Vec::new(), self.shard_yield());
         for slot in self.stirred.drain(..) {
-            let assemblies =
-                self.slots.get_mut(&slot).into_iter().flat_map(|arrival| &mut arrival.assemblies);
-            whole.extend(assemblies.filter_map(Assembly::finish));
+            for assembly in self.slots.get_mut(&slot).into_iter().flat_map(|arrival| &mut arrival.assemblies)
+            {
+                let Some(vertex) = assembly.finish() else { continue };
+                // Once it is certified, so many hold it that repair is quick.
+                if dag.is_in_office(vertex.header()) && dag.certified(slot).is_none() {
+                    relay::make_up(cx, assembly, worth_pushing(assembly, shard_yield));
+                }
+                whole.push(vertex);
+            }
         }
         whole
     }

@@ -55,7 +55,29 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
         let relays = Vec::from_iter(layout.groups().map(relay_of));
         send(cx, assembly, index, Hop::GroupRelay, relays);
     }
+    push(cx, assembly, index);
+}
+
+/// Hands this node's group the shards that it would have relayed, of a vertex that has reached it by another way.
+/// An author that serves only its favourites thereby starts the push after all.
+pub(super) fn make_up(cx: &mut Context, assembly: &mut Assembly, shards: u16) {
+    let Header { slot, author, shape, .. } = assembly.signed.header;
+    if 2 * assembly.pushed.count() >= shape.needed.into() {
+        return;
+    }
+    let layout = cx.schedule.layout(slot.round);
+    for index in 0..shards {
+        if layout.group_of(cx.me).relay(slot, index, |it| it != author && cx.is_active(it)) == cx.me {
+            push(cx, assembly, index);
+        }
+    }
+}
+
+/// Hands a shard to this node's group, once.
+fn push(cx: &mut Context, assembly: &mut Assembly, index: u16) {
+    let Header { slot, author, .. } = assembly.signed.header;
     if assembly.pushed.insert(index) {
+        let layout = cx.schedule.layout(slot.round);
         let members =
             layout.group_of(cx.me).members().filter(|&it| it != author && cx.is_active(it)).collect();
         send(cx, assembly, index, Hop::Push, members);

@@ -172,7 +172,7 @@ impl Machine {
     /// Checks the vertices that have become whole, and keeps the valid ones. Their edges are judged when
     /// they are echoed, since the certificates for them may come later.
     pub(super) fn check_vertices(&mut self) {
-        for vertex in self.broadcast.finish() {
+        for vertex in self.broadcast.finish(&mut self.cx, &self.dag) {
             match vertex.is_well_formed(&self.cx.params) {
                 true => self.batch.add(vertex, self.cx.now),
                 false => self.broadcast.condemn(&vertex),
