@@ -19,6 +19,7 @@ use crate::mempool::Mempool;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::safety::ledger::{Ledger, Logged, Room};
+use crate::safety::order::OVERLAP;
 use crate::tuning::*;
 use crate::wire::message::Message;
 use crate::wire::vertex::Vertex;
@@ -26,8 +27,8 @@ use crate::wire::vote::{Lane, Slot, Statement};
 
 #[derive(Default)]
 pub(crate) struct Blame {
-    /// The timeout vote that this node is sending against each lane.
-    standing: BTreeMap<Lane, Statement>,
+    /// The timeout votes that this node is sending.
+    sending: Vec<Statement>,
     /// The bytes that each lane's author has spent on entries that were logged already, less an allowance for each round.
     wasted: BTreeMap<Lane, usize>,
     grievances: BTreeMap<SensorId, Grievance>,
@@ -57,20 +58,24 @@ impl Blame {
         (self.is_wronged, self.unrest) = (false, None);
     }
 
-    /// Votes to dismiss a slot's author, in place of any earlier timeout vote against it.
-    pub(crate) fn vote_timeout(
+    /// Votes to dismiss the authors of these slots, and stops repeating any other timeout votes.
+    pub(crate) fn vote_timeouts(
         &mut self,
         cx: &mut Context,
         dag: &Dag,
         safety: &Safety,
         aggregation: &mut Aggregation,
-        Slot { round, lane }: Slot,
+        slots: &[Slot],
     ) {
-        let vote = Statement::Timeout { lane, term: dag.election(lane).term_of(round), round };
-        aggregation.cast(cx, dag, safety, &vote);
-        if let Some(earlier) = self.standing.insert(lane, vote.clone()).filter(|earlier| *earlier != vote) {
-            aggregation.withdraw(&earlier);
-        }
+        let vote = |&Slot { round, lane }| Statement::Timeout {
+            lane,
+            term: dag.election(lane).term_of(round),
+            round,
+        };
+        let due = Vec::from_iter(slots.iter().map(vote));
+        self.sending.iter().filter(|old| !due.contains(old)).for_each(|old| aggregation.withdraw(old));
+        due.iter().for_each(|vote| aggregation.cast(cx, dag, safety, vote));
+        self.sending = due;
     }
 
     /// Charges an author for the entries of its new vertex that are sealed already. A correct author often repeats an
@@ -89,12 +94,21 @@ impl Blame {
         *wasted = (*wasted + cost).saturating_sub(crowded_bytes(&cx.params) / 4);
     }
 
-    /// Whether a lane's author should go, though it may have failed no slot: because it has gone over its allowance by
-    /// more than two crowded vertices, because all lanes leave an entry out, or because pleas keep coming.
-    pub(crate) fn blames(&self, cx: &Context, dag: &Dag, lane: Lane) -> bool {
-        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * crowded_bytes(&cx.params))
-            || self.is_wronged
-            || self.scapegoat(cx, dag) == Some(lane)
+    /// Where to end the terms of authors that should go though they have failed no slot: because they have gone over
+    /// their allowance, because all lanes leave an entry out, or because pleas keep coming.
+    ///
+    /// It is the first round that nobody can have entered. All nodes agree on that one, and will all echo nil there.
+    pub(crate) fn blamed(&self, cx: &Context, dag: &Dag) -> Vec<Slot> {
+        let is_blamed = |&lane: &Lane| {
+            self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * crowded_bytes(&cx.params))
+                || self.is_wronged
+                || self.scapegoat(cx, dag) == Some(lane)
+        };
+        let slot = |lane| {
+            let round = (dag.sealed() + 1..).find(|&round| !dag.is_closed(round))? + OVERLAP;
+            (round >= dag.office(lane).start).then_some(Slot { round, lane })
+        };
+        (0..cx.params.lanes).filter(is_blamed).filter_map(slot).collect()
     }
 
     /// Weighs a logged round against the entries that this node answers for, and pleads one that has been wronged.
