@@ -29,7 +29,7 @@ pub(crate) struct Ballot {
     orphans: Lanes,
     /// When the node had echoed in every lane that needs it.
     pub(crate) echoed_at: Option<Time>,
-    /// The same, or when it last found another orphan after that.
+    /// The same, once those echoes could leave it.
     waiting_since: Option<Time>,
     /// Whether the echoes have had their time together.
     is_apart: bool,
@@ -54,9 +54,7 @@ impl Ballot {
     /// Casts whichever votes can be decided now.
     pub(crate) fn vote(&mut self, cx: &mut Context, dag: &Dag, broadcast: &Broadcast, safety: &mut Safety) {
         let (orphans, open) = (dag.orphans(self.round), dag.known_in(self.round).open(cx.params.lanes));
-        if std::mem::replace(&mut self.orphans, orphans) != orphans {
-            self.waiting_since = None;
-        }
+        self.orphans = orphans;
         if let Some(opened_at) = self.opened_at {
             self.echo(cx, dag, broadcast, safety, opened_at);
         }
@@ -165,7 +163,14 @@ impl Ballot {
     }
 
     /// Echoes each vertex that is certified or is its author's only one, and nil in the orphans that have no such vertex.
-    fn echo(&self, cx: &mut Context, dag: &Dag, broadcast: &Broadcast, safety: &mut Safety, opened_at: Time) {
+    fn echo(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        broadcast: &Broadcast,
+        safety: &mut Safety,
+        opened_at: Time,
+    ) {
         for slot in dag.slots(self.round) {
             if safety.vote(Stage::Echo, slot).is_some() {
                 continue;
@@ -179,6 +184,7 @@ impl Ballot {
             let vertex = dag.justified_vertices(slot).find(is_echoed).map(|(digest, _)| digest);
             if vertex.is_some() || self.orphans >> slot.lane & 1 == 1 {
                 safety.cast(dag, &mut cx.wal, Stage::Echo, slot, vertex);
+                self.waiting_since = None;
             }
         }
     }
