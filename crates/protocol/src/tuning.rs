@@ -233,6 +233,10 @@ pub(crate) const TERM_MS: u64 = 600_000;
 /// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
 pub(crate) const DISTRUST_ROUNDS: Round = 64;
 
+/// It takes this many timely vertices to make up for a slow one. The log waits for each vertex, so even one slow round in
+/// a few would delay most entries. A third slow one that is not made up for costs the author its lane.
+pub(crate) const SLOW_WEIGHT: u32 = 6;
+
 /// An entry counts as censored when it is left out for this long, and for this many rounds with room for it.
 pub(crate) const WRONGED_AFTER: Duration = Duration::from_secs(2);
 pub(crate) const WRONGED_ROUNDS: u32 = 8;

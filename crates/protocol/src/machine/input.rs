@@ -186,6 +186,11 @@ impl Machine {
                 continue;
             }
             self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
+            if let Some(at) =
+                self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at)
+            {
+                self.blame.time(&self.cx, &self.dag, &vertex, at);
+            }
             vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
             self.keep(vertex);
         }
