@@ -190,8 +190,8 @@ fn a_dismissed_authors_vertex_is_not_echoed_in_a_round_that_began_after_the_dism
         for sensor in 0..versions {
             node.propose((slot(round, 0), 0), Puppet::body(NEXT, &[reading(sensor, 1)]));
         }
-        node.certify(DISMISSAL);
         assert_eq!(node.status().round, NEXT);
+        node.certify(DISMISSAL);
         node.propose((slot(round, 1), 0), Puppet::body(NEXT, &[]));
         node.wait_ms(PARAMS.pace_ms.into());
         assert_eq!(node.vote(Stage::Echo, slot(round, 0)), Some(None));
@@ -238,4 +238,47 @@ fn the_waits_shrink_again_when_seals_stop() {
     assert_ne!(node.status().patience, before);
     node.wait_ms(5000);
     assert_eq!(node.status().patience, before);
+}
+
+/// Its votes may be merely slow. A node that readied nil there would leave a good slot to an anchor.
+#[test]
+fn a_slot_before_the_one_that_timed_out_is_still_echoed_and_is_not_given_up() {
+    let mut node = entered();
+    node.dismiss(slot(NEXT + 1, 0));
+    let digests = [0, 1].map(|lane| node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
+    node.wait_ms(30_000);
+    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digests[0])));
+    assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), None);
+}
+
+/// An author could otherwise withhold one vertex, get itself dismissed for the next, and so stop the log for good.
+#[test]
+fn a_slot_before_the_one_that_timed_out_can_time_out_too() {
+    let mut node = entered();
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.dismiss(slot(NEXT + 1, 0));
+    wait_until(&mut node, |node| node.has_signed(&DISMISSAL));
+    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), None);
+    node.certify(DISMISSAL);
+    assert_eq!((node.vote(Stage::Echo, slot(NEXT, 0)), node.status().terms[0]), (Some(None), 1));
+
+    // This node votes for that timeout no more, so a peer that missed its certificate needs it from here.
+    node.wait_ms(1000);
+    node.said.clear();
+    node.hear(node.peers()[0], &Message::Vote(DISMISSAL, VoteSignature([0; 48]))).unwrap();
+    assert!(
+        node.said
+            .iter()
+            .any(|(_, said)| matches!(said, Message::Certificate(it) if it.statement == DISMISSAL))
+    );
+}
+
+/// The others' echoes have had their time already, and the dismissal changes none of this node's.
+#[test]
+fn a_split_that_has_lasted_until_a_dismissal_is_not_waited_for_again() {
+    let mut node = entered();
+    (0..PARAMS.lanes).for_each(|lane| _ = node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
+    wait_until(&mut node, |node| node.has_signed(&DISMISSAL));
+    node.certify(DISMISSAL);
+    assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
 }

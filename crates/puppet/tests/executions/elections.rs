@@ -10,7 +10,7 @@ use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{PARAMS, Puppet, author, head, probe, reading, shards, slot, ticket, timeout_vote};
 
-use crate::{FAILED, JOINED, NEXT, entered, has_voted_timeout, wait_until, written};
+use crate::{FAILED, JOINED, NEXT, dismiss_all, elected, entered, has_voted_timeout, wait_until, written};
 
 /// A node that knows of a new term in the first lane, and has yet to enter its first round, which is the next.
 fn between_terms() -> Puppet {
@@ -234,5 +234,44 @@ fn of_two_timeout_certificates_for_one_term_the_later_holds_in_either_order() {
         node.wait_ms(node.status().patience.silent_ms);
         let echoes = [NEXT, NEXT + 1].map(|round| node.vote(Stage::Echo, slot(round, 0)));
         assert_eq!(echoes, [Some(None), Some(Some(digests[1]))], "{rounds:?}");
+    }
+}
+
+/// Where every correct node is needed, the loser's own echo would sink the round, and every lane in it.
+#[test]
+fn a_candidate_that_loses_just_after_writing_echoes_the_winner() {
+    let mut node = elected();
+    wait_until(&mut node, |node| written(node, NEXT).is_some());
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.wait_ms(node.status().round_trip_ms as u64);
+    node.elect(0);
+    let digest = node.propose((slot(NEXT, 0), 1), Puppet::body(NEXT, &[]));
+    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digest)));
+}
+
+/// The dismissed author's entries wait for that round.
+#[test]
+fn a_terms_first_round_begins_as_soon_as_the_round_that_it_builds_on_has_closed() {
+    let mut node = entered();
+    node.dismiss(slot(NEXT, 0));
+    (0..PARAMS.lanes).for_each(|lane| node.certify_slot(Stage::Echo, slot(NEXT, lane), None));
+    assert_eq!(node.status().round, NEXT + OVERLAP);
+}
+
+/// On a radio link, one node with every lane fills its link for seconds, and is dismissed for that.
+#[test]
+fn a_node_on_a_thin_link_takes_a_second_lane_only_if_nobody_else_does() {
+    for has_rival in [true, false] {
+        let mut node = Puppet::serving(JOINED);
+        dismiss_all(&mut node, FAILED);
+        wait_until(&mut node, |node| node.status().authors.contains(&Some(node.me)));
+        let lane = node.status().authors.iter().position(Option::is_none).expect("it took only one lane");
+        let rival = node.peers()[0];
+        node.wait_ms(2 * node.status().round_trip_ms as u64);
+        if has_rival {
+            show(&mut node, &ticket(lane as u8, 1, rival, 6.9..7.0)).unwrap();
+        }
+        node.wait_ms(node.status().patience.late_ms);
+        assert_eq!(node.status().authors[lane], Some(if has_rival { rival } else { node.me }));
     }
 }
