@@ -15,6 +15,7 @@ use tidewatch_proof::{Entry, Round, SensorId};
 use crate::Time;
 use crate::aggregation::Aggregation;
 use crate::context::Context;
+use crate::liveness::stragglers::Stragglers;
 use crate::mempool::Mempool;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
@@ -22,7 +23,7 @@ use crate::safety::ledger::{Ledger, Logged, Room};
 use crate::safety::order::OVERLAP;
 use crate::tuning::*;
 use crate::wire::message::Message;
-use crate::wire::vertex::Vertex;
+use crate::wire::vertex::{Header, Vertex};
 use crate::wire::vote::{Lane, Slot, Statement};
 
 #[derive(Default)]
@@ -31,9 +32,7 @@ pub(crate) struct Blame {
     sending: Vec<Statement>,
     /// The bytes that each lane's author has spent on entries that were logged already, less an allowance for each round.
     wasted: BTreeMap<Lane, usize>,
-    /// When the vertices of the unsealed rounds came, and how often each lane's author has lately been slow.
-    arrivals: BTreeMap<Slot, Time>,
-    strikes: BTreeMap<Lane, u32>,
+    stragglers: Stragglers,
     grievances: BTreeMap<SensorId, Grievance>,
     /// Whether the last logged round left one of them wronged.
     is_wronged: bool,
@@ -57,7 +56,7 @@ impl Blame {
     /// Notes that a lane has a new author, who gets a fresh hearing.
     pub(crate) fn new_term(&mut self, lane: Lane) {
         self.wasted.remove(&lane);
-        self.strikes.remove(&lane);
+        self.stragglers.new_term(lane);
         self.grievances.clear();
         (self.is_wronged, self.unrest) = (false, None);
     }
@@ -82,21 +81,12 @@ impl Blame {
         self.sending = due;
     }
 
-    /// Notes that a vertex has come, in a round that began at `opened_at`. It is slow if an author that sent nothing
-    /// would have timed out by now, and two other lanes show that neither this node nor the network is the reason.
-    pub(crate) fn time(&mut self, cx: &Context, dag: &Dag, vertex: &Vertex, opened_at: Time) {
-        let Slot { round, lane } = vertex.header().slot;
-        if !dag.is_in_office(vertex.header()) || round < dag.office(lane).start {
-            return;
+    /// Notes that a vertex has come, in a round that began at `opened_at`.
+    pub(crate) fn time(&mut self, cx: &Context, dag: &Dag, header: &Header, opened_at: Time) {
+        if header.term == dag.office(header.slot.lane).term && dag.is_in_office(header) {
+            self.stragglers.prune(Slot { round: dag.sealed(), lane: 0 });
+            self.stragglers.note(&cx.timers, header.slot, opened_at, cx.now);
         }
-        self.arrivals.retain(|slot, _| slot.round > dag.sealed());
-        self.arrivals.insert(Slot { round, lane }, cx.now);
-        let arrivals = dag.slots(round).filter_map(|slot| self.arrivals.get(&slot));
-        let far_ahead = arrivals.filter(|&&at| at + cx.timers.retry() * 2 < cx.now).count();
-        let is_slow = far_ahead >= 2 && cx.now > opened_at + cx.timers.author_timeout();
-        let strikes = self.strikes.entry(lane).or_default();
-        *strikes =
-            if is_slow { (*strikes + SLOW_WEIGHT).min(3 * SLOW_WEIGHT) } else { strikes.saturating_sub(1) };
     }
 
     /// Charges an author for the entries of its new vertex that are sealed already. A correct author often repeats an
@@ -116,13 +106,13 @@ impl Blame {
     }
 
     /// Where to end the terms of authors that should go though they have failed no slot: because they have gone over
-    /// their allowance, because all lanes leave an entry out, or because pleas keep coming.
+    /// their allowance or are slow, because all lanes leave an entry out, or because pleas keep coming.
     ///
     /// It is the first round that nobody can have entered. All nodes agree on that one, and will all echo nil there.
     pub(crate) fn blamed(&self, cx: &Context, dag: &Dag) -> Vec<Slot> {
         let is_blamed = |&lane: &Lane| {
             self.wasted.get(&lane).is_some_and(|&wasted| wasted > 2 * crowded_bytes(&cx.params))
-                || self.strikes.get(&lane).is_some_and(|&strikes| strikes > 2 * SLOW_WEIGHT)
+                || self.stragglers.contains(lane)
                 || self.is_wronged
                 || self.scapegoat(cx, dag) == Some(lane)
         };

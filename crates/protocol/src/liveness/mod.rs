@@ -5,4 +5,5 @@ pub(crate) mod ballot;
 pub(crate) mod blame;
 pub(crate) mod lag;
 pub(crate) mod pace;
+mod stragglers;
 pub(crate) mod voter;

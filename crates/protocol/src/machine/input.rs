@@ -189,7 +189,7 @@ impl Machine {
             if let Some(at) =
                 self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at)
             {
-                self.blame.time(&self.cx, &self.dag, &vertex, at);
+                self.blame.time(&self.cx, &self.dag, vertex.header(), at);
             }
             vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
             self.keep(vertex);

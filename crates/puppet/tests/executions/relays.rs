@@ -38,6 +38,14 @@ fn a_node_that_sees_no_vote_of_its_own_certified_still_relays() -> Outcome<()> {
     Ok(())
 }
 
+/// An author can hand its vertex to a few favourites. Everyone else would have to find them by asking at random.
+#[test]
+fn a_vertex_that_came_by_no_relay_is_relayed_all_the_same() -> Outcome<()> {
+    let mut relay = Relay { hop: Hop::Repair, ..Relay::new()? };
+    assert_ne!(relay.relayed(0.6)?, 0);
+    Ok(())
+}
+
 /// One node of twelve.
 struct Relay {
     params: Params,
@@ -45,6 +53,8 @@ struct Relay {
     me: NodeId,
     node: Machine,
     now: Time,
+    /// How the author sends it the shards.
+    hop: Hop,
 }
 
 impl Relay {
@@ -60,7 +70,7 @@ impl Relay {
             Setup { params, me, keys: keys[me.index()].clone(), entropy: [0; 32], trust_lost_journal: false };
         let store = Box::new(Store::create(MemoryDisk::new(), &params, me)?);
         let node = Machine::start(setup, store, Recovered::Sound(Vec::new()), Time::ZERO)?;
-        Ok(Self { params, keys, me, node, now: Time::ZERO })
+        Ok(Self { params, keys, me, node, now: Time::ZERO, hop: Hop::FirstRelay })
     }
 
     /// Lets it join, and shows it eight certificates that every other node has signed.
@@ -102,7 +112,7 @@ impl Relay {
             self.node.receive(
                 self.now,
                 author,
-                &Message::Shard(Hop::FirstRelay, vertex.signed.clone(), shard).encode(),
+                &Message::Shard(self.hop, vertex.signed.clone(), shard).encode(),
             )?;
         }
         let mut relayed = 0;
