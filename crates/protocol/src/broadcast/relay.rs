@@ -62,10 +62,11 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
 /// An author that serves only its favourites thereby starts the push after all.
 pub(super) fn make_up(cx: &mut Context, assembly: &mut Assembly, shards: u16) {
     let Header { slot, author, shape, .. } = assembly.signed.header;
-    if 2 * assembly.pushed.count() >= shape.needed.into() {
+    let layout = cx.schedule.layout(slot.round);
+    // In a valley of one group, a single request for repair reaches a good part of all nodes.
+    if 2 * assembly.pushed.count() >= shape.needed.into() || layout.groups().len() == 1 {
         return;
     }
-    let layout = cx.schedule.layout(slot.round);
     for index in 0..shards {
         if layout.group_of(cx.me).relay(slot, index, |it| it != author && cx.is_active(it)) == cx.me {
             push(cx, assembly, index);

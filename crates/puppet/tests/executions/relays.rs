@@ -41,12 +41,12 @@ fn a_node_that_sees_no_vote_of_its_own_certified_still_relays() -> Outcome<()> {
 /// An author can hand its vertex to a few favourites. Everyone else would have to find them by asking at random.
 #[test]
 fn a_vertex_that_came_by_no_relay_is_relayed_all_the_same() -> Outcome<()> {
-    let mut relay = Relay { hop: Hop::Repair, ..Relay::new()? };
+    let mut relay = Relay { hop: Hop::Repair, ..Relay::among(48)? };
     assert_ne!(relay.relayed(0.6)?, 0);
     Ok(())
 }
 
-/// One node of twelve.
+/// One node, usually of twelve.
 struct Relay {
     params: Params,
     keys: Vec<Arc<RosterKeys>>,
@@ -59,7 +59,11 @@ struct Relay {
 
 impl Relay {
     fn new() -> Outcome<Self> {
-        let valley = Valley::new([1; 32], 12, 1)?;
+        Self::among(12)
+    }
+
+    fn among(nodes: usize) -> Outcome<Self> {
+        let valley = Valley::new([1; 32], nodes, 1)?;
         let (roster, params) = (Arc::new(valley.roster.clone()), valley.roster.params());
         let keys = Vec::from_iter(
             valley.nodes.iter().map(|key| Arc::new(RosterKeys::new(roster.clone(), key.clone()))),
