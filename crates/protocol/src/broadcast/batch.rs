@@ -49,7 +49,7 @@ impl Batch {
     pub(crate) fn take(&mut self, cx: &mut Context, dag: &Dag) -> Vec<Vertex> {
         let is_missing = |&slot: &Slot| {
             dag.vertices(slot).next().is_none()
-                && !dag.is_omittable(slot)
+                && dag.orphans(slot.round) >> slot.lane & 1 == 0
                 && self.vertices.iter().all(|held| held.header().slot != slot)
         };
         let is_needed = |held: &Vertex| {
