@@ -27,6 +27,9 @@ pub struct Config {
     pub data: PathBuf,
     /// Where the API listens.
     pub http: SocketAddr,
+    /// Where to listen for gauges that speak CoAP, if at all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub coap: Option<SocketAddr>,
     /// Where to listen for peers, if not at the roster's address for this node, as behind a NAT.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub udp: Option<SocketAddr>,
@@ -80,6 +83,7 @@ impl Default for Config {
             secret: "node.key".into(),
             data: "data".into(),
             http: HTTP_DEFAULT,
+            coap: None,
             udp: None,
             trust_lost_journal: false,
             limits: Limits::default(),

@@ -1,7 +1,7 @@
 //! Putting a node together from its parts, and running it.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -124,7 +124,13 @@ impl Node {
         fit_to_descriptors(&mut self.config.limits);
         let address = self.config.http;
         let listener = listen("http", address, || TcpListener::bind(address))?;
-        let http = http::spawn(&self, listener, parts.log.clone(), parts.routes).map_err(Error::System)?;
+        let coap = self
+            .config
+            .coap
+            .map(|address| listen("coap", address, || UdpSocket::bind(address)))
+            .transpose()?;
+        let http =
+            http::spawn(&self, listener, coap, parts.log.clone(), parts.routes).map_err(Error::System)?;
 
         info!("Node {} of {} has started, with its API at http://{address}", self.me, self.roster.name());
         if self.config.trust_lost_journal {

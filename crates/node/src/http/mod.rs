@@ -1,7 +1,8 @@
-//! The HTTP thread. `tidewatch_client::api` has the API's types, and `docs/api.md` its description.
+//! The HTTP thread, which serves CoAP too. `tidewatch_client::api` has the API's types, and `docs/api.md` its description.
 
 mod chores;
 mod client;
+mod coap;
 mod connection;
 mod eviction;
 mod failure;
@@ -18,7 +19,7 @@ mod status;
 mod submit;
 
 use std::io;
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::thread::JoinHandle;
@@ -81,6 +82,7 @@ struct Api {
 pub(crate) fn spawn(
     node: &Node,
     listener: TcpListener,
+    coap: Option<UdpSocket>,
     log: Reader,
     extra: Router,
 ) -> io::Result<JoinHandle<()>> {
@@ -112,6 +114,11 @@ pub(crate) fn spawn(
         (listener, signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
     runtime.spawn(server::serve(listener, router(&api, extra), api.limits, api.server.clone()));
+    if let Some(socket) = coap {
+        let _inside = runtime.enter();
+        socket.set_nonblocking(true)?;
+        runtime.spawn(coap::serve(api.clone(), tokio::net::UdpSocket::from_std(socket)?));
+    }
     runtime.spawn(api.scanner.clone().run(api.log.clone()));
     runtime.spawn(chores::scrub(api.clone()));
     runtime.spawn(chores::reassure_systemd(api.clone()));

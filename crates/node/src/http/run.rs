@@ -98,6 +98,24 @@ impl Run {
         stream::iter([first]).chain(later)
     }
 
+    /// Why the first entry that was refused was refused.
+    pub(super) fn refusal(&self) -> Option<Reason> {
+        self.entries.iter().find_map(|(_, standing)| match *standing {
+            Standing::Refused(reason) => Some(reason),
+            _ => None,
+        })
+    }
+
+    /// Answers for the last entry alone. A sensor's entries are logged in order, so one receipt covers them all.
+    pub(super) fn keep_last(&mut self) {
+        self.entries.drain(..self.entries.len().saturating_sub(1));
+    }
+
+    /// Whether the log held every entry's number when it was handed in.
+    pub(super) fn is_logged(&self) -> bool {
+        self.entries.iter().all(|(_, standing)| *standing == Standing::Logged)
+    }
+
     async fn ask_engine(&mut self) {
         let (api, deadline) = (&self.api, self.work_ends());
         let new: Vec<_> =

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod audit;
+mod coap;
 mod limits;
 mod operate;
 mod page;

@@ -20,6 +20,7 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 pub(crate) struct Rig {
     pub(crate) valley: Valley,
     pub(crate) address: SocketAddr,
+    pub(crate) coap: SocketAddr,
     pub(crate) disk: MemoryDisk,
     script: Arc<Mutex<Script>>,
     stop: Stop,
@@ -50,14 +51,15 @@ impl Rig {
     }
 
     pub(crate) fn with(limits: Limits) -> Self {
-        let addresses = free_addresses(4).unwrap();
+        let addresses = free_addresses(5).unwrap();
         let valley = Valley::with([7; 32], 4, 3, |file| {
             for (node, address) in file.nodes.iter_mut().zip(&addresses) {
                 (node.udp, node.http) = (*address, format!("http://{address}"));
             }
         });
         let (valley, address, disk) = (valley.unwrap(), addresses[0], MemoryDisk::new());
-        let config = Config { limits, data: std::env::temp_dir(), ..Config::new(address) };
+        let coap = addresses[4];
+        let config = Config { limits, coap: Some(coap), data: std::env::temp_dir(), ..Config::new(address) };
         let node = Node::new(config, Arc::new(valley.roster.clone()), valley.nodes[0].clone()).unwrap();
         let store = Store::create(disk.clone(), &valley.roster.params(), node.me).unwrap();
 
@@ -69,7 +71,7 @@ impl Rig {
             let transport = Box::new(node.bind()?);
             node.run(Parts::new(transport, Box::new(engine), log))
         });
-        let rig = Self { valley, address, disk, script, stop, thread: Some(thread) };
+        let rig = Self { valley, address, coap, disk, script, stop, thread: Some(thread) };
         until(|| ureq::get(rig.url(path::LOG)).call().is_ok());
         rig
     }

@@ -1,0 +1,152 @@
+//! Who has shown that they are at their address, and how much work each sender may cause.
+//!
+//! Anyone can put another's address on a datagram. So a sender is *proved* only once it repeats an Echo value
+//! (RFC 9175) that was sent there. That is a keyed hash of the address and the time, and the node stores nothing for it.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use crate::http::client::address_of;
+
+/// An Echo value is given out for this long, and accepted for as long again.
+const ECHO_PERIOD: Duration = Duration::from_secs(600);
+/// The entries a second of all unproved senders together. Past that they are asked for proof, as with SYN cookies.
+const UNPROVED_PER_S: u32 = 200;
+/// The entries a second of one proved address. A carrier's NAT may have a whole valley's gauges behind it.
+const PROVED_PER_S: u32 = 4_000;
+/// A forged request counts as this many more entries, so that an address can have 80 such checked a second.
+const FORGERY_ENTRIES: u32 = 49;
+/// How much unused allowance a sender may save up.
+const BURST: Duration = Duration::from_secs(1);
+/// Proved addresses share this many allowances, by a keyed hash, so that their number costs no memory.
+const ALLOWANCES: usize = 1024;
+
+pub(super) type Echo = [u8; 8];
+
+#[derive(Clone, Copy)]
+pub(super) struct Sender {
+    pub(super) peer: SocketAddr,
+    pub(super) is_proved: bool,
+    /// Whether its Echo value is in its last period.
+    pub(super) needs_fresh_echo: bool,
+}
+
+pub(super) struct Admission {
+    key: [u8; 32],
+    started: Instant,
+    /// For each allowance, the time until which it is spent, as in the generic cell rate algorithm.
+    unproved: Instant,
+    proved: Vec<Instant>,
+}
+
+impl Admission {
+    pub(super) fn new(key: [u8; 32], now: Instant) -> Self {
+        Self { key, started: now, unproved: now, proved: vec![now; ALLOWANCES] }
+    }
+
+    /// The value with which `peer` can prove itself.
+    pub(super) fn echo(&self, now: Instant, peer: SocketAddr) -> Echo {
+        self.hash(self.period(now), peer)
+    }
+
+    pub(super) fn identify(&self, now: Instant, peer: SocketAddr, echo: Option<Echo>) -> Sender {
+        let is_of = |period| {
+            echo.is_some_and(|echo| u64::from_le_bytes(echo) == u64::from_le_bytes(self.hash(period, peer)))
+        };
+        let is_fresh = is_of(self.period(now));
+        let needs_fresh_echo = !is_fresh && is_of(self.period(now) - 1);
+        Sender { peer, is_proved: is_fresh || needs_fresh_echo, needs_fresh_echo }
+    }
+
+    /// Whether the sender's allowance has room, which these entries then take.
+    pub(super) fn admit(&mut self, now: Instant, sender: Sender, entries: usize) -> bool {
+        let has_room = *self.allowance(sender).0 < now + BURST;
+        if has_room {
+            self.charge(now, sender, entries as u32);
+        }
+        has_room
+    }
+
+    /// Unproved senders are spared this, or one forger could make every gauge prove itself.
+    pub(super) fn charge_forgery(&mut self, now: Instant, sender: Sender) {
+        if sender.is_proved {
+            self.charge(now, sender, FORGERY_ENTRIES);
+        }
+    }
+
+    fn charge(&mut self, now: Instant, sender: Sender, entries: u32) {
+        let (spent_until, per_s) = self.allowance(sender);
+        *spent_until = now.max(*spent_until) + Duration::from_secs(entries.into()) / per_s;
+    }
+
+    fn allowance(&mut self, sender: Sender) -> (&mut Instant, u32) {
+        if !sender.is_proved {
+            return (&mut self.unproved, UNPROVED_PER_S);
+        }
+        let hash = u64::from_le_bytes(self.hash(u64::MAX, (address_of(sender.peer.ip()), 0).into()));
+        (&mut self.proved[hash as usize % ALLOWANCES], PROVED_PER_S)
+    }
+
+    /// Periods count from 1.
+    fn period(&self, now: Instant) -> u64 {
+        1 + (now - self.started).as_secs() / ECHO_PERIOD.as_secs()
+    }
+
+    fn hash(&self, period: u64, peer: SocketAddr) -> [u8; 8] {
+        let address = match peer {
+            SocketAddr::V4(peer) => peer.ip().to_ipv6_mapped(),
+            SocketAddr::V6(peer) => *peer.ip(),
+        };
+        let input = [&period.to_le_bytes()[..], &address.octets(), &peer.port().to_le_bytes()].concat();
+        let hash = blake3::keyed_hash(&self.key, &input);
+        std::array::from_fn(|at| hash.as_bytes()[at])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn peer(host: u8, port: u16) -> SocketAddr {
+        ([192, 0, 2, host], port).into()
+    }
+
+    #[test]
+    fn an_echo_value_proves_one_address_and_port_for_two_periods() {
+        let start = Instant::now();
+        let admission = Admission::new([1; 32], start);
+        let echo = Some(admission.echo(start, peer(1, 1)));
+        let after = |periods, peer| {
+            let sender = admission.identify(start + ECHO_PERIOD * periods, peer, echo);
+            (sender.is_proved, sender.needs_fresh_echo)
+        };
+        assert_eq!(
+            [0, 1, 2].map(|periods| after(periods, peer(1, 1))),
+            [(true, false), (true, true), (false, false)]
+        );
+        assert_eq!([after(0, peer(1, 2)), after(0, peer(2, 1))], [(false, false); 2]);
+    }
+
+    #[test]
+    fn a_flood_spends_only_its_own_allowance() {
+        let start = Instant::now();
+        let mut admission = Admission::new([1; 32], start);
+        // How many get in during 10 s, of 10,000 a second from ever new ports.
+        let mut flood = |host: fn(u32) -> u8, is_proved, is_forged| {
+            let is_admitted = |&turn: &u32| {
+                let sender =
+                    Sender { peer: peer(host(turn), turn as u16), is_proved, needs_fresh_echo: false };
+                let now = start + Duration::from_micros(100) * turn;
+                let is_admitted = admission.admit(now, sender, 1);
+                if is_admitted && is_forged {
+                    admission.charge_forgery(now, sender);
+                }
+                is_admitted
+            };
+            (0..100_000).filter(is_admitted).count()
+        };
+        assert_eq!(flood(|turn| turn as u8, false, true), 2_200);
+        assert_eq!(flood(|_| 1, true, true), 880);
+        assert_eq!(flood(|_| 2, true, false), 44_000);
+    }
+}

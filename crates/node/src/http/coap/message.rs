@@ -1,0 +1,160 @@
+//! The bytes of requests and answers.
+
+use std::time::Duration;
+
+use coap_lite::{CoapOption, Header, MessageClass, MessageType, Packet, RequestType, ResponseType};
+use tidewatch_client::api::Reason;
+use tidewatch_proof::{Entry, Receipt};
+
+use super::admission::Echo;
+use crate::http::failure::RETRY_AFTER_S;
+
+/// The largest message that RFC 7252 expects any path to carry.
+pub(super) const REQUEST_BYTES_MAX: usize = 1152;
+/// The option of RFC 9175.
+const ECHO: CoapOption = CoapOption::Unknown(252);
+
+/// All that is needed to answer a request.
+pub(super) struct Request {
+    header: Header,
+    token: Vec<u8>,
+    echo: Option<Echo>,
+    bytes: usize,
+}
+
+pub(super) struct Submission {
+    /// At least one.
+    pub(super) entries: Vec<Entry>,
+    pub(super) wants_receipt: bool,
+}
+
+pub(super) enum Answer {
+    /// No entry was refused. The node's word is all that says whether the last one's number is in the log.
+    Taken {
+        is_logged: bool,
+        lag: Duration,
+    },
+    /// What holds the last entry's number. If that is the very entry, it is left out.
+    Receipt {
+        receipt: Box<Receipt>,
+        is_as_sent: bool,
+    },
+    /// The sender must show that it can receive at its address.
+    Challenge,
+    Error(ResponseType, String),
+    /// For a confirmable message that is not a request, such as a ping.
+    Reset,
+}
+
+impl Request {
+    /// `None` for a datagram that gets no answer at all.
+    pub(super) fn parse(datagram: &[u8]) -> Option<(Self, Result<Submission, Answer>)> {
+        let packet = Packet::from_bytes(datagram).ok().filter(|packet| packet.header.get_version() == 1)?;
+        let is_request = u8::from(packet.header.code) >> 5 == 0 && packet.header.code != MessageClass::Empty;
+        let submission = match packet.header.get_type() {
+            MessageType::Confirmable if !is_request => Err(Answer::Reset),
+            MessageType::NonConfirmable if !is_request || has_unknown_critical_option(&packet) => {
+                return None;
+            }
+            MessageType::Confirmable | MessageType::NonConfirmable => submission(&packet, datagram.len()),
+            MessageType::Acknowledgement | MessageType::Reset => return None,
+        };
+        let echo = packet.get_first_option(ECHO).and_then(|echo| echo.as_slice().try_into().ok());
+        let token = packet.get_token().to_vec();
+        Some((Self { header: packet.header, token, echo, bytes: datagram.len() }, submission))
+    }
+
+    pub(super) fn id(&self) -> u16 {
+        self.header.message_id
+    }
+
+    pub(super) fn echo(&self) -> Option<Echo> {
+        self.echo
+    }
+
+    /// The datagram to send back. Unless the address `is_proved`, it is no longer than the request was.
+    pub(super) fn answer(&self, answer: Answer, echo: Option<Echo>, is_proved: bool) -> Option<Vec<u8>> {
+        let mut packet = Packet::new();
+        // A gauge's own message IDs do not repeat for a while, so they serve for non-confirmable answers too.
+        packet.header.message_id = self.id();
+        let (code, payload) = match answer {
+            Answer::Taken { is_logged, lag } => {
+                let [low, high] = u16::try_from(lag.as_millis()).unwrap_or(u16::MAX).to_le_bytes();
+                (ResponseType::Changed, vec![is_logged.into(), low, high])
+            }
+            Answer::Receipt { receipt, is_as_sent } => (ResponseType::Changed, encode(&receipt, is_as_sent)),
+            Answer::Challenge => (ResponseType::Unauthorized, Vec::new()),
+            Answer::Error(code, why) => (code, why.into_bytes()),
+            Answer::Reset => {
+                packet.header.set_type(MessageType::Reset);
+                packet.header.code = MessageClass::Empty;
+                return packet.to_bytes().ok();
+            }
+        };
+        let is_confirmable = self.header.get_type() == MessageType::Confirmable;
+        packet.header.set_type(if is_confirmable {
+            MessageType::Acknowledgement
+        } else {
+            MessageType::NonConfirmable
+        });
+        (packet.header.code, packet.payload) = (MessageClass::Response(code), payload);
+        packet.set_token(self.token.clone());
+        echo.into_iter().for_each(|echo| packet.add_option(ECHO, echo.into()));
+        if code == ResponseType::ServiceUnavailable {
+            packet.add_option(CoapOption::MaxAge, vec![RETRY_AFTER_S as u8]);
+        }
+        let fits = |datagram: &Vec<u8>| is_proved || datagram.len() <= self.bytes;
+        packet.to_bytes_unlimited().ok().filter(fits).or_else(|| {
+            // Only the words of an error can be too long.
+            packet.payload.clear();
+            packet.to_bytes().ok().filter(fits)
+        })
+    }
+}
+
+impl Answer {
+    pub(super) fn refused(reason: Reason) -> Self {
+        let code =
+            if reason.may_retry() { ResponseType::ServiceUnavailable } else { ResponseType::Forbidden };
+        Self::Error(code, reason.to_string())
+    }
+}
+
+fn submission(packet: &Packet, bytes: usize) -> Result<Submission, Answer> {
+    let error = |code, why: &str| Err(Answer::Error(code, why.into()));
+    if has_unknown_critical_option(packet) {
+        return error(ResponseType::BadOption, "only Uri-Host, Uri-Port and Uri-Path may be critical");
+    }
+    let path =
+        Vec::from_iter(packet.get_option(CoapOption::UriPath).into_iter().flatten().map(Vec::as_slice));
+    let wants_receipt = match path[..] {
+        [b"e"] => false,
+        [b"r"] => true,
+        _ => return error(ResponseType::NotFound, "post entries to /e, or to /r for a receipt"),
+    };
+    if packet.header.code != MessageClass::Request(RequestType::Post) {
+        return error(ResponseType::MethodNotAllowed, "this path takes POST");
+    }
+    if bytes > REQUEST_BYTES_MAX {
+        return error(ResponseType::RequestEntityTooLarge, "a request holds 1,152 bytes at most");
+    }
+    match Entry::parse_run(&packet.payload) {
+        Ok(entries) if entries.is_empty() => error(ResponseType::BadRequest, "there is no entry"),
+        Ok(entries) => Ok(Submission { entries, wants_receipt }),
+        Err(why) => error(ResponseType::BadRequest, &why.to_string()),
+    }
+}
+
+/// Options with odd numbers are critical: a server that does not know one must not act on the request.
+fn has_unknown_critical_option(packet: &Packet) -> bool {
+    let known = [CoapOption::UriHost, CoapOption::UriPort, CoapOption::UriPath];
+    packet.options().any(|(&number, _)| number % 2 == 1 && !known.contains(&number.into()))
+}
+
+/// The root is left out, since checking the path yields it.
+fn encode(Receipt { entry, index, path, seal }: &Receipt, is_as_sent: bool) -> Vec<u8> {
+    let (kind, entry) = if is_as_sent { (2, &[][..]) } else { (3, entry.bytes()) };
+    let numbers = [*index, seal.head.round, seal.head.size].map(u64::to_le_bytes);
+    [&[kind], entry, numbers.as_flattened(), &seal.signature.0, seal.signers.bytes(), path.as_flattened()]
+        .concat()
+}

@@ -1,0 +1,196 @@
+//! CoAP, datagram by datagram. The program's tests try it with libcoap's client too.
+
+use std::net::UdpSocket;
+
+use coap_lite::{CoapOption, MessageClass, MessageType, Packet, RequestType, ResponseType};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidewatch_proof::Entry;
+use tidewatch_protocol::Refusal;
+
+use crate::rig::{PATIENCE, Rig, until};
+
+const ECHO: CoapOption = CoapOption::Unknown(252);
+/// The rig's engine gives a lag of 250 ms.
+const WAITING: [u8; 3] = [0, 250, 0];
+const LOGGED: [u8; 3] = [1, 250, 0];
+
+struct Gauge {
+    socket: UdpSocket,
+    id: u16,
+    echo: Option<Vec<u8>>,
+}
+
+impl Gauge {
+    fn new(rig: &Rig) -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(rig.coap).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        Self { socket, id: 0, echo: None }
+    }
+
+    fn proved(rig: &Rig) -> Self {
+        let mut gauge = Self::new(rig);
+        let challenge = gauge.post("r", &[rig.reading(2, 1, 0)]);
+        assert_eq!(code(&challenge), ResponseType::Unauthorized);
+        Self { echo: Some(challenge.get_first_option(ECHO).unwrap().clone()), ..gauge }
+    }
+
+    fn request(&mut self, path: &str, entries: &[Entry]) -> Packet {
+        let mut packet = Packet::new();
+        self.id += 1;
+        (packet.header.code, packet.header.message_id) = (MessageClass::Request(RequestType::Post), self.id);
+        packet.add_option(CoapOption::UriPath, path.into());
+        self.echo.iter().for_each(|echo| packet.add_option(ECHO, echo.clone()));
+        packet.payload = entries.iter().flat_map(Entry::bytes).copied().collect();
+        packet
+    }
+
+    fn send(&self, packet: &Packet) {
+        self.socket.send(&packet.to_bytes_unlimited().unwrap()).unwrap();
+    }
+
+    fn receive(&self) -> Vec<u8> {
+        let mut buffer = [0; 2048];
+        let length = self.socket.recv(&mut buffer).unwrap();
+        buffer[..length].to_vec()
+    }
+
+    fn ask(&self, packet: &Packet) -> Packet {
+        self.send(packet);
+        let answer = Packet::from_bytes(&self.receive()).unwrap();
+        assert_eq!(
+            (answer.header.message_id, answer.get_token()),
+            (packet.header.message_id, packet.get_token())
+        );
+        answer
+    }
+
+    fn post(&mut self, path: &str, entries: &[Entry]) -> Packet {
+        let request = self.request(path, entries);
+        self.ask(&request)
+    }
+
+    /// The datagrams that come before the answer to a ping.
+    fn drain(&self) -> Vec<Vec<u8>> {
+        self.socket.send(&[0x40, 0, 0xff, 0xff]).unwrap();
+        std::iter::repeat_with(|| self.receive())
+            .take_while(|datagram| datagram != &[0x70, 0, 0xff, 0xff])
+            .collect()
+    }
+}
+
+fn code(packet: &Packet) -> ResponseType {
+    let MessageClass::Response(code) = packet.header.code else { panic!("{packet:?} is no response") };
+    code
+}
+
+#[test]
+fn a_reading_takes_one_datagram_and_no_proof_of_address() {
+    let rig = Rig::serving();
+    let (mut gauge, run) = (Gauge::new(&rig), [rig.reading(0, 1, 5), rig.reading(0, 2, 5)]);
+    let answer = gauge.post("e", &run);
+    assert_eq!(
+        (answer.header.get_type(), code(&answer)),
+        (MessageType::Acknowledgement, ResponseType::Changed)
+    );
+    assert_eq!(answer.payload, WAITING);
+    until(|| rig.status().status.log_size == 2);
+
+    let mut request = gauge.request("e", &run);
+    request.header.set_type(MessageType::NonConfirmable);
+    request.set_token(vec![7; 8]);
+    let answer = gauge.ask(&request);
+    assert_eq!((answer.header.get_type(), answer.payload), (MessageType::NonConfirmable, LOGGED.into()));
+}
+
+#[test]
+fn a_receipt_goes_only_to_the_address_that_was_proved() {
+    let rig = Rig::serving();
+    let (mut gauge, entry) = (Gauge::proved(&rig), [rig.reading(0, 1, 5)]);
+    assert_eq!(gauge.post("r", &entry).payload[0], 2);
+    let mut victim = Gauge { echo: gauge.echo, ..Gauge::new(&rig) };
+    assert_eq!(code(&victim.post("r", &entry)), ResponseType::Unauthorized);
+}
+
+#[test]
+fn a_number_that_is_taken_is_answered_with_what_holds_it() {
+    let rig = Rig::serving();
+    let logged = rig.fill(1).remove(0);
+    let payload = Gauge::proved(&rig).post("r", &[rig.reading(0, 1, 5)]).payload;
+    assert_eq!((payload[0], Entry::parse_first(&payload[1..]).unwrap().0), (3, logged));
+}
+
+#[test]
+fn a_request_that_is_repeated_while_it_waits_gets_one_answer() {
+    let rig = Rig::serving();
+    rig.script().sealing = false;
+    let mut gauge = Gauge::proved(&rig);
+    let request = gauge.request("r", &[rig.reading(0, 1, 5)]);
+    gauge.send(&request);
+    assert_eq!(gauge.ask(&request).payload, WAITING);
+    assert_eq!((gauge.drain().len(), rig.script().waiting.len()), (0, 1));
+    rig.script().sealing = true;
+    until(|| rig.status().status.log_size == 1);
+    assert_eq!(gauge.ask(&request).payload[0], 2);
+}
+
+#[test]
+fn each_fault_of_a_request_has_its_code() {
+    let rig = Rig::serving();
+    let (mut gauge, entry) = (Gauge::proved(&rig), rig.reading(0, 1, 5));
+    let mut code_if = |change: &dyn Fn(&mut Packet)| {
+        let mut request = gauge.request("e", std::slice::from_ref(&entry));
+        change(&mut request);
+        code(&gauge.ask(&request))
+    };
+    assert_eq!(code_if(&|request| request.payload[40] ^= 1), ResponseType::Forbidden);
+    assert_eq!(code_if(&|request| request.payload[1] = 9), ResponseType::Forbidden);
+    assert_eq!(code_if(&|request| request.payload.truncate(50)), ResponseType::BadRequest);
+    assert_eq!(code_if(&|request| request.payload.clear()), ResponseType::BadRequest);
+    assert_eq!(
+        code_if(&|request| request.payload = request.payload.repeat(13)),
+        ResponseType::RequestEntityTooLarge
+    );
+    assert_eq!(code_if(&|request| request.header.set_code("0.01")), ResponseType::MethodNotAllowed);
+    assert_eq!(code_if(&|request| request.clear_option(CoapOption::UriPath)), ResponseType::NotFound);
+    assert_eq!(code_if(&|request| request.add_option(CoapOption::Block1, vec![8])), ResponseType::BadOption);
+    assert_eq!(rig.status().status.log_size, 0);
+    rig.script().refusal = Some(Refusal::Overloaded);
+    assert_eq!(code_if(&|_| ()), ResponseType::ServiceUnavailable);
+}
+
+#[test]
+fn an_unproved_address_never_gets_more_than_it_sent() {
+    let rig = Rig::serving();
+    let (entries, mut random, mut answered) = (rig.fill(40), SmallRng::seed_from_u64(1), 0);
+    let mut gauge = Gauge::new(&rig);
+    let mut sent = vec![0];
+    for turn in 0..4_000 {
+        let mut datagram =
+            gauge.request(["e", "r"][turn % 2], &entries[turn % 40..][..1]).to_bytes().unwrap();
+        if random.random() {
+            datagram.truncate(random.random_range(4..12));
+        }
+        // Any byte but those of the message ID, which ties an answer to its request.
+        let at = [0, 1, random.random_range(0..datagram.len())][random.random_range(0..3)];
+        datagram[at] ^= if (2..4).contains(&at) { 0 } else { 1 << random.random_range(0..8) };
+        sent.push(datagram.len());
+        gauge.socket.send(&datagram).unwrap();
+        for answer in gauge.drain() {
+            let allowed = std::mem::take(&mut sent[usize::from(u16::from_be_bytes([answer[2], answer[3]]))]);
+            assert!(answer.len() <= allowed, "{answer:?} for {allowed} bytes");
+            answered += 1;
+        }
+    }
+    assert!(answered > 1_000, "{answered}");
+}
+
+#[test]
+fn a_flood_of_forgeries_is_asked_for_proof_and_a_proved_gauge_is_served() {
+    let rig = Rig::serving();
+    let (mut gauge, mut forger) = (Gauge::proved(&rig), Gauge::new(&rig));
+    let forged = vec![Entry::new(&rig.reading(1, 1, 5).payload(), [1; 64]).unwrap(); 12];
+    assert!((0..2_000).any(|_| code(&forger.post("e", &forged)) == ResponseType::Unauthorized));
+    assert_eq!(gauge.post("e", &[rig.reading(0, 1, 5)]).payload, WAITING);
+}
