@@ -251,7 +251,7 @@ pub(crate) fn serve(
     // a peer that has had nothing lately goes to the front, so that liars who fill the queue cannot shut it out.
     let rate = cx.congestion.rate();
     let would_queue = bytes > PAYLOAD_BYTES_MAX
-        && cx.outbox.history_bytes() as f64 > rate * cx.timers.retry().as_secs_f64()
+        && cx.outbox.history_bytes() as f64 > rate * (cx.timers.retry() * 2).as_secs_f64()
         && cx.shares.has_backlog(from, rate, cx.now);
     if would_queue || bytes >= cx.allowance(from, kind) {
         if !cx.outbox.is_replying_to(from, kind) {
