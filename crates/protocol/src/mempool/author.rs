@@ -20,6 +20,8 @@ use crate::{Rejected, Time};
 #[derive(Default)]
 pub(crate) struct Author {
     offered: Vec<(NodeId, Entry)>,
+    /// The sensor with which each lane's next vertex begins.
+    turns: BTreeMap<Lane, SensorId>,
     /// This node's ticket for each lane's latest term.
     tickets: BTreeMap<Lane, Ticket>,
     /// When it last showed one.
@@ -107,13 +109,14 @@ impl Author {
         let mut body = Body { edges, entries: Vec::new(), is_full: false };
         self.check_offers(cx, mempool, ledger);
         if slot.round - edges.base <= unsealed_rounds_max(&cx.params) {
-            // A random start gives every sensor its turn. Authors may hold the same backlog, so each
-            // favours the sensors whose own lane this is.
-            let first = SensorId(cx.rng.random_range(0..cx.params.sensors.max(1) as u32));
+            let random = SensorId(cx.rng.random_range(0..cx.params.sensors.max(1) as u32));
+            let first = self.turns.entry(slot.lane).or_insert(random);
+            // Authors may hold the same backlog, so each favours the sensors whose own lane this is.
             let lanes = u64::from(cx.params.lanes);
             let is_own = |sensor: SensorId| u64::from(sensor.0) % lanes == u64::from(slot.lane);
             let room = room.saturating_sub(encode(&body).len());
-            body.entries = mempool.pick(&Outlook::new(dag, ledger), first, is_own, room);
+            let outlook = Outlook::new(dag, ledger);
+            body.entries = mempool.pick(|sensor| outlook.last(sensor), first, is_own, room);
             body.is_full =
                 body.entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() + Entry::BYTES_MAX > room;
         }

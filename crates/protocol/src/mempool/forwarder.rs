@@ -168,7 +168,9 @@ impl Forwarder {
             if pass.room == 0 || !is_placed {
                 return;
             }
-            before = held.offer;
+            // While every lane is crowded, an entry's wait for its turn begins once its predecessor has had one.
+            let is_queued = !pass.crowded.contains(&false);
+            before = held.offer.map(|it| Offer { taken_for: it.taken_for.filter(|_| !is_queued), ..it });
         }
     }
 
@@ -210,7 +212,7 @@ impl Forwarder {
         let last = round + CROWDED_ROUNDS;
         let is_in_queue =
             is_crowded && offer.taken_for.is_some() && vertex_in(last).is_none() && last > pass.dag.sealed();
-        if is_in_queue && pass.crowded.iter().all(|&is_crowded| is_crowded) {
+        if is_in_queue && !pass.crowded.contains(&false) {
             return None;
         }
         // An entry that was carried after all, but behind a predecessor that failed, shows no ill will.

@@ -128,17 +128,18 @@ impl Mempool {
         self.len = self.runs.values().map(Run::len).sum();
     }
 
-    /// The entries for a vertex: every sensor's next, starting from `first`, then every sensor's second, and so on
+    /// The entries for a vertex: every sensor's next after its `last`, starting from `first`, then every sensor's second, and so on
     /// until the room is used. The sensors that `is_own` names get a start of two turns on the others.
+    /// It leaves `first` at the sensor whose turn is next.
     pub(crate) fn pick(
         &self,
-        outlook: &Outlook,
-        first: SensorId,
+        last: impl Fn(SensorId) -> u64,
+        first: &mut SensorId,
         is_own: impl Fn(SensorId) -> bool,
         mut bytes_left: usize,
     ) -> Vec<Entry> {
-        let runs = self.runs.range(first..).chain(self.runs.range(..first));
-        let chain_of = |(&sensor, run)| Run::chain(run, outlook.last(sensor)).take(SENSOR_ENTRIES_MAX);
+        let runs = self.runs.range(*first..).chain(self.runs.range(..*first));
+        let chain_of = |(&sensor, run)| Run::chain(run, last(sensor)).take(SENSOR_ENTRIES_MAX);
         let (own, others): (Vec<_>, Vec<_>) = runs.partition(|(sensor, _)| is_own(**sensor));
         let (mut chains, mut picked) = (Vec::from_iter(own.into_iter().map(chain_of)), Vec::new());
         for turn in 0.. {
@@ -155,6 +156,7 @@ impl Mempool {
                     .is_some()
             });
         }
+        *first = picked.last().map_or(*first, |last| SensorId(last.sensor().0 + 1));
         in_order(picked.into_iter()).into_iter().cloned().collect()
     }
 }
@@ -166,9 +168,25 @@ mod tests {
     use super::*;
 
     fn reading(number: u64) -> Entry {
+        reading_of(0, number)
+    }
+
+    fn reading_of(sensor: u32, number: u64) -> Entry {
         let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
-        let reading = Reading { sensor: SensorId(0), number, time_ms: 0, measurements };
+        let reading = Reading { sensor: SensorId(sensor), number, time_ms: 0, measurements };
         Entry::new(&Payload::Reading(reading), [0; 64]).unwrap()
+    }
+
+    /// From a random start each time, some sensors would need a quarter more rounds than the rest to drain.
+    #[test]
+    fn the_next_vertex_begins_with_the_first_sensor_that_had_no_turn() {
+        let (mut mempool, mut first) = (Mempool::default(), SensorId(1));
+        (0..3).for_each(|sensor| mempool.insert(reading_of(sensor, 1), 0, true, Time::ZERO));
+        let mut pick = || {
+            let picked = mempool.pick(|_| 0, &mut first, |_| true, 2 * reading(1).bytes().len());
+            Vec::from_iter(picked.iter().map(|entry| entry.sensor().0))
+        };
+        assert_eq!([pick(), pick(), pick()], [[1, 2], [0, 1], [0, 2]]);
     }
 
     #[test]

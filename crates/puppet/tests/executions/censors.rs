@@ -248,3 +248,24 @@ fn readings(sensors: std::ops::Range<u32>, each: u64) -> Vec<Entry> {
 fn gap(from: u64, to: u64) -> Entry {
     Entry::new(&Payload::Gap(Gap { sensor: SensorId(0), from, to }), [0; 64]).expect("numbers start at 1")
 }
+
+/// After an outage every sensor would hop from lane to lane, and offer its whole backlog to each author again.
+#[test]
+fn a_backlog_stays_with_an_author_that_gives_it_a_turn_while_every_lane_is_crowded() {
+    let mut node = Puppet::serving(JOINED);
+    let backlog = Vec::from_iter((1..=20).map(|number| reading(0, number)));
+    backlog.iter().for_each(|entry| node.submit(entry.clone()).unwrap());
+    let taken = backlog.iter().map(|entry| (entry.sensor(), entry.number())).collect();
+    node.hear(author(slot(NEXT, 0), 0), &Message::Taken(NEXT, taken)).unwrap();
+    for (round, turn) in (NEXT..).zip(0..10) {
+        let crowd = |sensor| (1..=250).map(move |number| reading(sensor, 250 * turn + number));
+        let first = Vec::from_iter([reading(0, turn + 1)].into_iter().chain(crowd(2)));
+        for (lane, entries) in [(0, first), (1, crowd(1).collect())] {
+            let digest = node.propose((slot(round, lane), 0), Puppet::body(round, &entries));
+            node.certify_slot(Stage::Ready, slot(round, lane), Some(digest));
+        }
+        node.wait_ms(PARAMS.pace_ms.into());
+    }
+    let other = author(slot(NEXT, 1), 0);
+    assert!(!node.said.iter().any(|(to, message)| *to == other && matches!(message, Message::Offer(_))));
+}
