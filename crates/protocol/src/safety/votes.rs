@@ -165,9 +165,11 @@ impl Safety {
         self.rounds.get(&round).is_some_and(|cast| cast.head.is_some())
     }
 
-    /// The lanes of a round whose vertices it has readied.
+    /// The lanes of a round whose vertices it has readied. Readies behind the fence do not count, or a vote for a later
+    /// head would carry them out.
     pub(crate) fn readied(&self, round: Round) -> Lanes {
-        let votes = self.rounds.get(&round).into_iter().flat_map(|cast| &cast.slots);
+        let cast = self.rounds.get(&round).filter(|_| !self.is_fenced(round));
+        let votes = cast.into_iter().flat_map(|cast| &cast.slots);
         let readies = votes.filter(|&(&(stage, _), (choice, _))| stage == Stage::Ready && choice.is_some());
         readies.fold(0, |lanes, (&(_, lane), _)| lanes | 1 << lane)
     }

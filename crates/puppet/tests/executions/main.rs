@@ -20,7 +20,7 @@ mod timing;
 use tidewatch_proof::Round;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
-use tidewatch_protocol::vote::{Lane, Statement};
+use tidewatch_protocol::vote::{Lane, Stage, Statement};
 use tidewatch_puppet::{PARAMS, Puppet, slot};
 
 /// A new node's fence is behind it after this round, so it votes in the next.
@@ -54,6 +54,14 @@ fn wait_until(node: &mut Puppet, is_done: impl Fn(&Puppet) -> bool) -> u64 {
         node.wait_ms(1);
     }
     panic!("the node has not done it in half a minute");
+}
+
+/// The first authors' empty vertices get their echo certificates, and no more.
+fn certify_round(node: &mut Puppet, round: Round) {
+    for lane in 0..PARAMS.lanes {
+        let digest = node.propose((slot(round, lane), 0), Puppet::body(round, &[]));
+        node.certify_slot(Stage::Echo, slot(round, lane), Some(digest));
+    }
 }
 
 /// Makes orphans of a round's slots, and of those of the two rounds after it.

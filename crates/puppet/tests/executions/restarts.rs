@@ -10,7 +10,7 @@ use tidewatch_protocol::{Machine, Phase, Recovered, RosterKeys, Setup, Time};
 use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, probe, reading, slot, timeout_vote};
 use tidewatch_store::{MemoryDisk, Store};
 
-use crate::{JOINED, NEXT, dismiss_all, wait_until};
+use crate::{JOINED, NEXT, certify_round, dismiss_all, wait_until};
 
 /// Far longer than any node waits before it lifts a fence or complains.
 const STALL_MS: u64 = 30_000;
@@ -273,4 +273,18 @@ fn a_request_for_more_shards_than_one_reply_may_hold_gets_some_of_them() {
     assert_eq!(node.hear(peer, &Message::Want(want)), Ok(()));
     node.wait_ms(100);
     assert!(node.said.iter().any(|(to, message)| *to == peer && matches!(message, Message::Shard(..))));
+}
+
+/// A vote for a speculative head stands in for the readies before it. On an old disk, the node may have readied nil there.
+#[test]
+fn a_ready_behind_the_fence_does_not_leave_in_a_vote_for_a_later_head() {
+    let mut node = Puppet::serving(JOINED);
+    node.power_cut();
+    node.welcome(JOINED);
+    let fence = node.status().fence.unwrap();
+    (NEXT..=fence + 1).for_each(|round| certify_round(&mut node, round));
+    assert_eq!(node.status().fence, Some(fence));
+    let seal = Statement::Seal(head(fence + 1, &[]));
+    assert!(!node.has_signed(&seal));
+    wait_until(&mut node, |node| node.has_signed(&seal));
 }
