@@ -181,10 +181,13 @@ impl Dag {
         dismissed.fold(self.known_in(round).omittable(), |set, lane| set | 1 << lane)
     }
 
-    /// Whether some nodes may have readied nil in a slot of this round that is not decided yet.
+    /// Whether some nodes may have readied nil in a slot of this round that is not decided yet. That is any slot of a
+    /// term that has ended, since they may know of more orphans than this node does.
     pub(crate) fn may_need_anchor(&self, round: Round) -> bool {
         let known = self.known_in(round);
-        round > self.sealed && (known.passed | self.orphans(round)) & !known.empty & !known.committed != 0
+        let ended = (0..self.lanes).filter(|&lane| round < self.office(lane).start);
+        let doubted = ended.fold(known.passed, |set, lane| set | 1 << lane);
+        round > self.sealed && doubted & !known.empty & !known.committed != 0
     }
 
     pub(crate) fn known_in(&self, round: Round) -> Known {

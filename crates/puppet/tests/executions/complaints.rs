@@ -7,7 +7,7 @@ use tidewatch_protocol::vertex::SignedHeader;
 use tidewatch_protocol::vote::{Digest, Stage, Statement, Term};
 use tidewatch_puppet::{PARAMS, Puppet, head, reading, shards, slot, timeout_vote};
 
-use crate::{FAILED, JOINED, NEXT, elected, entered, has_voted_timeout, wait_until, written};
+use crate::{FAILED, JOINED, NEXT, certify_round, elected, entered, has_voted_timeout, wait_until, written};
 
 const DISMISSAL: Statement = Statement::Timeout { lane: 0, term: 0, round: NEXT };
 
@@ -281,4 +281,16 @@ fn a_split_that_has_lasted_until_a_dismissal_is_not_waited_for_again() {
     wait_until(&mut node, |node| node.has_signed(&DISMISSAL));
     node.certify(DISMISSAL);
     assert_eq!(node.vote(Stage::Ready, slot(NEXT, 0)), Some(None));
+}
+
+/// Others may hold a timeout certificate for that slot which this node has missed, and have readied nil there. Only an
+/// anchor can then decide it, and a bare quorum needs this node's readies for that.
+#[test]
+fn the_anchor_of_any_slot_of_a_dismissed_author_is_readied() {
+    let mut node = entered();
+    certify_round(&mut node, NEXT);
+    node.dismiss(slot(NEXT + 1, 0));
+    (0..PARAMS.lanes).for_each(|lane| node.certify_slot(Stage::Ready, slot(NEXT + 1, lane), None));
+    certify_round(&mut node, NEXT + OVERLAP);
+    wait_until(&mut node, |node| node.vote(Stage::Ready, slot(NEXT + OVERLAP, 1)).is_some());
 }
