@@ -297,3 +297,21 @@ They only add. No limit, load, hold or seed was changed. The long outage is in b
 run's random numbers, so later stages meet other draws than before. Victims are still the authors first, of the lanes that have one.
 
 `recovers` has three blind spots. It skips a quorum that lasts 15 s or less. Nothing requires the backlog to hold receipts that have left the nodes' memory. And `audit/short` leaves it out, with the other promises about time.
+
+## After the old receipts were traced
+
+[Old receipts](old-receipts.md#traced) now come before the wait is over, and from far fewer reads. The proof of a `number_taken` is now told once: the node was changed, and not the check.
+The author of those changes then ran the unchanged audit six times, one after another, on eight cores and release builds. These are all the whole runs that were made, and all passed.
+The runs of the long outage alone, many of which failed, are in that entry.
+
+| Commit | Run | Idle | Passed | Worst stage's p99 | Slowest to resume | Slowest backlog | Receipts, worst p99 | Memory |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `ab1f2b8` | `-power` | 62% | 27 of 27 | 1.0 s | 2.6 s | 4.5 s | 1.3 s | 75 MB |
+| `ab1f2b8` | Plain | 62% | 26 of 26 | 1.3 s | 2.8 s | 3.3 s | 1.0 s | 65 MB |
+| `8051f70` | `-power`, with a compiler at low priority on two of its cores | 52% | 27 of 27 | 1.1 s | 2.5 s | 4.0 s | 1.3 s | 69 MB |
+| `8051f70` | Plain | 68% | 26 of 26 | 1.3 s | 2.7 s | 3.6 s | 1.4 s | 63 MB |
+| `8051f70` | `-power`, with other tests on two of its cores for the first 20 s | 65% | 27 of 27 | 1.0 s | 2.8 s | 4.4 s | 1.5 s | 75 MB |
+| `8051f70` | Plain | 69% | 26 of 26 | 1.3 s | 2.1 s | 3.1 s | 0.9 s | 66 MB |
+
+**These runs had an easier machine than the six before.** The host took none of its time, where it had taken up to 12%, and the old code too passed the long outage alone on these eight cores. So the
+evidence for the cure is the comparison on three and four cores. Nor did any run there last for minutes with the log complete, so we have not shown that the longest collapses had no further cause.
