@@ -140,6 +140,20 @@ Times are in ms, for seeds 1, 2 and so on.
 | `hamlet`, 36 seeds: the median p99; seeds over 3 s | 2,716; 9 | 2,626; 9 |
 | requests a reading | 2.5 | **2.8** |
 
+That table is from before one last rule, the first of the options below, and before changes to the protocol. With both, the gain under `worst` is gone but for the longest wait.
+
+| | Before | After |
+|---|--:|--:|
+| `stalled-homes`: the longest wait | 4,309, 4,005, 2,343, **9,158**, 4,483, 4,699 | 1,603, 2,104, 2,631, 3,059, 1,870, 2,649 |
+| `lying-homes`: added by lying homes | 80, 107, 118, 145, 114, 202 | 104, 104, 87, 174, 103, 223 |
+| the longest wait | 2,169, 3,793, 1,662, 2,158, 3,140, 2,339 | 3,648, 2,452, 2,177, 2,180, 2,822, 2,144 |
+| `worst`: p99 | 1,674, 1,850, 2,391, 2,311 | 1,971, 1,847, 2,268, 2,306 |
+| added by lying homes | 852, 1,031, 977, 1,031 | **1,080, 1,068, 898, 847** |
+| the longest wait | 14,245, 7,626, 7,293, 9,198 | **6,039, 7,620, 6,648, 5,959** |
+| `valley`: requests a reading | 1.37, 1.38, 1.25 | 1.38, 1.38, 1.26 |
+| p99 | 431, 427, 442 | 426, 437, 442 |
+| `hamlet`, 36 seeds: the median p99; seeds over 3 s; requests a reading | 2,407; 8; 2.3 | 2,362; 2; 2.5 |
+
 Traces of the slowest readings gave four of the rules.
 
 - **Who is first with the receipt is the wrong node to move to.** Under `worst` it was often a liar that had been asked a moment before, so gauges went from liar to liar.
