@@ -1,0 +1,186 @@
+/* What a gauge's firmware must do, with a file for its flash and standard input for its probe.
+ *
+ *     gauge SPOOL SENSOR KEY_FILE NETWORK ROSTER IP:PORT...
+ *
+ * It reads levels in millimetres, one a line, and ends once its input has ended and all is saved. */
+#define _DEFAULT_SOURCE
+#include <arpa/inet.h>
+#include <err.h>
+#include <fcntl.h>
+#include <inttypes.h>
+#include <libgen.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/random.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "tidewatch.h"
+
+#define NODES_MAX 4096
+#define ADDRESSES_MAX 64
+
+/* The spool is a row of slots. Slot n holds entry n, and slot 0 the number up to which entries are released.
+ * On real flash, make it a ring, and never erase the newest slot: it is what keeps the number. */
+typedef struct {
+    uint8_t bytes[188];
+    uint32_t checksum;
+} slot;
+
+typedef struct {
+    int file;
+    uint64_t last, released;
+} spool;
+
+/* FNV-1a. */
+static uint32_t checksum(const slot *s) {
+    uint32_t hash = 2166136261u;
+    for (size_t at = 0; at < sizeof s->bytes; at++) hash = (hash ^ s->bytes[at]) * 16777619u;
+    return hash;
+}
+
+static bool write_slot(const spool *s, uint64_t number, const void *bytes, size_t length) {
+    slot new = {0};
+    memcpy(new.bytes, bytes, length);
+    new.checksum = checksum(&new);
+    return pwrite(s->file, &new, sizeof new, number * sizeof new) == sizeof new;
+}
+
+static bool read_slot(const spool *s, uint64_t number, void *bytes, size_t length) {
+    slot old;
+    if (pread(s->file, &old, sizeof old, number * sizeof old) != sizeof old || old.checksum != checksum(&old)) return false;
+    memcpy(bytes, old.bytes, length);
+    return true;
+}
+
+static spool open_spool(char *path) {
+    spool s = {.file = open(path, O_RDWR | O_CREAT, 0600)};
+    int folder = open(dirname(path), O_RDONLY);
+    /* What an earlier run wrote and did not live to sync must be durable before it is sent. */
+    if (s.file < 0 || fsync(s.file) || fsync(folder)) err(1, "the spool");
+    close(folder);
+    /* A slot that is torn or damaged may have been sent, so its number is used up all the same. */
+    off_t size = lseek(s.file, 0, SEEK_END);
+    s.last = size > 0 ? (size - 1) / sizeof(slot) : 0;
+    read_slot(&s, 0, &s.released, sizeof s.released);
+    return s;
+}
+
+static uint64_t spool_last(void *s) { return ((spool *)s)->last; }
+
+static uint64_t spool_released(void *s) { return ((spool *)s)->released; }
+
+/* The one rule: an entry is durable before it can be sent. Otherwise its number could be signed twice. */
+static bool spool_append(void *context, const uint8_t *entry, size_t length) {
+    spool *s = context;
+    if (!write_slot(s, s->last + 1, entry, length) || fsync(s->file)) return false;
+    s->last++;
+    return true;
+}
+
+static bool spool_read(void *s, uint64_t number, uint8_t entry[TW_ENTRY_BYTES_MAX]) {
+    return read_slot(s, number, entry, TW_ENTRY_BYTES_MAX);
+}
+
+/* This needs no sync, since it is harmless to send a saved entry again. */
+static void spool_release(void *context, uint64_t number) {
+    spool *s = context;
+    s->released = number;
+    write_slot(s, 0, &number, sizeof number);
+}
+
+static uint64_t clock_ms(clockid_t clock) {
+    struct timespec now;
+    clock_gettime(clock, &now);
+    return (uint64_t)now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+static void unhex(const char *hex, uint8_t *bytes, size_t length) {
+    for (size_t at = 0; at < length; at++)
+        if (strlen(hex) != 2 * length || sscanf(hex + 2 * at, "%2hhx", &bytes[at]) != 1) errx(1, "expected %zu bytes in hex", length);
+}
+
+/* Real firmware has all this in flash, from when it was fitted. */
+static tw_config fit(const char *sensor, const char *key_path, const char *network, const char *roster_path) {
+    static uint8_t vote_keys[NODES_MAX][192];
+    tw_config config = {.epoch = 1, .vote_keys = vote_keys, .sensor = atoi(sensor)};
+    char line[512], hex[193];
+    uint8_t key[96];
+    FILE *secret = fopen(key_path, "r"), *roster = fopen(roster_path, "r");
+    if (!secret || !roster || fscanf(secret, "%64s", hex) != 1) errx(1, "cannot read the key or the roster");
+    unhex(hex, config.secret, 32);
+    unhex(network, config.network, 32);
+    while (config.vote_key_count < NODES_MAX && fgets(line, sizeof line, roster)) {
+        if (sscanf(line, " vote_key = \"%192[0-9a-f]", hex) != 1) continue;
+        unhex(hex, key, 96);
+        if (!tw_expand_key(key, vote_keys[config.vote_key_count++])) errx(1, "a vote key is not valid");
+    }
+    if (getrandom(&config.seed, sizeof config.seed, 0) < 0) err(1, "getrandom");
+    fclose(secret);
+    fclose(roster);
+    return config;
+}
+
+static struct sockaddr_in address_of(const char *text) {
+    struct sockaddr_in address = {.sin_family = AF_INET};
+    char ip[16];
+    uint16_t port;
+    if (sscanf(text, "%15[0-9.]:%hu", ip, &port) != 2 || !inet_aton(ip, &address.sin_addr)) errx(1, "%s is not IP:PORT", text);
+    address.sin_port = htons(port);
+    return address;
+}
+
+/* False once the input has ended. */
+static bool take_reading(tw_gauge *gauge) {
+    char line[32];
+    if (!fgets(line, sizeof line, stdin)) return false;
+    tw_measurement level = {.kind = 1, .exponent = -3, .value = atoi(line)};
+    uint64_t number = tw_record(gauge, clock_ms(CLOCK_REALTIME), &level, 1);
+    if (!number) err(1, "the spool");
+    printf("recorded %" PRIu64 "\n", number);
+    return true;
+}
+
+static void take_datagram(tw_gauge *gauge, int radio, const struct sockaddr_in *nodes, uint16_t count) {
+    uint8_t datagram[2048];
+    struct sockaddr_in from;
+    ssize_t length = recvfrom(radio, datagram, sizeof datagram, 0, (struct sockaddr *)&from, &(socklen_t){sizeof from});
+    for (uint16_t node = 0; length > 0 && node < count; node++) {
+        if (nodes[node].sin_addr.s_addr != from.sin_addr.s_addr || nodes[node].sin_port != from.sin_port) continue;
+        int64_t settled = tw_receive(gauge, clock_ms(CLOCK_MONOTONIC), node, datagram, length);
+        if (settled > 0) printf("saved up to %" PRId64 "\n", settled);
+        if (settled < 0) printf("the log holds something else for %" PRId64 "\n", -settled);
+    }
+}
+
+int main(int argc, char **argv) {
+    if (argc < 7 || argc > 6 + ADDRESSES_MAX) errx(2, "usage: gauge SPOOL SENSOR KEY_FILE NETWORK ROSTER IP:PORT...");
+    setbuf(stdin, NULL);
+    setbuf(stdout, NULL);
+    spool flash = open_spool(argv[1]);
+    tw_config config = fit(argv[2], argv[3], argv[4], argv[5]);
+    struct sockaddr_in nodes[ADDRESSES_MAX];
+    for (int at = 6; at < argc; at++) nodes[config.address_count++] = address_of(argv[at]);
+    tw_gauge gauge;
+    tw_init(&gauge, &config, &(tw_spool){&flash, spool_last, spool_append, spool_read, spool_released, spool_release});
+
+    int radio = socket(AF_INET, SOCK_DGRAM, 0);
+    if (radio < 0) err(1, "socket");
+    struct pollfd inputs[] = {{.fd = STDIN_FILENO, .events = POLLIN}, {.fd = radio, .events = POLLIN}};
+    for (;;) {
+        uint8_t request[TW_REQUEST_BYTES_MAX];
+        uint16_t node;
+        uint64_t now = clock_ms(CLOCK_MONOTONIC);
+        size_t length = tw_poll(&gauge, now, request, &node);
+        /* A request that cannot be sent is one more lost datagram. */
+        if (length) sendto(radio, request, length, 0, (struct sockaddr *)&nodes[node], sizeof nodes[node]);
+
+        uint64_t deadline = tw_deadline(&gauge);
+        if (deadline == UINT64_MAX && inputs[0].fd < 0) return 0;
+        if (poll(inputs, 2, deadline == UINT64_MAX ? -1 : (int)(deadline - now)) <= 0) continue;
+        if (inputs[0].revents && !take_reading(&gauge)) inputs[0].fd = -1;
+        if (inputs[1].revents) take_datagram(&gauge, radio, nodes, config.address_count);
+    }
+}

@@ -1,0 +1,136 @@
+//! [`tidewatch_firmware`] for C. `tidewatch.h` declares these functions, and says what their callers must ensure.
+
+#![cfg_attr(target_os = "none", no_std)]
+#![allow(unsafe_code, missing_docs, clippy::missing_safety_doc)]
+
+use core::ffi::c_void;
+use core::mem::MaybeUninit;
+use core::slice;
+use core::time::Duration;
+
+use tidewatch_firmware::{
+    ENTRY_BYTES_MAX, Entry, Measurement, REQUEST_BYTES_MAX, Settled, Spool, Valley, VoteKey, expand_key,
+};
+
+type Gauge = tidewatch_firmware::Gauge<'static, Callbacks>;
+
+// It must fit in a `tw_gauge`.
+const _: () =
+    assert!(size_of::<Gauge>() <= size_of::<[u64; 56]>() && align_of::<Gauge>() <= align_of::<u64>());
+
+/// `tw_spool`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Callbacks {
+    context: *mut c_void,
+    last: extern "C" fn(*mut c_void) -> u64,
+    append: extern "C" fn(*mut c_void, *const u8, usize) -> bool,
+    read: extern "C" fn(*mut c_void, u64, &mut [u8; ENTRY_BYTES_MAX]) -> bool,
+    released: extern "C" fn(*mut c_void) -> u64,
+    release: extern "C" fn(*mut c_void, u64),
+}
+
+/// `tw_config`.
+#[repr(C)]
+pub struct Config {
+    network: [u8; 32],
+    epoch: u32,
+    vote_keys: *const VoteKey,
+    vote_key_count: usize,
+    sensor: u32,
+    secret: [u8; 32],
+    address_count: u16,
+    seed: u64,
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn tw_expand_key(key: &[u8; 96], expanded: &mut MaybeUninit<VoteKey>) -> bool {
+    expand_key(key).map(|key| expanded.write(key)).is_some()
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tw_init(gauge: &mut MaybeUninit<Gauge>, config: &Config, spool: &Callbacks) {
+    // SAFETY: the caller gives so many keys, which outlive the gauge.
+    let vote_keys = unsafe { slice::from_raw_parts(config.vote_keys, config.vote_key_count) };
+    let valley = Valley { network: config.network, epoch: config.epoch, vote_keys };
+    gauge.write(Gauge::new(valley, config.sensor, &config.secret, *spool, config.address_count, config.seed));
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tw_record(
+    gauge: &mut Gauge,
+    unix_ms: u64,
+    measurements: *const Measurement,
+    count: usize,
+) -> u64 {
+    // SAFETY: the caller gives so many measurements.
+    gauge.record(unix_ms, unsafe { slice::from_raw_parts(measurements, count) }).unwrap_or(0)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn tw_poll(
+    gauge: &mut Gauge,
+    now_ms: u64,
+    datagram: &mut MaybeUninit<[u8; REQUEST_BYTES_MAX]>,
+    address: &mut MaybeUninit<u16>,
+) -> usize {
+    let request = gauge.poll(Duration::from_millis(now_ms), datagram.write([0; _]));
+    let (node, length) = request.unwrap_or_default();
+    address.write(node);
+    length
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn tw_deadline(gauge: &Gauge) -> u64 {
+    gauge.deadline().map_or(u64::MAX, |deadline| deadline.as_millis() as u64)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tw_receive(
+    gauge: &mut Gauge,
+    now_ms: u64,
+    address: u16,
+    datagram: *const u8,
+    length: usize,
+) -> i64 {
+    // SAFETY: the caller gives so many bytes.
+    let datagram = unsafe { slice::from_raw_parts(datagram, length) };
+    match gauge.receive(Duration::from_millis(now_ms), address, datagram) {
+        Some(Settled::Saved(number)) => number.cast_signed(),
+        Some(Settled::Taken(number)) => -number.cast_signed(),
+        None => 0,
+    }
+}
+
+impl Spool for Callbacks {
+    fn last(&self) -> u64 {
+        (self.last)(self.context)
+    }
+
+    fn append(&mut self, entry: &Entry) -> bool {
+        (self.append)(self.context, entry.bytes().as_ptr(), entry.bytes().len())
+    }
+
+    fn read(&self, number: u64) -> Option<Entry> {
+        let mut bytes = [0; ENTRY_BYTES_MAX];
+        (self.read)(self.context, number, &mut bytes).then(|| Entry::parse(&bytes))?
+    }
+
+    fn released(&self) -> u64 {
+        (self.released)(self.context)
+    }
+
+    fn release(&mut self, number: u64) {
+        (self.release)(self.context, number);
+    }
+}
+
+/// A bug stops the gauge in the firmware's own way.
+#[cfg(target_os = "none")]
+#[panic_handler]
+fn panic(_: &core::panic::PanicInfo) -> ! {
+    unsafe extern "C" {
+        safe fn abort() -> !;
+    }
+    abort()
+}

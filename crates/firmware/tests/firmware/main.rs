@@ -1,0 +1,54 @@
+//! The firmware's gauge against published vectors and scripted nodes. `crates/firmware-c/check` tries it on real ones.
+#![allow(clippy::unwrap_used)]
+
+mod link;
+mod vectors;
+
+use tidewatch_firmware::{Entry, Spool, VoteKey, expand_key};
+use tidewatch_proof::{Kind, Measurement, Payload, Reading, Receipt, Roster, SensorId, Valley};
+
+#[derive(Default, Clone)]
+struct Memory {
+    /// `None` where an entry is damaged.
+    entries: Vec<Option<Entry>>,
+    released: u64,
+    is_broken: bool,
+}
+
+impl Spool for Memory {
+    fn last(&self) -> u64 {
+        self.entries.len() as u64
+    }
+
+    fn append(&mut self, entry: &Entry) -> bool {
+        self.entries.extend((!self.is_broken).then(|| Some(entry.clone())));
+        !self.is_broken
+    }
+
+    fn read(&self, number: u64) -> Option<Entry> {
+        self.entries[number as usize - 1].clone()
+    }
+
+    fn released(&self) -> u64 {
+        self.released
+    }
+
+    fn release(&mut self, number: u64) {
+        self.released = number;
+    }
+}
+
+fn vote_keys(roster: &Roster) -> Vec<VoteKey> {
+    roster.nodes().iter().map(|node| expand_key(&node.keys.vote_key).unwrap()).collect()
+}
+
+fn reading(valley: &Valley, number: u64, value: i32) -> tidewatch_proof::Entry {
+    let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: -3, value }];
+    let reading = Payload::Reading(Reading { sensor: SensorId(0), number, time_ms: 0, measurements });
+    valley.sensors[0].sign(&valley.roster.params().network, &reading).unwrap()
+}
+
+fn proof(Receipt { index, path, seal, .. }: &Receipt) -> Vec<u8> {
+    let numbers = [*index, seal.head.round, seal.head.size].map(u64::to_le_bytes);
+    [numbers.as_flattened(), &seal.signature.0, seal.signers.bytes(), path.as_flattened()].concat()
+}
