@@ -41,7 +41,7 @@ struct Source {
 }
 
 /// How many pieces' worth may be on the wire, which keeps this node's downlink full and its queue short. As in TCP
-/// Vegas, it grows with each piece that begins to arrive while there is no queue, and shrinks while there is one.
+/// Vegas, it grows with each piece that begins to arrive promptly, and shrinks while there is a queue.
 struct Window {
     pieces: usize,
     quickest: Time,
@@ -328,9 +328,9 @@ impl Window {
         let delay = self.delays.iter().fold(took, |least, &delay| least.min(delay));
         // So few pieces make little queue, so if they are slow, the path is.
         self.quickest = if self.pieces == WINDOW_PIECES_MIN { delay } else { self.quickest.min(delay) };
-        let is_queued = delay > self.quickest + FETCH_QUEUE_MAX + lateness;
+        let timely = self.quickest + FETCH_QUEUE_MAX + lateness;
         let most = WINDOW_PIECES_MAX * (1 + self.quickest.as_millis() as usize / 100);
-        self.pieces = if is_queued { self.pieces - 1 } else { most.min(self.pieces + 1) };
+        self.pieces = most.min(self.pieces + usize::from(took <= timely) - usize::from(delay > timely));
     }
 }
 
@@ -439,4 +439,19 @@ impl Piece {
 
 fn piece_end(start: u64) -> u64 {
     (start - start % PIECE_ENTRIES).saturating_add(PIECE_ENTRIES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On a radio modem the first piece meets no queue, and the next ones wait behind it for a second each.
+    #[test]
+    fn one_prompt_piece_does_not_let_the_window_grow_on_late_ones() {
+        let mut window = Window::default();
+        for took_ms in [150, 800, 1000, 1000] {
+            window.on_first_fragment(Time::from_millis(took_ms), Time::ZERO);
+            assert!(window.pieces <= WINDOW_PIECES_MIN + 1);
+        }
+    }
 }
