@@ -171,3 +171,18 @@ fn an_offer_made_under_a_long_round_trip_is_repeated_once_it_is_short() {
     (NEXT..NEXT + 4).for_each(|round| node.seal_round(round, &[], &[]));
     assert!(node.said.iter().any(|(_, said)| matches!(said, Message::Offer(_))));
 }
+
+/// Such shards would fill its downlink while it fetches the log, which it must do before it can order their round.
+#[test]
+fn a_node_that_is_far_behind_repairs_only_the_rounds_that_are_open() {
+    let asks = [1, 2].map(|certified_lanes| {
+        let (mut node, sealed) = (entered(), NEXT + 40);
+        node.certify(Statement::Seal(head(sealed, &[reading(0, 1)])));
+        let choices = (0..certified_lanes).map(|lane| (lane, Some([7; 32]))).collect();
+        node.said.clear();
+        node.certify(Statement::Slots { stage: Stage::Echo, round: sealed + 1, choices });
+        node.wait_ms(500);
+        node.said.iter().any(|(_, said)| matches!(said, Message::Want(want) if want.digest.is_some()))
+    });
+    assert_eq!(asks, [true, false]);
+}
