@@ -37,20 +37,17 @@ impl Author {
         dag: &Dag,
         lane: Lane,
         opened_at: Time,
-        room: usize,
     ) -> Option<Ticket> {
         let term = dag.office(lane).term;
         if self.tickets.get(&lane).is_none_or(|ticket| ticket.term != term) {
             self.tickets.insert(lane, Ticket::draw(&cx.params, &*cx.keys, cx.me, lane, term));
         }
         let ticket = &self.tickets[&lane];
-        // A node whose link is too thin for a second lane lets all the others go first.
-        let is_full = room <= crowded_bytes(&cx.params)
-            && dag.elections().iter().any(|it| it.office().author == Some(cx.me));
-        let rank = ticket.rank(&cx.params)
-            + if is_full { CANDIDATES.min(cx.params.nodes as f64) + 4.0 } else { 0.0 };
-        // A node that is running late would unseat an author whose vertex is on its way.
-        let is_fit = !is_full && cx.timers.lateness() < cx.timers.retry();
+        // A node that has a lane would have to share its link. One that is running late may not have read the tickets
+        // that have come, and would unseat an author whose vertex is on its way. Both let the others go first.
+        let has_lane = dag.elections().iter().any(|it| it.office().author == Some(cx.me));
+        let is_fit = !has_lane && cx.timers.lateness() < cx.timers.retry();
+        let rank = ticket.rank(&cx.params) + if is_fit { 0.0 } else { CANDIDATES / 2.0 };
         let is_due = (is_fit || dag.office(lane).author.is_none())
             && dag.election(lane).is_won_by(ticket)
             && cx.is_due(opened_at + cx.timers.ticket_delay(rank));
