@@ -216,6 +216,11 @@ impl Machine {
         if election.is_won_by(&ticket) {
             ticket.verify(&self.cx.params, &*self.cx.keys)?;
             self.elect(from, ticket);
+        } else if let Some(best) =
+            election.ticket().filter(|best| from == ticket.holder && from != best.holder)
+        {
+            // The holder has missed the better ticket, and is about to write.
+            self.cx.reply(from, [Message::Ticket(best.clone())])?;
         }
         Ok(())
     }

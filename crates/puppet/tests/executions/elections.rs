@@ -275,3 +275,14 @@ fn a_node_on_a_thin_link_takes_a_second_lane_only_if_nobody_else_does() {
         assert_eq!(node.status().authors[lane], Some(if has_rival { rival } else { node.me }));
     }
 }
+
+/// A ticket is sent once. A candidate that has missed it would write a rival vertex, and echo that.
+#[test]
+fn the_holder_of_a_losing_ticket_is_shown_the_better_one() {
+    let mut node = between_terms();
+    let (peers, best) = (node.peers(), claim(node.peers()[0], 0.0..0.1));
+    show(&mut node, &best).unwrap();
+    node.said.clear();
+    show(&mut node, &claim(peers[1], 2.0..3.0)).unwrap();
+    assert!(node.said.contains(&(peers[1], Message::Ticket(best))));
+}
