@@ -210,14 +210,6 @@ impl Broadcast {
         }
     }
 
-    /// Whether a node that has since lost the election has written in a slot too.
-    pub(crate) fn has_rival(&self, dag: &Dag, slot: Slot) -> bool {
-        let (office, held) = (dag.office(slot.lane), self.slots.get(&slot));
-        let mut headers =
-            held.into_iter().flat_map(|arrival| &arrival.assemblies).map(|held| &held.signed.header);
-        headers.any(|header| header.term == office.term && Some(header.author) != office.author)
-    }
-
     /// Measures the yield on the certified vertices of a round whose shards have had time to arrive.
     pub(crate) fn measure(&mut self, cx: &mut Context, dag: &Dag, round: Round) {
         if round <= self.measured || !dag.is_closed(round) {

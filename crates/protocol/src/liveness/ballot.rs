@@ -9,11 +9,14 @@
 //! orphans then finds no quorum, nodes differ in the orphans. The node signs the other lanes *apart* from them, and
 //! readies nil in the orphans that are still open. Every correct node comes to sign just those two statements.
 
+use std::collections::BTreeMap;
+
 use tidewatch_proof::Round;
 
 use crate::Time;
 use crate::broadcast::{Broadcast, Sighting};
 use crate::context::Context;
+use crate::election::Office;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::wire::vertex::Vertex;
@@ -26,6 +29,11 @@ pub(crate) struct Ballot {
     pub(crate) opened_at: Option<Time>,
     /// When the round closed, unless an orphan was then holding up the seals.
     pub(crate) closed_at: Option<Time>,
+    /// When this node last wrote a vertex here.
+    pub(crate) written_at: Option<Time>,
+    /// The first candidate in each lane that this node took for the winner. If a better ticket comes after that, some
+    /// nodes may have echoed either. Liars that lose an election cannot bring that about.
+    winners: BTreeMap<Lane, Office>,
     orphans: Lanes,
     /// When the node had echoed in every lane that needs it.
     pub(crate) echoed_at: Option<Time>,
@@ -43,6 +51,8 @@ impl Ballot {
             round,
             opened_at: None,
             closed_at: None,
+            written_at: None,
+            winners: BTreeMap::new(),
             orphans: 0,
             echoed_at: None,
             waiting_since: None,
@@ -130,7 +140,7 @@ impl Ballot {
         let Some(opened_at) = self.opened_at.filter(|_| !is_moot) else { return false };
         let sighting = broadcast.sighting(dag, slot);
         // A timeout vote ends the whole term, so a candidate's lie counts only once it cannot lose the election.
-        let has_lied = sighting == Sighting::Lie && has_outwaited_rivals(cx, dag, lane, opened_at);
+        let has_lied = sighting == Sighting::Lie && self.has_outwaited_rivals(cx, dag, lane, opened_at);
         if has_lied || self.round >= election.end() {
             return true;
         }
@@ -139,11 +149,10 @@ impl Ballot {
         }
         if safety.vote(Stage::Echo, slot).is_some() {
             // The vertex is here, so only a long wait shows that nodes differ, unless they had two authors to choose from.
-            let wait = if broadcast.has_rival(dag, slot) {
-                cx.timers.split_timeout()
-            } else {
-                cx.timers.certificate_timeout()
-            };
+            let is_contested = self.winners.get(&lane).is_some_and(|&office| {
+                office.term == election.office().term && office.author != election.office().author
+            });
+            let wait = if is_contested { cx.timers.split_timeout() } else { cx.timers.certificate_timeout() };
             // Another lane may keep it from signing. If nodes lack different lanes, none is dismissed without this.
             let since = self.waiting_since.unwrap_or(opened_at + cx.timers.vertex_timeout());
             return !safety.is_fenced(self.round) && cx.is_due(since + wait);
@@ -175,11 +184,16 @@ impl Ballot {
             if safety.vote(Stage::Echo, slot).is_some() {
                 continue;
             }
+            let (office, is_elected) =
+                (dag.office(slot.lane), self.has_outwaited_rivals(cx, dag, slot.lane, opened_at));
+            if is_elected && dag.is_new_term(slot.lane) && office.author.is_some() {
+                self.winners.entry(slot.lane).or_insert(office);
+            }
             let is_echoed = |&(digest, vertex): &(_, &Vertex)| {
                 dag.certified(slot) == Some(digest)
                     || dag.is_in_office(vertex.header())
                         && broadcast.sighting(dag, slot) != Sighting::Lie
-                        && has_outwaited_rivals(cx, dag, slot.lane, opened_at)
+                        && is_elected
             };
             let vertex = dag.justified_vertices(slot).find(is_echoed).map(|(digest, _)| digest);
             if vertex.is_some() || self.orphans >> slot.lane & 1 == 1 {
@@ -188,16 +202,16 @@ impl Ballot {
             }
         }
     }
-}
 
-/// Whether any better ticket than the author's would have arrived by now. A liar could otherwise show a poor ticket
-/// and a vertex at once, and have some nodes echo it before they hear of the winner. The author itself waits as long as
-/// its vertex takes to reach the others. If it lost after echoing, a bare quorum would have no certificate.
-fn has_outwaited_rivals(cx: &mut Context, dag: &Dag, lane: Lane, opened_at: Time) -> bool {
-    let ticket = dag.election(lane).ticket().filter(|_| dag.is_new_term(lane));
-    ticket.is_none_or(|it| {
-        let shown_at = opened_at + cx.timers.ticket_delay(it.rank(&cx.params));
-        let writing = if it.holder == cx.me { cx.timers.offer_wait() } else { Time::ZERO };
-        cx.is_due(shown_at + writing + cx.timers.ticket_spread())
-    })
+    /// Whether any better ticket than the author's would have arrived by now. A liar could otherwise show a poor ticket
+    /// and a vertex at once, and have some nodes echo it before they hear of the winner. The author itself waits as long
+    /// as its vertex takes to reach the others. If it lost after echoing, a bare quorum would have no certificate.
+    fn has_outwaited_rivals(&self, cx: &mut Context, dag: &Dag, lane: Lane, opened_at: Time) -> bool {
+        let ticket = dag.election(lane).ticket().filter(|_| dag.is_new_term(lane));
+        ticket.is_none_or(|it| {
+            let shown_at = opened_at + cx.timers.ticket_delay(it.rank(&cx.params));
+            let written_at = self.written_at.filter(|_| it.holder == cx.me).unwrap_or(shown_at);
+            cx.is_due(shown_at.max(written_at) + cx.timers.ticket_spread())
+        })
+    }
 }

@@ -286,3 +286,20 @@ fn the_holder_of_a_losing_ticket_is_shown_the_better_one() {
     show(&mut node, &claim(peers[1], 2.0..3.0)).unwrap();
     assert!(node.said.contains(&(peers[1], Message::Ticket(best))));
 }
+
+/// Nodes may have echoed either vertex, and the long wait for a certificate would be in vain. But a liar that shows its
+/// losing ticket in time must not shorten that wait, or it could have the winner of any slow round dismissed.
+#[test]
+fn the_wait_for_a_certificate_is_short_only_if_the_better_ticket_came_late() {
+    for is_late in [true, false] {
+        let (mut node, loser) = (entered(), author(slot(NEXT, 0), 2));
+        node.certify(timeout_vote(slot(FAILED, 0), 0));
+        show(&mut node, &claim(loser, 0.1..0.2)).unwrap();
+        node.wait_ms(if is_late { 2 * node.status().round_trip_ms as u64 } else { 1 });
+        node.elect(0);
+        node.propose((slot(NEXT, 0), 1), Puppet::body(NEXT, &[]));
+        node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+        node.wait_ms(2 * node.status().patience.together_ms);
+        assert_eq!(node.has_signed(&timeout_vote(slot(NEXT, 0), 1)), is_late);
+    }
+}
