@@ -39,6 +39,8 @@ pub(crate) struct Ballot {
     pub(crate) echoed_at: Option<Time>,
     /// The same, once those echoes could leave it.
     waiting_since: Option<Time>,
+    /// When it cast its last echo here, if that was nil.
+    pub(crate) ended_by_nil_at: Option<Time>,
     /// Whether the echoes have had their time together.
     is_apart: bool,
     /// When it had readied in every lane that needs it.
@@ -56,6 +58,7 @@ impl Ballot {
             orphans: 0,
             echoed_at: None,
             waiting_since: None,
+            ended_by_nil_at: None,
             is_apart: false,
             readied_at: None,
         }
@@ -198,7 +201,9 @@ impl Ballot {
             let vertex = dag.justified_vertices(slot).find(is_echoed).map(|(digest, _)| digest);
             if vertex.is_some() || self.orphans >> slot.lane & 1 == 1 {
                 safety.cast(dag, &mut cx.wal, Stage::Echo, slot, vertex);
-                self.waiting_since = None;
+                let is_last = dag.slots(self.round).all(|slot| safety.vote(Stage::Echo, slot).is_some());
+                (self.waiting_since, self.ended_by_nil_at) =
+                    (None, (is_last && vertex.is_none()).then_some(cx.now));
             }
         }
     }

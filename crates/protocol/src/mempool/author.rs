@@ -29,14 +29,14 @@ pub(crate) struct Author {
 }
 
 impl Author {
-    /// This node's ticket for a new term, if it is the best known and its turn has come. The term's first round
-    /// began at `opened_at`. A ticket stays secret until then, so that an attacker has little time to use it.
+    /// This node's ticket for a new term, if it is the best known and its turn has come. The turns
+    /// began at `began_at`. A ticket stays secret until then, so that an attacker has little time to use it.
     pub(crate) fn stand(
         &mut self,
         cx: &mut Context,
         dag: &Dag,
         lane: Lane,
-        opened_at: Time,
+        began_at: Time,
     ) -> Option<Ticket> {
         let term = dag.office(lane).term;
         if self.tickets.get(&lane).is_none_or(|ticket| ticket.term != term) {
@@ -50,7 +50,7 @@ impl Author {
         let rank = ticket.rank(&cx.params) + if is_fit { 0.0 } else { CANDIDATES / 2.0 };
         let is_due = (is_fit || dag.office(lane).author.is_none())
             && dag.election(lane).is_won_by(ticket)
-            && cx.is_due(opened_at + cx.timers.ticket_delay(rank));
+            && cx.is_due(began_at + cx.timers.ticket_delay(rank));
         is_due.then(|| {
             self.shown_at = Some(cx.now);
             ticket.clone()
