@@ -239,7 +239,7 @@ pub(crate) const SLOW_WEIGHT: u32 = 6;
 
 /// An entry counts as censored when it is left out for this long, and for this many rounds with room for it.
 pub(crate) const WRONGED_AFTER: Duration = Duration::from_secs(2);
-pub(crate) const WRONGED_ROUNDS: u32 = 8;
+pub(crate) const WRONGED_ROUNDS: u32 = 5;
 
 /// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.
 pub(crate) const OWED_ENTRIES_MAX: usize = 16;

@@ -124,13 +124,15 @@ impl Blame {
     }
 
     /// Weighs a logged round against the entries that this node answers for, and pleads one that has been wronged.
+    /// This node's link would allow vertices of `vertex_bytes`.
     pub(crate) fn weigh(
         &mut self,
         cx: &mut Context,
         mempool: &Mempool,
         ledger: &Ledger,
         entered: Round,
-        &Logged { round, room, .. }: &Logged,
+        &Logged { round, room, bytes, .. }: &Logged,
+        vertex_bytes: usize,
     ) {
         let weight = match room {
             Room::NoVertex => 0,
@@ -138,7 +140,9 @@ impl Blame {
             Room::Plenty => CROWDED_DISCOUNT,
         };
         let mut earlier = std::mem::take(&mut self.grievances);
-        let mut wronged = None;
+        let (mut wronged, mut overdue) = (None, None);
+        // Censors can claim to be full, and repeat each other to look so. Then the log takes far less than it could.
+        let is_slack = 2 * bytes < usize::from(cx.params.lanes) * vertex_bytes && room != Room::NoVertex;
         for (sensor, run) in mempool.runs() {
             let last = ledger.last(sensor);
             let Some(next) = run.chain(last).next().filter(|held| held.is_mine) else { continue };
@@ -152,14 +156,15 @@ impl Blame {
             {
                 wronged = Some(next.entry.clone());
             }
+            if is_slack && cx.now >= next.since + 2 * WRONGED_AFTER && run.per_round() < OWED_ENTRIES_MAX {
+                overdue = Some(next.entry.clone());
+            }
             self.grievances.insert(sensor, grievance);
         }
-        if let Some(entry) = &wronged
-            && self.hears_pleas(cx.now)
-        {
-            self.plead(cx, entry.clone());
-        }
         self.is_wronged = wronged.is_some();
+        if let Some(entry) = wronged.or(overdue).filter(|_| self.hears_pleas(cx.now)) {
+            self.plead(cx, entry);
+        }
     }
 
     /// The lane to dismiss because pleas keep coming. One correct author is enough to end them, so lanes take turns.

@@ -64,7 +64,7 @@ impl Pace {
         let pace = (cx.timers.sealing() * 3 / 2).min(SLOWED_PACE_MAX).max(cx.timers.pace());
         // A round that took longer was ended by timers. Those differ, and would pull the nodes out of step.
         let period = pace * 4 / 5 + self.closing_took.min(cx.timers.author_timeout() * 2) / 4;
-        let excess = (self.entered - dag.sealed()).saturating_sub(unsealed_rounds_max(&cx.params));
+        let excess = self.entered.saturating_sub(dag.sealed() + unsealed_rounds_max(&cx.params));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }
 }

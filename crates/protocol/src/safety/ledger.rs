@@ -50,6 +50,8 @@ pub(crate) struct Logged {
     pub(crate) round: Round,
     pub(crate) kept: Lanes,
     pub(crate) room: Room,
+    /// The size of the entries that it added.
+    pub(crate) bytes: usize,
 }
 
 /// How much room the roomiest of a round's kept vertices had left.
@@ -181,7 +183,8 @@ impl Ledger {
                 log.append(&entries, &leaves)?;
                 entries.iter().for_each(|entry| self.last[entry.sensor().index()] = entry.number());
                 self.recalled.remove(&head.round);
-                logged.push(Logged { round: head.round, kept, room });
+                let bytes = entries.iter().map(|entry| entry.bytes().len()).sum();
+                logged.push(Logged { round: head.round, kept, room, bytes });
             }
             log.publish(seal.clone())?;
             (self.applied, self.decided, self.dag_version) = (head.round, self.decided.max(head.round), None);

@@ -161,6 +161,29 @@ fn entries_that_the_log_cannot_take_are_no_excuse_for_leaving_a_reading_out() {
     assert!(pleads_in_a_crowd(2, false));
 }
 
+/// Censors in every lane can fill their vertices with the same entries, and give a victim just enough to seem served.
+#[test]
+fn a_sensor_that_falls_seconds_behind_in_a_crowd_is_pleaded_if_the_log_could_take_far_more() {
+    const EACH: usize = 60;
+    let (mut node, own, mut log) = (Puppet::serving(JOINED), readings(0..1, 20), Vec::new());
+    own.iter().for_each(|entry| node.submit(entry.clone()).unwrap());
+    let crowd = readings(1..2, 100 * EACH as u64);
+    for (round, at) in (NEXT..).zip(0..50) {
+        let served = &own[at / 10..(at + 1) / 10];
+        let body =
+            Puppet::body(round, &[served, &crowd[at * EACH..][..EACH], &readings(2..3, 201)[1..]].concat());
+        log.extend_from_slice(&body.entries[..served.len() + EACH]);
+        node.wait_ms(PARAMS.pace_ms.into());
+        for lane in 0..PARAMS.lanes {
+            let digest = node.propose((slot(round, lane), 0), body.clone());
+            node.certify_slot(Stage::Ready, slot(round, lane), Some(digest));
+        }
+        node.certify(Statement::Seal(head(round, &log)));
+    }
+    assert_eq!((node.status().log_size, has_voted_timeout(&node, 0)), (log.len() as u64, false));
+    assert!(node.said.iter().any(|(_, message)| matches!(message, Message::Plea(_))));
+}
+
 /// Whether a node pleads a reading that is left out while so many lanes are full of another sensor's.
 fn pleads_in_a_crowd(crowded_lanes: u8, is_logged: bool) -> bool {
     const EACH: usize = 250;
