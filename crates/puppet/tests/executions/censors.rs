@@ -164,7 +164,7 @@ fn entries_that_the_log_cannot_take_are_no_excuse_for_leaving_a_reading_out() {
 /// Censors in every lane can fill their vertices with the same entries, and give a victim just enough to seem served.
 #[test]
 fn a_sensor_that_falls_seconds_behind_in_a_crowd_is_pleaded_if_the_log_could_take_far_more() {
-    const EACH: usize = 60;
+    const EACH: usize = 150;
     let (mut node, own, mut log) = (Puppet::serving(JOINED), readings(0..1, 20), Vec::new());
     own.iter().for_each(|entry| node.submit(entry.clone()).unwrap());
     let crowd = readings(1..2, 100 * EACH as u64);

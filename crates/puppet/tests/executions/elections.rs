@@ -260,7 +260,7 @@ fn a_terms_first_round_begins_as_soon_as_the_round_that_it_builds_on_has_closed(
 
 /// On a radio link, one node with every lane fills its link for seconds, and is dismissed for that.
 #[test]
-fn a_node_on_a_thin_link_takes_a_second_lane_only_if_nobody_else_does() {
+fn a_node_takes_a_second_lane_only_if_nobody_else_does() {
     for has_rival in [true, false] {
         let mut node = Puppet::serving(JOINED);
         dismiss_all(&mut node, FAILED);
