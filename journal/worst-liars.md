@@ -2,6 +2,7 @@
 
 When the rules for dismissal and election were [replaced](tickets-and-timeouts.md), `worst` and `next:N` were written afresh by someone who had not
 written those rules. **Both still take the p99 past 3 s in the simulator.** The reading also found a deadlock, which is mended.
+The present `worst` is that of [the second attack](#the-second-attack-stragglers-and-full-lanes). The sections before it describe the first.
 
 Unless said otherwise, a figure is of one simulated run of 24 or 30 s: 61 nodes, 20 liars that begin after 4 s, 20% loss, a pace of 200 ms, and 800
 readings a second. Differences of a few tenths of a second mean nothing. Times are the p50 and the p99, in seconds.
@@ -48,14 +49,14 @@ is never logged, so it can pad any number of vertices, and crowded vertices excu
 | `lurk` | 0.75, 1.0 | 0.6 |
 | Favourites, and every reading carried | 0.76, 3.2 | 1.1 |
 | Favourites, and no reading carried | 0.75, 4.6 | 4.9 |
-| The present `worst`, on two seeds | 1.8, **12.4** and 7.7, **16.5** | 11.7 and 13.7 |
+| The `worst` of the first attack, on two seeds | 1.8, **12.4** and 7.7, **16.5** | 11.7 and 13.7 |
 | The same after the cure below, on the first seed | 1.1, 5.8 | 3.3 |
 
 Our first padding failed. A gauge signs its next reading only after 2 s, and by then the empty vertices had cost the authors their terms. The second filled that gap with
 one batch of true readings, and was dismissed early in three runs of four, probably for waste. The third shares all offers among the authors, and changes the batch every three rounds.
 
 **The cure** is that a round counts as crowded only if the log took half a crowded vertex of it. It is partial. Liars in all lanes can still fill their vertices
-with true readings and leave a few gauges out for 64 rounds. `worst` does not do that yet.
+with true readings and leave a few gauges out for 64 rounds. The second attack does that.
 
 ## `next:N`
 
@@ -77,3 +78,70 @@ With 160 nodes and 50 cut off the two were alike, at 5.7 s and 5.2 s, as hardly 
 - **Liars that strike in turn** as each other's anchors pay a term for each strike, and win only one election in three. Keeping the lane seemed worth more, and we did not write it.
 - **Complaints split between rounds.** A node complains of its oldest open slot. An author could release its rounds one by one, each to other favourites, so that their repairs add up. This is untried.
 - **The yield** was not poisoned. The new vertices travel as repairs, which the yield does not count.
+
+## The second attack: stragglers and full lanes
+
+The rules then changed again. Slow authors are dismissed, only sealed entries are waste, a vertex says whether it is full, and a restarted node
+casts votes behind its fence. The first `worst` now lost its lanes within seconds, so someone who had not written those rules attacked them afresh.
+**With every lane, the new liars still take the p99 past 3 s in the simulator.** None of this section was run on real nodes.
+
+### What reading found
+
+| Finding | How we know | Outcome |
+|---|---|---|
+| A ready behind the fence left the node inside a vote for the next speculative head. On an old disk, the node could so vote both ways | An execution | Mended: such readies count for no head |
+| Nodes with different timeout certificates differ in their orphans. One then kept back its readies of an anchor, and a bare quorum could seal nothing | An execution of the one node; we did not run the whole stall | Mended: any slot of an ended term may need an anchor |
+| Liars in every lane could censor some gauges without end | The runs below | Bounded: an entry that has waited 4 s in a slack log is pleaded |
+| A losing ticket with a header cut the wait for the winner's certificate, so liars might rerun an election | Reading. Two runs did not show it clearly | Mended: only a better ticket that comes late cuts the wait |
+| A vertex whose base is the round before arrives in time, and cannot be echoed until that seal. It is never a straggler | Reading | Open, and untried. The vertex timeout bounds it |
+| Liars that all claim a stall keep a gauge on one helper at a time | The runs below | Open |
+
+### With some lanes
+
+These runs have 61 nodes, 20 liars that begin after 4 s of 18, 20% loss, a pace of 200 ms and 2,000 readings a second. The liars start in two lanes.
+Each row is one run, so a tenth of a second means nothing.
+
+| Strategy | p50 | p99 | p99.9 | Kept |
+|---|--:|--:|--:|---|
+| The first `worst`, which is dismissed | 0.37 | 2.6 | 3.4 | |
+| The favourites get the vertex within the straggler limit, offers wait two rounds, and the liars vote against correct authors | 0.68 | 2.1 | 3.0 | Yes |
+| That, without those votes | 0.66 | 2.1 | 3.1 | No: they cost nothing, and may tell when nodes are overworked |
+| That, and offers wait one round | 0.60 | 1.9 | 3.0 | No |
+| That, and authors ignore offers | 0.57 | 1.8 | 3.0 | No: nodes shun them |
+| That, at 90% of the author timeout and not 70% | 0.69 | 2.1 | 3.1 | 80% was kept |
+| That, but slow in every round | 0.35 | 2.2 | 3.0 | No: they are dismissed |
+| That, and each vertex repeats the last | 0.72 | 2.2 | 3.1 | No: no clear gain |
+| That, and all liars tell gauges a lag of 1.1 s | 0.68 | 2.3 | 4.7 | No |
+| That, and all tell a lag of a minute | 0.69 | **2.4** | **6.2** | Yes |
+
+Each row that begins with "That" changes the second; the last three also use 80%. The tail is the first few readings of the gauges whose own nodes lie. After those, the p99 of each second is about 1.3 s.
+Pleas without cause do bring an election every 5 s, but the turn comes to the liars' lanes too, so we dropped them.
+
+### With every lane
+
+The authors carry six readings in seven, and all of them carry the same ones, so that each vertex is crowded. Each other gauge gets one entry in 27 rounds,
+which clears its grievance. The runs last 24 s before the cure, and 30 s after it.
+
+| Strategy | p99, by seed |
+|---|--:|
+| Before the cure: the first `worst` | 3.8 |
+| Favourites, and no censorship | 3.8 |
+| Favourites, and one gauge in 17 censored. They lose lanes | 6.9 |
+| On time, and one gauge in 17 censored. They lose none, and the wait grows with the run | **14.1** |
+| After the cure: the first `worst` | 4.1, 4.4 |
+| One gauge in seven, and they relent after 2.5 s of pleas: **the present `worst`** | **5.3, 6.7, 6.0** |
+| The same, relenting after 1 s | 5.2, 5.1, 5.6 |
+| One gauge in three. All are dismissed within 4 s, probably because the vertices are not crowded | 3.3, 4.2 |
+
+Relenting was meant to keep every lane for good. It does not: the first lane went 10, 12 and 28 s after the liars began, and we did not trace why the pleas go on.
+So a longer run will dilute this harm. With the liars placed at random, the present `worst` gives 2.5 s on each of two seeds, and the first 1.9 s.
+
+On three overworked machines of four cores, before the cure, the valley collapsed for a while under either liar, mostly in dismissals: p99s of 32 and 14 s on two
+seeds under the new one, and 20 s on the first seed under the old.
+
+We did not try to keep relays from starting the push. It takes half the needed shards from lying relays, which halves the repair too.
+
+### The other lying authors
+
+In one run each, `padding` and `starve` lost both their first lanes for waste within two seconds, and had a p99 of 0.5 s. They now test little but that dismissal.
+`late` and `lurk` lost theirs too, and had 1.1 and 1.2 s. By reading, of their four aims only the earlier release to favourites can keep a lane beside two correct authors.

@@ -99,7 +99,7 @@ impl Draft {
         }
     }
 
-    /// Sends every shard straight to these nodes, as a repair, which they do not pass on.
+    /// Sends every shard straight to these nodes, as a repair. They pass on only those that they are relays for.
     pub(super) fn confide(&self, kit: &mut Kit, audience: &[NodeId]) {
         self.all_shards().for_each(|index| self.post(kit, kit.now, Hop::Repair, index, audience));
     }

@@ -1,68 +1,85 @@
-//! Padding that is never charged as waste, for liars that hold every lane and carry no new reading.
+//! Censorship that lasts as long as it can, for liars that hold every lane.
 //!
-//! An entry is waste only if the log has its number already. One that runs ahead of a withheld predecessor is never
-//! logged, so it can fill vertex after vertex. Crowded vertices then excuse the readings that they leave out.
+//! A crowded round counts for only an eighth against its authors, and one entry of a sensor in such a round clears them.
+//! So the liars carry most readings, and let each *victim* have one entry now and then. Pleas cost a lane only if they
+//! keep coming. So after a few seconds of them the liars *relent*, carry all that waits, and then begin again.
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{Entry, Params, Round, SensorId};
-use tidewatch_protocol::order::OVERLAP;
-use tidewatch_protocol::vertex::{body_bytes_max, sort_key};
+use tidewatch_proof::{Entry, Round, SensorId};
+use tidewatch_protocol::Time;
+use tidewatch_protocol::vote::Slot;
 
-/// The entries that are kept of each kind.
-const KEPT_MAX: usize = 4096;
+use super::Kit;
 
-type Entries = BTreeMap<(SensorId, u64, bool), Entry>;
+/// One sensor in so many is a victim. With many more, the other sensors' readings would not keep the vertices crowded.
+const VICTIM_EVERY: usize = 7;
 
-/// The entries that have been offered to any of the lying authors.
+/// The rounds from one of a victim's entries to the next. Nodes bear 40 crowded rounds without one.
+const TURN_ROUNDS: Round = 27;
+
+/// The liars relent once pleas have come for so long, and until none has come for so long.
+const PLEAS_BORNE: Time = Time::from_millis(2500);
+const CALM: Time = Time::from_millis(1500);
+
+/// The entries that are kept of each victim. Correct nodes offer the rest again.
+const KEPT_MAX: usize = 64;
+
+/// The victims' entries that have been offered to any of the lying authors.
 #[derive(Default)]
 pub(super) struct Hoard {
-    /// Those of half the sensors, whose first entries are never carried.
-    withheld: Entries,
-    /// Those of the rest. Until enough entries run ahead, these two quarters take turns to keep vertices crowded.
-    /// A turn ends before its entries are ordered, and would count as waste.
-    fillers: [Entries; 2],
-    /// The filler that was last carried.
-    carried: Option<usize>,
+    victims: BTreeMap<SensorId, Victim>,
+    /// The first and the latest of the pleas that have kept coming.
+    pleas: Option<(Time, Time)>,
+}
+
+#[derive(Default)]
+struct Victim {
+    carried: u64,
+    waiting: BTreeMap<u64, Entry>,
 }
 
 impl Hoard {
+    pub(super) fn hear_plea(&mut self, now: Time) {
+        self.pleas = Some((self.pleaded_since(now).unwrap_or(now), now));
+    }
+
+    pub(super) fn withholds(&self, entry: &Entry, now: Time) -> bool {
+        entry.sensor().index().is_multiple_of(VICTIM_EVERY) && !self.relents(now)
+    }
+
     pub(super) fn add(&mut self, entry: &Entry) {
-        let kept = self.fillers.get_mut(entry.sensor().index() % 4).unwrap_or(&mut self.withheld);
-        if kept.len() < KEPT_MAX {
-            kept.insert(sort_key(entry), entry.clone());
+        let victim = self.victims.entry(entry.sensor()).or_default();
+        if entry.number() > victim.carried {
+            victim.waiting.insert(entry.number(), entry.clone());
+        }
+        if victim.waiting.len() > KEPT_MAX {
+            victim.waiting.pop_last();
         }
     }
 
-    /// The entries for a round's vertex. There are none if they could not make it crowded.
-    pub(super) fn padding(&mut self, params: &Params, round: Round) -> Vec<Entry> {
-        let turn = (round / OVERLAP % 2) as usize;
-        if let Some(spent) = self.carried.take_if(|carried| *carried != turn) {
-            self.fillers[spent].clear();
+    /// The next entry of each victim whose turn this round is. While the liars relent, the lanes share out all entries.
+    pub(super) fn release(&mut self, kit: &Kit, Slot { round, lane }: Slot) -> Vec<Entry> {
+        if self.relents(kit.now) {
+            let is_own =
+                |sensor: &SensorId| sensor.index() % usize::from(kit.params.lanes) == usize::from(lane);
+            let own = std::mem::take(&mut self.victims).into_iter().filter(|(sensor, _)| is_own(sensor));
+            return own.flat_map(|(_, victim)| victim.waiting.into_values()).collect();
         }
-        let withheld = Vec::from_iter(self.withheld.values());
-        let mut padding = Vec::new();
-        for run in withheld.chunk_by(|a, b| a.sensor() == b.sensor()) {
-            padding.extend(run[1..].iter().copied());
-        }
-        if !is_crowded(params, &padding) {
-            padding.extend(self.fillers[turn].values());
-            if !is_crowded(params, &padding) {
-                return Vec::new();
-            }
-            self.carried = Some(turn);
-        }
-        let mut bytes = Entry::BYTES_MAX;
-        padding.retain(|entry| {
-            bytes += entry.bytes().len();
-            bytes <= body_bytes_max(params)
-        });
-        padding.sort_by_key(|entry| sort_key(entry));
-        padding.into_iter().cloned().collect()
+        let is_due = |sensor: &SensorId| (round + Round::from(sensor.0)).is_multiple_of(TURN_ROUNDS);
+        let next = |(_, victim): (_, &mut Victim)| {
+            let (number, entry) = victim.waiting.pop_first()?;
+            victim.carried = number;
+            Some(entry)
+        };
+        self.victims.iter_mut().filter(|(sensor, _)| is_due(sensor)).filter_map(next).collect()
     }
-}
 
-/// A quarter of the largest body counts as crowded at any pace.
-fn is_crowded(params: &Params, entries: &[&Entry]) -> bool {
-    entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() >= body_bytes_max(params) / 4
+    fn pleaded_since(&self, now: Time) -> Option<Time> {
+        self.pleas.filter(|&(_, latest)| now < latest + CALM).map(|(first, _)| first)
+    }
+
+    fn relents(&self, now: Time) -> bool {
+        self.pleaded_since(now).is_some_and(|first| now >= first + PLEAS_BORNE)
+    }
 }

@@ -26,9 +26,11 @@ const WATCH_EVERY: Time = Time::from_millis(10);
 /// What an author times its vertices for.
 #[derive(Clone, Copy, PartialEq)]
 enum Aim {
-    /// Mostly just in time for all, which slows every round. Now and then at the deadline itself.
+    /// Mostly just in time for all, which slows every round. Now and then at the deadline itself. It soon counts as
+    /// a straggler, unless the liars hold nearly every lane.
     Deadline,
-    /// Just within this wait for its favourites, who are enough to keep it in office. The rest must ask them.
+    /// Just within this wait for its favourites, who are enough to keep it in office. The rest must ask them. The
+    /// longer of the two waits makes it a straggler all the same.
     Office(Time),
     /// While the complaints against it are being added up, so that some echo the vertex and some nil.
     Orphan,

@@ -128,10 +128,10 @@ impl Engine for Mask {
         self.engine.phase()
     }
 
-    /// Half the liars call the log stalled, to excuse their fellows. The rest call it quick, to blame correct nodes.
+    /// Half the liars, or more, call the log stalled, to excuse their fellows. The rest call it quick, to blame correct nodes.
     fn lag(&self, now: Time) -> Time {
         match self.kit.cue.has_begun() {
-            true => STALL_CLAIMED * u32::from(self.kit.me.0 % 2),
+            true => STALL_CLAIMED * u32::from(self.kit.me.0 % 2 == 1 || self.trick.excuses_its_fellows()),
             false => self.engine.lag(now),
         }
     }

@@ -121,6 +121,11 @@ trait Trick: Send {
         None
     }
 
+    /// Whether every liar of this kind tells sensors that the log has stalled.
+    fn excuses_its_fellows(&self) -> bool {
+        false
+    }
+
     /// Acts unasked, after a step. Returns when it next wants to.
     fn tick(&mut self, _kit: &mut Kit) -> Time {
         Time::MAX

@@ -6,6 +6,8 @@
 //!
 //! `padding` does the same with a smaller vertex that holds no new reading at all. The vertex is on time and looks
 //! crowded, so its author has an excuse for every reading that it leaves out.
+//!
+//! Both pad with sealed entries, so each author is soon dismissed for waste.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -168,7 +170,7 @@ impl Starve {
         &self.audience
     }
 
-    /// Hands a shard to the audience as a repair, which nobody passes on.
+    /// Hands a shard to the audience as a repair. Where there are several groups, its relays then start the push.
     fn relay(&mut self, kit: &mut Kit, signed: &SignedHeader, shard: &Shard) {
         if self.relayed.insert((signed.header.slot, shard.index)) {
             let (copy, author) =

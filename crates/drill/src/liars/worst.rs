@@ -1,20 +1,26 @@
-//! `worst`: the most harmful strategy that is known against the present protocol.
+//! `worst`: the most harmful strategy that is known against the present protocol. Whoever changes the protocol owes a
+//! new one.
 //!
-//! Whoever changes the protocol owes a new one. At present the liars keep every lane that they win, and make each round
-//! as slow as they can. An author gives its vertex only to its *favourites*, who are just too many for a dismissal to
-//! do without, and only as their timers are about to run out. All other nodes must ask for it. Liars cast no votes,
-//! relay nothing, answer probes late to stretch the timers, and drop their own sensors' readings. They are also
-//! `burst`, `overwork` and `false-clock`, since real nodes are short of processor time.
+//! While the liars hold every lane, they write on time and censor some sensors, as [`Hoard`] describes.
 //!
-//! While they hold every lane they carry no new reading at all, and hide that behind a [`Hoard`].
+//! Otherwise they keep the lanes that they win, and make each round as slow as they can. An author takes entries for the
+//! latest round that nodes will wait for. It gives its vertex only to its *favourites*, who are just too many for a
+//! dismissal to do without, and only just before they would count it as a straggler. All other nodes must ask for it.
+//!
+//! At all times they vote for nothing but the dismissal of correct authors, show their tickets before their turn, relay
+//! nothing, and answer probes late to stretch the timers. They drop their own sensors' readings, and tell all sensors that
+//! the log has stalled. They are also `burst`, `overwork` and `false-clock`, since real nodes are short of processor time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_proof::{Entry, NodeId};
+use tidewatch_proof::{Entry, NodeId, Round, SensorId};
 use tidewatch_protocol::coding::Shard;
+use tidewatch_protocol::election::Ticket;
 use tidewatch_protocol::message::{Hop, Message};
-use tidewatch_protocol::vertex::{Body, SignedHeader, Vertex};
-use tidewatch_protocol::vote::{Slot, Statement};
+use tidewatch_protocol::vertex::{
+    Body, SENSOR_ENTRIES_MAX, Seat, SignedHeader, Vertex, body_bytes_max, sort_key,
+};
+use tidewatch_protocol::vote::{Lane, Slot, Statement, Term};
 use tidewatch_protocol::{Refusal, Time};
 
 use super::burst::Burst;
@@ -23,9 +29,14 @@ use super::hoard::Hoard;
 use super::late::favourites;
 use super::overwork::Overwork;
 use super::{Draft, Kit, Trick};
+use crate::scenario::Act;
 
-/// The share of the wait for a late vertex after which the favourites get it.
-const RELEASE_AT: f64 = 0.85;
+/// The shares of the author timeout, and of the vertex timeout, after which the favourites get a vertex.
+const TIMELY_AT: f64 = 0.8;
+const SLOW_AT: f64 = 0.75;
+
+/// An author may be slow in one round of so many, and not count as a straggler.
+const SLOW_EVERY: Round = 8;
 
 /// The round trips for which the reply to a probe is held. A node takes no more than about this for its estimate.
 const PROBE_HELD_TRIPS: u32 = 3;
@@ -40,10 +51,25 @@ const RELAY_STRIDE: usize = 47;
 /// The relayed shards that are remembered.
 const RELAYED_MAX: usize = 1024;
 
+/// The furthest round ahead for which a node believes a promise.
+const PROMISED_ROUNDS: Round = 2;
+
+/// In any valley, a vertex may hold entries this many rounds past its base.
+const UNSEALED_ROUNDS: Round = 16;
+
+/// A ticket counts up to this rank.
+const RANK_MAX: f64 = 16.0;
+
 #[derive(Default)]
 pub(super) struct Worst {
     relayed: BTreeSet<(Slot, u16)>,
-    hoard: Option<Hoard>,
+    /// The entries that it has promised to carry, each with its round.
+    promised: BTreeMap<(SensorId, u64, bool), (Round, Entry)>,
+    hoard: Hoard,
+    /// The latest term for which it has drawn a ticket in each lane.
+    terms: BTreeMap<Lane, Term>,
+    /// The last round in which it has voted against correct authors.
+    accused: Round,
     burst: Burst,
     overwork: Overwork,
 }
@@ -51,17 +77,18 @@ pub(super) struct Worst {
 impl Trick for Worst {
     fn hear(&mut self, kit: &mut Kit, from: NodeId, message: &Message) -> bool {
         match message {
-            Message::Shard(Hop::FirstRelay, signed, shard) if kit.band.is_liar(from) => {
+            Message::Shard(Hop::FirstRelay, signed, shard)
+                if kit.band.is_liar(from) && !holds_every_lane(kit) =>
+            {
                 self.relay(kit, signed, shard)
             }
-            Message::Offer(entries) if holds_every_lane(kit) => {
-                if !kit.band.is_liar(from) {
-                    kit.status.authors.clone().into_iter().flatten().for_each(|to| kit.send(to, message));
-                }
-                let hoard = self.hoard.get_or_insert_default();
-                entries.iter().for_each(|entry| hoard.add(entry));
+            // Liars of other kinds may offer forgeries.
+            Message::Offer(_) if kit.band.act(from).is_some_and(|act| act != Act::Worst) => {}
+            Message::Offer(entries) if holds_every_lane(kit) => return self.censor(kit, from, entries),
+            Message::Offer(entries) if kit.status.authors.contains(&Some(kit.me)) => {
+                self.promise(kit, from, entries)
             }
-            Message::Plea(_) => {}
+            Message::Plea(_) => self.hoard.hear_plea(kit.now),
             _ => return true,
         }
         false
@@ -91,15 +118,47 @@ impl Trick for Worst {
         if is_sent { kit.send(to, &message) } else { kit.lied() }
     }
 
-    /// Shows the favourites a header, so that they wait their longest, and hands the shards to the fellows that relay them.
     fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
-        let seat = draft.header().seat();
-        self.hoard.take_if(|_| !holds_every_lane(kit));
-        let padding = self.hoard.as_mut().map(|hoard| hoard.padding(&kit.params, seat.slot.round));
-        let mut body = draft.body().clone();
-        if let Some(entries) = padding {
-            body = Body { entries, is_full: true, ..body };
+        let (seat, edges) = (draft.header().seat(), draft.body().edges);
+        let due = self.promised.extract_if(.., |_, (round, _)| *round <= seat.slot.round);
+        let mut entries = Vec::from_iter(due.map(|(_, (_, entry))| entry));
+        let is_full = holds_every_lane(kit);
+        if is_full {
+            entries.extend(self.hoard.release(kit, seat.slot));
+            entries.extend_from_slice(draft.entries());
+        } else {
+            self.hoard = Hoard::default();
         }
+        let body = Body { edges, entries: fit(kit, seat.slot.round - edges.base, entries), is_full };
+        if is_full {
+            let draft = Draft::sign(kit, seat, body);
+            (0..2).for_each(|_| draft.spread(kit, kit.now, draft.all_shards()));
+        } else {
+            self.starve(kit, seat, body);
+        }
+        kit.lied();
+        true
+    }
+
+    fn answer(&mut self, kit: &mut Kit, _entry: &Entry) -> Option<Result<(), Refusal>> {
+        kit.lied();
+        Some(Ok(()))
+    }
+
+    fn excuses_its_fellows(&self) -> bool {
+        true
+    }
+
+    fn tick(&mut self, kit: &mut Kit) -> Time {
+        self.stand(kit);
+        self.accuse(kit);
+        self.burst.tick(kit).min(self.overwork.tick(kit))
+    }
+}
+
+impl Worst {
+    /// Shows the favourites a header, so that they wait their longest, and hands the shards to the fellows that relay them.
+    fn starve(&mut self, kit: &mut Kit, seat: Seat, body: Body) {
         let (Vertex { signed, .. }, coded) = Vertex::build(seat, body, SHARD_YIELD, &kit.params, &*kit.keys);
         let header = Message::Header(signed.clone());
         favourites(kit).repeat(HEADER_COPIES).into_iter().for_each(|to| kit.send(to, &header));
@@ -114,26 +173,21 @@ impl Trick for Worst {
                 None => self.relay(kit, &signed, &shard),
             }
         }
-        kit.lied();
-        true
     }
 
-    fn answer(&mut self, kit: &mut Kit, _entry: &Entry) -> Option<Result<(), Refusal>> {
-        kit.lied();
-        Some(Ok(()))
-    }
-
-    fn tick(&mut self, kit: &mut Kit) -> Time {
-        self.burst.tick(kit).min(self.overwork.tick(kit))
-    }
-}
-
-impl Worst {
-    /// Hands a shard to the favourites at the last moment, as a repair, which nobody passes on.
+    /// Hands a shard to the favourites at the last moment, as a repair.
     fn relay(&mut self, kit: &mut Kit, signed: &SignedHeader, shard: &Shard) {
-        if self.relayed.insert((signed.header.slot, shard.index)) {
-            let wait = Time::from_millis(kit.status.patience.late_ms).mul_f64(RELEASE_AT);
-            let at = kit.began(signed.header.slot.round) + wait;
+        let slot = signed.header.slot;
+        if self.relayed.insert((slot, shard.index)) {
+            let patience = kit.status.patience;
+            let correct = kit.status.authors.iter().flatten().filter(|&&it| !kit.band.is_liar(it)).count();
+            // Only a vertex that two others were ahead of counts as slow. The lanes take their slow rounds in turn.
+            let is_free = correct < 2 || (slot.round + 3 * Round::from(slot.lane)).is_multiple_of(SLOW_EVERY);
+            let wait = match is_free {
+                true => Time::from_millis(patience.late_ms).mul_f64(SLOW_AT),
+                false => Time::from_millis(patience.silent_ms).mul_f64(TIMELY_AT),
+            };
+            let at = kit.began(slot.round) + wait;
             let copy = Message::Shard(Hop::Repair, signed.clone(), shard.clone());
             favourites(kit).into_iter().for_each(|to| kit.send_at(at, to, &copy));
         }
@@ -141,6 +195,82 @@ impl Worst {
             self.relayed.pop_first();
         }
     }
+
+    /// Takes entries for the latest round that the offerer will wait for.
+    fn promise(&mut self, kit: &mut Kit, from: NodeId, entries: &[Entry]) {
+        let round = kit.status.round + PROMISED_ROUNDS;
+        for entry in entries {
+            self.promised.entry(sort_key(entry)).or_insert_with(|| (round, entry.clone()));
+        }
+        reply(kit, from, round, entries);
+    }
+
+    /// Hoards the victims' entries, and has the other authors all carry the rest, so that every vertex is crowded. Returns
+    /// whether the engine may have the offer.
+    fn censor(&mut self, kit: &mut Kit, from: NodeId, entries: &[Entry]) -> bool {
+        let (hoarded, rest): (Vec<_>, Vec<_>) =
+            entries.iter().cloned().partition(|it| self.hoard.withholds(it, kit.now));
+        hoarded.iter().for_each(|entry| self.hoard.add(entry));
+        if kit.band.is_liar(from) {
+            return hoarded.is_empty();
+        }
+        reply(kit, from, kit.status.round + PROMISED_ROUNDS, entries);
+        for offer in [hoarded, rest].into_iter().filter(|part| !part.is_empty()).map(Message::Offer) {
+            BTreeSet::from_iter(kit.status.authors.iter().flatten().copied())
+                .into_iter()
+                .for_each(|to| kit.send(to, &offer));
+        }
+        false
+    }
+
+    /// Shows each ticket that counts as soon as its term has begun. Even a poor one draws offers, and nodes that are short
+    /// of time do not contest it.
+    fn stand(&mut self, kit: &mut Kit) {
+        for lane in 0..kit.params.lanes {
+            let term = kit.status.terms[usize::from(lane)];
+            if self.terms.insert(lane, term).is_some_and(|drawn| drawn < term)
+                && let ticket = Ticket::draw(&kit.params, &*kit.keys, kit.me, lane, term)
+                && ticket.rank(&kit.params) < RANK_MAX
+            {
+                let ticket = Message::Ticket(ticket);
+                kit.band.clone().correct().iter().for_each(|&to| kit.send(to, &ticket));
+            }
+        }
+    }
+
+    /// Once a round, votes against the correct authors of the round before, so that few correct nodes need to.
+    fn accuse(&mut self, kit: &mut Kit) {
+        let round = kit.status.round;
+        if std::mem::replace(&mut self.accused, round) == round {
+            return;
+        }
+        for (lane, (author, term)) in
+            (0..).zip(kit.status.authors.clone().into_iter().zip(kit.status.terms.clone()))
+        {
+            if author.is_some_and(|it| !kit.band.is_liar(it)) {
+                let timeout = Statement::Timeout { lane, term, round: round - 1 };
+                let (aggregators, vote) = (kit.aggregators(&timeout), kit.vote(timeout));
+                aggregators.into_iter().for_each(|to| kit.send(to, &vote));
+            }
+        }
+    }
+}
+
+fn reply(kit: &mut Kit, to: NodeId, round: Round, entries: &[Entry]) {
+    kit.send(to, &Message::Taken(round, entries.iter().map(|it| (it.sensor(), it.number())).collect()));
+}
+
+/// The first of these entries that make a valid body, so many rounds past its base.
+fn fit(kit: &Kit, unsealed: Round, mut entries: Vec<Entry>) -> Vec<Entry> {
+    let mut bytes = Entry::BYTES_MAX;
+    entries.retain(|entry| {
+        bytes += entry.bytes().len();
+        bytes <= body_bytes_max(&kit.params) && unsealed <= UNSEALED_ROUNDS
+    });
+    entries.sort_by_key(sort_key);
+    entries.dedup_by_key(|entry| sort_key(entry));
+    let runs = entries.chunk_by(|a, b| a.sensor() == b.sensor());
+    runs.flat_map(|run| run.iter().take(SENSOR_ENTRIES_MAX)).cloned().collect()
 }
 
 fn holds_every_lane(kit: &Kit) -> bool {
