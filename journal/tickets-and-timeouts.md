@@ -90,6 +90,8 @@ Later runs took 0.9 to 1.1 s, and we did not find the cause.
 
 ## Still open
 
+[The next entry](slow-authors.md) takes up most of these.
+
 - **An election can fail again and again where a node underrates the round trip.** In seed 300579 of the swarm at `b795da9`, one node's median round trip is 8 ms, while the node that the quorum needs is 130 ms away.
   So it writes and echoes its own vertex before the better ticket comes. That seed stalled for 45 s, and the audit for 9 s, because one certificate that had spanned an outage set the *stuck* timer to over 8 s.
   With that sample capped, in `fb3eb8d`, the seed stalls for 13 s. The waits of an election should follow the quorum's slowest member, and do not yet.
