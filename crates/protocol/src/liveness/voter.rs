@@ -51,15 +51,16 @@ impl Voter {
         aggregation: &mut Aggregation,
         speculated: Round,
     ) {
-        let mut due = Vec::new();
+        let (mut due, mut needs_anchor) = (Vec::new(), [false; OVERLAP as usize]);
         for (&round, ballot) in &mut self.ballots {
             // No seal can come before an anchor is committed, so an anchor's readies leave at once.
-            let mut earlier = (dag.sealed() + 1..=round).rev().step_by(OVERLAP as usize).skip(1);
-            let hold = match earlier.any(|earlier| dag.may_need_anchor(earlier)) {
+            let is_anchor = &mut needs_anchor[(round % OVERLAP) as usize];
+            let hold = match *is_anchor {
                 true => Some(Time::ZERO),
                 false => (round <= speculated).then(|| cx.timers.retry() * SEAL_RETRIES),
             };
             due.extend(ballot.statements(cx, dag, safety, hold));
+            *is_anchor |= dag.may_need_anchor(round);
         }
         self.sending.iter().filter(|old| !due.contains(old)).for_each(|old| aggregation.withdraw(old));
         due.iter().for_each(|statement| aggregation.cast(cx, dag, safety, statement));
