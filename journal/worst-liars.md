@@ -137,7 +137,8 @@ Relenting was meant to keep every lane for good. It does not: the first lane wen
 So a longer run will dilute this harm. With the liars placed at random, the present `worst` gives 2.5 s on each of two seeds, and the first 1.9 s.
 
 On three overworked machines of four cores, before the cure, the valley collapsed for a while under either liar, mostly in dismissals: p99s of 32 and 14 s on two
-seeds under the new one, and 20 s on the first seed under the old.
+seeds under the new one, and 20 s on the first seed under the old. After the cure the present `worst` still gives 21 and 11 s there.
+With 136 nodes on cores of their own, one run of 16 s gave 6.4 s.
 
 We did not try to keep relays from starting the push. It takes half the needed shards from lying relays, which halves the repair too.
 
