@@ -81,6 +81,19 @@ A node that is far behind now repairs no closed round. In a shortened run that a
 
 Untested: the nodes that serve the history have never filled their links, and so take them for 2,300 kB/s. History may then delay an author's vertex.
 
+## A reader who had not seen the project
+
+A reader who knew other BFT protocols had only [the specification](../docs/protocol.md) and the glossary, explained five things from them, and then read the code.
+The safety argument, a dead author's dismissal and the comparison with published protocols came out right. A reading's way had to be pieced together from five sections.
+
+- **Wrong:** that an old disk is always detected. It is only if a peer shows a forgotten vote; otherwise the node counts toward f. A table now gives the four cases.
+- **Wrong:** that a straggler writes until the next term. Its lane is empty for three rounds.
+- **Not rebuilt:** why q − 1 answers are enough at a start, since the proof spoke of q. Nor did the text say why a timeout certificate needs less than a quorum.
+- **Used before they were defined, or never:** the numbered promises, dismissed, nil, open, rollback, sound, lost and pace. The worst riddles were the fence's timer and the checkpoint after a fetch.
+- **Looser than the code:** h includes the node's own rounds, a lost node writes nothing behind its fence, and a vertex counts as full only above a least size.
+
+All of these are mended. The mended text has had no fresh reader, and aggregation, congestion control and the table of odds were not checked against the code.
+
 ## The swarm's speed
 
 A release build runs 6.5 seeds a core-second, so a million take 43 core-hours. Two thirds of that is the protocol's own step, and no function takes a tenth, so we
