@@ -154,6 +154,9 @@ That table is from before one last rule, the first of the options below, and bef
 | p99 | 431, 427, 442 | 426, 437, 442 |
 | `hamlet`, 36 seeds: the median p99; seeds over 3 s; requests a reading | 2,407; 8; 2.3 | 2,362; 2; 2.5 |
 
+On 13 real nodes with 300 gauges, seeds 1 to 3 of both scenarios passed. In `lying-homes`, lying homes added 137, 186 and 165 ms, and the longest waits were 2.1, 2.0 and 1.5 s.
+In `stalled-homes` those were 3.1, 2.5 and 1.9 s. Neither has been run with these rules on 1,000 nodes.
+
 Traces of the slowest readings gave four of the rules.
 
 - **Who is first with the receipt is the wrong node to move to.** Under `worst` it was often a liar that had been asked a moment before, so gauges went from liar to liar.

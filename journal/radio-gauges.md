@@ -35,6 +35,9 @@ Every receipt is counted as 680 bytes, and checking it takes no time. The test `
 
 We first slowed down after two failed nodes and not four. Under censors that gave a p99 of 3.2 s, and a longest wait of 26 s.
 
+We also ran 60 copies of the C example against ten real nodes, at a pace of 200 ms, through a relay with the same delay and loss. Two nodes were killed after 20 s of 80.
+In three runs all 2,400 readings were saved, with p99s of 1.9, 1.9 and 1.6 s, and longest waits of 3.4, 3.9 and 2.8 s. A reading took 690, 662 and 671 bytes, but receipts there have only 334.
+
 On a real node, at 20,000 datagrams a second from one unproved address, noise cost 2.2 µs each and forged readings 4.8 µs, and none was dropped.
 The library takes 190 kB of flash at `opt-level = "s"`, and 96 kB at `"z"`.
 
