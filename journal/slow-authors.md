@@ -21,7 +21,7 @@ No rule here touches what a node may sign. They change when it votes nil, whose 
 | `hamlet` stood still for 14 to 20 s | A candidate echoed its vertex as it wrote it, and then lost the election. With every node needed, that round had no certificate | The author waits for better tickets like everyone else |
 | One node held all three lanes of a radio link | Nothing forbade it | A node that has a lane stands last |
 | Under `siege`, good slots were passed, and then their anchors were | A dismissal made orphans of all earlier slots, and nodes readied nil in them just before their certificates came | Only the slots from the failed round on are orphans |
-| Under `worst`, the one correct author wrote 156 entries a round, with 4,000 waiting | It could not see the liars' late vertices, so it repeated some of their entries, and throttled itself for that waste | Only sealed entries are waste, and no author throttles itself |
+| Under `worst`, the one correct author wrote 156 entries a round, with 4,000 waiting | It could not see the liars' late vertices, so it repeated some of their entries, and throttled itself for that waste | Only entries that are sealed when the vertex arrives are waste |
 | Entries waited four rounds in a liar's lane | Any vertex over 15 kB was taken to be full, and in slow rounds all are | A vertex says whether it is full, and new entries avoid a lane that says so |
 | A liar's vertex reached its favourites after 0.45 s, and the last node after 1.1 s, in every round | A timeout is sized for one unlucky vertex, and an author could use it all, always | A straggler is dismissed. A relay also pushes its shards of a vertex that bypassed it |
 | Certificates took two attempts when liars cast no votes | Aggregators pooled their votes only if few nodes were *alive* | They count the nodes that *vote* |
@@ -66,7 +66,8 @@ candidate is known for longer. We kept it, because `churn` is the likelier troub
 
 ## Our mistakes
 
-- **We added the throttle on waste to protect correct authors,** and it was what collapsed them.
+- **We added the throttle on waste to protect correct authors,** and it was what collapsed them. Then we deleted it, with its test, where only its measure was wrong. A reviewer
+  found the new test weaker than the old. The throttle and the old test are back, and the author now counts what the voters count.
 - **We judged an earlier idea by the wrong number.** We had dismissed a rule against stragglers as worth 170 ms a round. That is right for one round, but on full machines a slow round also brings repairs, hedges and repeats.
 - **Two of these changes had bugs that another person found by reading.** Nodes could differ for good about a round's orphans, and then withhold an anchor's readies. And once
   repeats were free, liars in every lane could look full for ever, and starve a few gauges without a plea being sent. Both have executions.

@@ -105,6 +105,11 @@ impl Blame {
         *wasted = (*wasted + cost).saturating_sub(crowded_bytes(&cx.params) / 4);
     }
 
+    /// Whether a lane's author has lately gone over its allowance. A correct one then writes small vertices until it has not.
+    pub(crate) fn has_wasted(&self, lane: Lane) -> bool {
+        self.wasted.get(&lane).is_some_and(|&wasted| wasted > 0)
+    }
+
     /// Where to end the terms of authors that should go though they have failed no slot: because they have gone over
     /// their allowance or are slow, because all lanes leave an entry out, or because pleas keep coming.
     ///

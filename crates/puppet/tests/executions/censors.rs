@@ -8,7 +8,7 @@ use tidewatch_protocol::vertex::Body;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{PARAMS, Puppet, author, head, reading, shards, slot, timeout_vote};
 
-use crate::{JOINED, NEXT, has_voted_timeout};
+use crate::{JOINED, NEXT, elected, has_voted_timeout, written};
 
 /// An author can show a few nodes a vertex with the reading, and the rest one without. Too few see
 /// the lie to dismiss it, and it can tell it again every round.
@@ -223,7 +223,7 @@ fn an_author_that_keeps_carrying_logged_entries_is_dismissed() {
 }
 
 /// Clients can hand the same backlog to every author, and liars can show their own vertices late. A correct author then
-/// repeats whole vertices that it has not seen, and must neither lose its lane nor write less for that.
+/// repeats whole vertices that it has not seen, and must not lose its lane for that.
 #[test]
 fn an_author_is_not_dismissed_for_repeating_entries_that_are_not_sealed_yet() {
     const EACH: usize = 400;
@@ -260,6 +260,40 @@ fn an_entry_does_not_wait_in_a_full_lane_while_another_has_room() {
         node.wait_ms(PARAMS.pace_ms.into());
         let has_moved = node.said.contains(&(author(slot(NEXT, 1), 0), Message::Offer(vec![entry])));
         assert_eq!(has_moved, !other_is_full);
+    }
+}
+
+/// Clients can hand the same backlog to every author. A correct one would then be dismissed for their waste.
+#[test]
+fn an_author_whose_lane_has_wasted_its_allowance_writes_small_vertices() {
+    let last_vertex_bytes = |repeated: usize| {
+        let (mut node, log) = (elected(), readings(0..2, 400));
+        node.seal_round(NEXT, &[], &log);
+        readings(2..4, 400).into_iter().for_each(|entry| node.submit(entry).unwrap());
+        let last = NEXT + 40;
+        for round in NEXT + 1..last {
+            answer_probes_for_a_pace(&mut node);
+            node.commit_round(round, if round + 4 < last { &[] } else { &log[..repeated] });
+            node.certify(Statement::Seal(head(round, &log)));
+        }
+        node.wait_ms(PARAMS.pace_ms.into());
+        (last..last + OVERLAP).rev().find_map(|round| written(&node, round)).unwrap()
+    };
+    let (thrifty, wasteful) = (last_vertex_bytes(0), last_vertex_bytes(800));
+    assert!(wasteful * 3 / 2 < thrifty, "{wasteful} and {thrifty} bytes");
+}
+
+/// Quick replies show the node a fast link, for which it writes the largest vertices.
+fn answer_probes_for_a_pace(node: &mut Puppet) {
+    node.said.clear();
+    for _ in 0..PARAMS.pace_ms {
+        node.wait_ms(1);
+        for (peer, said) in std::mem::take(&mut node.said) {
+            if let Message::Probe(probe) = said {
+                node.hear(peer, &Message::Probed { nonce: probe.nonce, clock_us: 0 })
+                    .expect("a true reply is taken");
+            }
+        }
     }
 }
 
