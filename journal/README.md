@@ -33,7 +33,7 @@ In the order of their writing: the later ones revise the earlier.
 | [overload](overload.md) | Why did a valley on full machines never recover? |
 | [stalls](stalls.md) | Why did a bare quorum stand still for 30 s? |
 | [resuming](resuming.md) | Where did the seconds go after a blackout, and does the way out of lost journals work? |
-| [regrouping](regrouping.md) | Why did a restarted quorum refuse its own laggards, and how should a fetch choose its peers? |
+| [regrouping](regrouping.md) | Why did a restarted quorum wait for its fence, its laggards and its backlog, and how should a fetch choose its peers? |
 | [splits](splits.md) | How did one lying author stall 1,000 nodes, and why did two cures fail? |
 | [complaints](complaints.md) | What if a timer only complains, and casts no binding vote? |
 | [playing-for-time](playing-for-time.md) | Why was a valley slow with correct authors, when its liars only dawdled? |

@@ -52,8 +52,78 @@ laggard at 50% loss now takes 3.9 s, where it took 7.3.
 Two more changes came from those traces. A fetch had counted a peer as up for 3 s after it was heard, but in a stall peers have nothing to say. And a node needs every last answer of a bare quorum,
 while a lost one waited its turn among all the dead. Peers that are known to be up are now greeted at each retry. Of 467 simulated nodes, 1 was still asking after a second, where 8 had been.
 
+## The fence
+
+After all that, real nodes saved a first reading after 5.2 s at 220 nodes and 11 s at 1,000. Asking took a second, the fence held for two, and only then did nodes begin to repair
+the open rounds and to time out the authors that had not come back.
+
+**What the fence is worth.** For a sound journal it guards only against a rollback that nobody has seen. If liars and such nodes number f at most, safety holds without it. If they are more,
+liars can stall the valley until it lifts. So it helps only where old disks come back into a valley that can go on without them. That is the usual way to restore a backup, so it stays.
+
+| Option | Why not, or why |
+|---|---|
+| Lift it at once when more than n − q nodes say that they are fenced too | Not built. Liars can say so, and the audit's `fenced` holds an old disk to 2 s. The laggards' fetch takes longer anyway. |
+| Count the 2 s from the start, or from the newest seal that came while asking | Chosen. The second of asking is a second of stall too. |
+| Only send timeout votes behind the fence | Not built. A dead author's last vertex is then known to some nodes only, which splits the vote and costs an anchor. |
+| Repair, check and journal votes behind the fence, and hold back only the signatures | Chosen. When it lifts, the first seal is two certificates away. |
+| Also send timeout votes while still fetching | Dropped. The authors were dismissed at 0.7 s, before the laggards had repaired their last vertices. |
+
+Our first version had a hole, which a review found before any test did. A vote for a head on the fast path stands in for readies, so one just above the fence let out the readies that were cast below it.
+A head may no longer rest on a fenced ready.
+
+## The fetch, again
+
+With the fence out of the way, the quorum waited for its last laggard. At 220 simulated nodes 66 of them fetch 6.5 MB each from 81 peers, which is 1.1 s of those peers' links. We had guessed that they
+asked for too little. They asked for too much: with 64 pieces in flight each, a megabyte queued at every sender, and most of it was sent after the asker had gone elsewhere. That spent the fair shares.
+These figures are of one seed, in seconds from the start.
+
+| | The median laggard is level | The last |
+|---|--:|--:|
+| Before | 3.3 | 4.4 |
+| Sources in turn, ranked by their failures | 3.1 | over 10 |
+| The same, with at most 16 pieces in flight | 2.9 | 3.4 |
+| A new rate also shortens the link's debt, and peers that have not answered are passed over | 2.6 | 3.4 |
+| The rate may double with one probe until the link shows a queue | 2.5 | 3.1 |
+| A decline doubles the backoff as a failure does, and at most 12 pieces | 2.35 | 2.7 |
+| That with 8 pieces; with 16; with 64 | 2.3; 2.5; 2.9 | 2.8; 2.9; 4.0 |
+| 64, with a window that follows the median delay and not the least | 2.8 | 4.1 |
+
+In the second row, peers whose shares were spent were asked round and round, since they had never failed. The list of proven peers and three constants are gone.
+On thin links the window had also [failed to see its own queue](removing-rules.md). It now grows only on a piece that comes within 50 ms of the quickest.
+
+## The drain
+
+The 80,000 readings that had waited were not saved until all 26,000 that came after them were. While every lane was crowded, each sensor left its author after four rounds, though it had had
+its turns. It offered its whole backlog to the next author, who served its own lane's sensors first. The authors held twice their share, and offers filled their downlinks.
+
+| Simulated, in seconds | 31 nodes, five lanes | 7 nodes |
+|---|--:|--:|
+| Before | 13.7, 8.9 | |
+| An entry is due only after its predecessor, and each vertex goes on where the last stopped | 7.8, 8.1, 7.8, 7.6 | |
+| That, and a node that has a lane lets the others stand first | the same | 6.3, 5.7, 6.2 |
+| Authors forward their own gauges' entries when all lanes are crowded | 8.4, 9.3, 7.5 | 7.3, 14.0, 7.1, without the row above |
+| Authors favour all that they were offered | 9.4, 9.8, 8.7, 8.7 | |
+
+The 14 s at seven nodes were of one node that had won all three lanes. Authors that favoured their own gauges carried hedged copies twice, and took 17 to 18 s at 46 nodes.
+
 ## What is left
 
-At 7 nodes, three simulated seeds of `regroup` save a first reading after 2.2 to 2.8 s, and the rest in 8.5 to 9.5 s, which misses the limit of 8. On real nodes it took 5.2 s and 12.7 s more at 220 nodes, and 11 s and 23 s more at 1,000, in one run each. A large valley cannot resume in 3 s, even with
-no laggard. Asking takes a second, the fence holds for two, and only then do nodes begin to replace the authors that did not come back. The fence guards against a rollback that nobody has seen,
-so we left it alone. A complaint binds a node to nothing, so the dead authors could be dismissed behind it. That has not been built.
+These are real processes, with three seeds unless one figure is given. The large valleys had 8 cores for every 28 nodes, or every 42 at 1,000.
+
+| | Commit | Result, in seconds | Limit |
+|---|---|---|--:|
+| `regroup`, 7 nodes: the first reading | `0dbf123` | 2.9, 2.7, 2.3 | 3 |
+| the rest | | **8.6, 10.6, 9.1** | 8 |
+| The same, once a node with a lane lets the others stand first | `be904a1` | 2.5, 2.4, 2.3; the rest **9.1, 11.1, 9.5** | 3; 8 |
+| 220 nodes: the first reading | `0dbf123` | **3.3, 3.3, 3.4** | 3 |
+| the rest | | **12.5, 12.3, 13.5** | 8 |
+| 1,000 nodes: the first reading; the rest | `0cb86dd` | **4.7; 17.0** | 3; 8 |
+| `catch-up`, with its 1.2 million readings signed in four minutes | `0dbf123` | 24.5, 25.2, 25.5 | 30 |
+| `rejoin-surge` at 130 nodes, since 1,000 need more cores than we had | `0dbf123` | 10.8, 10.4, 10.8 | 30 |
+
+**The first reading** now comes 0.3 to 0.4 s after the last laggard is level, which is at 2.9 s with 220 nodes. With 1,000 the median laggard is level at 3.4 s, and those on the slowest machine at 4.3.
+
+**The drain's simulated gain did not show at 220 real nodes,** which had taken 13.4 s just before it. There the valley logs 9,000 readings a second, and 7,000 at 1,000 nodes, where 13,000 are needed. A bare quorum goes at the pace of its slowest
+machine, which was about a tenth idle in both. The profile is flat. Larger vertices would not help there, and we have not run it on more cores.
+Some of the backlog is also still saved last of all, which costs a quarter more time than a perfect order would. We have not found whose it is.
+Nor do we know why seven real nodes, which share their eight cores with all the gauges, take 9 to 11 s where simulated ones take 6.

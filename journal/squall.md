@@ -59,4 +59,14 @@ so each [sends its first readings three times](hedged-requests.md), just as the 
 against 2.6 s with them.
 
 On four cores the gauges and the HTTP threads took half of the processors' time. The old sending policy and ordering fell behind there too, though less: after 10 s of the surge,
-2,900 readings waited, against 4,300 and 5,400 now. We have not run it on machines with room to spare, nor at 100 nodes.
+2,900 readings waited, against 4,300 and 5,400 now. 
+## At 100 real nodes
+
+At `0dbf123`, on eight machines of eight cores, the whole scenario's worst 10 s had a p99 of **5.3, 5.8 and 3.2 s** in three seeds. A rate that
+[may double with one probe](regrouping.md#the-fetch-again) had taken seven simulated nodes from 4.2 to 4.8 s down to 3.3 to 4.1.
+
+The first two runs dismissed honest authors as the weather turned. A trace of 31 simulated nodes shows why. The round trip jumps from 30 to 230 ms, and the author timeout, which was 230 ms too, runs out before one new sample can
+have come. Some nodes have echoed those authors' vertices by then. The split takes 1.4 s and the election and anchor 1.6 s, so the next seal comes after 4.1 s.
+
+The vertices of those seconds are also a quarter of full size, since their room follows the pace and not the time that rounds really take. Sizing them by that time gave 4.5 to 6.0 s
+against 4.4 to 5.3, so we dropped it. A cure must make the timeout notice that all authors are late at once.

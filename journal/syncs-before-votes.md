@@ -49,3 +49,6 @@ An echo and a seal vote each wait for the sync that is under way, and then for t
 
 The tail misses six syncs at the full load: 7.4 s with timers that voted nil, and 13 to 16 s since authors are elected. Most of that is the wait for a place in a vertex. With three rounds in flight and
 slow syncs there are under two rounds a second, and three vertices of 48 kB then carry little more than the gauges sign. With seven lanes the p99 is 3.9 s, and with a quarter of the gauges 4.6 s.
+
+Since then a quick pace gets vertices as large as one of 200 ms. At `0dbf123`, seven real nodes on eight cores had a p99 of 4.6, 4.6 and 4.1 s in three seeds, against a limit of 4.8, and a median of 3.3.
+The margin is thin, and needs those cores: the gauges, with 8,000 readings unsaved, took nearly three. On four cores two seeds had **5.1 and 17.3 s**.
