@@ -315,3 +315,57 @@ The runs of the long outage alone, many of which failed, are in that entry.
 
 **These runs had an easier machine than the six before.** The host took none of its time, where it had taken up to 12%, and the old code too passed the long outage alone on these eight cores. So the
 evidence for the cure is the comparison on three and four cores. Nor did any run there last for minutes with the log complete, so we have not shown that the longest collapses had no further cause.
+
+## After the fence and CoAP
+
+Since those runs, the restart fence, the fetch, the elections and the gauges' client had changed, and nodes had begun to take readings over CoAP. Someone who wrote none of that, nor the audit,
+read what had changed in the documents and ran the unchanged audit on release builds. These are all the whole runs that were made. Each had eight cores, and the six at `bb44f27` ran two at a time. The host took none of their time.
+
+| Commit | Run | Idle | Passed | Worst stage's p99 | Longest timed wait | Slowest to resume | Slowest backlog | Receipts, worst p99 | Memory |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `bb7ea26` | `-power` | 66% | 27 of 27 | 1.0 s | 2.0 s | 2.3 s | 3.4 s | 1.1 s | 71 MB |
+| `bb44f27` | Plain 1 | 68% | 26 of 26 | 1.3 s | 2.3 s | 2.2 s | 3.1 s | 0.9 s | 66 MB |
+| `bb44f27` | Plain 2 | 68% | 26 of 26 | 1.3 s | 2.3 s | 2.2 s | 3.1 s | 0.9 s | 70 MB |
+| `bb44f27` | Plain 3 | 69% | 26 of 26 | 1.3 s | 2.3 s | 2.2 s | 3.2 s | 0.8 s | 71 MB |
+| `bb44f27` | `-power` 1 | 67% | 27 of 27 | 1.0 s | 2.0 s | 2.6 s | 3.6 s | 1.0 s | 73 MB |
+| `bb44f27` | `-power` 2 | 67% | 27 of 27 | 1.0 s | 1.8 s | 2.6 s | 3.6 s | 1.0 s | 73 MB |
+| `bb44f27` | `-power` 3 | 66% | 27 of 27 | 1.0 s | 3.0 s | 2.3 s | 3.4 s | 1.1 s | 75 MB |
+
+The worst stage was that with paused authors in each plain run, and that with the authors' disks slow in the others. `audit/short` passed on the same code, and caught all of its 30 lies.
+The machine was as quiet as for the runs before, so these do not show that the collapses of `b795da9` are gone from a busy one.
+
+**The audit sees little of what is new.** `fenced` cannot see a vote that leaks from behind the fence by way of a later head. That bug existed for a while, and was found by reading.
+An early 202 is checked for what it says, and not for when it comes. No client of the audit speaks CoAP. All three are now [listed as not checked](../docs/promises.md#what-the-audit-does-not-check).
+
+### Readings over CoAP
+
+A program outside the repository, written from [coap.md](../docs/coap.md) alone, ran seven real nodes for 90 s at 2,000 readings a second, once at each commit. It verified with the audit's `proof` package.
+
+- 3,949 gauges encoded their messages with `plgd-dev/go-coap`, and half of them sent confirmable ones. They retried about as the firmware does, but never slowed down, and left a node that said "waiting".
+- 40 gauges ran libcoap's `coap-client` for each request, and gave a node 2 s.
+- Ten sensors raced rival payloads through random nodes, and one client sent forgeries.
+
+Two nodes were killed, two paused, one rolled back and one emptied. Then all were killed for 10 s, and a bare quorum started. Last came 20% loss of all datagrams, and two more kills during it.
+
+| | `bb7ea26` | `bb44f27` |
+|---|--:|--:|
+| Entries in the final log, which all seven nodes served alike | 180,000 | 180,047 |
+| Receipts: in all; to libcoap; for a rival payload | 159,000; 1,312; 1,809 | 159,035; 1,286; 1,857 |
+| Receipts whose entry, index, path or seal did not match that log | **0** | **0** |
+| Honest readings missing or out of order, and forgeries taken | **0** | **0** |
+| Answers to requests without an Echo; of those, longer than the request | 16,452; **0** | 16,394; **0** |
+| Receipts with one bit flipped that the check refused | 976 of 976 | 992 of 992 |
+
+No answer was false, but **these gauges missed 3 s.** The table has the p99 from signing to receipt, at `bb7ea26` and then `bb44f27`. Each stage lasted 8 to 10 s. libcoap's figures rest on 160 to 200 readings each.
+
+| Stage | go-coap | libcoap |
+|---|--:|--:|
+| Calm | 0.15, 0.04 s | 0.18, 0.04 s |
+| Two killed | **3.4, 3.4 s** | **4.4, 4.4 s** |
+| Two paused | **3.4, 3.4 s** | 2.4, 2.4 s |
+| An old disk and an empty one | 0.14, 0.21 s | 0.04, 0.23 s |
+| 20% loss | 1.8, 2.4 s | **18, 18 s** |
+| 20% loss, and two killed | **4.0, 4.1 s** | **11, 11 s** |
+
+The median with go-coap stayed under 40 ms, so the log was not slow. The 3.4 s is two dead nodes in a row at 1.7 s each, which one gauge in 21 meets when two of seven die. The longest waits there, of about 8 s,
+fit a gauge that draws again a node that it has just left. The firmware itself was not run here. `coap-client` starts afresh for each request, so it must first get an Echo, and any of four lost datagrams costs it the 2 s.
