@@ -111,8 +111,12 @@ impl Aggregation {
             }
             return Ok(false);
         }
-        let is_near = statement.topic().round() <= *window.end()
-            && !matches!(*statement, Statement::Timeout { lane, term, .. } if term > dag.office(lane).term);
+        let horizon = *window.end();
+        let is_near = match *statement {
+            // Between two rounds, the first one that nobody can have entered is just past the horizon.
+            Statement::Timeout { lane, term, round } => term <= dag.office(lane).term && round <= horizon + 1,
+            _ => statement.topic().round() <= horizon,
+        };
         let has_room = self
             .opened
             .get(&from)

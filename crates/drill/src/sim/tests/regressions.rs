@@ -130,3 +130,18 @@ fn slots_are_not_given_up_while_the_quorums_votes_wait_for_slow_disks() {
     let report = simulate(&scenario(7, 12, rest), &Options::default()).report;
     assert!(report.passed, "{report}");
 }
+
+/// Each round closes long before the next begins, so the vote against the censor is cast while no round is open.
+#[test]
+fn a_censor_is_dismissed_in_a_valley_whose_links_are_far_quicker_than_its_pace() {
+    let rest = "
+        lanes = 1
+        pace_ms = 150
+        load = { sensors = 8, period_ms = 500 }
+        network = { delay_ms = [0.5, 1], jitter_ms = 0 }
+        liars = [{ nodes = 'key:1', act = ['censor'] }]";
+    for seed in 1..=8 {
+        let report = simulate(&Scenario { seed, ..scenario(4, 4, rest) }, &Options::default()).report;
+        assert!(report.readings.saved == report.readings.signed && report.saved_ms.max < 10_000, "{report}");
+    }
+}
