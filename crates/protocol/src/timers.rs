@@ -100,7 +100,13 @@ impl Timers {
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
     /// disks are, but its votes do.
     pub(crate) fn split_timeout(&self) -> Time {
-        (self.retry() * SPLIT_RETRIES).max(self.votings.into_iter().fold(Time::MAX, Time::min))
+        (self.retry() * SPLIT_RETRIES).max(self.voting())
+    }
+
+    /// The least that a quorum has lately taken to echo a round after this node had. Unlike the median round trip, it
+    /// includes the farthest node that the quorum needs.
+    pub(crate) fn voting(&self) -> Time {
+        self.votings.into_iter().fold(Time::MAX, Time::min)
     }
 
     /// Until a rival's ticket would have come. It doubles with the waits for a slot, or a node that underrates the round

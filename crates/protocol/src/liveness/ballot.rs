@@ -215,8 +215,10 @@ impl Ballot {
         let ticket = dag.election(lane).ticket().filter(|_| dag.is_new_term(lane));
         ticket.is_none_or(|it| {
             let shown_at = opened_at + cx.timers.ticket_delay(it.rank(&cx.params));
-            let written_at = self.written_at.filter(|_| it.holder == cx.me).unwrap_or(shown_at);
-            cx.is_due(shown_at.max(written_at) + cx.timers.ticket_spread())
+            let written_at = self.written_at.filter(|_| it.holder == cx.me);
+            let spread_at =
+                written_at.map_or(Time::ZERO, |at| at + cx.timers.ticket_spread().max(cx.timers.voting()));
+            cx.is_due(spread_at.max(shown_at + cx.timers.ticket_spread()))
         })
     }
 }
