@@ -30,7 +30,7 @@ No rule here touches what a node may sign. They change when it votes nil, whose 
 
 | Before and after, p99 | Before | After |
 |---|--:|--:|
-| `hamlet`, simulated: seeds over 3 s, and the worst | 9 of 32; 21.3 | 5 of 48; 7.8 |
+| `hamlet`, simulated: seeds over 3 s, and the worst | 9 of 32; 21.3 | 8 of 64; 7.4 |
 | `churn`, 334 nodes | 1.29 | 1.16 |
 | `sniper`, 334 nodes, on quick machines and on slow ones | 2.5; 3.3 | 2.1; 2.9 |
 | The earlier `worst` in four lanes of five: with the throttle, and without | 8.8 | 4.1 |

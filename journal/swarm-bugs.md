@@ -102,3 +102,16 @@ few seconds what they would in hours. The log goes on, but too slowly for the fr
 They drain at 400 to 2,600 readings a second. [backlogs.md](backlogs.md) tells how that rate was raised to where it is. We left the draw and the
 limit as they are. At `0ae84cf`, 10337718 and 11242232 passed, and the other three still failed.
 [A second look](backlogs.md#a-second-look) mended 11053509 and 33310737. **10723311 and 11029221 still fail.**
+
+## A million seeds, with elected authors
+
+At `bb44f27` the swarm ran 911,277 seeds. None lost a reading, forked the log or logged a forgery, and 20 missed the limit on time. The 17,000 seeds that we had run
+while changing [the rules for authors](slow-authors.md) had shown none of these.
+
+| Seeds | What happened | Mend |
+|--:|---|---|
+| 17 | A censor that held every lane was never dismissed. The vote against it names the first round that nobody can have entered. Between two rounds that is just past the rounds that aggregators accept, and on quick links a round is open for only a few milliseconds | Aggregators accept timeout votes one round further |
+| 1 | Seed 1202336 stood still for 39 s. One node's nearest peer was 2 ms away, so it echoed its own losing vertex in every election before the far nodes' tickets came | A candidate waits as long as a quorum takes to vote. The stall is now 6.7 s |
+| 2 | Seeds 167477 and 800727 kept sealing, and took over 60 s to drain a backlog | None. They have not been traced |
+
+The first bug was new that day, and it may also have slowed other dismissals in the runs on real nodes, which came before the mend.
