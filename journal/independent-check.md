@@ -369,3 +369,24 @@ No answer was false, but **these gauges missed 3 s.** The table has the p99 from
 
 The median with go-coap stayed under 40 ms, so the log was not slow. The 3.4 s is two dead nodes in a row at 1.7 s each, which one gauge in 21 meets when two of seven die. The longest waits there, of about 8 s,
 fit a gauge that draws again a node that it has just left. The firmware itself was not run here. `coap-client` starts afresh for each request, so it must first get an Echo, and any of four lost datagrams costs it the 2 s.
+
+## After two mends to timeouts and elections
+
+Two changes to the protocol followed those runs. A timeout vote that is cast between two rounds now counts (`7d5ea52`), and a candidate waits longer before it echoes itself (`623c429`).
+So someone who wrote neither ran the unchanged audit again, on a release build of `623c429`. These are all the runs that were made. Each had eight cores, and they ran three at a time.
+The cores were 66% idle, and the host took 0.01% of their time.
+
+| Run | Passed | Worst stage's p99 | Longest timed wait | Slowest to resume | Slowest backlog | Receipts, worst p99 | Memory |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Plain 1 | 26 of 26 | 1.3 s | 2.3 s | 3.1 s | 3.2 s | 1.1 s | 85 MB |
+| Plain 2 | 26 of 26 | 1.3 s | 2.3 s | 2.2 s | 3.1 s | 0.9 s | 81 MB |
+| Plain 3 | 26 of 26 | 1.3 s | 2.3 s | 2.2 s | 3.1 s | 0.9 s | 91 MB |
+| `-power` 1 | 27 of 27 | 1.1 s | 2.1 s | 2.8 s | 4.1 s | 1.1 s | 71 MB |
+| `-power` 2 | 27 of 27 | 1.0 s | 3.0 s | 2.5 s | 3.6 s | 1.0 s | 70 MB |
+| `-power` 3 | 27 of 27 | 1.0 s | 1.7 s | 2.3 s | 3.4 s | 1.1 s | 69 MB |
+
+The worst stages were the same as before. **Three figures are worse than at `bb44f27`,** though within their limits. The slowest resumption rose from 2.6 to 3.1 s, and the slowest backlog from 3.6 to 4.1 s,
+each in one run. Memory rose in all three plain runs, from 66 to 71 MB to 81 to 91 MB. No cause was traced: a run that passes keeps no record.
+
+A reading of both changes found no wrong answer, deadlock or panic. It found one possible delay, which was not tested. After four slow rounds in a row, a candidate holds back its own echo for as long as the quickest of them took,
+up to 4 s, even if the quorum is quick again. Where its echo is needed, that could cost an election. One quick round ends it.
