@@ -72,7 +72,7 @@ pub(crate) const SENDS_PER_DOUBLING: u32 = 6;
 pub(crate) const SHUN_EXCUSED: Duration = Duration::from_millis(600);
 pub(crate) const SHUN_CENSOR: Duration = Duration::from_secs(60);
 
-/// Further rounds that an author gets while its vertices are crowded, unless another lane has far more room.
+/// Further rounds that an author gets while every lane is crowded, since an entry would wait as long in any other.
 pub(crate) const CROWDED_ROUNDS: Round = 4;
 
 /// Entries offered in one pass, so that a backlog does not make a step long.

@@ -34,6 +34,7 @@ pub(crate) struct Ballot {
     /// The first candidate in each lane that this node took for the winner. If a better ticket comes after that, some
     /// nodes may have echoed either. Liars that lose an election cannot bring that about.
     winners: BTreeMap<Lane, Office>,
+    /// The lanes whose vertices nobody waits for any more.
     orphans: Lanes,
     /// When the node had echoed in every lane that needs it.
     pub(crate) echoed_at: Option<Time>,

@@ -1,9 +1,9 @@
 //! Getting rid of bad authors. The timeout votes of nearly a quorum are a timeout certificate, which ends a term;
 //! no grudge outlasts it.
 //!
-//! A node votes to dismiss an author whose slot failed, and all of them when every lane keeps leaving out
-//! an entry that the log could take, and then *pleads* that entry to random peers, so that they can
-//! see the same for themselves.
+//! A node votes to dismiss an author that fails a slot, is a straggler, or wastes room. It votes against all of them
+//! when every lane keeps leaving out an entry that the log could take. It then *pleads* that entry to random peers, so
+//! that they can see the same for themselves.
 //!
 //! Censors can keep peers from seeing it: they can drown a plea in their own, or carry just what is
 //! pleaded. Either way pleas keep coming, so that alone gets one lane a new author every few seconds.

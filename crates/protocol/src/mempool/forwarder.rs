@@ -226,7 +226,7 @@ impl Forwarder {
         Some(way)
     }
 
-    /// The lane that can carry an entry soonest, of those whose authors are neither shunned nor overdue. Among equals
+    /// The lane that can carry an entry soonest, of those whose authors are not shunned, overdue or full. Among equals
     /// that is the sensor's own, and then an order that spreads a failed lane's sensors over the rest. `None` while the
     /// chosen lane waits for its author's ticket.
     fn lane_for(&self, cx: &Context, pass: &Pass, held: &Waiting) -> Option<(Lane, NodeId)> {

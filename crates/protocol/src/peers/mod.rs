@@ -26,7 +26,7 @@ pub(crate) struct Peers {
     /// What a peer did before this no longer counts.
     stale_before: Option<Time>,
     active: usize,
-    /// The signers of the last few certificates of a whole quorum, and how many nodes they are in all.
+    /// The signers of the last few certificates, and how many nodes they are in all.
     signers: VecDeque<Signers>,
     voting: usize,
 }
@@ -65,7 +65,7 @@ impl Peers {
         self.active = self.all().filter(|&peer| self.is_active(peer, now)).count();
     }
 
-    /// Takes the signers of a certificate that needs a whole quorum.
+    /// Counts the signers of a new certificate as voters.
     pub(crate) fn voted(&mut self, signers: &Signers) {
         self.signers.truncate(SILENT_CERTIFICATES / 2 - 1);
         self.signers.push_front(signers.clone());

@@ -47,7 +47,7 @@ impl Ticket {
 pub struct Office {
     /// The term's number.
     pub term: Term,
-    /// Its first round. The lane's earlier slots are *orphans*: nobody waits for their vertices any more.
+    /// Its first round. The lane's slots just before it are *orphans*: nobody waits for their vertices any more.
     pub start: Round,
     /// The holder of the best ticket that has been shown.
     pub author: Option<NodeId>,
