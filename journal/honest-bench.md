@@ -94,3 +94,22 @@ Those marked * are our own, on a machine that was busy with other work. Times ar
 At 1,000 nodes on six threads, a third of the samples were in the C library's allocator. On 400 nodes it took 31.7 processor seconds, 28.7 with
 huge pages and larger caches, and 25.1 with `mimalloc`. A real node [cannot use that](cpu.md), and choosing between two allocators at run time would put
 more unsafe code in every node. So [it is preloaded](../docs/simulator.md#running-it-quickly). What is left is the nodes' own work, with hashing first at a sixth.
+
+## A false alarm on a full machine
+
+With 400 nodes on 32 cores, a drill once reported that two restarted nodes had answered before catching up. That would be a wrong answer, so we overloaded five machines
+until it happened seven more times, and printed when each poll had been made. Four of the short answers had been asked for before the kill, and the drill had got to them 17 to 18 s
+later, after the restart. The other three were of nodes that it also follows by a stream, for which we printed nothing. We take them to be the same.
+
+Our first two remedies went by the time of the request, and a reviewer found both weaker than the check that they replaced.
+
+| Remedy | What was wrong with it |
+|---|---|
+| Date an answer before the restart if it was asked for before it | A stream that opens late reaches the new process, so its pages were dated too early, which flatters `seen_ms` |
+| Ignore such an answer, but for its seal | The new process's short answer to a request that races the restart was excused. Such a stream was ignored for its whole life. Missing samples put off the moment at which a node counts as level, which hides waits |
+| **Let each answer name its process** | Kept |
+
+A time can only suggest which process answered. Now every node of a drill puts its start count in a header of each answer, and an answer without one fails the drill.
+An answer of the running process is judged as before. An answer of an earlier process is dated just before the restart that followed it, the latest moment at which it can
+have been given, and is put in its place among the samples. That is stricter than the first check in one way: a late answer of the old process used to pass for the new one's
+first answer, and could hide a short one behind it.

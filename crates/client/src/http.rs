@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, future};
+use futures_util::{StreamExt, TryFutureExt, future};
 use hex::FromHex;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
@@ -36,6 +36,9 @@ const PROOF_BYTES_MAX: usize = 32 << 10;
 const QUOTED_MAX: usize = 200;
 /// A connection that has been silent this long is pinged, and closed if as long again brings no reply.
 const PING_AFTER: Duration = Duration::from_secs(5);
+
+/// The values of a streamed answer, one to a line.
+type Values<T> = BoxStream<'static, Result<T, HttpError>>;
 
 /// Connections to a valley's nodes: one to each, made when first needed. Clones share them.
 #[derive(Clone)]
@@ -119,7 +122,19 @@ impl Http {
 
     /// At most `limit` entries, starting at index `from`.
     pub async fn page(&self, node: NodeId, from: u64, limit: u32) -> Result<api::Page, HttpError> {
-        decode(&self.read(node, &format!("{}?from={from}&limit={limit}", path::LOG), PAGE_BYTES_MAX).await?)
+        Ok(self.page_with_headers(node, from, limit).await?.1)
+    }
+
+    /// The same, with the headers of the answer.
+    pub async fn page_with_headers(
+        &self,
+        node: NodeId,
+        from: u64,
+        limit: u32,
+    ) -> Result<(HeaderMap, api::Page), HttpError> {
+        let path = format!("{}?from={from}&limit={limit}", path::LOG);
+        let (headers, body) = self.read(node, &path, PAGE_BYTES_MAX).await?;
+        Ok((headers, decode(&body)?))
     }
 
     /// The receipt of the entry at `index`.
@@ -143,13 +158,18 @@ impl Http {
     }
 
     /// The log from index `from`, or from its present end, for as long as the node sends it.
-    pub fn follow(
+    pub fn follow(&self, node: NodeId, from: Option<u64>) -> Values<api::Page> {
+        self.follow_with_headers(node, from).map_ok(|(_, pages)| pages).try_flatten_stream().boxed()
+    }
+
+    /// The same, with the headers of the answer.
+    pub fn follow_with_headers(
         &self,
         node: NodeId,
         from: Option<u64>,
-    ) -> BoxStream<'static, Result<api::Page, HttpError>> {
+    ) -> impl Future<Output = Result<(HeaderMap, Values<api::Page>), HttpError>> + use<> {
         let query = from.map(|from| format!("?from={from}")).unwrap_or_default();
-        self.lines(Method::GET, node, format!("{}{query}", path::FOLLOW), Bytes::new())
+        self.clone().lines(Method::GET, node, format!("{}{query}", path::FOLLOW), Bytes::new())
     }
 
     /// The JSON at any path of a node.
@@ -159,41 +179,44 @@ impl Http {
 
     /// Whatever is at any path of a node.
     pub async fn get_bytes(&self, node: NodeId, path: &str) -> Result<Bytes, HttpError> {
-        self.read(node, path, ANSWER_BYTES_MAX).await
+        Ok(self.read(node, path, ANSWER_BYTES_MAX).await?.1)
     }
 
     async fn get_proof<T: DeserializeOwned>(&self, node: NodeId, path: &str) -> Result<T, HttpError> {
-        decode(&self.read(node, path, PROOF_BYTES_MAX).await?)
+        decode(&self.read(node, path, PROOF_BYTES_MAX).await?.1)
     }
 
-    async fn read(&self, node: NodeId, path: &str, bytes_max: usize) -> Result<Bytes, HttpError> {
+    async fn read(
+        &self,
+        node: NodeId,
+        path: &str,
+        bytes_max: usize,
+    ) -> Result<(HeaderMap, Bytes), HttpError> {
         let read = async {
-            collect(self.call(Method::GET, node, path, "application/json", Bytes::new()).await?, bytes_max)
-                .await
+            let (headers, body) =
+                self.call(Method::GET, node, path, "application/json", Bytes::new()).await?;
+            Ok((headers, collect(body, bytes_max).await?))
         };
         timeout(READ_TIME_MAX, read).await.map_err(|_| HttpError::TimedOut)?
     }
 
-    fn lines<T>(
-        &self,
+    async fn lines<T>(
+        self,
         method: Method,
         node: NodeId,
         path: String,
         body: Bytes,
-    ) -> BoxStream<'static, Result<T, HttpError>>
+    ) -> Result<(HeaderMap, Values<T>), HttpError>
     where
         T: DeserializeOwned + Send + 'static,
     {
-        let http = self.clone();
-        let begin = async move {
-            let call = http.call(method, node, &path, api::LINES, body);
-            let body = timeout(READ_TIME_MAX, call).await.map_err(|_| HttpError::TimedOut)??;
-            Ok(stream::try_unfold(Lines { body, buffer: BytesMut::new() }, |mut lines| async move {
-                let Some(line) = lines.next().await? else { return Ok(None) };
-                Ok(Some((decode(&line)?, lines)))
-            }))
-        };
-        begin.try_flatten_stream().boxed()
+        let call = self.call(method, node, &path, api::LINES, body);
+        let (headers, body) = timeout(READ_TIME_MAX, call).await.map_err(|_| HttpError::TimedOut)??;
+        let values = stream::try_unfold(Lines { body, buffer: BytesMut::new() }, |mut lines| async move {
+            let Some(line) = lines.next().await? else { return Ok(None) };
+            Ok(Some((decode(&line)?, lines)))
+        });
+        Ok((headers, values.boxed()))
     }
 
     async fn call(
@@ -203,7 +226,7 @@ impl Http {
         path: &str,
         accept: &str,
         body: Bytes,
-    ) -> Result<Incoming, HttpError> {
+    ) -> Result<(HeaderMap, Incoming), HttpError> {
         let url = self.urls.get(node.index());
         let url = url.ok_or_else(|| HttpError::Connection(format!("the roster has no node {node}")))?;
         let request = hyper::Request::builder()
@@ -217,7 +240,8 @@ impl Http {
         self.check_network(node, response.headers())?;
         let status = response.status();
         if status == StatusCode::OK {
-            return Ok(response.into_body());
+            let (head, body) = response.into_parts();
+            return Ok((head.headers, body));
         }
         let problem = decode::<api::Problem>(&collect(response.into_body(), PROOF_BYTES_MAX).await?);
         let message = problem.map_or_else(|_| "no reason given".into(), |problem| printable(&problem.error));
@@ -242,8 +266,9 @@ impl Transport for Http {
         let Ok(body) = serde_json::to_vec(&api::Submission { entries: request.entries }) else {
             return stream::empty().boxed();
         };
-        let lines = self.lines(Method::POST, request.to, path, body.into());
-        lines.into_stream().scan((), |(), line| future::ready(line.ok())).boxed()
+        let lines = self.clone().lines(Method::POST, request.to, path, body.into());
+        let lines = lines.map_ok(|(_, lines)| lines).try_flatten_stream();
+        lines.scan((), |(), line| future::ready(line.ok())).boxed()
     }
 
     fn has_other_roster(&self, node: NodeId) -> bool {

@@ -56,8 +56,8 @@ pub struct Parts {
     pub engine: Box<dyn Engine>,
     /// The log that the engine writes.
     pub log: Reader,
-    /// Served beside the node's own routes.
-    pub routes: axum::Router,
+    /// Headers to add to every HTTP answer.
+    pub headers: axum::http::HeaderMap,
 }
 
 impl Node {
@@ -130,7 +130,7 @@ impl Node {
             .map(|address| listen("coap", address, || UdpSocket::bind(address)))
             .transpose()?;
         let http =
-            http::spawn(&self, listener, coap, parts.log.clone(), parts.routes).map_err(Error::System)?;
+            http::spawn(&self, listener, coap, parts.log.clone(), parts.headers).map_err(Error::System)?;
 
         info!("Node {} of {} has started, with its API at http://{address}", self.me, self.roster.name());
         if self.config.trust_lost_journal {
@@ -150,9 +150,9 @@ impl Node {
 }
 
 impl Parts {
-    /// With no extra routes.
+    /// With no extra headers.
     pub fn new(transport: Box<dyn Transport>, engine: Box<dyn Engine>, log: Reader) -> Self {
-        Self { transport, engine, log, routes: axum::Router::new() }
+        Self { transport, engine, log, headers: axum::http::HeaderMap::new() }
     }
 }
 

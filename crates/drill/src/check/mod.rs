@@ -10,6 +10,7 @@ mod ledger;
 mod tests;
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::iter::{once, repeat};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,6 +104,8 @@ pub struct Checker {
     recent_waits: VecDeque<Millis>,
     /// Digests of the seals that verified: many receipts share each one.
     good_seals: HashSet<blake3::Hash>,
+    /// For each node, the times by which its processes were gone, in the order of their starts.
+    process_ends: HashMap<NodeId, Vec<Millis>>,
 }
 
 impl Checker {
@@ -125,6 +128,7 @@ impl Checker {
             signed: 0,
             recent_waits: VecDeque::new(),
             good_seals: HashSet::new(),
+            process_ends: HashMap::new(),
         }
     }
 
@@ -166,26 +170,22 @@ impl Checker {
 
     /// A correct node showed `seal` as the end of the log that it serves.
     pub fn sealed(&mut self, node: NodeId, at: Duration, seal: &Seal) {
-        if !self.check_seal(seal) {
-            let what = format!("node {node} shows a seal of round {} that no quorum signed", seal.head.round);
-            return self.violation(Promise::Certified, what);
-        }
-        let Some(record) = self.record.nodes.get_mut(&node) else { return };
-        let mut sample = Sample { at: millis(at), size: narrow(seal.head.size) };
-        if let Some(last) = record.sizes.last() {
-            // Answers to different requests may pass each other, so only a restart can show a loss.
-            let back = record.absences.last().filter(|away| last.at < away.until && away.until <= sample.at);
-            if back.is_some_and(|away| away.restarted) && sample.size < last.size {
-                let what = format!("node {node} served {} entries, then {}", last.size, sample.size);
-                self.ledger.violations.add(Promise::Durable, what);
-            }
-            if sample.size < last.size || (sample.size == last.size && back.is_none()) {
-                return;
-            }
-            sample.at = sample.at.max(last.at);
-        }
-        record.sizes.push(sample);
-        record.root = seal.head.root;
+        self.sealed_before(node, millis(at), NEVER_MS, seal);
+    }
+
+    /// The same, where the answer may have waited: an overworked drill can get to one after it has restarted
+    /// the node. It came from the node's process with this number, counting from 0, and is judged as that one's.
+    pub fn answered(&mut self, node: NodeId, process: u64, at: Duration, seal: &Seal) {
+        let end = self.process_ends.get(&node).and_then(|ends| ends.get(process as usize));
+        self.sealed_before(node, millis(at), end.copied().unwrap_or(NEVER_MS), seal);
+    }
+
+    /// The node's first `count` processes are gone by `at`, and the next has not begun.
+    pub fn ended(&mut self, node: NodeId, count: u64, at: Duration) {
+        self.process_ends.entry(node).or_default().resize(count as usize, millis(at));
+        // Evidence is dated before it is queued, so some that came first may bear a later time.
+        let samples = self.record.nodes.get_mut(&node).into_iter().flat_map(|record| &mut record.sizes);
+        samples.for_each(|sample| sample.at = sample.at.min(millis(at).saturating_sub(1)));
     }
 
     /// A correct node served these entries, from index `start` on.
@@ -307,6 +307,36 @@ impl Checker {
     /// Ends the drill on this machine. The whole log must have been [`Checker::served`] by now.
     pub fn finish(self) -> Record {
         Record { violations: self.ledger.close().0, ..self.record }
+    }
+
+    /// Takes a seal that was seen `at`, from a process that was gone by `end`. It goes before all that later
+    /// processes have shown, and those are then held against it.
+    fn sealed_before(&mut self, node: NodeId, at: Millis, end: Millis, seal: &Seal) {
+        if !self.check_seal(seal) {
+            let what = format!("node {node} shows a seal of round {} that no quorum signed", seal.head.round);
+            return self.violation(Promise::Certified, what);
+        }
+        let Some(record) = self.record.nodes.get_mut(&node) else { return };
+        let later = record.sizes.split_off(record.sizes.partition_point(|sample| sample.at < end));
+        let shown = Sample { at: at.min(end.saturating_sub(1)), size: narrow(seal.head.size) };
+        let root = record.root;
+        for (mut sample, root) in once((shown, seal.head.root)).chain(later.into_iter().zip(repeat(root))) {
+            if let Some(&last) = record.sizes.last() {
+                // Answers to different requests may pass each other, so only a restart can show a loss.
+                let mut returns =
+                    record.absences.iter().filter(|away| last.at < away.until && away.until <= sample.at);
+                if sample.size < last.size && returns.clone().any(|away| away.restarted) {
+                    let what = format!("node {node} served {} entries, then {}", last.size, sample.size);
+                    self.ledger.violations.add(Promise::Durable, what);
+                }
+                if sample.size < last.size || (sample.size == last.size && returns.next().is_none()) {
+                    continue;
+                }
+                sample.at = sample.at.max(last.at);
+            }
+            record.sizes.push(sample);
+            record.root = root;
+        }
     }
 
     /// Whether a quorum signed the seal. If so, it becomes evidence.

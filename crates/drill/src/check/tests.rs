@@ -79,6 +79,27 @@ impl Bench {
         (bench, log)
     }
 
+    /// As [`Bench::after_one`], but node 3 is killed at 900 ms, misses a second reading, and restarts at 2 s.
+    fn after_restart() -> (Self, Vec<Entry>) {
+        let (mut bench, mut log) = Self::after_one("");
+        bench.checker.left(NodeId(3), ms(900));
+        log.push(bench.entry(2, 20));
+        bench.save(&log, 1000, 1400);
+        bench.serve(&NODES[..3], 1400, &log);
+        bench.restart(1, 2000);
+        (bench, log)
+    }
+
+    fn restart(&mut self, process: u64, at: u64) {
+        self.checker.ended(NodeId(3), process, ms(at));
+        self.checker.returned(NodeId(3), ms(at), true);
+    }
+
+    /// The drill gets to an answer of one of node 3's processes.
+    fn answer(&mut self, process: u64, at: u64, log: &[Entry]) {
+        self.checker.answered(NodeId(3), process, ms(at), &self.seal(log));
+    }
+
     fn report(self) -> Report {
         let record = Record::from_bytes(&self.checker.finish().to_bytes()).unwrap();
         judge(&self.scenario, &[record])
@@ -142,6 +163,70 @@ fn answering_before_catching_up_is_not_durable() {
     bench.serve(&NODES[3..], 2100, &log[..1]);
     bench.serve(&NODES, 2200, &log);
     assert_eq!(bench.broken(), "durable");
+}
+
+/// An overworked drill got to answers up to 18 s late, and took them for the restarted node's.
+#[test]
+fn a_short_answer_after_a_restart_is_held_against_the_new_process_only_if_it_gave_it() {
+    for (process, is_durable) in [(0, true), (1, false)] {
+        let (mut bench, log) = Bench::after_restart();
+        bench.answer(process, 2000, &log[..1]);
+        bench.answer(1, 2200, &log);
+        assert_eq!(bench.report().promises.durable, is_durable);
+    }
+}
+
+#[test]
+fn an_old_answer_that_is_dated_after_the_restart_but_queued_before_it_is_still_old() {
+    let mut bench = Bench::new("");
+    let log = [bench.entry(1, 10)];
+    bench.checker.left(NodeId(3), ms(100));
+    bench.save(&log, 0, 400);
+    bench.answer(0, 2001, &[]);
+    bench.restart(1, 2000);
+    bench.serve(&NODES, 2200, &log);
+    assert!(bench.report().passed);
+}
+
+#[test]
+fn a_late_answer_of_the_old_process_shows_what_the_new_one_has_lost() {
+    for order in [[0, 1], [1, 0]] {
+        let (mut bench, mut log) = Bench::after_restart();
+        log.push(bench.entry(3, 30));
+        for process in order {
+            bench.answer(process, 2100, &log[..3 - process as usize]);
+        }
+        bench.serve(&NODES, 2200, &log);
+        assert_eq!(bench.broken(), "durable");
+    }
+}
+
+#[test]
+fn a_short_answer_counts_even_if_its_process_has_been_replaced_since() {
+    for (size, is_durable) in [(0, false), (1, false), (2, true)] {
+        let (mut bench, log) = Bench::after_restart();
+        bench.checker.left(NodeId(3), ms(3000));
+        bench.restart(2, 4000);
+        bench.answer(2, 4100, &log);
+        bench.answer(1, 4200, &log[..size]);
+        assert_eq!(bench.report().promises.durable, is_durable, "{size} entries");
+    }
+}
+
+#[test]
+fn only_the_new_process_can_end_the_catch_up_and_its_waits_count_from_then() {
+    let (mut bench, mut log) = Bench::after_restart();
+    bench.answer(0, 2100, &log);
+    assert!(!bench.checker.is_settled());
+    bench.answer(1, 5000, &log);
+    bench.answer(0, 5100, &log[..1]);
+    log.push(bench.entry(3, 30));
+    bench.save(&log, 6000, 6400);
+    bench.serve(&NODES[..3], 6400, &log);
+    bench.answer(1, 8000, &log);
+    let report = bench.report();
+    assert!(report.passed, "{report}");
+    assert_eq!((report.catch_up_s_max, report.seen_ms.max), (Some(3.0), 2000));
 }
 
 #[test]

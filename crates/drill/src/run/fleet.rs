@@ -98,6 +98,11 @@ impl Fleet {
         self.members.get(&node).is_some_and(|member| member.process.is_some())
     }
 
+    /// How often the node has been started here.
+    pub(super) fn start_count(&self, node: NodeId) -> u64 {
+        self.members.get(&node).map_or(0, |member| member.start_count)
+    }
+
     /// Tells a liar that its time has come, at the next [`Fleet::align`].
     pub fn begin_lying(&mut self, node: NodeId) {
         self.members.entry(node).and_modify(|member| member.lying = true);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use axum::http::HeaderMap;
 use futures_util::StreamExt;
 use tidewatch_client::api::{PAGE_ENTRIES_MAX, Page, path};
 use tidewatch_client::{Http, SealCache};
@@ -11,6 +12,7 @@ use tidewatch_node::NodeStatus;
 use tidewatch_proof::{NodeId, Params};
 use tokio::time::{sleep, timeout};
 
+use super::node::START_COUNT_HEADER;
 use super::witness::Witness;
 use crate::check::Promise;
 use crate::plan::PublicState;
@@ -44,7 +46,8 @@ impl Readers {
     pub(super) async fn poll(self, node: NodeId) {
         let mut known = 0;
         loop {
-            let size = self.http.page(node, 0, 0).await.ok().map(|page| self.take(node, page));
+            let answer = self.http.page_with_headers(node, 0, 0).await;
+            let size = answer.ok().map(|(headers, page)| self.take(node, &headers, page));
             // It need only have come as far as the rest had when it was last asked.
             let is_level = size.is_some_and(|size| size >= known);
             known = self.size.load(Ordering::Relaxed);
@@ -56,10 +59,11 @@ impl Readers {
     pub(super) async fn follow(self, node: NodeId) {
         let mut next = 0;
         loop {
-            let mut pages = self.http.follow(node, Some(next));
-            while let Some(Ok(page)) = pages.next().await {
-                next = page.from + page.entries.len() as u64;
-                self.take(node, page);
+            if let Ok((headers, mut pages)) = self.http.follow_with_headers(node, Some(next)).await {
+                while let Some(Ok(page)) = pages.next().await {
+                    next = page.from + page.entries.len() as u64;
+                    self.take(node, &headers, page);
+                }
             }
             sleep(RECONNECT).await;
         }
@@ -69,11 +73,13 @@ impl Readers {
     pub(super) async fn read_from(self, node: NodeId, mut next: u64) -> u64 {
         let (mut size, mut progressed) = (u64::MAX, Instant::now());
         while next < size {
-            let why = match self.http.page(node, next, PAGE_ENTRIES_MAX).await {
-                Ok(page) if page.entries.is_empty() && page.seal.head.size > next => "an empty page".into(),
-                Ok(page) => {
+            let why = match self.http.page_with_headers(node, next, PAGE_ENTRIES_MAX).await {
+                Ok((_, page)) if page.entries.is_empty() && page.seal.head.size > next => {
+                    "an empty page".into()
+                }
+                Ok((headers, page)) => {
                     (next, progressed) = (next + page.entries.len() as u64, Instant::now());
-                    size = self.take(node, page);
+                    size = self.take(node, &headers, page);
                     self.witness.caught_up().await;
                     continue;
                 }
@@ -100,11 +106,15 @@ impl Readers {
     }
 
     /// Hands a page to the checker, and returns the size of its seal.
-    fn take(&self, node: NodeId, page: Page) -> u64 {
+    fn take(&self, node: NodeId, headers: &HeaderMap, page: Page) -> u64 {
         let (size, shown) = (page.seal.head.size, page.clone());
         self.size.fetch_max(size, Ordering::Relaxed);
+        let process = headers.get(START_COUNT_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
         self.witness.tell(move |checker, now| {
-            checker.sealed(node, now, &shown.seal);
+            match process {
+                Some(process) => checker.answered(node, process, now, &shown.seal),
+                None => checker.failure(format!("an answer of node {node} names no process")),
+            }
             checker.served(node, shown.from, &shown.entries);
         });
         // The checker has one thread for all nodes, so the hashing is done here.

@@ -28,7 +28,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -84,7 +84,7 @@ pub(crate) fn spawn(
     listener: TcpListener,
     coap: Option<UdpSocket>,
     log: Reader,
-    extra: Router,
+    headers: HeaderMap,
 ) -> io::Result<JoinHandle<()>> {
     let api = Arc::new(Api {
         me: node.me,
@@ -113,7 +113,7 @@ pub(crate) fn spawn(
         let listener = tokio::net::TcpListener::from_std(listener)?;
         (listener, signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
-    runtime.spawn(server::serve(listener, router(&api, extra), api.limits, api.server.clone()));
+    runtime.spawn(server::serve(listener, router(&api, headers), api.limits, api.server.clone()));
     if let Some(socket) = coap {
         let _inside = runtime.enter();
         socket.set_nonblocking(true)?;
@@ -136,19 +136,19 @@ pub(crate) fn spawn(
     })
 }
 
-fn router(api: &Arc<Api>, extra: Router) -> Router {
+fn router(api: &Arc<Api>, mut headers: HeaderMap) -> Router {
     let network = HeaderValue::try_from(hex::encode(api.roster.params().network)).expect("hex fits a header");
+    headers.insert(NETWORK_HEADER, network);
     Router::from(described_routes())
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], OPENAPI.as_str())))
         .merge(page::routes())
         .with_state(api.clone())
-        .merge(extra)
         .fallback(async || Failure::lasting(StatusCode::NOT_FOUND, "no such path: /openapi.json lists them"))
         .method_not_allowed_fallback(async || {
             Failure::lasting(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
         })
         .layer(map_response(move |mut response: Response| {
-            response.headers_mut().insert(NETWORK_HEADER, network.clone());
+            response.headers_mut().extend(headers.clone());
             std::future::ready(response)
         }))
 }

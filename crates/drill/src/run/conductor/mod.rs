@@ -169,9 +169,15 @@ impl Conductor {
 
     fn note_return(&self, node: NodeId) {
         let restarted = !self.stage.fleet.is_running(node);
-        if !self.plan.faults().is_absent(node) {
-            self.witness.tell(move |checker, now| checker.returned(node, now, restarted));
-        }
+        let (is_back, started) = (!self.plan.faults().is_absent(node), self.stage.fleet.start_count(node));
+        self.witness.tell(move |checker, now| {
+            if restarted {
+                checker.ended(node, started, now);
+            }
+            if is_back {
+                checker.returned(node, now, restarted);
+            }
+        });
     }
 
     /// Every machine ranks the nodes from the same notes, so all choose the same ones.

@@ -36,6 +36,9 @@ use crate::scenario::{Act, Effect, Scenario};
 /// The hidden command that runs [`main`].
 pub const COMMAND: &str = "drill-node";
 
+/// The header in which every answer bears [`Part::start_count`], and so names the process that gave it.
+pub(super) const START_COUNT_HEADER: &str = "drill-start-count";
+
 const BEAT_PERIOD: Duration = Duration::from_millis(250);
 
 /// What a node is told once, at its start.
@@ -104,7 +107,9 @@ pub fn main() -> Result<()> {
         }
         process::exit(0);
     });
-    Ok(node.run(Parts::new(Box::new(shim), engine, log))?)
+    let mut parts = Parts::new(Box::new(shim), engine, log);
+    parts.headers.insert(START_COUNT_HEADER, part.start_count.into());
+    Ok(node.run(parts)?)
 }
 
 impl Levers {
