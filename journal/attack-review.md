@@ -134,7 +134,7 @@ times, so a thousand seeds are too few for it. A script in `restarts.rs` is writ
 
 ## The AVX-512 signature code
 
-We found no way to make `crates/proof/src/ed25519/wide` accept a bad signature.
+We found no way to make the vector code, now in `crates/ed25519`, accept a bad signature.
 
 - **Limbs.** The multiplier drops bits above 52, and only a carried value, below 2⁵¹ + 19 × 2¹³, or a decoded one can
   reach it. The widest column is 267 × 2⁵², below each limb of the 2¹⁰ p that a subtraction adds, and the sum stays

@@ -21,7 +21,7 @@ Our weights are hashed from the batch, and one sensor's readings share a term: a
 **The guess that was wrong:** that switching on IFMA in the library would bring the expected figure. It saved less than
 a quarter. The library spreads one point's four coordinates over four lanes, and takes each R's square root without
 vectors at all. That suits one signature, but a batch has hundreds of points that do not depend on each other. So
-`ed25519/wide` gives each of eight lanes its own point, for the square roots too. It uses small tables and no buckets,
+our code gives each of eight lanes its own point, for the square roots too. It uses small tables and no buckets,
 since buckets would need a scatter to memory for each addition. In a profile, additions now take about half of the time.
 
 That is 430 lines of our own curve arithmetic, which we would rather not have. It saves 12 ms of each node-second, and

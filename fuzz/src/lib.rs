@@ -3,6 +3,7 @@
 //! No target may panic on any bytes. Most check more: that what decodes encodes to the same bytes, or
 //! that nothing verifies but what was signed.
 
+mod ed25519;
 mod files;
 mod node;
 mod store;
@@ -24,7 +25,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 10] = [
+pub const TARGETS: [Target; 12] = [
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "datagram", run: wire::datagram, seeds: wire::datagram_seeds },
     Target { name: "entries", run: wire::entries, seeds: wire::entries_seeds },
@@ -35,6 +36,8 @@ pub const TARGETS: [Target; 10] = [
     Target { name: "settings", run: files::settings, seeds: files::settings_seeds },
     Target { name: "values", run: files::values, seeds: files::values_seeds },
     Target { name: "record", run: files::record, seeds: files::record_seeds },
+    Target { name: "signatures", run: ed25519::signatures, seeds: ed25519::signatures_seeds },
+    Target { name: "sums", run: ed25519::sums, seeds: ed25519::sums_seeds },
 ];
 
 /// Real keys, and all that they have ever signed.

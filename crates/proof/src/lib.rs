@@ -6,7 +6,6 @@
 
 pub mod address;
 mod bls;
-mod ed25519;
 mod entry;
 mod error;
 pub mod hex_list;

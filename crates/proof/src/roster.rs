@@ -4,7 +4,8 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::{fmt, fs};
 
-use crate::ed25519::{self, Claim};
+use tidewatch_ed25519::{self as ed25519, Claim};
+
 use crate::{
     Entry, Error, NodeId, NodePublic, NodeRecord, NodeSignature, Params, Result, RosterFile, SensorId,
     SensorPublic, SensorRecord, Signers, VoteSignature, bls, entry,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::params::tagged;
-use crate::{Error, NodePublic, Params, Result, SensorPublic, address, bls, ed25519, redact};
+use crate::{Error, NodePublic, Params, Result, SensorPublic, address, bls, redact};
 
 const NAME_BYTES_MAX: usize = 255;
 const PACE_MS_MAX: u32 = 10_000;
@@ -140,7 +140,7 @@ impl RosterFile {
 
     /// Makes the dear checks: a pairing for each node, and a subgroup check for each key.
     pub(crate) fn check_keys(&self) -> Result<()> {
-        let is_sound = |key: &[u8; 32]| ed25519::Key::new(*key).is_sound();
+        let is_sound = |key: &[u8; 32]| tidewatch_ed25519::Key::new(*key).is_sound();
         let weak = "is not an Ed25519 key of prime order";
         for (id, NodeRecord { keys, .. }) in self.nodes.iter().enumerate() {
             if !is_sound(&keys.key) {

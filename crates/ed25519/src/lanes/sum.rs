@@ -4,17 +4,17 @@
 macro_rules! for_cpus_with {
     ($features:literal) => {
         mod field {
-            crate::ed25519::wide::field::for_cpus_with!($features);
+            crate::lanes::field::for_cpus_with!($features);
         }
 
         mod point {
-            crate::ed25519::wide::point::for_cpus_with!($features);
+            crate::lanes::point::for_cpus_with!($features);
         }
 
         use self::field::Field;
         use self::point::{Affine, Point};
         use super::sum::{digits, row_bits};
-        use crate::ed25519::Term;
+        use crate::Term;
 
         /// Whether the terms add up to a point of small order.
         #[target_feature(enable = $features)]

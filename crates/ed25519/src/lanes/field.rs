@@ -233,7 +233,7 @@ macro_rules! for_cpus_with {
 
         #[cfg(test)]
         mod tests {
-            crate::ed25519::wide::field::tests::for_cpus_with!($features);
+            crate::lanes::field::tests::for_cpus_with!($features);
         }
     };
 }

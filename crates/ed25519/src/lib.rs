@@ -3,11 +3,18 @@
 //! The equation is multiplied by the cofactor and any encoding of a point is taken, so a batch is
 //! accepted exactly when each of its signatures is. Under other rules a sensor could craft a
 //! signature that only some correct nodes accept.
+//!
+//! Make a [`Claim`] from a [`Key`], a message and a signature. Then ask whether it [holds](Claim::holds), or
+//! whether [`all_hold`]. A batch is added up by the quickest [`Backend`] that the CPU has, and all give the same verdict.
 
-#[cfg(test)]
-mod tests;
 #[cfg(target_arch = "x86_64")]
-mod wide;
+mod lanes;
+#[cfg(not(target_arch = "x86_64"))]
+mod lanes {
+    pub(super) fn available() -> impl Iterator<Item = super::Backend> {
+        std::iter::empty()
+    }
+}
 
 use std::sync::OnceLock;
 
@@ -19,11 +26,11 @@ use sha2::{Digest, Sha512};
 
 /// A public key. It is decompressed on first use and kept so, since that costs a third of a batched check.
 #[derive(Clone)]
-pub(crate) struct Key {
+pub struct Key {
     bytes: [u8; 32],
     /// Boxed, because a node needs this form only for the few sensors whose readings it checks singly.
     point: OnceLock<Option<Box<EdwardsPoint>>>,
-    /// Its x, once `wide` has found it: the library keeps coordinates to itself.
+    /// Its x, once `lanes` has found it: the library keeps coordinates to itself.
     #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
     x: OnceLock<[u64; 5]>,
 }
@@ -32,18 +39,18 @@ static BASE: Key = Key::new(ED25519_BASEPOINT_COMPRESSED.0);
 
 impl Key {
     /// If the bytes are no point, no signature holds under them.
-    pub(crate) const fn new(bytes: [u8; 32]) -> Self {
+    pub const fn new(bytes: [u8; 32]) -> Self {
         Self { bytes, point: OnceLock::new(), x: OnceLock::new() }
     }
 
     /// Whether it has prime order and its one proper encoding, so that no other bytes are the same key.
-    pub(crate) fn is_sound(&self) -> bool {
+    pub fn is_sound(&self) -> bool {
         self.point()
             .is_some_and(|it| !it.is_small_order() && it.is_torsion_free() && it.compress().0 == self.bytes)
     }
 
     /// X25519 between this key and a secret scalar, computed on the faster Edwards form.
-    pub(crate) fn agree(&self, secret: [u8; 32]) -> Option<[u8; 32]> {
+    pub fn agree(&self, secret: [u8; 32]) -> Option<[u8; 32]> {
         Some(self.point()?.mul_clamped(secret).to_montgomery().0)
     }
 
@@ -56,7 +63,7 @@ impl Key {
 }
 
 /// The equation `[8]([s]B - R - [k]A) = 0` that a signature claims.
-pub(crate) struct Claim<'a> {
+pub struct Claim<'a> {
     key: &'a Key,
     r: [u8; 32],
     s: Scalar,
@@ -65,7 +72,7 @@ pub(crate) struct Claim<'a> {
 
 impl<'a> Claim<'a> {
     /// `None` if s is out of range.
-    pub(crate) fn new(key: &'a Key, message: &[u8], signature: &[u8; 64]) -> Option<Self> {
+    pub fn new(key: &'a Key, message: &[u8], signature: &[u8; 64]) -> Option<Self> {
         let (r, s) = (signature.first_chunk()?, signature.last_chunk()?);
         let challenge =
             Sha512::new().chain_update(r).chain_update(key.bytes).chain_update(message).finalize();
@@ -77,7 +84,8 @@ impl<'a> Claim<'a> {
         })
     }
 
-    pub(crate) fn holds(&self) -> bool {
+    /// Whether the signature is valid.
+    pub fn holds(&self) -> bool {
         let Some(key) = self.key.point() else { return false };
         let r = EdwardsPoint::vartime_double_scalar_mul_basepoint(&self.k, &-key, &self.s);
         CompressedEdwardsY(self.r).decompress().is_some_and(|claimed| (r - claimed).is_small_order())
@@ -85,24 +93,64 @@ impl<'a> Claim<'a> {
 }
 
 /// A point and its weight in a batch's sum.
-struct Term<'a> {
+pub struct Term<'a> {
     weight: Scalar,
     encoding: &'a [u8; 32],
     /// The same point, if it is a key, which remembers its decoding.
     key: Option<&'a Key>,
 }
 
+impl<'a> Term<'a> {
+    /// A point that is seen once, such as a signature's R.
+    pub fn new(weight: Scalar, encoding: &'a [u8; 32]) -> Self {
+        Self { weight, encoding, key: None }
+    }
+
+    /// A point that will be seen again.
+    pub fn of_key(weight: Scalar, key: &'a Key) -> Self {
+        Self { weight, encoding: &key.bytes, key: Some(key) }
+    }
+}
+
+/// One way to add up a batch. [`all_hold`] chooses for itself: this is for comparing them.
+#[derive(Clone, Copy)]
+pub struct Backend {
+    /// What it runs on.
+    pub name: &'static str,
+    /// Below this many terms, its fixed cost is not won back.
+    terms_min: usize,
+    /// Safe code, but for the CPU features that it names.
+    sum_has_small_order: unsafe fn(&[Term]) -> bool,
+}
+
+impl Backend {
+    /// Those that this CPU can run, quickest first. The last is `curve25519-dalek`, which runs anywhere.
+    pub fn available() -> impl Iterator<Item = Self> {
+        lanes::available().chain([Self { name: "curve25519-dalek", terms_min: 0, sum_has_small_order }])
+    }
+
+    /// Whether every claim holds, by this backend alone.
+    pub fn all_hold(self, mut claims: Vec<Claim>) -> bool {
+        self.sum_has_small_order(&terms(&mut claims))
+    }
+
+    /// Whether all the terms are points, and add up to one of small order.
+    #[allow(unsafe_code)]
+    pub fn sum_has_small_order(self, terms: &[Term]) -> bool {
+        // SAFETY: a backend that needs CPU features is made only once the CPU has been found to have them.
+        unsafe { (self.sum_has_small_order)(terms) }
+    }
+}
+
 /// Whether every claim holds. It costs far less than asking each.
-pub(crate) fn all_hold(mut claims: Vec<Claim>) -> bool {
+pub fn all_hold(mut claims: Vec<Claim>) -> bool {
     if claims.len() <= 1 {
         return claims.iter().all(Claim::holds);
     }
     let terms = terms(&mut claims);
-    #[cfg(target_arch = "x86_64")]
-    if terms.len() >= wide::terms_min() && wide::verdicts(&terms).next() == Some(true) {
-        return true;
-    }
-    sum_has_small_order(&terms)
+    // Only the library may refuse a batch, so that a slip in our own arithmetic cannot.
+    let own = lanes::available().find(|it| terms.len() >= it.terms_min);
+    own.is_some_and(|own| own.sum_has_small_order(&terms)) || sum_has_small_order(&terms)
 }
 
 /// The sum of all the claims' equations, each with a weight of 128 bits.
@@ -127,12 +175,12 @@ fn terms<'a>(claims: &'a mut [Claim]) -> Vec<Term<'a>> {
         for (claim, weight) in run.iter().zip(&mut weights) {
             base_weight -= weight * claim.s;
             key_weight += weight * claim.k;
-            terms.push(Term { weight, encoding: &claim.r, key: None });
+            terms.push(Term::new(weight, &claim.r));
         }
-        key_terms.push(Term { weight: key_weight, encoding: &run[0].key.bytes, key: Some(run[0].key) });
+        key_terms.push(Term::of_key(key_weight, run[0].key));
     }
     terms.append(&mut key_terms);
-    terms.push(Term { weight: base_weight, encoding: &BASE.bytes, key: Some(&BASE) });
+    terms.push(Term::of_key(base_weight, &BASE));
     terms
 }
 
