@@ -69,6 +69,7 @@ In the order of their writing: the later ones revise the earlier.
 | [syncs-before-votes](syncs-before-votes.md) | Why did a vote wait for five or six syncs, where one would do? |
 | [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
 | [cpu](cpu.md) | Where does the rest of the processor's time go? |
+| [bytes](bytes.md) | What does a node send in flood, and how was a sixth taken off it? |
 | [memory](memory.md) | What keeps a node under 128 MB? |
 | [sharing-the-api](sharing-the-api.md) | Why can clients that dawdle or hoard no longer keep gauges out? |
 | [floods](floods.md) | How much traffic can a liar draw from the whole valley? |

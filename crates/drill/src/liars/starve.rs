@@ -136,7 +136,7 @@ impl Starve {
     fn pad(&mut self, kit: &Kit, draft: &Draft) -> Body {
         let mut entries =
             BTreeMap::from_iter(draft.entries().iter().map(|entry| (sort_key(entry), entry.clone())));
-        let (mut limit, mut used) = (body_bytes_max(&kit.params), draft.header().shape.bytes as usize);
+        let (mut limit, mut used) = (body_bytes_max(&kit.params), draft.header().entry_bytes as usize);
         let mut omitted = BTreeMap::new();
         if self.omits_readings {
             limit = limit.min(PADDING_BYTES);

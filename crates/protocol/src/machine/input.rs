@@ -198,7 +198,7 @@ impl Machine {
 
     pub(super) fn keep(&mut self, vertex: Vertex) {
         self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
-        self.cx.shares.add_data(vertex.header().shape.bytes.into());
+        self.cx.shares.add_data(vertex.header().entry_bytes.into());
         self.dag.add_vertex(vertex);
     }
 

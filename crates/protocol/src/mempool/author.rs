@@ -12,7 +12,6 @@ use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;
 use crate::safety::order::Edges;
 use crate::tuning::*;
-use crate::wire::message::encode;
 use crate::wire::vertex::Body;
 use crate::wire::vote::{Lane, Slot};
 use crate::{Rejected, Time};
@@ -111,11 +110,9 @@ impl Author {
             // Authors may hold the same backlog, so each favours the sensors whose own lane this is.
             let lanes = u64::from(cx.params.lanes);
             let is_own = |sensor: SensorId| u64::from(sensor.0) % lanes == u64::from(slot.lane);
-            let room = room.saturating_sub(encode(&body).len());
             let outlook = Outlook::new(dag, ledger);
             body.entries = mempool.pick(|sensor| outlook.last(sensor), first, is_own, room);
-            body.is_full =
-                body.entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() + Entry::BYTES_MAX > room;
+            body.is_full = body.entry_bytes() + Entry::BYTES_MAX > room;
         }
         Some(body)
     }

@@ -17,7 +17,7 @@ pub type ShortHash = [u8; 20];
 pub(crate) const SHARDS_MAX: usize = 1024;
 
 /// All of a shard's message but its path and its data.
-const FRAME_BYTES: usize = 151;
+const FRAME_BYTES: usize = 155;
 
 /// How a body is cut.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,6 +1,7 @@
 //! What nodes send each other, and how it is encoded.
 
 pub mod coding;
+mod delta;
 pub(crate) mod erasure;
 pub mod link;
 pub mod message;

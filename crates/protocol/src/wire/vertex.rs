@@ -7,11 +7,15 @@ use crate::Keys;
 pub use crate::tuning::{SENSOR_ENTRIES_MAX, body_bytes_max};
 use crate::tuning::{crowded_bytes, unsealed_rounds_max};
 use crate::wire::coding::{Coded, Shape, ShortHash};
+use crate::wire::delta;
 use crate::wire::message::encode;
 use crate::wire::vote::{Digest, Lanes, ROUND_MAX, Slot, Term};
 
 /// Rounds in flight at once. Round r builds on round r - 3, so there are three interleaved DAGs.
 pub const OVERLAP: Round = 3;
+
+/// All of an encoded body but its entries.
+const EDGES_BYTES_MAX: usize = 20;
 
 /// What an author signs. Every shard carries it, so a relay can check a shard before it has the rest.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +28,8 @@ pub struct Header {
     pub author: NodeId,
     /// The hash of its encoded body.
     pub body: Hash,
+    /// The size of its entries, as the log would keep them. Every rule on a vertex's size goes by this.
+    pub entry_bytes: u32,
     /// How the body is cut into shards.
     pub shape: Shape,
     /// The root of the shards' Merkle tree.
@@ -62,7 +68,8 @@ impl Header {
             && self.slot.lane < params.lanes
             && self.author.index() < params.nodes
             && self.shape.is_valid()
-            && self.shape.bytes as usize <= body_bytes_max(params)
+            && self.entry_bytes as usize <= body_bytes_max(params)
+            && self.shape.bytes as usize <= EDGES_BYTES_MAX + delta::bytes_max(self.entry_bytes as usize)
     }
 }
 
@@ -91,9 +98,17 @@ pub struct Body {
     /// The slots that it links and omits.
     pub edges: Edges,
     /// The entries, sorted by [`sort_key`].
+    #[borsh(serialize_with = "delta::write", deserialize_with = "delta::read")]
     pub entries: Vec<Entry>,
     /// Whether its author had no room for more. That excuses what it leaves out, and sends new entries to other lanes.
     pub is_full: bool,
+}
+
+impl Body {
+    /// The size of its entries, as the log would keep them.
+    pub fn entry_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.bytes().len()).sum()
+    }
 }
 
 /// A whole vertex.
@@ -117,8 +132,8 @@ impl Vertex {
         let bytes = encode(&body);
         let shape = Shape::choose(bytes.len(), shard_yield);
         let coded = Coded::encode(shape, &bytes);
-        let header =
-            Header { slot, term, author, body: blake3::hash(&bytes).into(), shape, shards: coded.root() };
+        let (hash, entry_bytes) = (blake3::hash(&bytes).into(), body.entry_bytes() as u32);
+        let header = Header { slot, term, author, body: hash, entry_bytes, shape, shards: coded.root() };
         let signature = keys.sign_header(&header.message(params));
         (Self { signed: SignedHeader { header, signature }, body }, coded)
     }
@@ -140,6 +155,7 @@ impl Vertex {
         let Body { edges, entries, .. } = &self.body;
         let round = self.header().slot.round;
         edges.base < round
+            && self.body.entry_bytes() == self.header().entry_bytes as usize
             && (entries.is_empty() || round - edges.base <= unsealed_rounds_max(params))
             && entries.is_sorted_by(|a, b| sort_key(a) < sort_key(b))
             && entries.chunk_by(|a, b| a.sensor() == b.sensor()).all(|run| run.len() <= SENSOR_ENTRIES_MAX)
@@ -147,7 +163,7 @@ impl Vertex {
 
     /// Whether its author says that it had no more room, and has used the room that every author has.
     pub(crate) fn is_crowded(&self, params: &Params) -> bool {
-        self.body.is_full && self.header().shape.bytes as usize + Entry::BYTES_MAX >= crowded_bytes(params)
+        self.body.is_full && self.header().entry_bytes as usize + Entry::BYTES_MAX >= crowded_bytes(params)
     }
 }
 

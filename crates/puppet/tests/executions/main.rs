@@ -82,7 +82,7 @@ fn written(node: &Puppet, round: Round) -> Option<u32> {
         Message::Shard(_, signed, _)
             if (signed.header.author, signed.header.slot.round) == (node.me, round) =>
         {
-            Some(signed.header.shape.bytes)
+            Some(signed.header.entry_bytes)
         }
         _ => None,
     })

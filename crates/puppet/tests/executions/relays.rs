@@ -108,7 +108,7 @@ impl Relay {
     /// The same when the first author of any lane claims a term of the first lane.
     fn relayed_for(&mut self, (term, lane): (Term, usize), shard_yield: f64) -> Outcome<usize> {
         let author = first_authors(&self.params)[lane];
-        let entries: Vec<Entry> = (1..400).map(|number| reading(0, number)).collect();
+        let entries: Vec<Entry> = (1..500).map(|number| reading(0, number)).collect();
         let (body, keys) = (Puppet::body(1, &entries), &*self.keys[author.index()]);
         let (vertex, coded) =
             Vertex::build(Seat { slot: slot(1, 0), term, author }, body, shard_yield, &self.params, keys);

@@ -51,6 +51,7 @@ fn vertex(params: &Params, slot: Slot, edges: Edges, variant: u64) -> Vertex {
         term: 0,
         author: crate::peers::schedule::first_authors(params)[usize::from(slot.lane)],
         body: blake3::hash(&bytes).into(),
+        entry_bytes: body.entry_bytes() as u32,
         shape: Shape::choose(bytes.len(), 1.0),
         shards: Default::default(),
     };
