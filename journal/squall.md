@@ -43,7 +43,7 @@ These runs have 5 to 8 quiet seconds, and the old election of authors. `hamlet` 
 
 A quicker climb only hid the wrong measurement, and overran thin links. Mending the measurement did better on both.
 
-## What still misses
+## What still missed
 
 These are on far links, with authors elected by ticket, after 10 quiet seconds. The limit is 3 s.
 
@@ -70,3 +70,31 @@ have come. Some nodes have echoed those authors' vertices by then. The split tak
 
 The vertices of those seconds are also a quarter of full size, since their room follows the pace and not the time that rounds really take. Sizing them by that time gave 4.5 to 6.0 s
 against 4.4 to 5.3, so we dropped it. A cure must make the timeout notice that all authors are late at once.
+
+## The cause was parity, not the timeout
+
+**That last guess was wrong.** A trace of every vertex showed that most of the time went on spreading. Links that had lost nothing got no parity, so each vertex
+lacked a shard that only its author held, and took 1 to 1.6 s to repair. The yield is measured on closed rounds, so it stood at 1.0 for two seconds and at 0.87 after four. And a
+vertex of one shard was lost whole one time in five, which is what had its author dismissed. The surge hardly matters: the same weather on a valley that was busy already took 5.2 to 6.9 s.
+
+These are simulated, with 5 quiet seconds and 7 of the storm. The last column is what a node sends at 2,000 readings a second on links that lose nothing.
+
+| Worst p99 of any 10 s: the median, and seeds over 3 s | 31 nodes | 100 nodes | kB/s |
+|---|--:|--:|--:|
+| As it was | 4.1; 8 of 8 | 2.7 and 5.0 | 349 |
+| The yield is never taken for more than 0.9 | 3.6; 4 of 4 | | |
+| Never for more than 0.75 | 2.2; 1 of 8 | 2.1; 0 of 6 | 675 |
+| That, with a timeout that knows the new round trip in advance | 2.2; 0 of 8 | | |
+| A request for repair takes it down to 0.75 | 3.6; 6 of 8 | 3.1 and 4.6 | |
+| That, and the author is always among those asked | 4.6; 6 of 8 | | |
+| That request, and half the wait before a split is given up | 3.2; 4 of 8 | | |
+| That request, and an overdue vertex starts a survey, which the timeouts follow | 2.6; 2 of 8 | | |
+| That request, and at least two spare shards for every vertex | 2.1; 0 of 4 | 2.1; 0 of 4 | 537 |
+| **That request, and at least three shards for every vertex** | 2.1; 0 of 8 | 2.1; 0 of 4 | |
+
+In the row with two spare shards, the author of a valley of one group also sent each shard twice on clean links. With several groups that does nothing, and for the last row it made no clear difference, so it was left out.
+Surveys would cost most under attack, when the processors are full. Parity for the worst weather at all times is the simplest cure, and doubles the traffic on good links.
+
+With entries delta coded, the chosen cure takes 31 nodes from 3.2 to 6.4 s (four seeds) to a median of 2.1 s (twelve). **One seed of the twelve took 3.5 s,** for an honest author's dismissal.
+It is paid for on good links. At 31 nodes and no loss, a node sends 351 kB/s where it sent 299, and 170 against 125 in a quiet valley. At 2% loss it sends 444 against 364, and the p99 falls from 398 to 237 ms.
+At 15 or 20% loss it sends up to 3% more, but `hamlet` sends 64 kB/s against 56. It missed in 1 seed of 32 (3.03 s), where it had missed in 3 (5.7 to 12.6 s).

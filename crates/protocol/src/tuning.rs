@@ -114,6 +114,13 @@ pub(crate) const YIELD_SHARDS_EACH_MAX: f64 = YIELD_SHARDS / 10.0;
 /// The lowest yield that parity is set for. Liars can lower the yield, and so make correct authors send more.
 pub(crate) const YIELD_MIN: f64 = 0.36;
 
+/// The highest yield that a node believes once it has had to ask for shards. It is about what a fifth lost leaves.
+pub(crate) const YIELD_AFTER_REPAIR: f64 = 0.75;
+
+/// The fewest shards of a vertex, even on links that lose nothing. When loss sets in, a lone shard often leaves every
+/// node with no sign of its author, who is then dismissed. Nor can the yield be measured on it.
+pub(crate) const SHARDS_MIN: usize = 3;
+
 /// Below this yield the links count as lossy, and small, urgent messages go twice.
 pub(crate) const YIELD_CLEAN: f64 = 0.95;
 

@@ -18,7 +18,7 @@ use crate::broadcast::assembly::Assembly;
 use crate::context::{Context, Progress};
 use crate::peers::schedule::sample_size;
 use crate::safety::dag::Dag;
-use crate::tuning::{YIELD_CLEAN, YIELD_MIN, YIELD_SHARDS, YIELD_SHARDS_EACH_MAX};
+use crate::tuning::{YIELD_AFTER_REPAIR, YIELD_CLEAN, YIELD_MIN, YIELD_SHARDS, YIELD_SHARDS_EACH_MAX};
 use crate::wire::coding::{Coded, Shard, total_for};
 use crate::wire::message::{Hop, Message};
 use crate::wire::vertex::{SignedHeader, Vertex};
@@ -231,6 +231,14 @@ impl Broadcast {
             *pushed = *pushed * memory + counted;
             cx.lossy = *arrived < *pushed * YIELD_CLEAN;
         }
+    }
+
+    /// Notes that pushed shards were not enough. The yield is measured on closed rounds, and without parity a round on
+    /// lossy links takes a second or more to close. So the estimate falls at once, and climbs back as it is measured.
+    fn expect_loss(&mut self, cx: &mut Context) {
+        let Yield { arrived, pushed } = &mut self.shard_yield;
+        *arrived = arrived.min(*pushed * YIELD_AFTER_REPAIR);
+        cx.lossy = true;
     }
 
     pub(crate) fn prune(&mut self, floor: Round) {

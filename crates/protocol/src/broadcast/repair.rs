@@ -49,6 +49,7 @@ impl Broadcast {
         for (slot, _) in short.into_iter().filter(|&(_, at)| at <= soon) {
             self.slots.entry(slot).or_default().ask(cx, dag, slot, &peers);
         }
+        self.expect_loss(cx);
         cx.after(Time::ZERO);
     }
 

@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::PAYLOAD_BYTES_MAX;
-use crate::tuning::PARITY_DEVIATIONS;
+use crate::tuning::{PARITY_DEVIATIONS, SHARDS_MIN};
 use crate::wire::erasure;
 
 /// A node of the shards' Merkle tree.
@@ -153,7 +153,7 @@ pub(crate) fn total_for(needed: usize, shard_yield: f64) -> usize {
     let missing = 1.0 - shard_yield;
     let wanted =
         (needed as f64 + PARITY_DEVIATIONS * (needed as f64 * missing).sqrt() + missing) / shard_yield;
-    (wanted.round() as usize).clamp(needed, total_max(needed))
+    (wanted.round() as usize).clamp(needed.max(SHARDS_MIN), total_max(needed))
 }
 
 fn room(depth: usize) -> usize {

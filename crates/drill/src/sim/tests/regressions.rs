@@ -152,3 +152,23 @@ fn a_candidate_that_is_far_from_the_quorum_does_not_sink_election_after_election
     let tally = swarm::hunt((1_202_336..1_202_337, Sizes::Small), 1, None, &|_, _| {}).unwrap();
     assert_eq!((tally.seeds, &tally.failures), (1, &Default::default()));
 }
+
+/// Links that had lost nothing got no parity, and the loss was measured only on the rounds that it was holding up.
+#[test]
+fn parity_follows_at_once_when_clean_links_turn_slow_and_lossy() {
+    let rest = "
+        load = { sensors = 2000, period_ms = 150000 }
+        network = { uplink_mbit = 50 }
+        event = [
+            { at = 2, do = 'surge', nodes = 'all', factor = 75 },
+            { at = 2, do = 'weather', nodes = 'all', delay_ms = [80, 150], jitter_ms = 30, loss = 0.2 },
+        ]";
+    let p99_ms = |seed| {
+        let report = simulate(&Scenario { seed, ..scenario(16, 6, rest) }, &Options::default()).report;
+        assert!(report.passed, "{report}");
+        report.saved_ms.p99
+    };
+    let mut p99s = Vec::from_par_iter((1..=5).into_par_iter().map(p99_ms));
+    p99s.sort_unstable();
+    assert!(p99s[2] < 2300, "{p99s:?}");
+}
