@@ -2,7 +2,7 @@
 
 mod chores;
 mod client;
-mod coap;
+pub mod coap;
 mod connection;
 mod eviction;
 mod failure;

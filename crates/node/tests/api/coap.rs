@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use coap_lite::{CoapOption, MessageClass, MessageType, Packet, RequestType, ResponseType};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidewatch_proof::Entry;
+use tidewatch_proof::{Entry, Kind, Measurement, Payload, Reading, SensorId};
 use tidewatch_protocol::Refusal;
 
 use crate::rig::{PATIENCE, Rig, until};
@@ -40,7 +40,7 @@ impl Gauge {
         let mut packet = Packet::new();
         self.id += 1;
         (packet.header.code, packet.header.message_id) = (MessageClass::Request(RequestType::Post), self.id);
-        packet.add_option(CoapOption::UriPath, path.into());
+        path.split_terminator('/').for_each(|part| packet.add_option(CoapOption::UriPath, part.into()));
         self.echo.iter().for_each(|echo| packet.add_option(ECHO, echo.clone()));
         packet.payload = entries.iter().flat_map(Entry::bytes).copied().collect();
         packet
@@ -136,6 +136,85 @@ fn a_request_that_is_repeated_while_it_waits_gets_one_answer() {
 }
 
 #[test]
+fn the_shortest_answer_and_a_challenge_say_how_far_the_log_is_if_earlier_entries_are_missing() {
+    let rig = Rig::serving();
+    rig.fill(2);
+    rig.script().sealing = false;
+    let mut gauge = Gauge::new(&rig);
+    assert_eq!(gauge.post("", &[rig.reading(0, 3, 5)]).to_bytes().unwrap().len(), 4);
+    assert_eq!(gauge.post("", &[rig.reading(0, 4, 5)]).payload, [4, 2, 0, 0, 0, 0, 0, 0, 0]);
+    let run = [3, 4].map(|number| rig.reading(0, number, 5));
+    let [whole, late] = [&run[..], &run[1..]].map(|entries| gauge.post("w", entries));
+    assert_eq!([code(&whole), code(&late)], [ResponseType::Unauthorized; 2]);
+    assert_eq!((whole.payload, late.payload), (vec![], vec![4, 2, 0, 0, 0, 0, 0, 0, 0]));
+}
+
+#[test]
+fn each_copy_of_a_waiting_request_is_acknowledged_and_one_separate_receipt_follows() {
+    let rig = Rig::serving();
+    rig.script().sealing = false;
+    let mut gauge = Gauge::proved(&rig);
+    let request = gauge.request("w", &[rig.reading(0, 1, 5)]);
+    for _ in 0..2 {
+        gauge.send(&request);
+        assert_eq!(gauge.receive(), [[0x60, 0], gauge.id.to_be_bytes()].concat());
+    }
+    rig.script().sealing = true;
+    let separate = Packet::from_bytes(&gauge.receive()).unwrap();
+    assert_eq!((separate.header.get_type(), separate.payload[0]), (MessageType::NonConfirmable, 2));
+    assert_eq!(gauge.drain().len(), 0);
+    let at_hand = gauge.ask(&request);
+    assert_eq!((at_hand.header.get_type(), at_hand.payload[0]), (MessageType::Acknowledgement, 2));
+}
+
+#[test]
+fn a_short_form_is_worked_out_from_the_latest_reading_or_asked_for_in_full() {
+    let rig = Rig::serving();
+    let mut gauge = Gauge::proved(&rig);
+    let reading = |number, time_ms, value| {
+        let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: -3, value }];
+        rig.sign(0, &Payload::Reading(Reading { sensor: SensorId(0), number, time_ms, measurements }))
+    };
+    let mut post = |start: &[u8], entry: Entry| {
+        let mut request = gauge.request("r", &[]);
+        request.payload = [start, &entry.signature()].concat();
+        let answer = gauge.ask(&request);
+        (code(&answer), answer.payload.first().copied())
+    };
+    let (saved, not_worked_out) =
+        ((ResponseType::Changed, Some(2)), (ResponseType::PreconditionFailed, None));
+    assert_eq!(post(&[0x81, 0, 0, 1, 0, 0], reading(1, 1, 0)), not_worked_out);
+    rig.fill(63);
+    // The number's six bits wrap, and the value turns negative.
+    assert_eq!(post(&[0x80, 0, 0, 0x00, 0x70, 0xfd], reading(64, 0x7000, -3)), saved);
+    assert_eq!(post(&[0xc1, 0, 0, 0x00, 0xe0, 0x34, 0x12], reading(65, 0xe000, 0x1234)), saved);
+    assert_eq!(post(&[0x82, 0, 0, 0x00, 0x50, 0xf0], reading(66, 0x1_5000, 0x11f0)), saved);
+    assert_eq!(post(&[0x83, 0, 0, 0x00, 0x50, 0xf0], reading(67, 0x1_5000, 0x21f0)), not_worked_out);
+    assert_eq!(rig.status().status.log_size, 66);
+}
+
+#[test]
+fn a_path_leaves_out_the_subtrees_that_the_last_receipt_had() {
+    let rig = Rig::serving();
+    let (entries, mut gauge) = (rig.fill(0b1110_1111), Gauge::proved(&rig));
+    let mut proof = |index: usize, known: Option<u8>| {
+        let mut request = gauge.request("r", &entries[index..=index]);
+        known.into_iter().for_each(|known| request.add_option(CoapOption::ETag, vec![known]));
+        gauge.ask(&request).payload
+    };
+    // The subtrees must lie before both entries, and have no sibling to their right above them.
+    for (index, known, left_out) in [
+        (0b1110_1010, 0b1110_0001, 3),
+        (0b1110_1010, 0b1010_1010, 1),
+        (0b1100_0001, 0b1100_0000, 2),
+        (7, 6, 0),
+    ] {
+        let whole = proof(index, None);
+        assert_eq!(proof(index, Some(known)), whole[..whole.len() - 32 * left_out], "{index:b}");
+    }
+}
+
+#[test]
 fn each_fault_of_a_request_has_its_code() {
     let rig = Rig::serving();
     let (mut gauge, entry) = (Gauge::proved(&rig), rig.reading(0, 1, 5));
@@ -153,7 +232,10 @@ fn each_fault_of_a_request_has_its_code() {
         ResponseType::RequestEntityTooLarge
     );
     assert_eq!(code_if(&|request| request.header.set_code("0.01")), ResponseType::MethodNotAllowed);
-    assert_eq!(code_if(&|request| request.clear_option(CoapOption::UriPath)), ResponseType::NotFound);
+    assert_eq!(
+        code_if(&|request| request.add_option(CoapOption::UriPath, b"x".into())),
+        ResponseType::NotFound
+    );
     assert_eq!(code_if(&|request| request.add_option(CoapOption::Block1, vec![8])), ResponseType::BadOption);
     assert_eq!(rig.status().status.log_size, 0);
     rig.script().refusal = Some(Refusal::Overloaded);
@@ -168,7 +250,7 @@ fn an_unproved_address_never_gets_more_than_it_sent() {
     let mut sent = vec![0];
     for turn in 0..4_000 {
         let mut datagram =
-            gauge.request(["e", "r"][turn % 2], &entries[turn % 40..][..1]).to_bytes().unwrap();
+            gauge.request(["e", "r", "w", ""][turn % 4], &entries[turn % 40..][..1]).to_bytes().unwrap();
         if random.random() {
             datagram.truncate(random.random_range(4..12));
         }

@@ -133,7 +133,12 @@ impl Reader {
         Ok(Some(self.remember(index, entry)))
     }
 
-    /// The same for every sensor that has one.
+    /// The sensor's last sealed entry, unless that would take a read of the disk.
+    pub fn latest_in_memory(&self, sensor: SensorId) -> Option<Entry> {
+        Some(self.0.view.lock().sensors.get(sensor.index())?.entry.as_ref()?.1.clone())
+    }
+
+    /// The last sealed entry of every sensor that has one.
     pub fn latest_of_all(&self) -> Result<Selection, ReadError> {
         let (size, mut sensors) = {
             let view = self.0.view.lock();

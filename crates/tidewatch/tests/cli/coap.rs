@@ -59,4 +59,13 @@ fn libcoaps_client_hands_in_readings_proves_its_address_and_gets_a_receipt() {
     let receipt = receipt(&site, run[2].clone(), &eventually(|| "a receipt".into(), answer)[1..]);
     receipt.verify(&site.valley.roster).expect("the receipt verifies");
     assert_eq!(receipt.index, 2);
+
+    // Each try has a new reading, whose receipt must be waited for and so comes as a separate response.
+    let mut numbers = 4..;
+    let separate = || {
+        let entry = reading(&site, numbers.next()?);
+        let answer = post(&[], "w", std::slice::from_ref(&entry));
+        (answer.first() == Some(&2)).then(|| self::receipt(&site, entry, &answer[1..]))
+    };
+    eventually(|| "a separate response".into(), separate).verify(&site.valley.roster).expect("it verifies");
 }

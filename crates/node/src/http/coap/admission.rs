@@ -4,7 +4,7 @@
 //! (RFC 9175) that was sent there. That is a keyed hash of the address and the time, and the node stores nothing for it.
 
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::http::client::address_of;
 
@@ -33,33 +33,32 @@ pub(super) struct Sender {
 
 pub(super) struct Admission {
     key: [u8; 32],
-    started: Instant,
     /// For each allowance, the time until which it is spent, as in the generic cell rate algorithm.
-    unproved: Instant,
-    proved: Vec<Instant>,
+    unproved: Duration,
+    proved: Vec<Duration>,
 }
 
 impl Admission {
-    pub(super) fn new(key: [u8; 32], now: Instant) -> Self {
-        Self { key, started: now, unproved: now, proved: vec![now; ALLOWANCES] }
+    pub(super) fn new(key: [u8; 32]) -> Self {
+        Self { key, unproved: Duration::ZERO, proved: vec![Duration::ZERO; ALLOWANCES] }
     }
 
     /// The value with which `peer` can prove itself.
-    pub(super) fn echo(&self, now: Instant, peer: SocketAddr) -> Echo {
-        self.hash(self.period(now), peer)
+    pub(super) fn echo(&self, now: Duration, peer: SocketAddr) -> Echo {
+        self.hash(period(now), peer)
     }
 
-    pub(super) fn identify(&self, now: Instant, peer: SocketAddr, echo: Option<Echo>) -> Sender {
+    pub(super) fn identify(&self, now: Duration, peer: SocketAddr, echo: Option<Echo>) -> Sender {
         let is_of = |period| {
             echo.is_some_and(|echo| u64::from_le_bytes(echo) == u64::from_le_bytes(self.hash(period, peer)))
         };
-        let is_fresh = is_of(self.period(now));
-        let needs_fresh_echo = !is_fresh && is_of(self.period(now) - 1);
+        let is_fresh = is_of(period(now));
+        let needs_fresh_echo = !is_fresh && is_of(period(now) - 1);
         Sender { peer, is_proved: is_fresh || needs_fresh_echo, needs_fresh_echo }
     }
 
     /// Whether the sender's allowance has room, which these entries then take.
-    pub(super) fn admit(&mut self, now: Instant, sender: Sender, entries: usize) -> bool {
+    pub(super) fn admit(&mut self, now: Duration, sender: Sender, entries: usize) -> bool {
         let has_room = *self.allowance(sender).0 < now + BURST;
         if has_room {
             self.charge(now, sender, entries as u32);
@@ -68,28 +67,23 @@ impl Admission {
     }
 
     /// Unproved senders are spared this, or one forger could make every gauge prove itself.
-    pub(super) fn charge_forgery(&mut self, now: Instant, sender: Sender) {
+    pub(super) fn charge_forgery(&mut self, now: Duration, sender: Sender) {
         if sender.is_proved {
             self.charge(now, sender, FORGERY_ENTRIES);
         }
     }
 
-    fn charge(&mut self, now: Instant, sender: Sender, entries: u32) {
+    fn charge(&mut self, now: Duration, sender: Sender, entries: u32) {
         let (spent_until, per_s) = self.allowance(sender);
         *spent_until = now.max(*spent_until) + Duration::from_secs(entries.into()) / per_s;
     }
 
-    fn allowance(&mut self, sender: Sender) -> (&mut Instant, u32) {
+    fn allowance(&mut self, sender: Sender) -> (&mut Duration, u32) {
         if !sender.is_proved {
             return (&mut self.unproved, UNPROVED_PER_S);
         }
         let hash = u64::from_le_bytes(self.hash(u64::MAX, (address_of(sender.peer.ip()), 0).into()));
         (&mut self.proved[hash as usize % ALLOWANCES], PROVED_PER_S)
-    }
-
-    /// Periods count from 1.
-    fn period(&self, now: Instant) -> u64 {
-        1 + (now - self.started).as_secs() / ECHO_PERIOD.as_secs()
     }
 
     fn hash(&self, period: u64, peer: SocketAddr) -> [u8; 8] {
@@ -103,6 +97,11 @@ impl Admission {
     }
 }
 
+/// Periods count from 1.
+fn period(now: Duration) -> u64 {
+    1 + now.as_secs() / ECHO_PERIOD.as_secs()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -113,11 +112,10 @@ mod tests {
 
     #[test]
     fn an_echo_value_proves_one_address_and_port_for_two_periods() {
-        let start = Instant::now();
-        let admission = Admission::new([1; 32], start);
-        let echo = Some(admission.echo(start, peer(1, 1)));
+        let admission = Admission::new([1; 32]);
+        let echo = Some(admission.echo(Duration::ZERO, peer(1, 1)));
         let after = |periods, peer| {
-            let sender = admission.identify(start + ECHO_PERIOD * periods, peer, echo);
+            let sender = admission.identify(ECHO_PERIOD * periods, peer, echo);
             (sender.is_proved, sender.needs_fresh_echo)
         };
         assert_eq!(
@@ -129,14 +127,13 @@ mod tests {
 
     #[test]
     fn a_flood_spends_only_its_own_allowance() {
-        let start = Instant::now();
-        let mut admission = Admission::new([1; 32], start);
+        let mut admission = Admission::new([1; 32]);
         // How many get in during 10 s, of 10,000 a second from ever new ports.
         let mut flood = |host: fn(u32) -> u8, is_proved, is_forged| {
             let is_admitted = |&turn: &u32| {
                 let sender =
                     Sender { peer: peer(host(turn), turn as u16), is_proved, needs_fresh_echo: false };
-                let now = start + Duration::from_micros(100) * turn;
+                let now = Duration::from_micros(100) * turn;
                 let is_admitted = admission.admit(now, sender, 1);
                 if is_admitted && is_forged {
                     admission.charge_forgery(now, sender);

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use coap_lite::{CoapOption, Header, MessageClass, MessageType, Packet, RequestType, ResponseType};
+use coap_lite::{
+    CoapOption, ContentFormat, Header, MessageClass, MessageType, Packet, RequestType, ResponseType,
+};
 use tidewatch_client::api::Reason;
-use tidewatch_proof::{Entry, Receipt};
+use tidewatch_proof::{Entry, Receipt, SensorId};
 
 use super::admission::Echo;
+use super::short;
 use crate::http::failure::RETRY_AFTER_S;
 
 /// The largest message that RFC 7252 expects any path to carry.
@@ -25,7 +28,23 @@ pub(super) struct Request {
 pub(super) struct Submission {
     /// At least one.
     pub(super) entries: Vec<Entry>,
-    pub(super) wants_receipt: bool,
+    pub(super) has_short_form: bool,
+    pub(super) resource: Resource,
+    /// The index of a receipt whose path the gauge has kept.
+    pub(super) known_index: Option<u64>,
+}
+
+/// What a request is to be answered with.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Resource {
+    /// `/e`.
+    Word,
+    /// `/`, for which both request and answer are as short as they can be.
+    Progress,
+    /// `/r`.
+    Receipt,
+    /// `/w`, which is `/r` with a separate response (RFC 7252, section 5.2.2) if the receipt has to be waited for.
+    SeparateReceipt,
 }
 
 pub(super) enum Answer {
@@ -34,21 +53,34 @@ pub(super) enum Answer {
         is_logged: bool,
         lag: Duration,
     },
+    /// No entry was refused. With the sensor's last number in the log, if more than the last entry is missing there.
+    Progress {
+        logged: Option<u64>,
+    },
     /// What holds the last entry's number. If that is the very entry, it is left out.
     Receipt {
         receipt: Box<Receipt>,
         is_as_sent: bool,
+        known_index: Option<u64>,
     },
-    /// The sender must show that it can receive at its address.
-    Challenge,
+    /// The sender must show that it can receive at its address. With the sensor's last number in the log, if entries
+    /// before the request's are missing there: a gauge that comes from another node then knows what to send again.
+    Challenge {
+        logged: Option<u64>,
+    },
+    /// An entry could not be worked out from its short form.
+    NeedsFullForm,
     Error(ResponseType, String),
     /// For a confirmable message that is not a request, such as a ping.
     Reset,
 }
 
 impl Request {
-    /// `None` for a datagram that gets no answer at all.
-    pub(super) fn parse(datagram: &[u8]) -> Option<(Self, Result<Submission, Answer>)> {
+    /// `None` for a datagram that gets no answer at all. `latest` gives a sensor's latest entry in the log.
+    pub(super) fn parse(
+        datagram: &[u8],
+        latest: impl Fn(SensorId) -> Option<Entry>,
+    ) -> Option<(Self, Result<Submission, Answer>)> {
         let packet = Packet::from_bytes(datagram).ok().filter(|packet| packet.header.get_version() == 1)?;
         let is_request = u8::from(packet.header.code) >> 5 == 0 && packet.header.code != MessageClass::Empty;
         let submission = match packet.header.get_type() {
@@ -56,7 +88,9 @@ impl Request {
             MessageType::NonConfirmable if !is_request || has_unknown_critical_option(&packet) => {
                 return None;
             }
-            MessageType::Confirmable | MessageType::NonConfirmable => submission(&packet, datagram.len()),
+            MessageType::Confirmable | MessageType::NonConfirmable => {
+                submission(&packet, datagram.len(), latest)
+            }
             MessageType::Acknowledgement | MessageType::Reset => return None,
         };
         let echo = packet.get_first_option(ECHO).and_then(|echo| echo.as_slice().try_into().ok());
@@ -72,6 +106,13 @@ impl Request {
         self.echo
     }
 
+    /// An empty acknowledgement, if the request is confirmable. The answer then needs a message of its own.
+    pub(super) fn acknowledge(&mut self) -> Option<Vec<u8>> {
+        let is_confirmable = self.header.get_type() == MessageType::Confirmable;
+        self.header.set_type(MessageType::NonConfirmable);
+        self.empty(MessageType::Acknowledgement).filter(|_| is_confirmable)
+    }
+
     /// The datagram to send back. Unless the address `is_proved`, it is no longer than the request was.
     pub(super) fn answer(&self, answer: Answer, echo: Option<Echo>, is_proved: bool) -> Option<Vec<u8>> {
         let mut packet = Packet::new();
@@ -82,14 +123,20 @@ impl Request {
                 let [low, high] = u16::try_from(lag.as_millis()).unwrap_or(u16::MAX).to_le_bytes();
                 (ResponseType::Changed, vec![is_logged.into(), low, high])
             }
-            Answer::Receipt { receipt, is_as_sent } => (ResponseType::Changed, encode(&receipt, is_as_sent)),
-            Answer::Challenge => (ResponseType::Unauthorized, Vec::new()),
-            Answer::Error(code, why) => (code, why.into_bytes()),
-            Answer::Reset => {
-                packet.header.set_type(MessageType::Reset);
-                packet.header.code = MessageClass::Empty;
-                return packet.to_bytes().ok();
+            Answer::Progress { logged } => (ResponseType::Changed, progress(logged)),
+            Answer::Receipt { receipt, is_as_sent, known_index } => {
+                (ResponseType::Changed, encode(&receipt, is_as_sent, known_index))
             }
+            Answer::Challenge { logged } => {
+                // An error's payload is taken for text unless it says otherwise.
+                if logged.is_some() {
+                    packet.set_content_format(ContentFormat::ApplicationOctetStream);
+                }
+                (ResponseType::Unauthorized, progress(logged))
+            }
+            Answer::NeedsFullForm => (ResponseType::PreconditionFailed, Vec::new()),
+            Answer::Error(code, why) => (code, why.into_bytes()),
+            Answer::Reset => return self.empty(MessageType::Reset),
         };
         let is_confirmable = self.header.get_type() == MessageType::Confirmable;
         packet.header.set_type(if is_confirmable {
@@ -110,6 +157,25 @@ impl Request {
             packet.to_bytes().ok().filter(fits)
         })
     }
+
+    fn empty(&self, kind: MessageType) -> Option<Vec<u8>> {
+        let mut packet = Packet::new();
+        packet.header.set_type(kind);
+        (packet.header.code, packet.header.message_id) = (MessageClass::Empty, self.id());
+        packet.to_bytes().ok()
+    }
+}
+
+impl Submission {
+    pub(super) fn last(&self) -> &Entry {
+        self.entries.last().expect("a submission is never empty")
+    }
+}
+
+impl Resource {
+    pub(super) fn has_receipt(self) -> bool {
+        matches!(self, Self::Receipt | Self::SeparateReceipt)
+    }
 }
 
 impl Answer {
@@ -120,16 +186,22 @@ impl Answer {
     }
 }
 
-fn submission(packet: &Packet, bytes: usize) -> Result<Submission, Answer> {
+fn submission(
+    packet: &Packet,
+    bytes: usize,
+    latest: impl Fn(SensorId) -> Option<Entry>,
+) -> Result<Submission, Answer> {
     let error = |code, why: &str| Err(Answer::Error(code, why.into()));
     if has_unknown_critical_option(packet) {
         return error(ResponseType::BadOption, "only Uri-Host, Uri-Port and Uri-Path may be critical");
     }
     let path =
         Vec::from_iter(packet.get_option(CoapOption::UriPath).into_iter().flatten().map(Vec::as_slice));
-    let wants_receipt = match path[..] {
-        [b"e"] => false,
-        [b"r"] => true,
+    let resource = match path[..] {
+        [] => Resource::Progress,
+        [b"e"] => Resource::Word,
+        [b"r"] => Resource::Receipt,
+        [b"w"] => Resource::SeparateReceipt,
         _ => return error(ResponseType::NotFound, "post entries to /e, or to /r for a receipt"),
     };
     if packet.header.code != MessageClass::Request(RequestType::Post) {
@@ -138,11 +210,23 @@ fn submission(packet: &Packet, bytes: usize) -> Result<Submission, Answer> {
     if bytes > REQUEST_BYTES_MAX {
         return error(ResponseType::RequestEntityTooLarge, "a request holds 1,152 bytes at most");
     }
-    match Entry::parse_run(&packet.payload) {
-        Ok(entries) if entries.is_empty() => error(ResponseType::BadRequest, "there is no entry"),
-        Ok(entries) => Ok(Submission { entries, wants_receipt }),
-        Err(why) => error(ResponseType::BadRequest, &why.to_string()),
+    let (mut entries, mut has_short_form, mut rest) = (Vec::new(), false, &packet.payload[..]);
+    while !rest.is_empty() {
+        let entry;
+        (entry, rest) = if short::is_short(rest) {
+            has_short_form = true;
+            short::expand(rest, &latest).ok_or(Answer::NeedsFullForm)?
+        } else {
+            Entry::parse_first(rest)
+                .map_err(|why| Answer::Error(ResponseType::BadRequest, why.to_string()))?
+        };
+        entries.push(entry);
     }
+    if entries.is_empty() {
+        return error(ResponseType::BadRequest, "there is no entry");
+    }
+    let known_index = packet.get_first_option(CoapOption::ETag).map(|tag| short::little_endian(tag));
+    Ok(Submission { entries, has_short_form, resource, known_index })
 }
 
 /// Options with odd numbers are critical: a server that does not know one must not act on the request.
@@ -151,8 +235,20 @@ fn has_unknown_critical_option(packet: &Packet) -> bool {
     packet.options().any(|(&number, _)| number % 2 == 1 && !known.contains(&number.into()))
 }
 
-/// The root is left out, since checking the path yields it.
-fn encode(Receipt { entry, index, path, seal }: &Receipt, is_as_sent: bool) -> Vec<u8> {
+fn progress(logged: Option<u64>) -> Vec<u8> {
+    logged.map_or_else(Vec::new, |logged| [&[4][..], &logged.to_le_bytes()].concat())
+}
+
+/// The root is left out, since checking the path yields it. So are the hashes that the gauge has.
+fn encode(
+    Receipt { entry, index, path, seal }: &Receipt,
+    is_as_sent: bool,
+    known_index: Option<u64>,
+) -> Vec<u8> {
+    // Above the bits in which these three differ, each set bit is a complete subtree that both paths end with.
+    let differences = known_index.map_or(u64::MAX, |known| (index ^ known) | (index ^ (seal.head.size - 1)));
+    let shared = index.unbounded_shr(u64::BITS - differences.leading_zeros()).count_ones();
+    let path = &path[..path.len() - shared as usize];
     let (kind, entry) = if is_as_sent { (2, &[][..]) } else { (3, entry.bytes()) };
     let numbers = [*index, seal.head.round, seal.head.size].map(u64::to_le_bytes);
     [&[kind], entry, numbers.as_flattened(), &seal.signature.0, seal.signers.bytes(), path.as_flattened()]

@@ -1,0 +1,145 @@
+//! What a node makes of each datagram, with no socket and no clock. The simulator's nodes use it too.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidewatch_client::api::Reason;
+use tidewatch_proof::{Entry, Receipt};
+use tidewatch_store::Reader;
+
+use super::admission::{Admission, Sender};
+use super::message::{Answer, Request, Resource, Submission};
+
+/// How long a request for a receipt waits. A client that keeps to RFC 7252 repeats it after 2 s at the soonest.
+const WAIT: Duration = Duration::from_millis(1_500);
+/// With so many requests open, no more wait for a seal: they are told to ask again.
+const WAITING_MAX: usize = 1024;
+/// With so many, further ones are refused.
+const OPEN_MAX: usize = 2 * WAITING_MAX;
+
+/// Admits requests, and writes their answers. Times count from any start.
+pub struct Gate {
+    log: Reader,
+    admission: Admission,
+    /// The sender and message ID of each request that has not been answered yet.
+    open: HashSet<(SocketAddr, u16)>,
+}
+
+/// A request that is worth working on. It ends with [`Gate::finish`].
+pub struct Job {
+    sender: Sender,
+    request: Request,
+    submission: Submission,
+    wait: Duration,
+}
+
+/// What became of a job's entries.
+pub enum Verdict {
+    /// None was refused, and no receipt is wanted or none came in time.
+    Taken {
+        /// Whether the log held the last one's number already.
+        is_logged: bool,
+        /// How far the node thinks that the log is behind.
+        lag: Duration,
+    },
+    /// This holds the last one's number.
+    Logged(Box<Receipt>),
+    /// One was refused.
+    Refused(Reason),
+}
+
+impl Gate {
+    /// `key` makes the Echo values, and must be secret.
+    pub fn new(log: Reader, key: [u8; 32]) -> Self {
+        Self { log, admission: Admission::new(key), open: HashSet::new() }
+    }
+
+    /// A job, or else what to send back at once, if anything.
+    pub fn admit(
+        &mut self,
+        now: Duration,
+        peer: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<Job, Option<Vec<u8>>> {
+        let (mut request, submission) =
+            Request::parse(datagram, |sensor| self.log.latest_in_memory(sensor)).ok_or(None)?;
+        let sender = self.admission.identify(now, peer, request.echo());
+        let is_open = self.open.contains(&(peer, request.id()));
+        let refusal = match submission {
+            Ok(submission) if is_open && submission.resource == Resource::SeparateReceipt => {
+                return Err(request.acknowledge());
+            }
+            // A second copy of a waiting request would cost the gauge's link a second receipt.
+            _ if is_open => return Err(None),
+            Err(refusal) => refusal,
+            Ok(submission) if submission.resource.has_receipt() && !sender.is_proved => {
+                Answer::Challenge { logged: self.logged_short_of(&submission.entries[0]) }
+            }
+            Ok(_) if self.open.len() >= OPEN_MAX => Answer::refused(Reason::Overloaded),
+            Ok(submission) if self.admission.admit(now, sender, submission.entries.len()) => {
+                self.open.insert((peer, request.id()));
+                let wait = if self.open.len() <= WAITING_MAX { WAIT } else { Duration::ZERO };
+                return Ok(Job { sender, request, submission, wait });
+            }
+            Ok(_) if sender.is_proved => Answer::refused(Reason::Overloaded),
+            Ok(_) => Answer::Challenge { logged: None },
+        };
+        Err(self.write(now, sender, &request, refusal))
+    }
+
+    /// The job's answer.
+    pub fn finish(&mut self, now: Duration, job: &Job, verdict: Verdict) -> Option<Vec<u8>> {
+        let Job { sender, request, submission, .. } = job;
+        self.open.remove(&(sender.peer, request.id()));
+        if matches!(verdict, Verdict::Refused(reason) if !reason.may_retry()) {
+            self.admission.charge_forgery(now, *sender);
+        }
+        let answer = match (verdict, submission.resource) {
+            (Verdict::Taken { .. }, Resource::Progress) => {
+                Answer::Progress { logged: self.logged_short_of(submission.last()) }
+            }
+            (Verdict::Taken { is_logged, lag }, _) => Answer::Taken { is_logged, lag },
+            (Verdict::Logged(receipt), _) => Answer::Receipt {
+                is_as_sent: receipt.entry == *submission.last(),
+                known_index: submission.known_index,
+                receipt,
+            },
+            (Verdict::Refused(Reason::BadSignature), _) if submission.has_short_form => Answer::NeedsFullForm,
+            (Verdict::Refused(reason), _) => Answer::refused(reason),
+        };
+        self.write(now, *sender, request, answer)
+    }
+
+    /// The sensor's last number in the log, if some before this entry are missing there.
+    fn logged_short_of(&self, entry: &Entry) -> Option<u64> {
+        Some(self.log.last_number(entry.sensor())).filter(|&logged| logged + 1 < entry.number())
+    }
+
+    fn write(&self, now: Duration, sender: Sender, request: &Request, answer: Answer) -> Option<Vec<u8>> {
+        let needs_echo = sender.needs_fresh_echo || matches!(answer, Answer::Challenge { .. });
+        request.answer(answer, needs_echo.then(|| self.admission.echo(now, sender.peer)), sender.is_proved)
+    }
+}
+
+impl Job {
+    /// Where the answers go.
+    pub fn peer(&self) -> SocketAddr {
+        self.sender.peer
+    }
+
+    /// What to hand in: at least one entry.
+    pub fn entries(&self) -> &[Entry] {
+        &self.submission.entries
+    }
+
+    /// How long to wait for the last entry's receipt, if that is wanted.
+    pub fn wait(&self) -> Option<Duration> {
+        self.submission.resource.has_receipt().then_some(self.wait)
+    }
+
+    /// What to send once the entries are taken, if the receipt has to be waited for.
+    pub fn acknowledge(&mut self) -> Option<Vec<u8>> {
+        (self.submission.resource == Resource::SeparateReceipt).then(|| self.request.acknowledge())?
+    }
+}
