@@ -2,7 +2,7 @@
  *
  *     gauge SPOOL SENSOR KEY_FILE NETWORK ROSTER IP:PORT...
  *
- * It reads levels in millimetres, one a line, and ends once its input has ended and all is saved. */
+ * It reads levels in millimetres, one a line, and ends once its input has ended and all is settled. */
 #define _DEFAULT_SOURCE
 #include <arpa/inet.h>
 #include <err.h>
@@ -105,7 +105,9 @@ static void unhex(const char *hex, uint8_t *bytes, size_t length) {
 /* Real firmware has all this in flash, from when it was fitted. */
 static tw_config fit(const char *sensor, const char *key_path, const char *network, const char *roster_path) {
     static uint8_t vote_keys[NODES_MAX][192];
-    tw_config config = {.epoch = 1, .vote_keys = vote_keys, .sensor = atoi(sensor)};
+    tw_config config = {.epoch = 1, .vote_keys = vote_keys, .sensor = atoi(sensor), .answer_wait_ms = 180};
+    /* With 60000 the link carries a quarter of the bytes, and the gauge does two pairings a minute. */
+    config.receipt_interval_ms = 0;
     char line[512], hex[193];
     uint8_t key[96];
     FILE *secret = fopen(key_path, "r"), *roster = fopen(roster_path, "r");
@@ -117,7 +119,7 @@ static tw_config fit(const char *sensor, const char *key_path, const char *netwo
         unhex(hex, key, 96);
         if (!tw_expand_key(key, vote_keys[config.vote_key_count++])) errx(1, "a vote key is not valid");
     }
-    if (getrandom(&config.seed, sizeof config.seed, 0) < 0) err(1, "getrandom");
+    if (getrandom(&config.first_id, sizeof config.first_id, 0) < 0) err(1, "getrandom");
     fclose(secret);
     fclose(roster);
     return config;
@@ -149,9 +151,11 @@ static void take_datagram(tw_gauge *gauge, int radio, const struct sockaddr_in *
     ssize_t length = recvfrom(radio, datagram, sizeof datagram, 0, (struct sockaddr *)&from, &(socklen_t){sizeof from});
     for (uint16_t node = 0; length > 0 && node < count; node++) {
         if (nodes[node].sin_addr.s_addr != from.sin_addr.s_addr || nodes[node].sin_port != from.sin_port) continue;
-        int64_t settled = tw_receive(gauge, clock_ms(CLOCK_MONOTONIC), node, datagram, length);
-        if (settled > 0) printf("saved up to %" PRId64 "\n", settled);
-        if (settled < 0) printf("the log holds something else for %" PRId64 "\n", -settled);
+        tw_news news = tw_receive(gauge, clock_ms(CLOCK_MONOTONIC), node, datagram, length);
+        if (news.kind == TW_SAVED) printf("saved %" PRIu64 ", which covers %" PRIu64 " more\n", news.number, news.covered);
+        if (news.kind == TW_TAKEN) printf("taken %" PRIu64 "\n", news.number);
+        if (news.kind == TW_LOST) printf("lost %" PRIu64 "\n", news.number);
+        if (news.kind >= TW_REJECTED) warnx("address %d gave a bad answer", node);
     }
 }
 
@@ -173,9 +177,9 @@ int main(int argc, char **argv) {
         uint8_t request[TW_REQUEST_BYTES_MAX];
         uint16_t node;
         uint64_t now = clock_ms(CLOCK_MONOTONIC);
-        size_t length = tw_poll(&gauge, now, request, &node);
         /* A request that cannot be sent is one more lost datagram. */
-        if (length) sendto(radio, request, length, 0, (struct sockaddr *)&nodes[node], sizeof nodes[node]);
+        for (size_t length; (length = tw_poll(&gauge, now, request, &node));)
+            sendto(radio, request, length, 0, (struct sockaddr *)&nodes[node], sizeof nodes[node]);
 
         uint64_t deadline = tw_deadline(&gauge);
         if (deadline == UINT64_MAX && inputs[0].fd < 0) return 0;

@@ -9,14 +9,15 @@ use core::slice;
 use core::time::Duration;
 
 use tidewatch_firmware::{
-    ENTRY_BYTES_MAX, Entry, Measurement, REQUEST_BYTES_MAX, Settled, Spool, Valley, VoteKey, expand_key,
+    BadAnswer, ENTRY_BYTES_MAX, Entry, Measurement, REQUEST_BYTES_MAX, Settings, Settled, SoftwareKeys,
+    Spool, Valley, VoteKey, expand_key,
 };
 
-type Gauge = tidewatch_firmware::Gauge<'static, Callbacks>;
+type Gauge = tidewatch_firmware::Gauge<SoftwareKeys<'static>, Callbacks>;
 
 // It must fit in a `tw_gauge`.
 const _: () =
-    assert!(size_of::<Gauge>() <= size_of::<[u64; 56]>() && align_of::<Gauge>() <= align_of::<u64>());
+    assert!(size_of::<Gauge>() <= size_of::<[u64; 368]>() && align_of::<Gauge>() <= align_of::<u64>());
 
 /// `tw_spool`.
 #[derive(Clone, Copy)]
@@ -40,7 +41,27 @@ pub struct Config {
     sensor: u32,
     secret: [u8; 32],
     address_count: u16,
-    seed: u64,
+    answer_wait_ms: u32,
+    receipt_interval_ms: u32,
+    first_id: u16,
+}
+
+/// `tw_news`.
+#[repr(C)]
+pub struct News {
+    kind: Kind,
+    number: u64,
+    covered: u64,
+}
+
+#[repr(u8)]
+enum Kind {
+    Nothing,
+    Saved,
+    Taken,
+    Lost,
+    Rejected,
+    FalseReceipt,
 }
 
 #[unsafe(no_mangle)]
@@ -53,7 +74,14 @@ pub unsafe extern "C" fn tw_init(gauge: &mut MaybeUninit<Gauge>, config: &Config
     // SAFETY: the caller gives so many keys, which outlive the gauge.
     let vote_keys = unsafe { slice::from_raw_parts(config.vote_keys, config.vote_key_count) };
     let valley = Valley { network: config.network, epoch: config.epoch, vote_keys };
-    gauge.write(Gauge::new(valley, config.sensor, &config.secret, *spool, config.address_count, config.seed));
+    let settings = Settings {
+        sensor: config.sensor,
+        addresses: config.address_count,
+        answer_wait: Duration::from_millis(config.answer_wait_ms.into()),
+        receipt_interval: Duration::from_millis(config.receipt_interval_ms.into()),
+        first_id: config.first_id,
+    };
+    gauge.write(Gauge::new(settings, SoftwareKeys::new(valley, &config.secret), *spool));
 }
 
 #[unsafe(no_mangle)]
@@ -92,14 +120,18 @@ pub unsafe extern "C" fn tw_receive(
     address: u16,
     datagram: *const u8,
     length: usize,
-) -> i64 {
+) -> News {
     // SAFETY: the caller gives so many bytes.
     let datagram = unsafe { slice::from_raw_parts(datagram, length) };
-    match gauge.receive(Duration::from_millis(now_ms), address, datagram) {
-        Some(Settled::Saved(number)) => number.cast_signed(),
-        Some(Settled::Taken(number)) => -number.cast_signed(),
-        None => 0,
-    }
+    let (kind, number, covered) = match gauge.receive(Duration::from_millis(now_ms), address, datagram) {
+        Ok(None) => (Kind::Nothing, 0, 0),
+        Ok(Some(Settled::Saved { number, covered })) => (Kind::Saved, number, covered),
+        Ok(Some(Settled::Taken(number))) => (Kind::Taken, number, 0),
+        Ok(Some(Settled::Lost(number))) => (Kind::Lost, number, 0),
+        Err(BadAnswer::Rejected) => (Kind::Rejected, 0, 0),
+        Err(BadAnswer::FalseReceipt) => (Kind::FalseReceipt, 0, 0),
+    };
+    News { kind, number, covered }
 }
 
 impl Spool for Callbacks {

@@ -1,72 +1,111 @@
-//! The one CoAP request that a gauge makes, and its answers. The node's library for CoAP needs a heap.
+//! The CoAP requests that a gauge makes, and their answers. The node's library for CoAP needs a heap.
 
 use crate::{Entry, REQUEST_BYTES_MAX};
 
-/// Version 1, non-confirmable, with a token of one byte.
-const FIRST_BYTE: u8 = 0x51;
+/// A message's first byte has the version and the type. Its low four bits are the token's length.
+const CONFIRMABLE: u8 = 0x40;
+const NON_CONFIRMABLE: u8 = 0x50;
+const ACKNOWLEDGEMENT: u8 = 0x60;
+const EMPTY: u8 = 0;
 const POST: u8 = 0x02;
 const CHANGED: u8 = 0x44;
 const UNAUTHORIZED: u8 = 0x81;
-const HEADER_BYTES: usize = 5;
+const PRECONDITION_FAILED: u8 = 0x8c;
+/// The codes of class 4, which blame the request.
+const CLIENT_ERRORS: core::ops::Range<u8> = 0x80..0xa0;
+const ETAG: u8 = 4;
 const URI_PATH: u8 = 11;
 const ECHO: u8 = 252;
 const PAYLOAD_MARKER: u8 = 0xff;
+/// The header, a token, the three options and the payload's marker.
+const HEAD_BYTES_MAX: usize = 4 + 2 + 9 + 2 + 10 + 1;
+
+/// What a request has room for.
+pub(crate) const ENTRIES_BYTES_MAX: usize = REQUEST_BYTES_MAX - HEAD_BYTES_MAX;
 
 /// A node's Echo values (RFC 9175) have eight bytes.
 pub(crate) type Echo = [u8; 8];
 
-/// A `POST /r`, while its entries are being added.
-pub(crate) struct Request<'a> {
-    datagram: &'a mut [u8; REQUEST_BYTES_MAX],
-    length: usize,
+/// All of a request but its entries.
+pub(crate) struct Head {
+    pub(crate) id: u16,
+    pub(crate) receipt: Option<ReceiptRequest>,
+    pub(crate) echo: Option<Echo>,
+}
+
+pub(crate) struct ReceiptRequest {
+    /// The low bits of the number whose receipt is wanted.
+    pub(crate) token: u16,
+    /// The index of the last receipt, whose hashes the gauge still has.
+    pub(crate) known_index: Option<u64>,
+}
+
+pub(crate) struct Response<'a> {
+    pub(crate) id: u16,
+    pub(crate) token: Option<u16>,
+    pub(crate) echo: Option<Echo>,
+    pub(crate) answer: Answer<'a>,
 }
 
 pub(crate) enum Answer<'a> {
-    Waiting,
-    Challenge,
-    Refused,
+    /// The node has the entries. It says how far the log has come with this sensor, unless only the last one is missing.
+    Acknowledged(Option<u64>),
     /// With the entry that holds the number, if that is not the one that was sent.
     Proof(Option<Entry>, &'a [u8]),
+    /// The node wants a proof of address. It says how far the log has come, if entries before the request's are missing.
+    Challenge(Option<u64>),
+    /// The node could not work out an entry from its short form.
+    NeedsFullForm,
+    /// The node cannot take the entries now.
+    Unavailable,
+    /// The node says that it never will.
+    Rejected,
 }
 
-impl<'a> Request<'a> {
-    pub(crate) fn new(datagram: &'a mut [u8; REQUEST_BYTES_MAX], echo: Option<Echo>) -> Self {
-        let mut request = Self { datagram, length: HEADER_BYTES };
+impl Head {
+    /// Puts itself before the entries that the datagram starts with, and returns the request's length.
+    pub(crate) fn prepend(&self, datagram: &mut [u8; REQUEST_BYTES_MAX], entries_bytes: usize) -> usize {
+        let (mut head, mut length) = ([0; HEAD_BYTES_MAX], 0);
+        let mut extend = |bytes: &[u8]| {
+            head[length..][..bytes.len()].copy_from_slice(bytes);
+            length += bytes.len();
+        };
+        extend(&[CONFIRMABLE + if self.receipt.is_some() { 2 } else { 0 }, POST]);
+        extend(&self.id.to_be_bytes());
         // An option starts with its number less the last one's, and its length. 13 means 13 plus the next byte.
-        request.extend(&[URI_PATH << 4 | 1, b'r']);
-        if let Some(echo) = echo {
-            request.extend(&[13 << 4 | 8, ECHO - URI_PATH - 13]);
-            request.extend(&echo);
+        let mut option = 0;
+        if let Some(ReceiptRequest { token, known_index }) = self.receipt {
+            extend(&token.to_le_bytes());
+            if let Some(index) = known_index {
+                let index = &index.to_le_bytes()[..=(index | 1).ilog2() as usize / 8];
+                extend(&[ETAG << 4 | index.len() as u8]);
+                extend(index);
+                option = ETAG;
+            }
+            extend(&[(URI_PATH - option) << 4 | 1, b'w']);
+            option = URI_PATH;
         }
-        request.extend(&[PAYLOAD_MARKER]);
-        request
-    }
-
-    /// False if there is no room for it.
-    pub(crate) fn push(&mut self, entry: &Entry) -> bool {
-        let fits = self.length + entry.bytes().len() <= REQUEST_BYTES_MAX;
-        if fits {
-            self.extend(entry.bytes());
+        if let Some(echo) = self.echo {
+            extend(&[13 << 4 | 8, ECHO - option - 13]);
+            extend(&echo);
         }
-        fits
-    }
-
-    /// Returns its length.
-    pub(crate) fn finish(self, id: u16, token: u8) -> usize {
-        let [high, low] = id.to_be_bytes();
-        self.datagram[..HEADER_BYTES].copy_from_slice(&[FIRST_BYTE, POST, high, low, token]);
-        self.length
-    }
-
-    fn extend(&mut self, bytes: &[u8]) {
-        self.datagram[self.length..][..bytes.len()].copy_from_slice(bytes);
-        self.length += bytes.len();
+        extend(&[PAYLOAD_MARKER]);
+        datagram.copy_within(..entries_bytes, length);
+        datagram[..length].copy_from_slice(&head[..length]);
+        length + entries_bytes
     }
 }
 
-/// An answer, with its token and any Echo value. `None` for anything else.
-pub(crate) fn parse(datagram: &[u8]) -> Option<(u8, Option<Echo>, Answer<'_>)> {
-    let (&[FIRST_BYTE, code, _, _, token], mut rest) = datagram.split_first_chunk()? else { return None };
+/// `None` for anything that a gauge has no use for.
+pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
+    let (&[first, code, high, low], mut rest) = datagram.split_first_chunk()?;
+    if !matches!(first & 0xf0, ACKNOWLEDGEMENT | NON_CONFIRMABLE) {
+        return None;
+    }
+    let token = match rest.split_off(..usize::from(first & 0x0f))? {
+        [] => None,
+        token => Some(u16::from_le_bytes(token.try_into().ok()?)),
+    };
     let (mut option, mut echo) = (0, None);
     while let Some(&head) = rest.split_off_first().filter(|&&head| head != PAYLOAD_MARKER) {
         option = extended(head >> 4, &mut rest)?.checked_add(option)?;
@@ -77,17 +116,25 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<(u8, Option<Echo>, Answer<'_>)> {
         }
     }
     let answer = match (code, rest) {
+        (EMPTY | CHANGED, []) => Answer::Acknowledged(None),
         (CHANGED, [2, proof @ ..]) => Answer::Proof(None, proof),
         (CHANGED, [3, rest @ ..]) => {
             let logged = Entry::parse(rest)?;
             let proof = &rest[logged.bytes().len()..];
             Answer::Proof(Some(logged), proof)
         }
-        (CHANGED, _) => Answer::Waiting,
-        (UNAUTHORIZED, _) if echo.is_some() => Answer::Challenge,
-        _ => Answer::Refused,
+        (CHANGED, _) => Answer::Acknowledged(Some(progress(rest)?)),
+        (UNAUTHORIZED, _) if echo.is_some() => Answer::Challenge(progress(rest)),
+        (PRECONDITION_FAILED, _) => Answer::NeedsFullForm,
+        _ if CLIENT_ERRORS.contains(&code) => Answer::Rejected,
+        _ => Answer::Unavailable,
     };
-    Some((token, echo, answer))
+    Some(Response { id: u16::from_be_bytes([high, low]), token, echo, answer })
+}
+
+/// The sensor's last number in the log, if that is what the payload holds.
+fn progress(payload: &[u8]) -> Option<u64> {
+    payload.strip_prefix(&[4])?.try_into().ok().map(u64::from_le_bytes)
 }
 
 /// An option's delta or length, which goes on in the next bytes if it is large.

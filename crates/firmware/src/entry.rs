@@ -1,10 +1,13 @@
-//! Entries, as sections 2 and 3 of `docs/formats.md` lay them out.
+//! Entries, as section 2 of `docs/formats.md` lays them out, and their short form on the link.
 
-use ed25519_dalek::{Signer, SigningKey};
+use crate::Keys;
 
-const TAG: &[u8] = b"\x11tidewatch/1/entry";
 const READING: u8 = 1;
 const GAP: u8 = 2;
+/// The top bit of the first byte marks the short form.
+const SHORT: u8 = 0x80;
+/// The next says that each value has two bytes, and not one.
+const WIDE: u8 = 0x40;
 const MEASUREMENTS_MAX: usize = 16;
 const SIGNATURE_BYTES: usize = 64;
 
@@ -84,12 +87,41 @@ impl Entry {
 
     /// Whether it is that sensor's reading of that number, or a gap over it.
     pub(crate) fn holds(&self, sensor: u32, number: u64) -> bool {
-        let number_at = |at: usize| u64::from_le_bytes(core::array::from_fn(|byte| self.bytes[at + byte]));
-        let last = number_at(if self.is_gap() { 13 } else { 5 });
-        self.bytes[1..5] == sensor.to_le_bytes() && (number_at(5)..=last).contains(&number)
+        let last = self.u64_at(if self.is_gap() { 13 } else { 5 });
+        self.bytes[1..5] == sensor.to_le_bytes() && (self.u64_at(5)..=last).contains(&number)
     }
 
-    fn of(parts: &[&[u8]]) -> Self {
+    /// The reading with only the low bits of its number, time and values, if it is so near to `base` that a node
+    /// whose log ends thereabouts can work out the rest. Near is half of what those bits can span.
+    pub(crate) fn shortened(&self, base: &Self) -> Option<Self> {
+        let (payload, signature) = self.bytes().split_at(self.length - SIGNATURE_BYTES);
+        let is_alike = !self.is_gap() && self.length == base.length && payload[3..5] == [0, 0];
+        let is_near = |at, span| self.u64_at(at).abs_diff(base.u64_at(at)) < span;
+        if !(is_alike && is_near(5, 1 << 4) && is_near(13, 1 << 14)) {
+            return None;
+        }
+        let (measurements, mut change) = (payload[22..].as_chunks().0, 0);
+        let value = |&[_, _, value @ ..]: &[u8; 6]| i32::from_le_bytes(value);
+        for (own, old) in measurements.iter().zip(base.bytes[22..].as_chunks().0) {
+            change =
+                change.max(if own[..2] == old[..2] { value(own).abs_diff(value(old)) } else { u32::MAX });
+        }
+        let (form, width) = match change {
+            0..0x40 => (SHORT, 1),
+            0x40..0x4000 => (SHORT | WIDE, 2),
+            _ => return None,
+        };
+        let mut short = Self::of(&[&[form | (payload[5] % WIDE)], &payload[1..3], &payload[13..15]]);
+        measurements.iter().for_each(|measurement| short.extend(&measurement[2..][..width]));
+        short.extend(signature);
+        Some(short)
+    }
+
+    fn u64_at(&self, at: usize) -> u64 {
+        u64::from_le_bytes(core::array::from_fn(|byte| self.bytes[at + byte]))
+    }
+
+    pub(crate) fn of(parts: &[&[u8]]) -> Self {
         let mut entry = Self { bytes: [0; ENTRY_BYTES_MAX], length: 0 };
         parts.iter().for_each(|part| entry.extend(part));
         entry
@@ -102,10 +134,7 @@ impl Entry {
 }
 
 impl Unsigned {
-    pub(crate) fn signed(self, key: &SigningKey, network: &[u8; 32]) -> Entry {
-        // The tag and the network are shorter than a signature, so the message fits in an entry's room.
-        let (message, mut entry) = (Entry::of(&[TAG, network, self.0.bytes()]), self.0);
-        entry.extend(&key.sign(message.bytes()).to_bytes());
-        entry
+    pub(crate) fn signed(self, keys: &impl Keys) -> Entry {
+        Entry::of(&[self.0.bytes(), &keys.sign(self.0.bytes())])
     }
 }

@@ -2,38 +2,66 @@
 //!
 //! The gauge stays with the node that it asked last, and listens to no other. So a censor cannot keep a gauge by
 //! handing over the receipts of others' work, and the link seldom carries two receipts for one reading.
+//!
+//! Every request is acknowledged at once. So a lost one is repeated after a round trip, a dead node shows after a few,
+//! and a live one needs no blind repeats while it waits for the seal.
 
 use core::time::Duration;
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
-
-/// The wait for the first answer, which covers a round trip and a seal in a valley of 1,000 nodes.
-const FIRST_WAIT: Duration = Duration::from_millis(700);
-/// The pause between later repeats, which covers a round trip.
-const REPEAT: Duration = Duration::from_millis(200);
-/// The requests that a node gets before it is left.
-const TRIES: u32 = 6;
-/// After so many nodes in a row have failed, the log or the link is taken to be down, and each further one doubles all waits.
-const FAILURES_FREE: u32 = 4;
-const WAIT_MAX: Duration = Duration::from_secs(3);
+/// How long a node may take to get an entry sealed. This is about the p99 of a valley of 1,000 nodes.
+pub(crate) const SEAL_WAIT: Duration = Duration::from_millis(600);
+/// The unanswered requests after which a node is left. At 20% loss each way, one live node in 21 fails that many.
+const TRIES: u32 = 3;
+/// The same for a node that has served the gauge, or has just shown that it is alive. One in 165 fails that many.
+const TRIES_TRUSTED: u32 = 5;
+/// After so many nodes in a row have failed, the log or the link is taken to be down. The gauge then pauses before
+/// each further node, twice as long each time. Its waits at a node stay short, so that it is quick once one answers.
+const FAILURES_FREE: u32 = 6;
+const PAUSE_MAX: Duration = Duration::from_secs(3);
 
 pub(crate) struct Retry {
     nodes: u16,
     node: u16,
-    /// Requests to this node, and nodes left, since the last receipt.
-    tries: u32,
+    answer_wait: Duration,
+    /// The nodes that have been left since one last served the gauge.
     failures: u32,
-    /// Whether the node has refused or lied.
-    is_left: bool,
+    /// Deals the copies to the nodes in turn.
+    copies: u16,
+    stage: Stage,
+    sent_at: Duration,
     deadline: Duration,
-    random: SmallRng,
+    /// A request that is due from then on goes to the next node.
+    leave_at: Duration,
+}
+
+/// How far the present node has come with the present request. It only moves forward, so a liar cannot stretch it.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// The node has served the last request, and the next has not been sent.
+    Idle,
+    Sent,
+    /// The node has asked for the request in another form.
+    Corrected,
+    /// The node has said that it has the entries, and owes their receipt from this time on.
+    Acknowledged(Duration),
+    /// The node has refused or lied.
+    Left,
 }
 
 impl Retry {
-    pub(crate) fn new(nodes: u16, seed: u64) -> Self {
-        let random = SmallRng::seed_from_u64(seed);
-        Self { nodes, node: 0, tries: 0, failures: 0, is_left: false, deadline: Duration::ZERO, random }
+    pub(crate) fn new(nodes: u16, answer_wait: Duration) -> Self {
+        let (deadline, leave_at) = (Duration::ZERO, Duration::MAX);
+        Self {
+            nodes,
+            node: 0,
+            answer_wait,
+            failures: 0,
+            copies: 0,
+            stage: Stage::Idle,
+            sent_at: Duration::ZERO,
+            deadline,
+            leave_at,
+        }
     }
 
     pub(crate) fn node(&self) -> u16 {
@@ -44,39 +72,78 @@ impl Retry {
         self.deadline
     }
 
-    pub(crate) fn is_listening_to(&self, node: u16) -> bool {
-        node == self.node && !self.is_left
+    pub(crate) fn failures(&self) -> u32 {
+        self.failures
     }
 
-    /// Counts a request, and returns whether it goes to a new node.
-    pub(crate) fn send(&mut self, now: Duration) -> bool {
-        let moves = self.is_left || self.tries == TRIES;
+    pub(crate) fn has_left(&self) -> bool {
+        self.stage == Stage::Left
+    }
+
+    /// Moves to the next node if this one's time is up, and returns whether it did.
+    pub(crate) fn move_on(&mut self, now: Duration) -> bool {
+        let moves = now >= self.leave_at;
         if moves {
-            let other = self.random.random_range(0..self.nodes.max(2) - 1);
-            self.node = (other + u16::from(other >= self.node)) % self.nodes.max(1);
-            (self.tries, self.failures, self.is_left) = (0, self.failures.saturating_add(1), false);
+            (self.node, self.failures) =
+                ((self.node + 1) % self.nodes.max(1), self.failures.saturating_add(1));
+            let waits = 2u32.saturating_pow(self.failures.saturating_sub(FAILURES_FREE)) - 1;
+            self.deadline = now + PAUSE_MAX.min(self.answer_wait * waits);
+            (self.stage, self.leave_at) = (Stage::Sent, self.deadline + self.answer_wait * TRIES);
         }
-        // A new node answers the first request at once, with its challenge.
-        let is_first = self.tries == 0 && !moves;
-        self.tries += 1;
-        self.deadline = now + self.stretched(if is_first { FIRST_WAIT } else { REPEAT });
         moves
     }
 
-    /// The node has sent its challenge, so it has not begun yet.
-    pub(crate) fn hasten(&mut self, now: Duration) {
-        (self.deadline, self.tries) = (now, 0);
+    /// Notes a request.
+    pub(crate) fn send(&mut self, now: Duration) {
+        if self.stage == Stage::Idle {
+            (self.stage, self.leave_at) = (Stage::Sent, now + self.answer_wait * TRIES_TRUSTED);
+        }
+        (self.sent_at, self.deadline) = (now, now + self.answer_wait);
+    }
+
+    /// A further node for a copy of the request, while the gauge is looking for one that serves it. A third of the nodes may
+    /// each hold a reading for a second, so without copies it would often wait for several in a row.
+    pub(crate) fn spare_node(&mut self) -> Option<u16> {
+        let is_looking = (1..=FAILURES_FREE).contains(&self.failures) && self.nodes > 2;
+        self.copies = self.copies.wrapping_add(1);
+        is_looking.then(|| (self.node + 1 + self.copies % (self.nodes - 2)) % self.nodes)
+    }
+
+    /// There is a new reading, which need not wait for the last one's seal.
+    pub(crate) fn hurry(&mut self) {
+        if self.failures == 0 {
+            self.deadline = self.deadline.min(self.sent_at + self.answer_wait);
+        }
+    }
+
+    /// The node is alive, and wants the request with a proof of address, or with its entries in full. It may ask once.
+    pub(crate) fn correct(&mut self, now: Duration) {
+        if self.stage != Stage::Sent {
+            return self.leave(now);
+        }
+        (self.stage, self.deadline) = (Stage::Corrected, now);
+        self.leave_at = now + self.answer_wait * TRIES_TRUSTED;
+    }
+
+    /// The node says that it has the entries, and no receipt yet.
+    pub(crate) fn acknowledge(&mut self, now: Duration) {
+        match self.stage {
+            Stage::Acknowledged(due) if now >= due => self.leave(now),
+            Stage::Sent | Stage::Corrected => {
+                self.deadline = now + SEAL_WAIT;
+                self.leave_at = self.deadline + self.answer_wait * TRIES_TRUSTED;
+                self.stage = Stage::Acknowledged(self.deadline);
+            }
+            _ => {}
+        }
     }
 
     pub(crate) fn leave(&mut self, now: Duration) {
-        (self.deadline, self.is_left) = (self.deadline.min(now + self.stretched(REPEAT)), true);
+        (self.stage, self.deadline, self.leave_at) = (Stage::Left, now, now);
     }
 
     pub(crate) fn succeed(&mut self) {
-        (self.deadline, self.tries, self.failures) = (Duration::ZERO, 0, 0);
-    }
-
-    fn stretched(&self, wait: Duration) -> Duration {
-        WAIT_MAX.min(wait * 2u32.saturating_pow(self.failures.saturating_sub(FAILURES_FREE)))
+        (self.stage, self.failures) = (Stage::Idle, 0);
+        (self.deadline, self.leave_at) = (Duration::ZERO, Duration::MAX);
     }
 }

@@ -3,8 +3,12 @@
 
 mod link;
 mod vectors;
+mod world;
 
-use tidewatch_firmware::{Entry, Spool, VoteKey, expand_key};
+use std::cell::Cell;
+use std::time::Duration;
+
+use tidewatch_firmware::{Entry, Settings, Spool, VoteKey, expand_key};
 use tidewatch_proof::{Kind, Measurement, Payload, Reading, Receipt, Roster, SensorId, Valley};
 
 #[derive(Default, Clone)]
@@ -13,7 +17,18 @@ struct Memory {
     entries: Vec<Option<Entry>>,
     released: u64,
     is_broken: bool,
+    /// A number that cannot be read for now.
+    unreadable: Cell<u64>,
 }
+
+/// For sensor 0, with one address, on a link whose round trip takes 140 ms at most.
+const SETTINGS: Settings = Settings {
+    sensor: 0,
+    addresses: 1,
+    answer_wait: Duration::from_millis(180),
+    receipt_interval: Duration::ZERO,
+    first_id: 0,
+};
 
 impl Spool for Memory {
     fn last(&self) -> u64 {
@@ -26,7 +41,7 @@ impl Spool for Memory {
     }
 
     fn read(&self, number: u64) -> Option<Entry> {
-        self.entries[number as usize - 1].clone()
+        self.entries[number as usize - 1].clone().filter(|_| number != self.unreadable.get())
     }
 
     fn released(&self) -> u64 {

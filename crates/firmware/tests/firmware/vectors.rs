@@ -1,8 +1,10 @@
 //! The published test vectors, and seals that the nodes' own code makes.
 
-use crate::{Memory, proof, vote_keys};
+use crate::{Memory, SETTINGS, proof, vote_keys};
 use serde_json::Value;
-use tidewatch_firmware::{Entry, Gauge, Measurement, Spool, Unrecorded, Valley};
+use tidewatch_firmware::{
+    Entry, Gauge, Measurement, Settings, SoftwareKeys, Spool, Unrecorded, Valley, Verifier,
+};
 use tidewatch_proof::{Head, Receipt, Roster, merkle};
 
 fn published() -> (Roster, Value) {
@@ -12,7 +14,8 @@ fn published() -> (Roster, Value) {
 
 fn verifies(roster: &Roster, receipt: &Receipt) -> bool {
     let valley = Valley { network: roster.params().network, epoch: 1, vote_keys: &vote_keys(roster) };
-    valley.verify(&Entry::parse(receipt.entry.bytes()).unwrap(), &proof(receipt))
+    let entry = Entry::parse(receipt.entry.bytes()).unwrap();
+    Verifier::default().verify(&SoftwareKeys::new(valley, &[0; 32]), &entry, &proof(receipt)).is_some()
 }
 
 #[test]
@@ -20,7 +23,8 @@ fn the_first_reading_is_signed_as_published() {
     let (roster, vectors) = published();
     let bytes = |key: &str| hex::decode(vectors["signed"][0][key].as_str().unwrap()).unwrap();
     let valley = Valley { network: roster.params().network, epoch: 1, vote_keys: &[] };
-    let mut gauge = Gauge::new(valley, 1, &bytes("seed").try_into().unwrap(), Memory::default(), 1, 0);
+    let keys = SoftwareKeys::new(valley, &bytes("seed").try_into().unwrap());
+    let mut gauge = Gauge::new(Settings { sensor: 1, ..SETTINGS }, keys, Memory::default());
     let values =
         [(1, -3, 1250), (5, -1, -5)].map(|(kind, exponent, value)| Measurement { kind, exponent, value });
     assert_eq!(gauge.record(0, &[]), Err(Unrecorded::Count));

@@ -1,0 +1,276 @@
+//! One gauge, a radio link and scripted nodes, on a virtual clock.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use coap_lite::{CoapOption, MessageClass, MessageType, Packet, ResponseType};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidewatch_firmware::{
+    Gauge, Measurement, REQUEST_BYTES_MAX, Settings, Settled, SoftwareKeys, Spool, VoteKey,
+};
+use tidewatch_proof::{Entry, Head, Receipt, Valley, merkle};
+
+use crate::{Memory, SETTINGS, proof, vote_keys};
+
+const ECHO: CoapOption = CoapOption::Unknown(252);
+pub(crate) const LEVEL: [Measurement; 1] = [Measurement { kind: 1, exponent: -3, value: 7 }];
+/// The headers of IPv4 and UDP.
+const HEADER_BYTES: usize = 28;
+/// What a datagram with a receipt is counted as: that of 1,000 nodes, with a path of 14 hashes.
+const RECEIPT_BYTES: usize = 7 + 1 + 197 + 14 * 32;
+
+pub(crate) static VALLEY: LazyLock<Valley> = LazyLock::new(|| Valley::new([1; 32], 4, 1).unwrap());
+static KEYS: LazyLock<Vec<VoteKey>> = LazyLock::new(|| vote_keys(&VALLEY.roster));
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Act {
+    Well,
+    Dead,
+    Refuses,
+    /// Drops entries, but hands over true receipts of those that are in the log.
+    Censors,
+    /// Drops entries, gives no receipts, and says that all but the last are in the log.
+    Pretends,
+    /// Challenges every request.
+    Doubts,
+    ForgesSeals,
+    /// Shows a true receipt of the log's first entry, whatever was asked.
+    SwapsReceipts,
+}
+
+enum Event {
+    Arrives(u16, Packet),
+    /// A node gets the entries that it has, up to this number, into the log.
+    Sealed(u16, u64),
+    Expires(u16, u16),
+    Answer(u16, Vec<u8>),
+}
+
+pub(crate) struct World {
+    pub(crate) gauge: Gauge<SoftwareKeys<'static>, Memory>,
+    pub(crate) acts: Vec<Act>,
+    pub(crate) loss: f64,
+    pub(crate) log: Vec<Entry>,
+    /// When each reading was recorded, and how long each waited.
+    recorded: Vec<Duration>,
+    pub(crate) waits: Vec<Duration>,
+    pub(crate) settled: Vec<Settled>,
+    pub(crate) requests: usize,
+    pub(crate) receipts: usize,
+    pub(crate) bytes: usize,
+    pub(crate) now: Duration,
+    events: BTreeMap<(Duration, u64), Event>,
+    /// The entries that each node has, and the requests that it owes a receipt.
+    waiting: BTreeMap<(u16, u64), Entry>,
+    held: BTreeMap<(u16, u16), Packet>,
+    pub(crate) random: SmallRng,
+}
+
+pub(crate) fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+impl World {
+    pub(crate) fn new(acts: &[Act], spool: Memory, seed: u64) -> Self {
+        Self::with_interval(Duration::ZERO, acts, spool, seed)
+    }
+
+    pub(crate) fn with_interval(receipt_interval: Duration, acts: &[Act], spool: Memory, seed: u64) -> Self {
+        let settings = Settings { addresses: acts.len() as u16, receipt_interval, ..SETTINGS };
+        let valley = tidewatch_firmware::Valley {
+            network: VALLEY.roster.params().network,
+            epoch: 1,
+            vote_keys: &KEYS,
+        };
+        let (recorded, waits) = (vec![ms(0); spool.entries.len()], Vec::new());
+        Self {
+            gauge: Gauge::new(settings, SoftwareKeys::new(valley, &VALLEY.sensors[0].seed()), spool),
+            acts: acts.to_vec(),
+            loss: 0.0,
+            log: Vec::new(),
+            recorded,
+            waits,
+            settled: Vec::new(),
+            requests: 0,
+            receipts: 0,
+            bytes: 0,
+            now: ms(0),
+            events: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            held: BTreeMap::new(),
+            random: SmallRng::seed_from_u64(!seed),
+        }
+    }
+
+    pub(crate) fn report(&mut self, count: usize, period_ms: u64) {
+        for _ in 0..count {
+            self.gauge.record(0, &LEVEL).unwrap();
+            self.recorded.push(self.now);
+            self.pass(period_ms);
+        }
+    }
+
+    pub(crate) fn pass(&mut self, span_ms: u64) {
+        let (end, mut datagram) = (self.now + ms(span_ms), [0; REQUEST_BYTES_MAX]);
+        loop {
+            while let Some((node, length)) = self.gauge.poll(self.now, &mut datagram) {
+                self.requests += 1;
+                self.travel(length, Event::Arrives(node, Packet::from_bytes(&datagram[..length]).unwrap()));
+            }
+            let deadline = self.gauge.deadline().unwrap_or(Duration::MAX);
+            assert!(deadline > self.now, "a deadline that has passed would make the firmware spin");
+            match self.events.first_entry().filter(|first| first.key().0 <= deadline.min(end)) {
+                Some(first) => {
+                    self.now = first.key().0;
+                    let event = first.remove();
+                    self.happen(event);
+                }
+                None if deadline <= end => self.now = deadline,
+                None => return self.now = end,
+            }
+        }
+    }
+
+    fn after(&mut self, span_ms: std::ops::Range<u64>, event: Event) {
+        self.events.insert((self.now + ms(self.random.random_range(span_ms)), self.random.random()), event);
+    }
+
+    fn travel(&mut self, bytes: usize, event: Event) {
+        self.bytes += HEADER_BYTES + bytes;
+        if !self.random.random_bool(self.loss) {
+            self.after(30..70, event);
+        }
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Arrives(node, request) => self.take(node, request),
+            Event::Sealed(node, last) => {
+                let numbers = self.log.len() as u64 + 1..=last;
+                self.log.extend(numbers.map_while(|number| self.waiting.remove(&(node, number))));
+                self.answer_held();
+            }
+            Event::Expires(node, id) => {
+                if let Some(request) = self.held.remove(&(node, id)) {
+                    self.answer(node, request, ResponseType::Changed, vec![0, 0, 0]);
+                }
+            }
+            Event::Answer(node, datagram) => {
+                self.settled.extend(self.gauge.receive(self.now, node, &datagram).unwrap_or(None));
+                let saved = &self.recorded[self.waits.len()..self.gauge.spool().released() as usize];
+                self.waits.extend(saved.iter().map(|&recorded| self.now - recorded));
+            }
+        }
+    }
+
+    fn take(&mut self, node: u16, request: Packet) {
+        let (entries, key) = (self.entries(&request), (node, request.header.message_id));
+        assert!(VALLEY.roster.check_entries(&entries));
+        let (act, wants_receipt) =
+            (self.acts[usize::from(node)], request.get_option(CoapOption::UriPath).is_some());
+        let is_proved = request.get_first_option(ECHO) == Some(&vec![node as u8; 8]);
+        let logged = self.log.len() as u64;
+        let judged = if wants_receipt { entries.first() } else { entries.last() };
+        let is_behind = act != Act::Pretends && logged + 1 < judged.unwrap().number();
+        let word = if is_behind { [&[4][..], &logged.to_le_bytes()].concat() } else { Vec::new() };
+        match act {
+            Act::Dead => {}
+            _ if self.held.contains_key(&key) => self.acknowledge(node, key.1),
+            _ if wants_receipt && !is_proved || act == Act::Doubts => {
+                self.answer(node, request, ResponseType::Unauthorized, word)
+            }
+            Act::Refuses => self.answer(node, request, ResponseType::ServiceUnavailable, vec![]),
+            _ => {
+                if act == Act::Well {
+                    for entry in &entries {
+                        self.waiting.entry((node, entry.number())).or_insert(entry.clone());
+                    }
+                    self.after(250..550, Event::Sealed(node, entries.last().unwrap().number()));
+                }
+                if wants_receipt {
+                    self.after(1_500..1_501, Event::Expires(node, key.1));
+                    self.held.insert(key, request.clone());
+                    self.answer_held();
+                }
+                if !wants_receipt {
+                    self.answer(node, request, ResponseType::Changed, word);
+                } else if let Some(held) = self.held.get_mut(&key) {
+                    held.header.set_type(MessageType::NonConfirmable);
+                    self.acknowledge(node, key.1);
+                }
+            }
+        }
+    }
+
+    /// A short form is looked up by its signature. The node's own tests work such forms out.
+    fn entries(&self, request: &Packet) -> Vec<Entry> {
+        let (mut entries, mut rest) = (Vec::new(), &request.payload[..]);
+        while let Some(first) = rest.first() {
+            let entry;
+            (entry, rest) = if first & 0x80 == 0 {
+                Entry::parse_first(rest).unwrap()
+            } else {
+                let (short, rest) = rest.split_at(6 + usize::from(first & 0x40 != 0) + 64);
+                let mut spooled = self.gauge.spool().entries.iter().flatten().map(|entry| entry.bytes());
+                (
+                    Entry::parse(spooled.rfind(|entry| entry.ends_with(&short[short.len() - 64..])).unwrap())
+                        .unwrap(),
+                    rest,
+                )
+            };
+            entries.push(entry);
+        }
+        entries
+    }
+
+    fn answer_held(&mut self) {
+        for ((node, id), request) in std::mem::take(&mut self.held) {
+            let last = self.entries(&request).pop().unwrap();
+            let mut receipt = match self.acts[usize::from(node)] {
+                Act::ForgesSeals => receipt(std::slice::from_ref(&last), 0),
+                Act::SwapsReceipts if !self.log.is_empty() => receipt(&self.log, 0),
+                act if act != Act::Pretends && last.number() <= self.log.len() as u64 => {
+                    receipt(&self.log, last.number() - 1)
+                }
+                _ => {
+                    self.held.insert((node, id), request);
+                    continue;
+                }
+            };
+            receipt.seal.head.round += u64::from(self.acts[usize::from(node)] == Act::ForgesSeals);
+            let start = if receipt.entry == last { vec![2] } else { [&[3], receipt.entry.bytes()].concat() };
+            self.answer(node, request, ResponseType::Changed, [start, proof(&receipt)].concat());
+        }
+    }
+
+    fn acknowledge(&mut self, node: u16, id: u16) {
+        self.travel(4, Event::Answer(node, [[0x60, 0], id.to_be_bytes()].concat()));
+    }
+
+    fn answer(&mut self, node: u16, mut packet: Packet, code: ResponseType, payload: Vec<u8>) {
+        if packet.header.get_type() == MessageType::Confirmable {
+            packet.header.set_type(MessageType::Acknowledgement);
+        }
+        packet.clear_all_options();
+        if code == ResponseType::Unauthorized {
+            packet.add_option(ECHO, vec![node as u8; 8]);
+        }
+        (packet.header.code, packet.payload) = (MessageClass::Response(code), payload);
+        let datagram = packet.to_bytes().unwrap();
+        let is_receipt = matches!(packet.payload.first(), Some(2 | 3));
+        self.receipts += usize::from(is_receipt);
+        let bytes = if is_receipt { RECEIPT_BYTES } else { datagram.len() };
+        self.travel(bytes, Event::Answer(node, datagram));
+    }
+}
+
+pub(crate) fn receipt(log: &[Entry], index: u64) -> Receipt {
+    let (leaves, size) = (Vec::from_iter(log.iter().map(Entry::leaf)), log.len() as u64);
+    let subtree =
+        |range: std::ops::Range<u64>| Some(merkle::root(&leaves[range.start as usize..range.end as usize]));
+    let path = merkle::inclusion_path(index, size, subtree).unwrap();
+    let seal = VALLEY.seal(Head { round: 1, size, root: merkle::root(&leaves) });
+    Receipt { entry: log[index as usize].clone(), index, path, seal }
+}
