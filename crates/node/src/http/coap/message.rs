@@ -254,3 +254,95 @@ fn encode(
     [&[kind], entry, numbers.as_flattened(), &seal.signature.0, seal.signers.bytes(), path.as_flattened()]
         .concat()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+    use tidewatch_firmware::{self as firmware, Verifier};
+    use tidewatch_proof::{Gap, Hash, Head, Payload, Valley, merkle};
+
+    use super::*;
+
+    /// The readings a second of a valley in flood.
+    const RATE: u64 = 2_090;
+    const DAY_S: u64 = 86_400;
+    const RECEIPTS: usize = 200;
+
+    /// Takes a seal only if the gauge has worked out this root.
+    struct Root(Hash);
+
+    impl firmware::Keys for Root {
+        fn nodes(&self) -> usize {
+            4
+        }
+
+        fn sign(&self, _: &[u8]) -> [u8; 64] {
+            unreachable!("checking a proof signs nothing")
+        }
+
+        fn verify(&self, seal: &firmware::Seal) -> bool {
+            seal.root == self.0
+        }
+    }
+
+    /// A complete subtree of a log that is too large to build: `leaf` is at `indices`, and all other hashes are made up.
+    fn subtree(range: Range<u64>, indices: &[u64], leaf: Hash) -> Hash {
+        let middle = range.start.midpoint(range.end);
+        if !indices.iter().any(|index| range.contains(index)) {
+            merkle::leaf_hash([range.start, range.end].map(u64::to_le_bytes).as_flattened())
+        } else if middle == range.start {
+            leaf
+        } else {
+            let [left, right] =
+                [range.start..middle, middle..range.end].map(|half| subtree(half, indices, leaf));
+            merkle::node_hash(&left, &right)
+        }
+    }
+
+    /// The mean number of hashes in a whole path, and in what a gauge is sent that gets a receipt so often.
+    fn hashes(age_s: u64, interval_s: u64) -> [f64; 2] {
+        let (valley, mut random) = (Valley::new([1; 32], 4, 1).unwrap(), SmallRng::seed_from_u64(1));
+        let gap = Payload::Gap(Gap { sensor: SensorId(0), from: 1, to: 1 });
+        let entry = valley.sensors[0].sign(&valley.roster.params().network, &gap).unwrap();
+        let (own, leaf) = (firmware::Entry::parse(entry.bytes()).unwrap(), entry.leaf());
+        let (mut seal, mut sums) = (valley.seal(Head { round: 1, size: 1, root: leaf }), [0; 2]);
+        for _ in 0..RECEIPTS {
+            let first = random.random_range(age_s * RATE..2 * age_s * RATE);
+            let (indices, mut gauge) = ([first, first + interval_s * RATE], Verifier::default());
+            let sent = indices.map(|index| {
+                // Its seal ends the entry's round, which holds 200 ms of readings.
+                let size = index + random.random_range(1..RATE / 5);
+                let subtree = |range| Some(subtree(range, &indices, leaf));
+                seal.head =
+                    Head { round: 1, size, root: merkle::Frontier::at(size, subtree).unwrap().root() };
+                let path = merkle::inclusion_path(index, size, subtree).unwrap();
+                let receipt = Receipt { entry: entry.clone(), index, path, seal: seal.clone() };
+                let payload = encode(&receipt, true, gauge.index());
+                assert!(
+                    gauge.verify(&Root(seal.head.root), &own, &payload[1..]).is_some(),
+                    "{index} of {size}"
+                );
+                [receipt.path.len(), (payload.len() - (1 + 24 + 48 + 1)) / 32]
+            });
+            sums = [sums[0] + sent[1][0], sums[1] + sent[1][1]];
+        }
+        sums.map(|sum| sum as f64 / RECEIPTS as f64)
+    }
+
+    #[test]
+    fn what_the_firmware_is_sent_of_a_path_does_not_grow_with_the_log() {
+        for interval_s in [2, 60] {
+            let [young, .., old] = [600, DAY_S, 365 * DAY_S, 3_650 * DAY_S].map(|age_s| {
+                let [whole, sent] = hashes(age_s, interval_s);
+                println!(
+                    "a receipt every {interval_s} s, from an age of {age_s} s: {whole} hashes, {sent} sent"
+                );
+                (whole, sent)
+            });
+            assert!(old.0 > young.0 + 8.0 && old.1 < young.1 + 1.0, "{young:?}, {old:?}");
+        }
+    }
+}
