@@ -15,7 +15,7 @@ pub type Millis = u32;
 /// The time of something that never happened, and the length of a wait that never ended.
 pub const NEVER_MS: Millis = Millis::MAX;
 
-const MAGIC: &[u8] = b"tidewatch record 2\n";
+const MAGIC: &[u8] = b"tidewatch record 3\n";
 
 /// One machine's share of a drill.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,8 @@ pub struct Record {
     pub drill: String,
     /// The honest sensors that ran here, each with its readings in order.
     pub sensors: BTreeMap<SensorId, Vec<Fate>>,
+    /// What went over their radio links both ways, with IP and UDP headers, before any was lost.
+    pub link_bytes: u64,
     /// The correct nodes that ran here.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// What those nodes used together, by second of the drill.

@@ -4,6 +4,7 @@
 //! audited. Every other entry, seal and receipt must then agree with it, in whatever order they
 //! come: what lies beyond the known log waits until the log reaches it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap};
 
 use tidewatch_proof::merkle::Frontier;
@@ -85,6 +86,14 @@ impl Ledger {
                 self.append(entry);
             }
         }
+    }
+
+    /// Where the log that was served holds each of these payloads, if it does.
+    pub(super) fn indices_of<'a>(&self, wanted: impl Iterator<Item = &'a Entry>) -> Vec<Option<u64>> {
+        let indices = LazyCell::new(|| {
+            HashMap::<_, _>::from_iter(self.entries.iter().map(Entry::payload_bytes).zip(0..))
+        });
+        wanted.map(|entry| indices.get(entry.payload_bytes()).copied()).collect()
     }
 
     /// Holds every seal and receipt against the log as it was served in the end.

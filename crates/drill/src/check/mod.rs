@@ -11,6 +11,7 @@ mod tests;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::iter::{once, repeat};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,6 +101,9 @@ pub struct Checker {
     ledger: Ledger,
     /// Honest readings without a receipt, each with its place among its sensor's fates.
     unsaved: HashMap<(SensorId, u64), (Entry, usize)>,
+    /// Readings that their gauge has called saved without handing over a path, each with its place among its sensor's
+    /// fates and the size of the seal that must cover it.
+    claims: Vec<(Entry, usize, u64)>,
     signed: usize,
     recent_waits: VecDeque<Millis>,
     /// Digests of the seals that verified: many receipts share each one.
@@ -125,6 +129,7 @@ impl Checker {
             record: Record { drill: identity(scenario), nodes, ..Record::default() },
             ledger: Ledger::default(),
             unsaved: HashMap::new(),
+            claims: Vec::new(),
             signed: 0,
             recent_waits: VecDeque::new(),
             good_seals: HashSet::new(),
@@ -150,17 +155,31 @@ impl Checker {
         }
         self.ledger.saved(*index, entry);
         let key = (entry.sensor(), entry.number());
-        let Some((signed, place)) = self.unsaved.get(&key) else { return };
+        let Some((signed, _)) = self.unsaved.get(&key) else { return };
         if signed.payload_bytes() != entry.payload_bytes() {
             return self.violation(Promise::NoForgery, format!("{} is not what it signed", name(entry)));
         }
-        let fate = &mut self.record.sensors.entry(entry.sensor()).or_default()[*place];
-        (fate.saved, fate.index) = (millis(at), narrow(*index));
-        if self.recent_waits.len() == RECENT_WAITS_MAX {
-            self.recent_waits.pop_front();
+        self.mark_saved(at, key, *index);
+    }
+
+    /// A gauge said that its readings with these numbers are in the log that `seal` ends. Each is looked up at the end.
+    pub fn claimed(&mut self, at: Duration, sensor: SensorId, numbers: RangeInclusive<u64>, seal: &Seal) {
+        if !self.check_seal(seal) {
+            return self.violation(Promise::Certified, format!("sensor {sensor} took a false seal"));
         }
-        self.recent_waits.push_back(fate.saved.saturating_sub(fate.due));
-        self.unsaved.remove(&key);
+        for number in numbers {
+            match self.mark_saved(at, (sensor, number), 0) {
+                Some((entry, place)) => self.claims.push((entry, place, seal.head.size)),
+                None => {
+                    self.failure(format!("sensor {sensor} settled number {number}, which was not waiting"))
+                }
+            }
+        }
+    }
+
+    /// So many more bytes went over a gauge's radio link.
+    pub fn link_bytes(&mut self, bytes: u64) {
+        self.record.link_bytes += bytes;
     }
 
     /// A correct node refused an honest reading for good.
@@ -305,7 +324,19 @@ impl Checker {
     }
 
     /// Ends the drill on this machine. The whole log must have been [`Checker::served`] by now.
-    pub fn finish(self) -> Record {
+    pub fn finish(mut self) -> Record {
+        let indices = self.ledger.indices_of(self.claims.iter().map(|(entry, ..)| entry));
+        for ((entry, place, size), index) in self.claims.iter().zip(indices) {
+            match index.filter(|index| index < size) {
+                Some(index) => {
+                    self.record.sensors.entry(entry.sensor()).or_default()[*place].index = narrow(index)
+                }
+                None => {
+                    let what = format!("{} was called saved, but is not under that seal", name(entry));
+                    self.ledger.violations.add(Promise::Certified, what);
+                }
+            }
+        }
         Record { violations: self.ledger.close().0, ..self.record }
     }
 
@@ -337,6 +368,18 @@ impl Checker {
             record.sizes.push(sample);
             record.root = root;
         }
+    }
+
+    /// Ends a reading's wait. Returns the reading and its place among its sensor's fates, if it was waiting.
+    fn mark_saved(&mut self, at: Duration, key: (SensorId, u64), index: u64) -> Option<(Entry, usize)> {
+        let (entry, place) = self.unsaved.remove(&key)?;
+        let fate = &mut self.record.sensors.entry(entry.sensor()).or_default()[place];
+        (fate.saved, fate.index) = (millis(at), narrow(index));
+        if self.recent_waits.len() == RECENT_WAITS_MAX {
+            self.recent_waits.pop_front();
+        }
+        self.recent_waits.push_back(fate.saved.saturating_sub(fate.due));
+        Some((entry, place))
     }
 
     /// Whether a quorum signed the seal. If so, it becomes evidence.

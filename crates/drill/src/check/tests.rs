@@ -127,6 +127,24 @@ fn a_faithful_history_passes_with_its_waits() {
 }
 
 #[test]
+fn a_gauge_may_call_saved_only_what_the_log_holds_under_its_seal() {
+    let claim = |first_value, sealed: usize| {
+        let mut bench = Bench::new("");
+        let log = [bench.entry(1, 10), bench.entry(2, 10)];
+        bench.checker.signed(ms(0), &bench.entry(1, first_value));
+        bench.checker.signed(ms(0), &log[1]);
+        bench.serve(&NODES, 300, &log[..1]);
+        bench.checker.claimed(ms(400), SensorId(0), 1..=2, &bench.seal(&log[..sealed]));
+        bench.serve(&NODES, 500, &log);
+        bench
+    };
+    let report = claim(10, 2).report();
+    assert!(report.passed, "{report}");
+    assert_eq!((report.saved_ms.p99, report.seen_ms.p50, report.seen_ms.p99), (400, 300, 500));
+    assert_eq!([claim(11, 2).broken(), claim(10, 1).broken()], ["certified"; 2]);
+}
+
+#[test]
 fn a_seal_one_vote_short_is_not_certified() {
     let (mut bench, log) = Bench::after_one("");
     let mut receipt = bench.receipt(&log);
