@@ -4,7 +4,7 @@
 //! [`network`] decides the fate of each datagram. All three are pure, so that real processes and the
 //! simulator suffer the same things. Both run the same [`liars`].
 //!
-//! The [`load`] says what sensors sign. On each machine, [`check`] holds what clients saw against the
+//! The [`load`] says what sensors sign, and a [`radio`] may carry it. On each machine, [`check`] holds what clients saw against the
 //! promises and leaves a [`record`]; the [`report`] judges all the records together. [`run`] does
 //! all this to real processes. The [`demo`] runs the same nodes, and leaves the faults to a person.
 
@@ -14,6 +14,7 @@ pub mod liars;
 pub mod load;
 pub mod network;
 pub mod plan;
+pub mod radio;
 pub mod record;
 pub mod report;
 pub mod run;

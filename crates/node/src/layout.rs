@@ -68,9 +68,10 @@ impl Layout {
         id: NodeId,
         secret: &NodeSecret,
         http: SocketAddr,
+        coap: Option<SocketAddr>,
     ) -> Result<()> {
         let folder = self.node(id);
-        let config = Config { roster: "../roster.toml".into(), ..Config::new(http) };
+        let config = Config { roster: "../roster.toml".into(), coap, ..Config::new(http) };
         fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
         secret_file::create(&folder.join(&config.secret), &secret.seed()).map_err(Error::Named)?;
         config.save(&self.config(id))?;
@@ -88,7 +89,7 @@ impl Layout {
         self.write_roster(&valley.roster)?;
         for ((secret, record), id) in valley.nodes.iter().zip(valley.roster.nodes()).zip(0..) {
             let http = record.http.trim_start_matches("http://").parse().unwrap_or(HTTP_DEFAULT);
-            self.write_node(&valley.roster, NodeId(id), secret, http)?;
+            self.write_node(&valley.roster, NodeId(id), secret, http, None)?;
         }
         valley.sensors.iter().zip(0..).try_for_each(|(secret, id)| self.write_sensor(SensorId(id), secret))
     }

@@ -67,6 +67,18 @@ fn machines_end_with_one_log_though_one_of_them_has_only_a_liar() {
 }
 
 #[test]
+fn radio_gauges_get_true_receipts_through_a_power_cut_and_a_lost_disk() {
+    let (_turn, folder) = take_turn();
+    let (file, report) = (folder.path().join("radio.toml"), folder.path().join("report.json"));
+    let text = "name='radio'\nnodes=4\nseconds=8\nload={sensors=300, link={delay_ms=[30, 70], loss=0.2}}
+        event=[{at=2, do='power-cut', nodes='all', for=1}, {at=6, do='wipe', nodes=1, for=1}]";
+    fs::write(&file, text).unwrap();
+    assert!(drill(&file, &folder).arg("--report").arg(&report).status().unwrap().success());
+    let report = kept_promises(&report);
+    assert!(report.saved_ms.p50 >= 60 && report.link_bytes_per_reading > Some(200.0), "{report}");
+}
+
+#[test]
 fn a_drill_that_falls_behind_signs_what_the_simulator_does() {
     let (_turn, folder) = take_turn();
     let (file, report) = (folder.path().join("late.toml"), folder.path().join("report.json"));

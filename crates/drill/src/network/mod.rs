@@ -189,8 +189,8 @@ pub struct Uplink {
     me: NodeId,
     rng: ChaCha8Rng,
     queue: Queue,
-    /// For each peer, whether the last datagram to it was lost.
-    lost_last: Vec<Option<bool>>,
+    /// Those on the way to each peer.
+    losses: Vec<Losses>,
 }
 
 /// One arrival of a datagram.
@@ -217,7 +217,7 @@ impl Uplink {
     /// An idle uplink. `start_count` gives each life of a node its own luck.
     pub fn new(scenario: &Scenario, me: NodeId, start_count: u64) -> Self {
         let rng = scenario.rng("uplink", start_count << 16 | u64::from(me.0));
-        Self { me, rng, queue: Queue::default(), lost_last: vec![None; scenario.nodes] }
+        Self { me, rng, queue: Queue::default(), losses: vec![Losses::default(); scenario.nodes] }
     }
 
     /// Sends a datagram, and gives its arrivals: none, one or two. One that is lost on the way has
@@ -250,16 +250,25 @@ impl Uplink {
         std::mem::take(&mut self.queue.dropped_bytes)
     }
 
-    /// Gilbert's two-state chain. Runs are never shorter than chance alone makes them, so a
-    /// `loss_burst` of 1 means independent losses, not that two in a row cannot happen.
     fn loses(&mut self, to: NodeId, weather: &Weather) -> bool {
-        let loss = weather.loss;
-        let stay = loss.max(1.0 - 1.0 / weather.loss_burst);
-        let odds = match self.lost_last[to.index()] {
+        self.losses[to.index()].draw(weather.loss, weather.loss_burst, &mut self.rng)
+    }
+}
+
+/// The losses on one link, one way: whether the last datagram was lost.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Losses(Option<bool>);
+
+impl Losses {
+    /// Whether the next one is, by Gilbert's two-state chain. Runs are never shorter than chance alone makes them, so a
+    /// `loss_burst` of 1 means independent losses, not that two in a row cannot happen.
+    pub(crate) fn draw(&mut self, loss: f64, loss_burst: f64, rng: &mut impl Rng) -> bool {
+        let stay = loss.max(1.0 - 1.0 / loss_burst);
+        let odds = match self.0 {
             Some(true) if loss > 0.0 => stay,
             Some(false) if loss < 1.0 => loss * (1.0 - stay) / (1.0 - loss),
             _ => loss,
         };
-        *self.lost_last[to.index()].insert(self.rng.random::<f64>() < odds)
+        *self.0.insert(rng.random::<f64>() < odds)
     }
 }

@@ -135,6 +135,7 @@ impl<'a> Drill<'a> {
         let limits = [
             (timely, "saved_ms.p99", report.saved_ms.p99.into(), expect.p99_ms),
             (timely, "seen_ms.p99", report.seen_ms.p99.into(), expect.p99_ms),
+            (timely, "seen_ms.p99", report.seen_ms.p99.into(), expect.seen_p99_ms),
             (timely, "worst_p99_ms", report.worst_p99_ms.into(), expect.worst_p99_ms),
             (timely, "longest_stall_ms", report.longest_stall_ms.into(), expect.stall_ms),
             (
@@ -151,6 +152,12 @@ impl<'a> Drill<'a> {
             ),
             (timely, "saved_ms.max", report.saved_ms.max.into(), expect.longest_ms),
             (timely, "lying_home_ms", report.lying_home_ms.into(), expect.lying_home_ms),
+            (
+                None,
+                "link_bytes_per_reading",
+                report.link_bytes_per_reading.unwrap_or(0.0),
+                expect.link_bytes_per_reading,
+            ),
             (None, "catch_up_s_max", report.catch_up_s_max.unwrap_or(0.0), expect.catch_up_s),
             (None, "node.rss_mb_max", report.node.rss_mb_max, expect.rss_mb),
             (None, "node.sent_kb_per_s", report.node.sent_kb_per_s, expect.sent_kb_per_s),
@@ -173,6 +180,7 @@ impl<'a> Drill<'a> {
         let (signed, saved) = (self.timeline.signed(), self.timeline.saved_before(NEVER_MS));
         let catch_ups =
             self.nodes.values().filter_map(|node| self.timeline.longest_catch_up(node, &self.excused));
+        let link_bytes: f64 = self.records.iter().map(|record| record.link_bytes as f64).sum();
         Report {
             name: name.clone(),
             kind: "drill".into(),
@@ -190,6 +198,7 @@ impl<'a> Drill<'a> {
             worst_p99_ms: saved_waits.worst_p99().max(seen_waits.worst_p99()),
             longest_stall_ms: self.timeline.longest_stall(&self.excused),
             lying_home_ms: saved_ms.p99.saturating_sub(self.p99_at_correct_homes()),
+            link_bytes_per_reading: load.link.map(|_| tenths(link_bytes / signed.max(1) as f64)),
             host_cpu_busy: self.records.iter().map(|record| record.host_cpu_busy).fold(0.0, f64::max),
             node: self.node_cost(),
             catch_up_s_max: catch_ups.max().map(|time| f64::from(time) / 1e3),

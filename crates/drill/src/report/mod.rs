@@ -58,6 +58,9 @@ pub struct Report {
     /// How far the p99 of `saved_ms` lies above that of the sensors whose own node is correct.
     #[serde(default)]
     pub lying_home_ms: Millis,
+    /// The bytes on the sensors' radio links for each reading, if they have them: both ways, with headers and retries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link_bytes_per_reading: Option<f64>,
     /// The busiest machine's share of its cores in use.
     pub host_cpu_busy: f64,
     /// What a correct node costs.

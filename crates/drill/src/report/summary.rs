@@ -32,6 +32,9 @@ impl Display for Report {
         if let Some(recovery) = self.recovery {
             write!(out, "\n  recovery  {recovery}")?;
         }
+        if let Some(bytes) = self.link_bytes_per_reading {
+            write!(out, "\n  a gauge   {bytes:.0} bytes a reading on its link")?;
+        }
         writeln!(out, "\n  a node    {}", self.node)?;
         let NodeCost {
             uplink_dropped_kb_per_s: up,

@@ -73,6 +73,10 @@ impl Fleet {
                 node,
                 &valley.nodes[node.index()],
                 machines.listen_address(node),
+                scenario
+                    .load
+                    .link
+                    .map(|_| machines.listen_at(machines.coap_addresses()[node.index()].port())),
             )?;
             members.insert(node, Member::default());
         }

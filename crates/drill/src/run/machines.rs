@@ -2,13 +2,14 @@
 
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tidewatch_proof::{NodeId, RosterFile, Valley};
 
 use crate::scenario::Scenario;
 
-/// A host's first port, unless its name carries another. It serves the bulletin; the nodes take those after it.
+/// A host's first port, unless its name carries another. It serves the bulletin; the nodes take those after it, and then as many again for CoAP.
 const PORT_DEFAULT: u16 = 7800;
 
 /// The machines of a drill, as one of them sees them. Each runs one stretch of the valley.
@@ -19,12 +20,15 @@ pub struct Machines {
     index: usize,
     /// Each node's address, for UDP and HTTP both.
     addresses: Vec<SocketAddr>,
+    /// Each node's address for CoAP. It listens there only if gauges have a radio link.
+    coap: Arc<[SocketAddr]>,
 }
 
 impl Machines {
     /// This machine alone, on free loopback ports.
     pub fn alone(nodes: usize) -> Result<Self> {
-        Ok(Self { hosts: Vec::new(), index: 0, addresses: tidewatch_node::free_addresses(nodes)? })
+        let mut addresses = tidewatch_node::free_addresses(2 * nodes)?;
+        Ok(Self { hosts: Vec::new(), index: 0, coap: addresses.split_off(nodes).into(), addresses })
     }
 
     /// The machine at `index` among `hosts`, each a `NAME` or `NAME:PORT`.
@@ -32,15 +36,17 @@ impl Machines {
         ensure!(index < hosts.len(), "there is no machine {index} among {} hosts: count from 0", hosts.len());
         ensure!(hosts.len() <= nodes, "{} hosts are too many for {nodes} nodes", hosts.len());
         let hosts = hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
-        let mut addresses = Vec::new();
+        let (mut addresses, mut coap) = (Vec::new(), Vec::new());
         for (machine, host) in hosts.iter().enumerate() {
-            for place in 1..=share(machine, hosts.len(), nodes).len() as u16 {
+            let count = share(machine, hosts.len(), nodes).len() as u16;
+            for place in 1..=2 * count {
                 let port =
                     host.port().checked_add(place).with_context(|| format!("too few ports follow {host}"))?;
-                addresses.push(SocketAddr::new(host.ip(), port));
+                if place <= count { &mut addresses } else { &mut coap }
+                    .push(SocketAddr::new(host.ip(), port));
             }
         }
-        Ok(Self { hosts, index, addresses })
+        Ok(Self { hosts, index, addresses, coap: coap.into() })
     }
 
     /// This machine's place in the list.
@@ -89,6 +95,10 @@ impl Machines {
 
     pub(super) fn listen_address(&self, node: NodeId) -> SocketAddr {
         self.listen_at(self.addresses[node.index()].port())
+    }
+
+    pub(super) fn coap_addresses(&self) -> Arc<[SocketAddr]> {
+        self.coap.clone()
     }
 
     /// On every interface only if another machine must reach it: a machine's own name often means loopback to it.

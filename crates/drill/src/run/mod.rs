@@ -1,7 +1,7 @@
 //! A drill on real processes, on one machine or as one of many.
 //!
 //! The main thread is the `conductor`: it keeps the [`Fleet`] of node processes in line with the plan.
-//! Beside it the `sensors` submit and the `readers` read, both over HTTP, and all hand what they see
+//! Beside it the `sensors` submit and the `readers` read, over HTTP or by `radios`, and all hand what they see
 //! to the checker through a `witness`. Machines meet only on each other's `bulletin`.
 
 mod bulletin;
@@ -14,6 +14,7 @@ mod machines;
 pub mod node;
 mod process;
 mod progress;
+mod radios;
 mod readers;
 mod sensors;
 mod witness;
@@ -35,6 +36,7 @@ pub use self::folder::Scratch;
 pub(crate) use self::interrupt::Interrupt;
 pub use self::machines::Machines;
 use self::progress::Progress;
+use self::radios::RadioTasks;
 use self::readers::Readers;
 pub(crate) use self::sensors::weathered_client;
 use self::sensors::{Cues, Sensors};
@@ -42,6 +44,7 @@ use self::witness::Witness;
 use crate::check::{self, Checker};
 use crate::load::{Load, Sign};
 use crate::plan::{Faults, Plan};
+use crate::radio::Radios;
 use crate::record::Record;
 use crate::scenario::Scenario;
 
@@ -112,11 +115,13 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
 
     let epoch = since_1970() + start.saturating_duration_since(Instant::now());
     let (sign, cues) = (signer(valley), Cues::new(scenario, &plan));
+    let radios = Radios::new(scenario, sign.clone(), seals.clone());
     // One stretch for each thread, so that no single one has all the signing to do.
     let stretches = machines.stretches(stage.runtime.metrics().num_workers()).map(|stretch| {
         let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
         let (http, network) = (stage.http.clone(), cues.network.subscribe());
-        let sensors = Sensors::new(scenario, http, seals.clone(), witness.clone(), network);
+        let radios = radios.clone().map(|radios| RadioTasks::new(radios, machines.coap_addresses()));
+        let sensors = Sensors::new(scenario, http, seals.clone(), witness.clone(), network, radios);
         stage.runtime.spawn(sensors.run(load, cues.forecast.subscribe()))
     });
     let sensors: Vec<_> = stretches.collect();

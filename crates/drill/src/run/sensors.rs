@@ -15,6 +15,7 @@ use tidewatch_proof::{Entry, NodeId, SensorId};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
+use super::radios::RadioTasks;
 use super::witness::Witness;
 use crate::load::{Greedy, Load, Next, Submission, Timetable};
 use crate::network::Network;
@@ -32,6 +33,8 @@ pub(super) struct Sensors {
     witness: Witness,
     network: watch::Receiver<Network>,
     clients: HashMap<SensorId, Client>,
+    /// What takes the place of the clients if there is a radio link.
+    radios: Option<RadioTasks>,
 }
 
 /// What the sensors are told of the plan.
@@ -63,8 +66,9 @@ impl Sensors {
         seals: Arc<SealCache>,
         witness: Witness,
         network: watch::Receiver<Network>,
+        radios: Option<RadioTasks>,
     ) -> Self {
-        Self { scenario: scenario.clone(), http, seals, witness, network, clients: HashMap::new() }
+        Self { scenario: scenario.clone(), http, seals, witness, network, clients: HashMap::new(), radios }
     }
 
     /// Hands in the load as it falls due, and returns once all is handed in.
@@ -94,6 +98,9 @@ impl Sensors {
     fn submit(&mut self, due: Duration, entry: Entry) {
         let (sensor, signed) = (entry.sensor(), entry.clone());
         self.witness.tell(move |checker, _| checker.signed(due, &signed));
+        if let Some(radios) = &mut self.radios {
+            return radios.record(entry, &self.witness);
+        }
         if !self.clients.contains_key(&sensor) {
             self.clients.insert(sensor, self.client(sensor));
         }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Effect, Event, Scenario, ScenarioError, Weather};
+use super::{Effect, Event, Link, Scenario, ScenarioError, Weather};
 
 type Checked = Result<(), ScenarioError>;
 
@@ -10,6 +10,8 @@ const SECONDS: RangeInclusive<f64> = 0.0..=1e6;
 const MILLISECONDS: RangeInclusive<f64> = 0.0..=1e9;
 const PERIOD_MS: RangeInclusive<f64> = 1.0..=1e9;
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+/// The last receipts must come within the 120 s that a valley has to settle.
+const RECEIPT_INTERVAL_MS_MAX: f64 = 100_000.0;
 
 impl Scenario {
     /// Refuses values that make no sense, and more than f liars.
@@ -17,12 +19,14 @@ impl Scenario {
         within("nodes", self.nodes as f64, 4.0..=4096.0)?;
         within("seconds", self.seconds, 0.001..=*SECONDS.end())?;
         self.validate_load()?;
+        self.validate_link()?;
         self.validate_liars()?;
         validate_weather(&self.network)?;
         self.events.iter().try_for_each(|event| validate_event(event, &self.network))?;
         let expect = &self.expect;
         let limits = [
             expect.p99_ms,
+            expect.seen_p99_ms,
             expect.worst_p99_ms,
             expect.catch_up_s,
             expect.rss_mb,
@@ -34,6 +38,7 @@ impl Scenario {
             expect.drain_ms,
             expect.longest_ms,
             expect.lying_home_ms,
+            expect.link_bytes_per_reading,
         ];
         match (expect.quorum_at, expect.resume_ms.or(expect.drain_ms)) {
             (None, Some(_)) => {
@@ -63,6 +68,24 @@ impl Scenario {
             within("hot.sensors", hot.sensors as f64, 0.0..=load.sensors as f64)?;
             within("hot.period_ms", hot.period_ms as f64, PERIOD_MS)
         })
+    }
+
+    fn validate_link(&self) -> Checked {
+        match (self.load.link, self.expect.link_bytes_per_reading) {
+            (None, None) => Ok(()),
+            (None, Some(_)) => {
+                Err(ScenarioError::Invalid("`link_bytes_per_reading` needs `[load.link]`".into()))
+            }
+            (Some(link @ Link { jitter_ms, loss, loss_burst, .. }), _) => {
+                within(
+                    "receipt_interval_ms",
+                    link.receipt_interval_ms as f64,
+                    0.0..=RECEIPT_INTERVAL_MS_MAX,
+                )?;
+                let delay_ms = link.delays_ms();
+                validate_weather(&Weather { delay_ms, jitter_ms, loss, loss_burst, ..Weather::default() })
+            }
+        }
     }
 
     fn validate_liars(&self) -> Checked {

@@ -4,6 +4,7 @@
 mod choice;
 mod event;
 mod limits;
+mod link;
 #[cfg(test)]
 mod tests;
 mod weather;
@@ -18,6 +19,7 @@ use tidewatch_proof::redact;
 
 pub use choice::Choice;
 pub use event::{Act, Effect, Event, LiarGroup};
+pub use link::{Delay, Link};
 pub use weather::{Weather, WeatherChange};
 
 /// One drill, as its file describes it.
@@ -79,6 +81,8 @@ pub struct Load {
     /// How many others have had their keys stolen, and sign valid readings as fast as a node takes them.
     #[serde(default)]
     pub greedy_sensors: usize,
+    /// The honest sensors' radio link. Without one they speak HTTP, and are wired to their own node.
+    pub link: Option<Link>,
 }
 
 /// Where in the period each sensor signs.
@@ -108,7 +112,9 @@ pub struct Hot {
 pub struct Expect {
     /// The 99th percentile of the wait until saved, and of the wait until seen.
     pub p99_ms: Option<f64>,
-    /// The same for the worst 10 s, and for the worst twentieth of the valley.
+    /// The same for the wait until seen alone, for gauges that put off their receipts.
+    pub seen_p99_ms: Option<f64>,
+    /// The 99th percentile of both waits in the worst 10 s, and in the worst twentieth of the valley.
     pub worst_p99_ms: Option<f64>,
     /// Spans of signing time, in seconds, whose readings may be late but must still be saved.
     pub excuse: Vec<[f64; 2]>,
@@ -134,6 +140,8 @@ pub struct Expect {
     pub longest_ms: Option<f64>,
     /// What sensors whose own node lies add to the 99th percentile of that wait.
     pub lying_home_ms: Option<f64>,
+    /// The bytes on the sensors' radio links, for each reading.
+    pub link_bytes_per_reading: Option<f64>,
 }
 
 /// Replacements for keys of the file. The report names those that were used.

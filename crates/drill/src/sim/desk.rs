@@ -47,14 +47,6 @@ impl Desk {
             let outcomes = vec![Outcome::refused(Reason::NotReady); call.request.entries.len()];
             return call.reply(now, Some(Submitted::new(outcomes, None)), post);
         }
-        let reason = |answer| match answer {
-            Ok(()) | Err(Refusal::AlreadyLogged) => None,
-            Err(Refusal::UnknownSensor) => Some(Reason::UnknownSensor),
-            Err(Refusal::BadSignature) => Some(Reason::BadSignature),
-            Err(Refusal::TooFarAhead { .. }) => Some(Reason::TooFarAhead),
-            Err(Refusal::Overloaded) => Some(Reason::Overloaded),
-            Err(Refusal::NotReady) => Some(Reason::NotReady),
-        };
         let answers = engine.submit_all(now, call.request.entries.clone());
         let standing = Vec::from_iter(answers.into_iter().map(|answer| reason(answer).map(Outcome::refused)));
         for (entry, _) in call.request.entries.iter().zip(&standing).filter(|(_, refusal)| refusal.is_none())
@@ -134,5 +126,17 @@ impl Call {
 
     fn logged(&self, log: &Reader) -> usize {
         self.request.entries.iter().filter(|entry| entry.number() <= log.last_number(entry.sensor())).count()
+    }
+}
+
+/// Why the engine refused an entry. `None` if the log will give the answer.
+pub(super) fn reason(answer: Result<(), Refusal>) -> Option<Reason> {
+    match answer.err()? {
+        Refusal::AlreadyLogged => None,
+        Refusal::UnknownSensor => Some(Reason::UnknownSensor),
+        Refusal::BadSignature => Some(Reason::BadSignature),
+        Refusal::TooFarAhead { .. } => Some(Reason::TooFarAhead),
+        Refusal::Overloaded => Some(Reason::Overloaded),
+        Refusal::NotReady => Some(Reason::NotReady),
     }
 }

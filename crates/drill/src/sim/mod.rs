@@ -10,6 +10,7 @@
 //! What it sends leaves when it would have, and input piles up meanwhile. Syncs take their time beside that.
 
 mod breakdown;
+mod coap;
 mod cores;
 mod desk;
 mod heads;

@@ -15,6 +15,7 @@ use tidewatch_protocol::message::Message;
 use super::breakdown::Event;
 use crate::liars::Band;
 use crate::network::Network;
+use crate::radio;
 use crate::scenario::{Effect, Scenario};
 
 /// Links that are given as faster than this take this long.
@@ -35,6 +36,10 @@ pub(super) enum Content {
     Request(SensorId, Box<Request>),
     /// For a sensor.
     Reply(SensorId, Box<Reply>),
+    /// For the node: a datagram that has crossed a gauge's radio link.
+    CoapRequest(SensorId, Box<[u8]>),
+    /// For a gauge's radio link: when the node sent a datagram, and the datagram.
+    CoapAnswer(SensorId, Box<(Duration, Vec<u8>)>),
     /// A sensor's own alarm.
     Wake(SensorId),
 }
@@ -53,6 +58,7 @@ pub(super) enum Evidence {
     Greedy(u64),
     Saved(Duration, Receipt),
     Refused(Entry, String),
+    Radio(Duration, radio::Evidence),
     Sealed(Duration, Seal),
     Served(u64, Vec<Entry>),
     /// What the node did, though it is correct.

@@ -1,4 +1,4 @@
-//! The sensors of one site, each with the client's real policy.
+//! The sensors of one site, each with the client's real policy, or with the firmware's if it has a radio link.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use tidewatch_client::api::Outcome;
 use tidewatch_client::{Action, Request, RequestId, Submitter, UNSAVED_MAX, Verifier};
-use tidewatch_proof::{Entry, Params, SensorId};
+use tidewatch_proof::{Entry, NodeId, Params, SensorId};
 
 use super::post::{Content, Evidence, Post, Reply};
 use crate::load::{Greedy, Load, Submission};
 use crate::plan::Faults;
+use crate::radio::{Output, Radio, Radios};
 
 /// How long a lying sensor listens for receipts.
 const LIE_WAIT: Duration = Duration::from_secs(5);
@@ -23,6 +24,9 @@ pub(super) struct Sensors {
     seed: u64,
     verifier: Arc<dyn Verifier>,
     honest: BTreeMap<SensorId, Sensor>,
+    radios: Option<Radios>,
+    /// The honest sensors if there is a radio link, each with the earliest alarm that is on its way.
+    by_radio: BTreeMap<SensorId, (Radio, Option<Duration>)>,
     greedy: Vec<Greedy>,
 }
 
@@ -44,8 +48,10 @@ impl Sensors {
         params: Params,
         seed: u64,
         verifier: Arc<dyn Verifier>,
+        radios: Option<Radios>,
     ) -> Self {
-        Self { greedy: load.take_greedy(), load, origin, params, seed, verifier, honest: BTreeMap::new() }
+        let (honest, by_radio) = Default::default();
+        Self { greedy: load.take_greedy(), load, origin, params, seed, verifier, honest, radios, by_radio }
     }
 
     /// When the next reading is due.
@@ -99,8 +105,35 @@ impl Sensors {
         self.wake(now, id, post);
     }
 
+    pub(super) fn hear_by_radio(
+        &mut self,
+        now: Duration,
+        id: SensorId,
+        from: NodeId,
+        answer: (Duration, Vec<u8>),
+        post: &mut Post,
+    ) {
+        if let Some((radio, _)) = self.by_radio.get_mut(&id) {
+            radio.hear(answer.0 - self.origin, from, answer.1);
+        }
+        self.wake(now, id, post);
+    }
+
     /// Does what the sensor's policy wants done, and sets its alarm.
     pub(super) fn wake(&mut self, now: Duration, id: SensorId, post: &mut Post) {
+        if let Some((radio, alarm)) = self.by_radio.get_mut(&id) {
+            while let Some(output) = radio.poll(now - self.origin) {
+                match output {
+                    Output::Datagram(to, datagram) => {
+                        post.send(now, to, now, Content::CoapRequest(id, datagram.into()))
+                    }
+                    Output::Evidence(evidence) => {
+                        post.evidence.push(Evidence::Radio(now - self.origin, evidence))
+                    }
+                }
+            }
+            return set_alarm(now, id, alarm, radio.deadline().map(|deadline| self.origin + deadline), post);
+        }
         let Some(Sensor { submitter, spool, alarm }) = self.honest.get_mut(&id) else { return };
         for entry in spool.drain(..spool.len().min(UNSAVED_MAX - submitter.unsaved())) {
             submitter.push(entry).expect("it has room");
@@ -119,16 +152,14 @@ impl Sensors {
                 }
             }
         }
-        *alarm = alarm.filter(|&at| at > now);
-        // A real timer is never exact, so a deadline that is already past cannot stop the clock.
-        let deadline = submitter.deadline().map(|deadline| deadline.max(now + Duration::from_micros(100)));
-        if let Some(deadline) = deadline.filter(|&deadline| alarm.is_none_or(|at| deadline < at)) {
-            *alarm = Some(deadline);
-            post.send(now, post.me, deadline, Content::Wake(id));
-        }
+        set_alarm(now, id, alarm, submitter.deadline(), post);
     }
 
     fn push(&mut self, entry: Entry, post: &Post) {
+        if let Some(radios) = &self.radios {
+            let new = || (radios.fit(entry.sensor()), None);
+            return self.by_radio.entry(entry.sensor()).or_insert_with(new).0.record(&entry);
+        }
         let seed = self.seed.rotate_left(32) ^ u64::from(entry.sensor().0);
         let new = || Sensor {
             submitter: Submitter::new(&self.params, post.me, seed),
@@ -150,5 +181,22 @@ impl Sensors {
                 post.evidence.push(Evidence::Saved(now - self.origin, receipt));
             }
         }
+    }
+}
+
+/// Makes sure that the sensor is woken by its deadline. `alarm` is the earliest that is on its way.
+fn set_alarm(
+    now: Duration,
+    id: SensorId,
+    alarm: &mut Option<Duration>,
+    deadline: Option<Duration>,
+    post: &mut Post,
+) {
+    *alarm = alarm.filter(|&at| at > now);
+    // A real timer is never exact, so a deadline that is already past cannot stop the clock.
+    let deadline = deadline.map(|deadline| deadline.max(now + Duration::from_micros(100)));
+    if let Some(deadline) = deadline.filter(|&deadline| alarm.is_none_or(|at| deadline < at)) {
+        *alarm = Some(deadline);
+        post.send(now, post.me, deadline, Content::Wake(id));
     }
 }

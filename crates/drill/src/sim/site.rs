@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewatch_protocol::link::OVERHEAD_BYTES;
 
+use super::coap::Caller;
 use super::desk::Call;
 use super::host::{Host, Input};
 use super::post::{Content, Letter, Post};
@@ -64,6 +65,12 @@ impl Site {
                 self.host.accept(at, Input::Call(Call { site: from, sensor, request }), post);
             }
             Content::Reply(sensor, reply) => self.sensors.hear(at, sensor, *reply, post),
+            Content::CoapRequest(sensor, datagram) => {
+                self.host.accept(at, Input::Coap(Caller { site: from, sensor }, datagram), post);
+            }
+            Content::CoapAnswer(sensor, answer) => {
+                self.sensors.hear_by_radio(at, sensor, from, *answer, post)
+            }
             Content::Wake(sensor) => self.sensors.wake(at, sensor, post),
         }
     }

@@ -23,6 +23,7 @@ use crate::liars::Band;
 use crate::load::Load;
 use crate::network::Network;
 use crate::plan::{Fault, Plan, PublicState, Step};
+use crate::radio::Radios;
 use crate::report;
 use crate::scenario::{Choice, Effect, Scenario};
 
@@ -90,6 +91,7 @@ impl World {
         let band = Arc::new(Band::new(scenario, plan.acts()));
         let mailboxes: Mailboxes = everyone().map(|_| Default::default()).collect();
         let Signatures { params, nodes: keys, sensors: sign, clients, checker: verifier } = signatures;
+        let radios = Radios::new(scenario, sign.clone(), clients.clone());
         let mut sites = Vec::with_capacity(scenario.nodes);
         for (node, keys) in everyone().zip(keys) {
             let mut post = Post::new(scenario, node, network.clone(), mailboxes.clone());
@@ -100,7 +102,8 @@ impl World {
                 !is_liar(node) && (scenario.nodes <= ALL_READ_NODES_MAX || watched.contains(&node));
             host.start(Duration::ZERO, &mut post);
             let load = Load::new(scenario, node.index()..node.index() + 1, sign.clone(), EPOCH_MS);
-            let sensors = Sensors::new(load, options.warm_up, params, scenario.seed, clients.clone());
+            let sensors =
+                Sensors::new(load, options.warm_up, params, scenario.seed, clients.clone(), radios.clone());
             sites.push(Site::new(host, sensors, post));
         }
         let pool = (options.threads > 1)
@@ -206,6 +209,7 @@ impl World {
                     Evidence::Greedy(taken) => checker.fault("greedy-sensor", taken),
                     Evidence::Saved(at, receipt) => checker.receipt(at, &receipt),
                     Evidence::Refused(entry, why) => checker.refused(&entry, &why),
+                    Evidence::Radio(at, evidence) => evidence.tell(at, checker),
                     Evidence::Sealed(..) | Evidence::Accused(..) if host.liar.is_some() => {}
                     Evidence::Accused(peer, _) if self.plan.liars()[peer.index()].is_some() => {}
                     Evidence::Accused(peer, why) => {

@@ -30,7 +30,9 @@ fn a_node_with_another_roster_is_named_by_its_peers_and_told_what_to_compare() {
     let mut site = Site::laid_out();
     let other = other_roster(&site);
     fs::remove_dir_all(site.path("node-3")).unwrap();
-    Layout::new(site.path("")).write_node(&other, NodeId(3), &site.valley.nodes[3], site.address(3)).unwrap();
+    Layout::new(site.path(""))
+        .write_node(&other, NodeId(3), &site.valley.nodes[3], site.address(3), None)
+        .unwrap();
     site.write("node-3/node.toml", &site.read("node-3/node.toml").replace("roster.toml", "other.toml"));
     (0..4).for_each(|node| site.start_node(node));
 

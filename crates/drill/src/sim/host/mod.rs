@@ -19,6 +19,7 @@ use self::conduct::Conduct;
 use self::process::Process;
 use self::syncer::{SyncTime, Syncer};
 use self::wire::{Line, Sent};
+use super::coap::Caller;
 use super::desk::Call;
 use super::meter::Meter;
 use super::post::{Evidence, Post};
@@ -39,6 +40,7 @@ const FLIPS_MAX: usize = 4;
 pub(super) enum Input {
     Datagram(NodeId, Box<[u8]>),
     Call(Call),
+    Coap(Caller, Box<[u8]>),
 }
 
 pub(super) struct Host {
@@ -150,7 +152,7 @@ impl Host {
         match (&mut self.process, input) {
             (Some(process), input) => process.accept(now, input),
             (None, Input::Call(call)) => call.reply(now, None, post),
-            (None, Input::Datagram(..)) => {}
+            (None, Input::Datagram(..) | Input::Coap(..)) => {}
         }
     }
 

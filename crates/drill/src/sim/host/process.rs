@@ -10,6 +10,7 @@ use tidewatch_store::Reader;
 use super::Input;
 use super::syncer::{SyncTime, Syncer};
 use super::wire::Line;
+use crate::sim::coap::Coap;
 use crate::sim::desk::Desk;
 use crate::sim::meter::STEP_NS;
 use crate::sim::post::{Evidence, Post};
@@ -30,6 +31,7 @@ pub(super) struct Process {
     /// The entries that its reader has fetched.
     pub(super) read: u64,
     desk: Desk,
+    coap: Coap,
     inputs: Vec<Input>,
     syncers: [Syncer; 3],
     /// When one of them ended a job that the engine has not heard of. That cuts its rest short.
@@ -57,6 +59,7 @@ impl Process {
     ) -> Self {
         Self {
             engine,
+            coap: Coap::new(log.clone(), blake3::hash(&now.as_nanos().to_le_bytes()).into()),
             log,
             free_at: now,
             read: 0,
@@ -133,6 +136,9 @@ impl Process {
                     Err(why) => line.post.evidence.push(Evidence::Accused(from, why)),
                 },
                 Input::Call(call) => self.desk.take(woken, call, &mut *self.engine, &self.log, line.post),
+                Input::Coap(caller, datagram) => {
+                    self.coap.take(woken, caller, &datagram, &mut *self.engine, line.post)
+                }
             }
         }
         let stepped = self.engine.step(line.now(), line);
@@ -155,6 +161,7 @@ impl Process {
         let is_scrub_due = self.scrub_at <= woken;
         if std::mem::replace(&mut self.answered, round) != round || is_scrub_due {
             self.desk.follow_up(self.free_at, &self.log, line.post);
+            self.coap.follow_up(self.free_at, &*self.engine, line.post);
         }
         if is_scrub_due {
             self.scrub_at = woken + SCRUB_PERIOD;

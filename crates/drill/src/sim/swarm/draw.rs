@@ -106,6 +106,7 @@ impl Dice {
         // A few seeds fill whole pieces of the log, so that catch-up and mending have work to do.
         let hot_period_ms = self.pick([0, 0, 0, 0, 0, 200, 50, 10]);
         Load {
+            link: None,
             sensors,
             period_ms: self.pick([300, 500, 1000]),
             phase: self.pick([Phase::Spread, Phase::Spread, Phase::Aligned]),

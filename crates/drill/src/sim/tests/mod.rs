@@ -1,4 +1,5 @@
 mod breakdown;
+mod radio;
 mod regressions;
 
 use std::num::NonZero;

@@ -1,0 +1,109 @@
+//! A simulated node's CoAP server. The node's own [`Gate`] reads each request and writes each answer.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use tidewatch_client::api::Reason;
+use tidewatch_node::coap::{Gate, Job, Verdict};
+use tidewatch_proof::{Entry, NodeId, SensorId};
+use tidewatch_protocol::{Engine, Phase};
+use tidewatch_store::Reader;
+
+use super::desk::reason;
+use super::post::{Content, Post};
+
+/// Whom to answer.
+#[derive(Clone, Copy)]
+pub(super) struct Caller {
+    pub(super) site: NodeId,
+    pub(super) sensor: SensorId,
+}
+
+pub(super) struct Coap {
+    gate: Gate,
+    log: Reader,
+    /// The jobs that wait for a seal, and until when.
+    waiting: Vec<(Caller, Job, Duration)>,
+}
+
+impl Coap {
+    /// Each life of a node has its own `key`.
+    pub(super) fn new(log: Reader, key: [u8; 32]) -> Self {
+        Self { gate: Gate::new(log.clone(), key), log, waiting: Vec::new() }
+    }
+
+    pub(super) fn take(
+        &mut self,
+        now: Duration,
+        caller: Caller,
+        datagram: &[u8],
+        engine: &mut dyn Engine,
+        post: &mut Post,
+    ) {
+        let peer = SocketAddr::from((Ipv4Addr::from_bits(caller.sensor.0), 0));
+        let mut job = match self.gate.admit(now, peer, datagram) {
+            Ok(job) => job,
+            Err(answer) => return caller.answer(now, answer, post),
+        };
+        let verdict = match (self.hand_in(now, &job, engine), job.wait()) {
+            (Some(reason), _) => Verdict::Refused(reason),
+            (None, None) => Verdict::Taken { is_logged: self.is_logged(last(&job)), lag: engine.lag(now) },
+            (None, Some(wait)) => match self.receipt(&job) {
+                Some(verdict) => verdict,
+                None => {
+                    caller.answer(now, job.acknowledge(), post);
+                    return self.waiting.push((caller, job, now + wait));
+                }
+            },
+        };
+        caller.answer(now, self.gate.finish(now, &job, verdict), post);
+    }
+
+    /// Answers those whose entry is sealed, and those that have waited long enough.
+    pub(super) fn follow_up(&mut self, now: Duration, engine: &dyn Engine, post: &mut Post) {
+        for (caller, job, expires) in std::mem::take(&mut self.waiting) {
+            let expired =
+                || (expires <= now).then(|| Verdict::Taken { is_logged: false, lag: engine.lag(now) });
+            match self.receipt(&job).or_else(expired) {
+                Some(verdict) => caller.answer(now, self.gate.finish(now, &job, verdict), post),
+                None => self.waiting.push((caller, job, expires)),
+            }
+        }
+    }
+
+    /// Why the first entry that was refused was refused.
+    fn hand_in(&self, now: Duration, job: &Job, engine: &mut dyn Engine) -> Option<Reason> {
+        if engine.phase() != Phase::Serving {
+            return Some(Reason::NotReady);
+        }
+        let new = job.entries().iter().filter(|entry| !self.is_logged(entry)).cloned().collect();
+        engine.submit_all(now, new).into_iter().find_map(reason)
+    }
+
+    fn receipt(&self, job: &Job) -> Option<Verdict> {
+        let index = self.log.find(last(job).sensor(), last(job).number()).transpose()?;
+        Some(match index.and_then(|index| self.log.receipt(index)) {
+            Ok(receipt) if receipt.entry == *last(job) => Verdict::Logged(receipt.into()),
+            // Radio gauges are honest, so this is a short form that was worked out wrongly. A real node checks its signature.
+            Ok(_) => Verdict::Refused(Reason::BadSignature),
+            Err(_) => Verdict::Refused(Reason::NotReady),
+        })
+    }
+
+    fn is_logged(&self, entry: &Entry) -> bool {
+        entry.number() <= self.log.last_number(entry.sensor())
+    }
+}
+
+impl Caller {
+    /// The gauge's own site decides what the link does to the answer, and counts it even if it is lost.
+    fn answer(self, now: Duration, datagram: Option<Vec<u8>>, post: &mut Post) {
+        if let Some(datagram) = datagram {
+            post.send(now, self.site, now, Content::CoapAnswer(self.sensor, Box::new((now, datagram))));
+        }
+    }
+}
+
+fn last(job: &Job) -> &Entry {
+    job.entries().last().expect("a job has an entry")
+}

@@ -1,0 +1,55 @@
+//! The firmware's gauges behind `[load.link]`.
+
+use super::{scenario, simulate};
+use crate::report::Report;
+use crate::scenario::Scenario;
+use crate::sim::Options;
+
+fn by_radio(link: &str, rest: &str) -> Scenario {
+    let text = format!("pace_ms = 100\nload = {{ sensors = 100, link = {{ {link} }} }}\n{rest}");
+    scenario(7, 10, &text)
+}
+
+fn passed(scenario: &Scenario, options: &Options) -> Report {
+    let report = simulate(scenario, options).report;
+    assert!(report.passed, "{report}");
+    report
+}
+
+#[test]
+fn the_link_delays_and_loses_both_ways_and_its_bytes_are_counted() {
+    let measure = |link| {
+        let report = passed(&by_radio(link, ""), &Options::default());
+        (report.saved_ms, report.link_bytes_per_reading.unwrap())
+    };
+    let ((near, clean), (far, _), (lossy, more)) =
+        (measure(""), measure("delay_ms = 400"), measure("loss = 0.2"));
+    assert!((near.p50 + 750..near.p50 + 850).contains(&far.p50), "{near}; {far}");
+    // A request, its acknowledgement and a receipt with no path, and then at most a path of nine hashes and a first challenge.
+    assert!((250.0..650.0).contains(&clean), "{clean}");
+    assert!(lossy.p99 > near.p99 + 500 && more > 1.25 * clean, "{lossy}, {more} bytes");
+}
+
+#[test]
+fn with_a_receipt_now_and_then_readings_are_seen_as_soon_for_fewer_bytes() {
+    let scenario = by_radio(
+        "receipt_interval_ms = 9000",
+        "expect = { seen_p99_ms = 500, link_bytes_per_reading = 100 }",
+    );
+    let report = simulate(&scenario, &Options::default()).report;
+    assert!(report.saved_ms.p50 > 3000 && report.link_bytes_per_reading < Some(350.0), "{report}");
+    assert!(matches!(&report.violations[..], [only] if only.contains("link_bytes_per_reading")), "{report}");
+}
+
+#[test]
+fn gauges_get_past_a_dead_node_and_a_censor_the_same_way_on_any_number_of_threads() {
+    let rest = "
+        liars = [{ nodes = 1, act = ['silent'], from = 3 }]
+        event = [{ at = 3, do = 'kill', nodes = 1 }]
+        expect = { p99_ms = 3000, link_bytes_per_reading = 1200 }";
+    let scenario = by_radio("delay_ms = [30, 70], loss = 0.2", rest);
+    assert_eq!(
+        passed(&scenario, &Options::default()),
+        passed(&scenario, &Options { threads: 3, ..Options::default() })
+    );
+}
