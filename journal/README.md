@@ -38,6 +38,7 @@ In the order of their writing: the later ones revise the earlier.
 | [complaints](complaints.md) | What if a timer only complains, and casts no binding vote? |
 | [playing-for-time](playing-for-time.md) | Why was a valley slow with correct authors, when its liars only dawdled? |
 | [tickets-and-timeouts](tickets-and-timeouts.md) | How does an eviction become cheap, and who follows a dismissed author? It replaces most timers of the entries above. |
+| [late-tickets](late-tickets.md) | Why did half a second's outage stall the log for two, and what did random scenarios find? |
 | [slow-authors](slow-authors.md) | What kept the elected authors slow under liars, and why did a valley of four collapse with none? |
 
 ## Clients and backlogs

@@ -73,7 +73,7 @@ With 160 nodes and 50 cut off the two were alike, at 5.7 s and 5.2 s, as hardly 
 
 ## What did not work, or was not tried
 
-- **A ticket held back for 2 s** left the run exactly as it was, so no liar can have shown one in it. By reading, a late ticket gains a liar only the term that it would have won anyway.
+- **A ticket held back for 2 s** left the run exactly as it was, so no liar can have shown one in it. By reading, a late ticket gains a liar only the term that it would have won anyway. [That was wrong.](late-tickets.md)
 - **Hidden certificates** we tried only on paper. A correct node forwards any certificate that is news, so one that is shown to anybody is soon known to all.
 - **Liars that strike in turn** as each other's anchors pay a term for each strike, and win only one election in three. Keeping the lane seemed worth more, and we did not write it.
 - **Complaints split between rounds.** A node complains of its oldest open slot. An author could release its rounds one by one, each to other favourites, so that their repairs add up. This is untried.

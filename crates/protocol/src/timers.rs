@@ -93,8 +93,13 @@ impl Timers {
 
     /// From its echoes of a round until it times out because they have brought no certificate.
     pub(crate) fn certificate_timeout(&self) -> Time {
+        ((self.vertex_timeout() + self.split_timeout()) * 2).max(self.first_certificate_timeout())
+    }
+
+    /// The same in an author's first rounds, where most splits are: time for the last node to get a vertex, and to vote.
+    pub(crate) fn first_certificate_timeout(&self) -> Time {
         let slowest = self.votings.into_iter().fold(Time::ZERO, Time::max).min(LONE_VOTING_MAX);
-        ((self.vertex_timeout() + self.split_timeout()) * 2).max(self.vertex_timeout() + slowest * 5 / 4)
+        self.vertex_timeout() + self.split_timeout().max(slowest * 5 / 4)
     }
 
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's

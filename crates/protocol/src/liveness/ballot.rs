@@ -11,16 +11,16 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::Round;
+use tidewatch_proof::{NodeId, Round};
 
 use crate::Time;
 use crate::broadcast::{Broadcast, Sighting};
 use crate::context::Context;
-use crate::election::Office;
 use crate::safety::Safety;
 use crate::safety::dag::Dag;
+use crate::safety::order::OVERLAP;
 use crate::wire::vertex::Vertex;
-use crate::wire::vote::{Lane, Lanes, Slot, Stage, Statement, all_lanes, each_lane};
+use crate::wire::vote::{Lane, Lanes, Slot, Stage, Statement, Term, all_lanes, each_lane};
 
 /// The timers of one round.
 pub(crate) struct Ballot {
@@ -31,9 +31,9 @@ pub(crate) struct Ballot {
     pub(crate) closed_at: Option<Time>,
     /// When this node last wrote a vertex here.
     pub(crate) written_at: Option<Time>,
-    /// The first candidate in each lane that this node took for the winner. If a better ticket comes after that, some
-    /// nodes may have echoed either. Liars that lose an election cannot bring that about.
-    winners: BTreeMap<Lane, Office>,
+    /// The first author of each term that this node took for the winner. If a better ticket comes after that, even late
+    /// in the term, some nodes may have echoed either. Liars that lose an election cannot bring that about.
+    winners: BTreeMap<(Lane, Term), NodeId>,
     /// The lanes whose vertices nobody waits for any more.
     orphans: Lanes,
     /// When the node had echoed in every lane that needs it.
@@ -152,19 +152,31 @@ impl Ballot {
             return false;
         }
         if safety.vote(Stage::Echo, slot).is_some() {
-            // The vertex is here, so only a long wait shows that nodes differ, unless they had two authors to choose from.
-            let is_contested = self.winners.get(&lane).is_some_and(|&office| {
-                office.term == election.office().term && office.author != election.office().author
-            });
-            let wait = if is_contested { cx.timers.split_timeout() } else { cx.timers.certificate_timeout() };
             // Another lane may keep it from signing. If nodes lack different lanes, none is dismissed without this.
             let since = self.waiting_since.unwrap_or(opened_at + cx.timers.vertex_timeout());
-            return !safety.is_fenced(self.round) && cx.is_due(since + wait);
+            return !safety.is_fenced(self.round) && cx.is_due(since + self.certificate_wait(cx, dag, slot));
         }
         let began_at = opened_at + if dag.is_new_term(lane) { cx.timers.offer_wait() } else { Time::ZERO };
         let is_heard = |author| cx.peers.is_heard_since(author, began_at + cx.timers.author_timeout() / 2);
         let is_alive = sighting != Sighting::Nothing || election.author(self.round).is_some_and(is_heard);
         cx.is_due(began_at + if is_alive { cx.timers.vertex_timeout() } else { cx.timers.author_timeout() })
+    }
+
+    /// How long after its echoes the node gives up on a slot's certificate. It cannot see in which lane the nodes differ,
+    /// so the likeliest lanes time out first, and the other authors usually keep theirs.
+    fn certificate_wait(&self, cx: &Context, dag: &Dag, slot: Slot) -> Time {
+        let office = dag.office(slot.lane);
+        let is_contested =
+            self.winners.get(&(slot.lane, office.term)).is_some_and(|&it| Some(it) != office.author);
+        let parent = dag.certified_vertex(Slot { round: slot.round.saturating_sub(OVERLAP), ..slot });
+        let is_new_author = office.term > 0
+            && slot.round >= office.start
+            && parent.map(|vertex| vertex.header().author) != office.author;
+        match (is_contested, is_new_author) {
+            (true, _) => cx.timers.split_timeout(),
+            (false, true) => cx.timers.first_certificate_timeout(),
+            (false, false) => cx.timers.certificate_timeout(),
+        }
     }
 
     /// This node's votes in these lanes, if there are any and it has cast them all.
@@ -190,8 +202,8 @@ impl Ballot {
             }
             let (office, is_elected) =
                 (dag.office(slot.lane), self.has_outwaited_rivals(cx, dag, slot.lane, opened_at));
-            if is_elected && dag.is_new_term(slot.lane) && office.author.is_some() {
-                self.winners.entry(slot.lane).or_insert(office);
+            if is_elected && let Some(author) = office.author {
+                self.winners.entry((slot.lane, office.term)).or_insert(author);
             }
             let is_echoed = |&(digest, vertex): &(_, &Vertex)| {
                 dag.certified(slot) == Some(digest)

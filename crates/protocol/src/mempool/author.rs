@@ -8,6 +8,7 @@ use tidewatch_proof::{Entry, NodeId, SensorId};
 use crate::context::{Context, Progress};
 use crate::election::Ticket;
 use crate::mempool::{Mempool, Outlook};
+use crate::safety::Safety;
 use crate::safety::dag::Dag;
 use crate::safety::ledger::Ledger;
 use crate::safety::order::Edges;
@@ -34,6 +35,7 @@ impl Author {
         &mut self,
         cx: &mut Context,
         dag: &Dag,
+        safety: &Safety,
         lane: Lane,
         began_at: Time,
     ) -> Option<Ticket> {
@@ -42,10 +44,11 @@ impl Author {
             self.tickets.insert(lane, Ticket::draw(&cx.params, &*cx.keys, cx.me, lane, term));
         }
         let ticket = &self.tickets[&lane];
-        // A node that has a lane would have to share its link. One that is running late may not have read the tickets
-        // that have come, and would unseat an author whose vertex is on its way. Both let the others go first.
+        // A node that has a lane would have to share its link. One that is running late, or has just restarted, would
+        // show its ticket after its turn, and unseat an author whose vertex is on its way. These let the others go first.
         let has_lane = dag.elections().iter().any(|it| it.office().author == Some(cx.me));
-        let is_fit = !has_lane && cx.timers.lateness() < cx.timers.retry();
+        let is_late = cx.timers.lateness() >= cx.timers.retry() || safety.is_fenced(dag.office(lane).start);
+        let is_fit = !has_lane && !is_late;
         let rank = ticket.rank(&cx.params) + if is_fit { 0.0 } else { CANDIDATES / 2.0 };
         let is_due = (is_fit || dag.office(lane).author.is_none())
             && dag.election(lane).is_won_by(ticket)

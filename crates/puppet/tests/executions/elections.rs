@@ -303,3 +303,45 @@ fn the_wait_for_a_certificate_is_short_only_if_the_better_ticket_came_late() {
         assert_eq!(node.has_signed(&timeout_vote(slot(NEXT, 0), 1)), is_late);
     }
 }
+
+/// A node that could hear but not send during an election shows its ticket when it is back, and a liar shows it when it likes.
+#[test]
+fn the_wait_for_a_certificate_is_short_too_if_a_better_ticket_comes_late_in_the_term() {
+    let (mut node, round) = (entered(), NEXT + OVERLAP);
+    node.certify(timeout_vote(slot(FAILED, 0), 0));
+    show(&mut node, &claim(author(slot(NEXT, 0), 1), 0.1..0.2)).unwrap();
+    (NEXT..round).for_each(|round| node.seal_round(round, &[], &[]));
+    wait_until(&mut node, |node| node.status().round == round);
+    node.propose((slot(round, 0), 1), Puppet::body(round, &[]));
+    node.propose((slot(round, 1), 0), Puppet::body(round, &[]));
+    show(&mut node, &claim(author(slot(NEXT, 0), 2), 0.0..0.1)).unwrap();
+    node.wait_ms(node.status().patience.together_ms + 1);
+    assert!(node.has_signed(&timeout_vote(slot(round, 0), 1)) && !has_voted_timeout(&node, 1));
+}
+
+/// If a split in one lane ended every term, liars could split one of the elections that follow, and so on for ever.
+#[test]
+fn when_a_round_gets_no_certificate_its_new_author_is_given_up_well_before_the_others() {
+    let mut node = entered();
+    node.certify(timeout_vote(slot(FAILED, 0), 0));
+    node.elect(0);
+    node.propose((slot(NEXT, 0), 1), Puppet::body(NEXT, &[]));
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    wait_until(&mut node, |node| node.has_signed(&timeout_vote(slot(NEXT, 0), 1)));
+    let later_ms = wait_until(&mut node, |node| node.has_signed(&timeout_vote(slot(NEXT, 1), 0)));
+    assert!(later_ms >= node.status().patience.late_ms, "{later_ms} ms later");
+}
+
+/// It hears of the election late, when the others may be echoing the winner already.
+#[test]
+fn a_node_that_has_just_restarted_unseats_nobody() {
+    let mut node = Puppet::serving(JOINED);
+    node.power_cut();
+    node.welcome(JOINED);
+    node.certify(Statement::Seal(head(JOINED, &[])));
+    node.dismiss(slot(FAILED, 0));
+    let rival = author(slot(NEXT, 0), 1);
+    show(&mut node, &claim(rival, 6.9..7.0)).unwrap();
+    node.wait_ms(node.status().patience.late_ms);
+    assert_eq!(node.status().authors[0], Some(rival));
+}
