@@ -176,7 +176,7 @@ three ways to hurt progress. Each has a test that was seen to fail without its f
 |---|---|---|---|
 | a node and a sensor | `bc76b4a` let a full pool refuse an entry before checking it, but a refused plea was still passed on. Fill one sensor's run and plead a forged gap: the node's peers ban it for ten minutes, which stalls a bare quorum. | pass on only what was taken | `censors.rs` |
 | one author | `bc76b4a` gave an author another round for each vertex with 16 entries of the sensor. Sixteen *logged* ones did as well, so the victim waited for pleas, which dismiss the correct authors too. | only new entries count, each once | `censors.rs` |
-| two nodes | Vote keys k and −k both have proofs of possession. Each vote holds, but `blst` refuses their sum, the identity. A gatherer that had checked both could be banned for it. This was there from the start. | the identity holds for keys that cancel | proof: `bls.rs` |
+| two nodes | Vote keys k and −k both have proofs of possession. Each vote holds, but `blst` refuses their sum, the identity. A gatherer that had checked both could be banned for it. This was there from the start. | the identity holds for keys that cancel | proof: `bls/mod.rs` |
 
 The first two came from one change for speed. Each line was right where it stood, and broke what a caller had assumed.
 The third test shows the refused sum; the ban follows from reading `sift`. No quorum's keys can cancel, so seals are

@@ -60,9 +60,13 @@ fn readings(valley: &Valley) -> Result<()> {
 fn votes(valley: &Valley) {
     let message = valley.roster.params().message("example", b"a vote");
     let votes: Vec<_> = valley.nodes.iter().map(|node| node.sign_vote(&message)).collect();
-    time("sign a vote", 999, 1, || valley.nodes[0].sign_vote(&message) == votes[0]);
+    let mut messages = (0u32..).map(|round| valley.roster.params().message("example", &round.to_le_bytes()));
+    time("sign a vote", 999, 1, || {
+        messages.next().is_some_and(|it| valley.nodes[0].sign_vote(&it) != votes[0])
+    });
     time("add a vote, in a sum of 32", 299, 32, || VoteSignature::sum(&votes[..32]).is_some());
-    // Each certificate has its own signers, drawn from the nodes that are up.
+    // Each certificate has its own signers, drawn from the nodes that are up. Its message is hashed already,
+    // as it is for a node that has voted.
     for (count, up) in [(1, 32), (32, 1000), (667, 1000), (667, 750), (667, 667)] {
         let draw = |seed: u8| {
             let mut nodes: Vec<_> = (0..up).map(NodeId).collect();

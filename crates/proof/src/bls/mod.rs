@@ -1,5 +1,7 @@
 //! Votes: BLS12-381 with 48-byte signatures, in the IETF's proof-of-possession scheme.
 
+mod hashed;
+
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use blst::min_sig::{AggregatePublicKey, PublicKey, SecretKey, Signature};
@@ -7,6 +9,7 @@ use blst::{BLST_ERROR, MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_a
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use self::hashed::Hashed;
 use crate::{NodeId, Signers};
 
 const VOTE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -55,7 +58,7 @@ impl Secret {
     }
 
     pub(crate) fn sign(&self, message: &[u8]) -> VoteSignature {
-        VoteSignature(self.0.sign(message, VOTE_SUITE, &[]).compress())
+        VoteSignature(Hashed::of(message).sign(&self.0).compress())
     }
 }
 
@@ -100,13 +103,13 @@ impl Voters {
         if key == PublicKey::default() {
             return signature == Signature::from(blst_p1_affine::default());
         }
+        if signature.validate(true).is_err() {
+            return false;
+        }
         // e(hash, key) × e(signature, -generator) = 1. The library's own check runs two Miller loops
         // one after the other; queued together, they share their squarings.
         let mut pairing = Pairing::new(true, VOTE_SUITE);
-        let hashed = pairing.aggregate(&blst_p2_affine::from(key), false, &(), false, message, &[]);
-        if hashed != BLST_ERROR::BLST_SUCCESS || signature.validate(true).is_err() {
-            return false;
-        }
+        pairing.raw_aggregate(&key.into(), &Hashed::of(message).point());
         pairing.raw_aggregate(&MINUS_GENERATOR, &signature.into());
         pairing.as_fp12().final_exp() == blst_fp12::default()
     }
@@ -140,6 +143,20 @@ impl Voters {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Each message comes round again, both while its hash is kept and after it is forgotten.
+    #[test]
+    fn votes_are_signed_and_checked_as_the_library_does_it() {
+        let secret = Secret::from_seed(&[1; 32]);
+        let voters = Voters::decode([secret.public().0].iter()).unwrap();
+        let signer = Signers::of(1, [NodeId(0)]);
+        for byte in (0..20).chain(0..20) {
+            let vote = VoteSignature(secret.0.sign(&[0, byte], VOTE_SUITE, &[]).compress());
+            assert_eq!(secret.sign(&[0, byte]), vote);
+            assert!(voters.check(&signer, &[0, byte], &vote));
+            assert!(!voters.check(&signer, &[0, byte + 1], &vote) && !voters.check(&signer, &[0], &vote));
+        }
+    }
 
     /// An aggregator that has checked both votes answers for their sum, so that must hold too.
     #[test]
