@@ -101,7 +101,8 @@ fn transposed([a, b, c, d]: [Vector; LANES]) -> [Vector; LANES] {
     ]
 }
 
-#[inline]
+/// Inlined seven times into each addition of points, it would make a batch a sixth slower.
+#[inline(never)]
 #[target_feature(enable = "avx2,fma")]
 fn product(a: &[Vector; 5], b: &[Vector; 5]) -> [Vector; 5] {
     let (a, b, mut columns) = (floats(a), floats(b), [splat(0); 10]);
@@ -157,7 +158,9 @@ fn add_halves(columns: &mut [Vector; 10], at: usize, a: __m256d, b: __m256d) {
 #[inline]
 #[target_feature(enable = "avx2,fma")]
 fn fold(columns: [Vector; 10]) -> [Vector; 5] {
-    let times_19 = |limb| add(add(limb, _mm256_slli_epi64::<1>(limb)), _mm256_slli_epi64::<4>(limb));
+    // If the compiler sees the 4, it joins the shifts into a 64-bit multiplication, which AVX2 lacks.
+    let four = std::hint::black_box(splat(4));
+    let times_19 = |limb| add(add(limb, add(limb, limb)), _mm256_sllv_epi64(limb, four));
     let limb = |at: usize| add(add(columns[at], splat(CORRECTIONS[at])), times_19(columns[at + 5]));
     [limb(0), limb(1), limb(2), limb(3), limb(4)]
 }
