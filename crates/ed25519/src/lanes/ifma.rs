@@ -17,6 +17,7 @@ const FACTOR_MAX: u64 = (1 << 52) - 1;
 type Vector = __m512i;
 
 use {_mm512_add_epi64 as add, _mm512_and_si512 as and, _mm512_sub_epi64 as sub};
+use {_mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low};
 
 #[inline]
 #[target_feature(enable = "avx512ifma")]
@@ -69,7 +70,7 @@ fn spill(limb: Vector) -> Vector {
 #[inline]
 #[target_feature(enable = "avx512ifma")]
 fn add_wrapped(limb: Vector, spill: Vector) -> Vector {
-    _mm512_madd52lo_epu64(limb, spill, splat(19))
+    add_low(limb, spill, splat(19))
 }
 
 /// Swaps rows and lanes. Each turn deals the first four rows into the last four, like a pack of cards.
@@ -87,48 +88,63 @@ fn transposed(mut rows: [Vector; LANES]) -> [Vector; LANES] {
     rows
 }
 
+/// The high half of two limbs' product starts at bit 52, so it counts twice in the next column.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
 fn product(a: &[Vector; 5], b: &[Vector; 5]) -> [Vector; 5] {
-    let (mut low, mut high) = ([splat(0); 10], [splat(0); 10]);
+    let mut columns = [splat(0); 10];
     for i in 0..5 {
         for j in 0..5 {
-            low[i + j] = _mm512_madd52lo_epu64(low[i + j], a[i], b[j]);
-            high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], a[i], b[j]);
+            columns[i + j + 1] = add_high(columns[i + j + 1], a[i], b[j]);
         }
     }
-    fold(low, high)
+    double(&mut columns);
+    for i in 0..5 {
+        for j in 0..5 {
+            columns[i + j] = add_low(columns[i + j], a[i], b[j]);
+        }
+    }
+    fold(columns)
 }
 
+/// A product of two different limbs counts twice more. So first come the halves that count four times, and last
+/// those that count once.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
 fn square(a: &[Vector; 5]) -> [Vector; 5] {
-    let (mut low, mut high) = ([splat(0); 10], [splat(0); 10]);
-    for i in 0..5 {
-        for j in 0..5 {
-            if i < j {
-                low[i + j] = _mm512_madd52lo_epu64(low[i + j], a[i], a[j]);
-                high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], a[i], a[j]);
-            }
-        }
+    const PAIRS: [(usize, usize); 10] =
+        [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
+    let mut columns = [splat(0); 10];
+    for (i, j) in PAIRS {
+        columns[i + j + 1] = add_high(columns[i + j + 1], a[i], a[j]);
     }
-    for k in 0..10 {
-        (low[k], high[k]) = (_mm512_slli_epi64::<1>(low[k]), _mm512_slli_epi64::<1>(high[k]));
+    double(&mut columns);
+    for (i, j) in PAIRS {
+        columns[i + j] = add_low(columns[i + j], a[i], a[j]);
     }
     for (i, &limb) in a.iter().enumerate() {
-        low[2 * i] = _mm512_madd52lo_epu64(low[2 * i], limb, limb);
-        high[2 * i + 1] = _mm512_madd52hi_epu64(high[2 * i + 1], limb, limb);
+        columns[2 * i + 1] = add_high(columns[2 * i + 1], limb, limb);
     }
-    fold(low, high)
+    double(&mut columns);
+    for (i, &limb) in a.iter().enumerate() {
+        columns[2 * i] = add_low(columns[2 * i], limb, limb);
+    }
+    fold(columns)
 }
 
-/// Joins the halves of ten columns into five limbs. A high half starts at bit 52, so it counts twice
-/// in the next column; and 2^255 is 19. Limb 0 gets the most: 1 + 19 × (4 + 2 × 5) = 267 halves.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-fn fold(low: [Vector; 10], high: [Vector; 10]) -> [Vector; 5] {
-    let column = |at: usize| add(low[at], _mm512_slli_epi64::<1>(high[at]));
+fn double(columns: &mut [Vector; 10]) {
+    for column in columns {
+        *column = add(*column, *column);
+    }
+}
+
+/// Joins ten columns into five limbs, as 2^255 is 19. Limb 0 gets the most: 1 + 19 × (4 + 2 × 5) = 267 halves.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn fold(columns: [Vector; 10]) -> [Vector; 5] {
     let times_19 = |limb| add(add(limb, _mm512_slli_epi64::<1>(limb)), _mm512_slli_epi64::<4>(limb));
-    let limb = |at: usize| add(column(at), times_19(column(at + 5)));
+    let limb = |at: usize| add(columns[at], times_19(columns[at + 5]));
     [limb(0), limb(1), limb(2), limb(3), limb(4)]
 }
