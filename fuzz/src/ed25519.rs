@@ -6,7 +6,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
-use tidewatch_ed25519::{Backend, Claim, Key, Term, all_hold};
+use tidewatch_ed25519::{Backend, Claim, Key, Sum, all_hold};
 
 const RECIPE_BYTES: usize = 12;
 const RECIPES_MAX: usize = 24;
@@ -69,37 +69,36 @@ pub(crate) fn signatures_seeds() -> Vec<Vec<u8>> {
 /// Sums against `curve25519-dalek`. In a batch the weights are hashed; here the fuzzer chooses them, and each y.
 ///
 /// A term is a point, a weight and a byte: whether it is a key, whether to move on to the next y that is a point,
-/// whether the weight is short, and how often it is repeated with its weight turned round.
+/// and how often it is repeated with its weight turned round.
 pub(crate) fn sums(bytes: &[u8]) -> bool {
-    let (mut parts, mut sum, mut are_points) = (Vec::new(), EdwardsPoint::default(), true);
+    let (mut points, mut keys, mut total, mut are_points) = (vec![], vec![], EdwardsPoint::default(), true);
     for term in bytes.as_chunks::<TERM_BYTES>().0 {
         let ([mut encoding, mut weight], flags) = ([0, 1].map(|at| term.as_chunks::<32>().0[at]), term[64]);
         while flags & 2 == 0 && CompressedEdwardsY(encoding).decompress().is_none() {
             encoding[0] = encoding[0].wrapping_add(1);
         }
-        let (length, mut total) = (if flags & 4 == 0 { 32 } else { 16 }, Scalar::ZERO);
-        weight[length..].fill(0);
-        for _ in (0..=flags >> 3).take(TERMS_MAX - parts.len()) {
-            let scalar = Scalar::from_bytes_mod_order(weight);
-            parts.push((scalar, encoding, (flags & 1 == 1).then(|| Key::new(encoding))));
-            total += scalar;
-            weight[..length].rotate_left(1);
+        let (point, mut weights) = (CompressedEdwardsY(encoding).decompress(), Scalar::ZERO);
+        for _ in (0..=flags >> 3).take(TERMS_MAX - points.len() - keys.len()) {
+            if flags & 1 == 1 {
+                keys.push((Scalar::from_bytes_mod_order(weight), Key::new(encoding)));
+                weights += Scalar::from_bytes_mod_order(weight);
+            } else {
+                let short = i128::from_le_bytes(weight.as_chunks().0[0]);
+                let size = Scalar::from(short.unsigned_abs());
+                points.push((short, encoding));
+                weights += if short < 0 { -size } else { size };
+            }
+            are_points &= point.is_some();
+            weight.rotate_left(1);
         }
-        let point = CompressedEdwardsY(encoding).decompress();
-        are_points &= point.is_some() || parts.last().is_none_or(|last| last.1 != encoding);
-        sum += EdwardsPoint::vartime_multiscalar_mul([total], [point.unwrap_or_default()]);
+        total += EdwardsPoint::vartime_multiscalar_mul([weights], [point.unwrap_or_default()]);
     }
-    let balance = (-sum).compress().0;
-    let term = |at: usize| match &parts[at] {
-        (weight, _, Some(key)) => Term::of_key(*weight, key),
-        (weight, encoding, None) => Term::new(*weight, encoding),
-    };
-    let mut terms = Vec::from_iter((0..parts.len()).map(term));
-    for verdict in [are_points && sum.is_small_order(), are_points] {
+    let mut sum = Sum { points, keys: keys.iter().map(|(weight, key)| (*weight, key)).collect() };
+    for verdict in [are_points && total.is_small_order(), are_points] {
         for backend in Backend::available() {
-            assert_eq!(backend.sum_has_small_order(&terms), verdict, "{}", backend.name);
+            assert_eq!(backend.has_small_order(&sum), verdict, "{}", backend.name);
         }
-        terms.push(Term::new(Scalar::ONE, &balance));
+        sum.points.push((-1, total.compress().0));
     }
     are_points
 }

@@ -16,6 +16,7 @@ mod lanes {
     }
 }
 
+use std::ops::Neg;
 use std::sync::OnceLock;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
@@ -30,9 +31,9 @@ pub struct Key {
     bytes: [u8; 32],
     /// Boxed, because a node needs this form only for the few sensors whose readings it checks singly.
     point: OnceLock<Option<Box<EdwardsPoint>>>,
-    /// Its x, once `lanes` has found it: the library keeps coordinates to itself.
-    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
-    x: OnceLock<[u64; 5]>,
+    /// Itself and 2^127 times itself, to which `lanes` gives the two halves of its weight.
+    #[cfg(target_arch = "x86_64")]
+    halves: OnceLock<Box<[lanes::Addend; 2]>>,
 }
 
 static BASE: Key = Key::new(ED25519_BASEPOINT_COMPRESSED.0);
@@ -40,7 +41,12 @@ static BASE: Key = Key::new(ED25519_BASEPOINT_COMPRESSED.0);
 impl Key {
     /// If the bytes are no point, no signature holds under them.
     pub const fn new(bytes: [u8; 32]) -> Self {
-        Self { bytes, point: OnceLock::new(), x: OnceLock::new() }
+        Self {
+            bytes,
+            point: OnceLock::new(),
+            #[cfg(target_arch = "x86_64")]
+            halves: OnceLock::new(),
+        }
     }
 
     /// Whether it has prime order and its one proper encoding, so that no other bytes are the same key.
@@ -92,24 +98,13 @@ impl<'a> Claim<'a> {
     }
 }
 
-/// A point and its weight in a batch's sum.
-pub struct Term<'a> {
-    weight: Scalar,
-    encoding: &'a [u8; 32],
-    /// The same point, if it is a key, which remembers its decoding.
-    key: Option<&'a Key>,
-}
-
-impl<'a> Term<'a> {
-    /// A point that is seen once, such as a signature's R.
-    pub fn new(weight: Scalar, encoding: &'a [u8; 32]) -> Self {
-        Self { weight, encoding, key: None }
-    }
-
-    /// A point that will be seen again.
-    pub fn of_key(weight: Scalar, key: &'a Key) -> Self {
-        Self { weight, encoding: &key.bytes, key: Some(key) }
-    }
+/// Points, each with a weight, that should add up to one of small order.
+#[derive(Default)]
+pub struct Sum<'a> {
+    /// Those that are seen once, such as a signature's R, by their encodings.
+    pub points: Vec<(i128, [u8; 32])>,
+    /// Those that will be seen again.
+    pub keys: Vec<(Scalar, &'a Key)>,
 }
 
 /// One way to add up a batch. [`all_hold`] chooses for itself: this is for comparing them.
@@ -117,77 +112,77 @@ impl<'a> Term<'a> {
 pub struct Backend {
     /// What it runs on.
     pub name: &'static str,
-    /// Below this many terms, its fixed cost is not won back.
-    terms_min: usize,
     /// Safe code, but for the CPU features that it names.
-    sum_has_small_order: unsafe fn(&[Term]) -> bool,
+    has_small_order: unsafe fn(&Sum) -> bool,
 }
 
 impl Backend {
     /// Those that this CPU can run, quickest first. The last is `curve25519-dalek`, which runs anywhere.
     pub fn available() -> impl Iterator<Item = Self> {
-        lanes::available().chain([Self { name: "curve25519-dalek", terms_min: 0, sum_has_small_order }])
+        lanes::available().chain([Self { name: "curve25519-dalek", has_small_order }])
     }
 
     /// Whether every claim holds, by this backend alone.
-    pub fn all_hold(self, mut claims: Vec<Claim>) -> bool {
-        self.sum_has_small_order(&terms(&mut claims))
+    pub fn all_hold(self, claims: Vec<Claim>) -> bool {
+        self.has_small_order(&combine(claims))
     }
 
-    /// Whether all the terms are points, and add up to one of small order.
+    /// Whether all the encodings are points, and the sum has small order.
     #[allow(unsafe_code)]
-    pub fn sum_has_small_order(self, terms: &[Term]) -> bool {
+    pub fn has_small_order(self, sum: &Sum) -> bool {
         // SAFETY: a backend that needs CPU features is made only once the CPU has been found to have them.
-        unsafe { (self.sum_has_small_order)(terms) }
+        unsafe { (self.has_small_order)(sum) }
     }
 }
 
 /// Whether every claim holds. It costs far less than asking each.
-pub fn all_hold(mut claims: Vec<Claim>) -> bool {
+pub fn all_hold(claims: Vec<Claim>) -> bool {
     if claims.len() <= 1 {
         return claims.iter().all(Claim::holds);
     }
-    let terms = terms(&mut claims);
+    let sum = combine(claims);
     // Only the library may refuse a batch, so that a slip in our own arithmetic cannot.
-    let own = lanes::available().find(|it| terms.len() >= it.terms_min);
-    own.is_some_and(|own| own.sum_has_small_order(&terms)) || sum_has_small_order(&terms)
+    lanes::available().next().is_some_and(|own| own.has_small_order(&sum)) || has_small_order(&sum)
 }
 
 /// The sum of all the claims' equations, each with a weight of 128 bits.
 ///
 /// The weights are hashed from the whole batch, so a forger cannot choose errors that cancel, and
-/// the check needs no randomness. Claims under one key share a term, and the short weights come first.
-fn terms<'a>(claims: &'a mut [Claim]) -> Vec<Term<'a>> {
+/// the check needs no randomness. Claims under one key share a term.
+fn combine(mut claims: Vec<Claim>) -> Sum {
     claims.sort_by_key(|claim| &claim.key.bytes);
-    let mut transcript = blake3::Hasher::new_derive_key("tidewatch/1/batch");
-    for claim in &*claims {
-        // `k` is itself a hash of R, the key and the message.
-        transcript.update(claim.k.as_bytes()).update(claim.s.as_bytes());
-    }
+    // `k` is itself a hash of R, the key and the message.
+    let transcript = Vec::from_iter(claims.iter().flat_map(|claim| [claim.k.to_bytes(), claim.s.to_bytes()]));
     let mut weights = vec![[0; 16]; claims.len()];
-    transcript.finalize_xof().fill(weights.as_flattened_mut());
-    let mut weights = weights.into_iter().map(|weight| Scalar::from(u128::from_le_bytes(weight)));
+    let mut hasher = blake3::Hasher::new_derive_key("tidewatch/1/batch");
+    hasher.update(transcript.as_flattened()).finalize_xof().fill(weights.as_flattened_mut());
+    let mut weights = weights.into_iter().map(i128::from_le_bytes);
 
-    let (mut terms, mut key_terms) = (Vec::with_capacity(2 * claims.len() + 1), Vec::new());
-    let mut base_weight = Scalar::ZERO;
+    let (mut sum, mut base_weight) = (Sum::default(), Scalar::ZERO);
     for run in claims.chunk_by(|a, b| a.key.bytes == b.key.bytes) {
         let mut key_weight = Scalar::ZERO;
         for (claim, weight) in run.iter().zip(&mut weights) {
-            base_weight -= weight * claim.s;
-            key_weight += weight * claim.k;
-            terms.push(Term::new(weight, &claim.r));
+            let scalar = signed(weight, Scalar::from(weight.unsigned_abs()));
+            base_weight -= scalar * claim.s;
+            key_weight += scalar * claim.k;
+            sum.points.push((weight, claim.r));
         }
-        key_terms.push(Term::of_key(key_weight, run[0].key));
+        sum.keys.push((key_weight, run[0].key));
     }
-    terms.append(&mut key_terms);
-    terms.push(Term::of_key(base_weight, &BASE));
-    terms
+    sum.keys.push((base_weight, &BASE));
+    sum
 }
 
-fn sum_has_small_order(terms: &[Term]) -> bool {
-    let points = terms
-        .iter()
-        .map(|term| term.key.map_or_else(|| CompressedEdwardsY(*term.encoding).decompress(), Key::point));
-    EdwardsPoint::optional_multiscalar_mul(terms.iter().map(|term| term.weight), points)
-        .is_some_and(|sum| sum.is_small_order())
+fn has_small_order(sum: &Sum) -> bool {
+    let weights = sum.points.iter().map(|(weight, _)| Scalar::from(weight.unsigned_abs()));
+    let points =
+        sum.points.iter().map(|&(weight, it)| Some(signed(weight, CompressedEdwardsY(it).decompress()?)));
+    let weights = weights.chain(sum.keys.iter().map(|(weight, _)| *weight));
+    let points = points.chain(sum.keys.iter().map(|(_, key)| key.point()));
+    EdwardsPoint::optional_multiscalar_mul(weights, points).is_some_and(|sum| sum.is_small_order())
+}
+
+/// `value`, negated if `weight` is negative.
+fn signed<T: Neg<Output = T>>(weight: i128, value: T) -> T {
+    if weight < 0 { -value } else { value }
 }

@@ -39,26 +39,15 @@ macro_rules! for_cpus_with {
                 Self([splat(a), splat(b), splat(c), splat(d), splat(e)])
             }
 
-            /// A number for each lane. Each came from [`Field::lane`].
-            #[target_feature(enable = $features)]
-            pub(super) fn from_lanes(numbers: [[u64; 5]; LANES]) -> Self {
-                carry(std::array::from_fn(|limb| lanes(numbers.map(|number| number[limb]))))
-            }
-
             /// The limbs of one lane's number.
-            #[target_feature(enable = $features)]
-            pub(super) fn lane(self, lane: usize) -> [u64; 5] {
-                self.spread(lane).0.map(|limb| first_lane(limb))
-            }
-
-            /// One lane's number in all the lanes.
             #[inline]
             #[target_feature(enable = $features)]
-            pub(super) fn spread(mut self, lane: usize) -> Self {
-                for limb in &mut self.0 {
-                    *limb = permuted(*limb, splat(lane as u64));
+            pub(super) fn lane(&self, lane: usize) -> [u64; 5] {
+                let mut limbs = [0; 5];
+                for (limb, vector) in limbs.iter_mut().zip(self.0) {
+                    *limb = first_lane(permuted(vector, splat(lane as u64)));
                 }
-                self
+                limbs
             }
 
             /// Reads the low 255 bits of each, which may be p or more.

@@ -1,7 +1,7 @@
 //! A batch's sum with vector instructions, one point in each lane.
 //!
 //! `curve25519-dalek` spreads one point over four lanes and decodes points one by one. Here each lane
-//! decodes a point of its own, and then runs Pippenger's bucket method for one digit of the weights.
+//! decodes a point of its own, and then runs Pippenger's bucket method for one stretch of the weights.
 //! No secret ever comes this way, and a sum that fails here is computed again by that library, so a
 //! slip here cannot refuse a sound batch.
 //!
@@ -14,11 +14,12 @@ mod ifma;
 mod point;
 mod sum;
 
+pub(crate) use self::sum::Addend;
 use super::Backend;
 
 /// Those that this CPU can run, quickest first.
 pub(super) fn available() -> impl Iterator<Item = Backend> {
-    let ifma = Backend { name: "AVX-512 IFMA", terms_min: 9, sum_has_small_order: ifma::sum_has_small_order };
-    let fma = Backend { name: "AVX2 and FMA", terms_min: 33, sum_has_small_order: fma::sum_has_small_order };
+    let ifma = Backend { name: "AVX-512 IFMA", has_small_order: ifma::has_small_order };
+    let fma = Backend { name: "AVX2 and FMA", has_small_order: fma::has_small_order };
     [ifma::is_available().then_some(ifma), fma::is_available().then_some(fma)].into_iter().flatten()
 }

@@ -5,6 +5,7 @@ macro_rules! for_cpus_with {
     ($features:literal) => {
         use super::LANES;
         use super::field::{ALL_LANES, Field, Lone, Product};
+        use crate::lanes::Addend;
 
         const ZERO: [u64; 5] = [0; 5];
         const ONE: [u64; 5] = [1, 0, 0, 0, 0];
@@ -40,15 +41,17 @@ macro_rules! for_cpus_with {
             }
 
             /// `None` unless all are points. As ZIP-215 asks, y may be p or more, and 0 may be negative.
-            /// An `x` that is known already is checked like one that is found here.
+            /// Spare lanes get the identity.
             #[target_feature(enable = $features)]
-            pub(super) fn decode(encodings: &[[u8; 32]; LANES], x: Option<Field>) -> Option<Self> {
+            pub(super) fn decode<'a>(mut given: impl Iterator<Item = &'a [u8; 32]>) -> Option<Self> {
+                let identity = std::array::from_fn(|at| u8::from(at == 0));
+                let encodings = &std::array::from_fn(|_| *given.next().unwrap_or(&identity));
                 let (y, one) = (Field::decode(encodings), Field::constant(ONE).loose());
                 let times = |a: Field, b: Field| a.times(&b).carry();
                 // x² = u / v, so x is u (uv)^((p - 5) / 8), or else i times that.
                 let u = y.squared().minus(one);
                 let v = y.squared().carry().times(&Field::constant(D)).plus(one);
-                let x = x.unwrap_or_else(|| times(u, times(u, v).root_power()));
+                let x = times(u, times(u, v).root_power());
                 let is_root = |x: Field| x.squared().carry().times(&v).minus(u.loose()).zeros();
                 let x = x.unless(!is_root(x), &times(x, Field::constant(I)));
                 let negative = encodings.iter().rev().fold(0, |mask, bytes| mask << 1 | bytes[31] >> 7);
@@ -56,13 +59,17 @@ macro_rules! for_cpus_with {
                 (is_root(x) == ALL_LANES).then(|| Self { x: x.loose(), y: y.loose(), z: one, t: x.times(&y) })
             }
 
-            /// The x of points that have just been decoded, so that z is 1.
+            /// The same points with a z of 1.
             #[target_feature(enable = $features)]
-            pub(super) fn x(&self) -> Field {
-                self.x.carry()
+            pub(super) fn normalized(&self) -> Self {
+                // The inverse is the power p - 2, which is 8 × (p - 5) / 8 + 3.
+                let (z, square) = (self.z.carry(), |it: Field| it.squared().carry());
+                let inverse = square(square(square(z.root_power())).times(&z).carry()).times(&z).carry();
+                let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|it| it.carry().times(&inverse));
+                Self { x, y, z, t }
             }
 
-            /// For points that have just been decoded. Of others it leaves out z.
+            /// For points whose z is 1. Of others it leaves out z.
             #[inline]
             #[target_feature(enable = $features)]
             pub(super) fn affine(&self) -> Affine {
@@ -142,15 +149,18 @@ macro_rules! for_cpus_with {
         }
 
         impl Affine {
-            /// One lane's point in all the lanes.
+            /// One point in all the lanes. It came from [`Affine::lane`].
             #[inline]
             #[target_feature(enable = $features)]
-            pub(super) fn spread(&self, lane: usize) -> Self {
-                Self {
-                    y_minus_x: self.y_minus_x.spread(lane),
-                    y_plus_x: self.y_plus_x.spread(lane),
-                    t_2d: self.t_2d.spread(lane),
-                }
+            pub(super) fn constant(&[a, b, c]: &Addend) -> Self {
+                Self { y_minus_x: Field::constant(a), y_plus_x: Field::constant(b), t_2d: Field::constant(c) }
+            }
+
+            /// One lane's point.
+            #[inline]
+            #[target_feature(enable = $features)]
+            pub(super) fn lane(&self, lane: usize) -> Addend {
+                [self.y_minus_x.lane(lane), self.y_plus_x.lane(lane), self.t_2d.lane(lane)]
             }
         }
     };
