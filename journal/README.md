@@ -69,6 +69,7 @@ In the order of their writing: the later ones revise the earlier.
 | [slow-disks](slow-disks.md) | Why did a node with a slow disk fall ever further behind, and what must wait for a sync? |
 | [syncs-before-votes](syncs-before-votes.md) | Why did a vote wait for five or six syncs, where one would do? |
 | [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
+| [own-signature-code](own-signature-code.md) | Is our own signature code worth keeping, and can it cost less? |
 | [cpu](cpu.md) | Where does the rest of the processor's time go? |
 | [bytes](bytes.md) | What does a node send in flood, and how was a sixth taken off it? |
 | [memory](memory.md) | What keeps a node under 128 MB? |

@@ -37,7 +37,7 @@ A CPU without IFMA gets the first row, from the same binary; we ran the vectors 
 that. **So "the cost of batch-checking the readings" is 13.6 ms a second here, and 34 on such a CPU.** A node's cost as a
 multiple of it looks worse for this work, though the node is cheaper.
 ([Later changes](cpu.md) brought the IFMA figure to 10.1 ms, with buckets after all, and found a quorum's key sooner.
-CPUs with AVX2 alone now have [lanes of their own](cpu.md#readings-without-avx-512).)
+CPUs with AVX2 alone now have [lanes of their own](cpu.md#readings-without-avx-512). [The newest figures](own-signature-code.md) are lower for both.)
 
 ## Votes
 
