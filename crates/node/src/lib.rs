@@ -15,6 +15,7 @@ mod error;
 mod heap;
 mod http;
 pub mod install;
+mod keys;
 mod layout;
 mod node;
 mod strangers;

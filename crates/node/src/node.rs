@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewatch_proof::{NodeId, NodeSecret, Roster, secret_file};
-use tidewatch_protocol::{Engine, Machine, RosterKeys, Setup};
+use tidewatch_protocol::{Engine, Machine, Setup};
 use tidewatch_store::{Disk, FolderDisk, Reader, Store};
 use tracing::{info, warn};
 
 use crate::bridge::Bridge;
 use crate::driver::Driver;
+use crate::keys::SharedKeys;
 use crate::syncer::Syncer;
 use crate::{Clock, Config, Error, Limits, Result, Stop, Transport, Udp, http};
 
@@ -45,6 +46,7 @@ pub struct Node {
     pub clock: Clock,
     /// Secret randomness for its engine.
     pub entropy: [u8; 32],
+    pub(crate) keys: Arc<SharedKeys>,
     pub(crate) bridge: Arc<Bridge>,
 }
 
@@ -74,7 +76,8 @@ impl Node {
     pub fn new(config: Config, roster: Arc<Roster>, secret: NodeSecret) -> Result<Self> {
         let me = roster.find_node(&secret.public()).ok_or(Error::NotInRoster)?;
         let bridge = Arc::new(Bridge::new().map_err(Error::System)?);
-        Ok(Self { config, roster, me, secret, clock: Clock::start(), entropy: rand::random(), bridge })
+        let keys = Arc::new(SharedKeys::new(roster.clone(), secret.clone()));
+        Ok(Self { config, roster, me, secret, clock: Clock::start(), entropy: rand::random(), keys, bridge })
     }
 
     /// Opens its socket.
@@ -94,7 +97,7 @@ impl Node {
         Setup {
             params: self.roster.params(),
             me: self.me,
-            keys: Arc::new(RosterKeys::new(self.roster.clone(), self.secret.clone())),
+            keys: self.keys.clone(),
             entropy: self.entropy,
             trust_lost_journal: self.config.trust_lost_journal,
         }

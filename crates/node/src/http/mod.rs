@@ -49,6 +49,7 @@ use self::intake::Intake;
 pub use self::intake::Waits;
 pub use self::status::{DiskCounts, NodeStatus};
 use crate::bridge::Bridge;
+use crate::keys::SharedKeys;
 use crate::{Clock, Limits, Node, heap};
 
 /// Threads for reads that may go to the disk. They start when needed, and stay: see [`heap`].
@@ -66,6 +67,7 @@ struct Api {
     me: NodeId,
     roster: Arc<Roster>,
     secret: NodeSecret,
+    keys: Arc<SharedKeys>,
     limits: Limits,
     data: PathBuf,
     clock: Clock,
@@ -90,6 +92,7 @@ pub(crate) fn spawn(
         me: node.me,
         roster: node.roster.clone(),
         secret: node.secret.clone(),
+        keys: node.keys.clone(),
         limits: node.config.limits,
         data: node.config.data.clone(),
         clock: node.clock.clone(),

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::{Stream, StreamExt, stream};
 use tidewatch_client::api::{Inclusion, Outcome, RUN_ENTRIES_MAX, Reason, Submitted};
 use tidewatch_proof::{Entry, Seal};
-use tidewatch_protocol::Refusal;
+use tidewatch_protocol::{Keys, Refusal};
 use tidewatch_store::{Found, Wanted};
 use tokio::time::{Instant, timeout_at};
 
@@ -207,16 +207,16 @@ impl Run {
 
 /// Refuses waiting entries that their sensors did not sign, and lets the rest vouch for their connection.
 ///
-/// The engine checks them again. But here a forgery costs its sender's own turn, and never gets into the queue
+/// The engine would refuse them too. But here a forgery costs its sender's own turn, and never gets into the queue
 /// for the protocol's thread, which all gauges share.
 fn check_signatures(api: &Api, client: &Client, entries: &mut [(Entry, Standing)]) {
     let new: Vec<_> = entries.iter_mut().filter(|(_, standing)| *standing == Standing::Waiting).collect();
     let batch: Vec<_> = new.iter().map(|(entry, _)| entry.clone()).collect();
-    let are_all_true = batch.len() > 1 && api.roster.check_entries(&batch);
+    let are_all_true = batch.len() > 1 && api.keys.check_entries(&batch);
     for (entry, standing) in new {
         if api.roster.sensor(entry.sensor()).is_none() {
             *standing = Standing::Refused(Reason::UnknownSensor);
-        } else if are_all_true || api.roster.check_entries(std::slice::from_ref(entry)) {
+        } else if are_all_true || api.keys.check_entries(std::slice::from_ref(entry)) {
             client.note_new_entry(entry);
         } else {
             *standing = Standing::Refused(Reason::BadSignature);
@@ -244,7 +244,7 @@ fn reason(refusal: Refusal) -> Option<Reason> {
 fn compare(api: &Api, entry: &Entry, Found { entry: logged, index, path }: Found) -> Outcome {
     if logged != *entry {
         // The engine may never have seen this one. Unchecked, anyone could frame a sensor for equivocating.
-        if !api.roster.check_entries(std::slice::from_ref(entry)) {
+        if !api.keys.check_entries(std::slice::from_ref(entry)) {
             return Outcome::refused(Reason::BadSignature);
         }
         if !logged.is_gap() && !entry.is_gap() && logged.payload_bytes() != entry.payload_bytes() {

@@ -1,0 +1,81 @@
+//! The keys that a node's threads share, so that a submitted entry's signature is checked once.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use tidewatch_proof::{Entry, NodeId, NodeSecret, NodeSignature, Roster, SensorId, Signers, VoteSignature};
+use tidewatch_protocol::{Keys, RosterKeys};
+
+/// The roster's keys, with a memory of each sensor's last entry that was checked alone and found true.
+///
+/// Alone, a signature costs ten times what it does in a batch. And such an entry comes several times: to the HTTP
+/// thread, from there to the engine, and again whenever its gauge repeats the request.
+pub(crate) struct SharedKeys {
+    keys: RosterKeys,
+    verified: Mutex<HashMap<SensorId, Entry>>,
+}
+
+impl SharedKeys {
+    pub(crate) fn new(roster: Arc<Roster>, secret: NodeSecret) -> Self {
+        Self { keys: RosterKeys::new(roster, secret), verified: Mutex::default() }
+    }
+}
+
+impl Keys for SharedKeys {
+    fn sign_vote(&self, message: &[u8]) -> VoteSignature {
+        self.keys.sign_vote(message)
+    }
+
+    fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
+        self.keys.sum_votes(parts)
+    }
+
+    fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        self.keys.check_votes(signers, message, signature)
+    }
+
+    fn sign_header(&self, message: &[u8]) -> NodeSignature {
+        self.keys.sign_header(message)
+    }
+
+    fn check_header(&self, author: NodeId, message: &[u8], signature: &NodeSignature) -> bool {
+        self.keys.check_header(author, message, signature)
+    }
+
+    fn check_entries(&self, entries: &[Entry]) -> bool {
+        let [entry] = entries else { return self.keys.check_entries(entries) };
+        let verified = || self.verified.lock().unwrap_or_else(PoisonError::into_inner);
+        if verified().get(&entry.sensor()) == Some(entry) {
+            return true;
+        }
+        let is_true = self.keys.check_entries(entries);
+        if is_true {
+            verified().insert(entry.sensor(), entry.clone());
+        }
+        is_true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Gap, Payload, Valley};
+
+    use super::*;
+
+    #[test]
+    fn a_remembered_entry_lets_no_forgery_pass() {
+        let valley = Valley::new([1; 32], 4, 1).unwrap();
+        let keys = SharedKeys::new(Arc::new(valley.roster.clone()), valley.nodes[0].clone());
+        let gap = |to| Payload::Gap(Gap { sensor: SensorId(0), from: 1, to });
+        let signed = valley.sensors[0].sign(&valley.roster.params().network, &gap(1)).unwrap();
+        let other_payload = Entry::new(&gap(2), signed.signature()).unwrap();
+        let other_signature = Entry::new(&gap(1), [0; 64]).unwrap();
+
+        for forged in [other_payload, other_signature] {
+            assert!(keys.check_entries(std::slice::from_ref(&signed)));
+            assert!(!keys.check_entries(&[signed.clone(), forged.clone()]));
+            // Twice, since a failure must not be remembered as a success.
+            assert!((0..2).all(|_| !keys.check_entries(std::slice::from_ref(&forged))));
+        }
+    }
+}
