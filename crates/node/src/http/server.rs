@@ -36,6 +36,8 @@ const SENSOR_BYTES: usize = 64 << 10;
 const ROOM_BYTES_MIN: usize = 8 << 20;
 /// Closing goes on until this fraction of the limit is free, so that connections are seldom ranked.
 const SLACK_DIVISOR: usize = 64;
+/// How much work may be done between two looks at the process's size, which cost a system call each.
+const TRIM_CHECK_EVERY: Duration = Duration::from_millis(1);
 /// The pause after `accept` fails, as it does when descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -99,9 +101,10 @@ pub(super) async fn serve(listener: TcpListener, router: Router, limits: Limits,
     let (woken, mut wakeups) = unbounded_channel();
     let mut server = Server::new(limits, router, counts, woken);
     let (mut arrivals, mut trimmer) = (pin!(arrivals(listener)), heap::Trimmer::new());
+    let mut worked = Duration::ZERO;
     loop {
-        let (mut is_idle, turns_end) = (false, Instant::now() + TURN);
-        while !is_idle && Instant::now() < turns_end {
+        let (mut is_idle, began) = (false, Instant::now());
+        while !is_idle && began.elapsed() < TURN {
             std::iter::from_fn(|| wakeups.try_recv().ok()).for_each(|id| server.enqueue(id));
             is_idle = !server.give_turn();
         }
@@ -112,7 +115,11 @@ pub(super) async fn serve(listener: TcpListener, router: Router, limits: Limits,
         {
             server.admit(stream, peer);
         }
-        trimmer.keep_near(server.heap_bytes_max);
+        worked += began.elapsed();
+        if worked >= TRIM_CHECK_EVERY {
+            worked = Duration::ZERO;
+            trimmer.keep_near(server.heap_bytes_max);
+        }
         server.counts.connections.store(server.connections.len() as u64, Relaxed);
 
         if is_idle {
