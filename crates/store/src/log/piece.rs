@@ -10,7 +10,7 @@ use tidewatch_protocol::PIECE_ENTRIES;
 const FILTER_BYTES: usize = 512;
 
 /// Up to [`PIECE_ENTRIES`] entries, with every complete subtree over them.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone)]
 pub(super) struct Piece {
     entries: Vec<Entry>,
     /// The entries' sensors again, side by side, to be searched without following pointers.
@@ -36,7 +36,15 @@ struct Filter([u8; FILTER_BYTES]);
 
 impl Piece {
     pub(super) fn new(entries: Vec<Entry>) -> Self {
-        let (mut piece, mut frontier) = (Self::default(), Frontier::default());
+        // Nearly every piece gets full, and growing would copy it several times on the way.
+        let room = PIECE_ENTRIES as usize;
+        let mut piece = Self {
+            entries: Vec::with_capacity(room),
+            sensors: Vec::with_capacity(room),
+            filter: Filter::default(),
+            hashes: Vec::with_capacity(2 * room),
+        };
+        let mut frontier = Frontier::default();
         for entry in entries {
             let leaf = entry.leaf();
             piece.push(entry, leaf);

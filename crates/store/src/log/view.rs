@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Hash, Seal, SensorId};
+use tidewatch_protocol::PIECE_ENTRIES;
 
-use super::layout::{Node, PIECE_HEIGHT};
+use super::layout::{Node, PIECE_HEIGHT, entries_of};
 use super::piece::Piece;
 
 #[derive(Debug)]
@@ -24,7 +25,7 @@ pub(super) struct View {
     nodes: BTreeMap<Node, Hash>,
 }
 
-/// A sensor's last number, and its entry and index unless a restart has forgotten them.
+/// A sensor's last number, and its entry and index unless a restart or a long catch-up has forgotten them.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Latest {
     pub(super) number: u64,
@@ -63,9 +64,27 @@ impl View {
         });
     }
 
+    /// Shows readers all that has been pushed. `numbers` are the sensors' last.
+    pub(super) fn publish(&mut self, seal: Seal, numbers: &[u64]) {
+        let (start, first_hot) = (self.sealed_size(), self.first_hot());
+        if start < entries_of(first_hot).start {
+            let moved = self.sensors.iter_mut().zip(numbers).filter(|(latest, last)| latest.number != **last);
+            moved.for_each(|(latest, &number)| *latest = Latest { number, entry: None });
+        }
+        let pieces = (first_hot..).zip(self.hot.iter().chain([&self.tail]));
+        for (at, piece) in pieces.skip_while(|(at, _)| *at < start / PIECE_ENTRIES) {
+            for (index, entry) in entries_of(at).zip(piece.entries()).skip_while(|(index, _)| *index < start)
+            {
+                self.sensors[entry.sensor().index()] =
+                    Latest { number: entry.number(), entry: Some((index, entry.clone())) };
+            }
+        }
+        self.seal = Some(seal);
+    }
+
     /// Starts a new tail, once the full one is on disk.
     pub(super) fn tail_stored(&mut self) {
-        self.hot.push_back(std::mem::take(&mut self.tail));
+        self.hot.push_back(std::mem::replace(&mut self.tail, Arc::new(Piece::new(Vec::new()))));
         self.stored += 1;
         if self.hot.len() > self.hot_pieces_max {
             self.hot.pop_front();

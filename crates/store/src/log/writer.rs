@@ -33,8 +33,6 @@ pub(crate) struct Writer {
     frontier: Frontier,
     seal: Option<Seal>,
     numbers: Vec<u64>,
-    /// The sensors with entries past the seal, and the last of them unless a restart came between.
-    unsealed: BTreeMap<SensorId, Option<(u64, Entry)>>,
     frame_end: u64,
     unsynced_volumes: BTreeSet<u64>,
     /// The volume whose files are known to have durable names.
@@ -65,7 +63,6 @@ impl Writer {
             frontier,
             seal,
             numbers,
-            unsealed: sealed_numbers.into_keys().map(|sensor| (sensor, None)).collect(),
             frame_end,
             unsynced_volumes: (0..doubtful_volumes).collect(),
             named_volume: None,
@@ -99,7 +96,6 @@ impl Writer {
         for (entry, leaf) in entries.iter().zip(leaves) {
             let number = self.numbers.get_mut(entry.sensor().index());
             *number.ok_or_else(|| misuse("an entry's sensor is not in the roster"))? = entry.number();
-            self.unsealed.insert(entry.sensor(), Some((self.frontier.size(), entry.clone())));
             self.shared.view.lock().push(entry, *leaf, &mut self.frontier);
             self.changed = true;
             if self.frontier.size().is_multiple_of(PIECE_ENTRIES) {
@@ -114,11 +110,7 @@ impl Writer {
     pub(crate) fn publish(&mut self, seal: Seal) -> io::Result<()> {
         let fits = seal.head.size == self.frontier.size() && seal.head.root == self.frontier.root();
         require(fits, "the seal is not that of the entries appended")?;
-        let mut view = self.shared.view.lock();
-        for (sensor, entry) in std::mem::take(&mut self.unsealed) {
-            view.sensors[sensor.index()] = Latest { number: self.numbers[sensor.index()], entry };
-        }
-        view.seal = Some(seal.clone());
+        self.shared.view.lock().publish(seal.clone(), &self.numbers);
         self.seal = Some(seal);
         self.changed = true;
         Ok(())
@@ -139,7 +131,12 @@ impl Writer {
             return Ok(job);
         }
         let view = self.shared.view.lock();
-        let sealed_numbers = self.unsealed.keys().map(|&sensor| (sensor, view.last_number(sensor))).collect();
+        let sealed = (0..).map(|sensor| (SensorId(sensor), view.last_number(SensorId(sensor))));
+        let sealed_numbers = sealed
+            .zip(&self.numbers)
+            .filter(|((_, sealed), last)| sealed != *last)
+            .map(|(it, _)| it)
+            .collect();
         let tail = view.tail().entries().to_vec();
         drop(view);
         let checkpoint = Checkpoint {
