@@ -142,9 +142,9 @@ impl Driver {
 
     fn announce(&mut self, now: Time) {
         self.bridge.set_serving(self.engine.phase() == Phase::Serving);
-        if let Some(seal) = self.log.seal().filter(|seal| seal.head.round != self.announced_round) {
-            self.announced_round = seal.head.round;
-            self.bridge.announce_seal(&seal.head);
+        if let Some(head) = self.log.head().filter(|head| head.round != self.announced_round) {
+            self.announced_round = head.round;
+            self.bridge.announce_seal(&head);
             self.diary.note_seal(now);
         }
         self.diary.keep(now, &*self.engine);

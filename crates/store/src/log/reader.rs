@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewatch_proof::{Entry, Hash, Receipt, Seal, SensorId, merkle};
+use tidewatch_proof::{Entry, Hash, Head, Receipt, Seal, SensorId, merkle};
 
 use super::Shared;
 use super::index::Index;
@@ -69,6 +69,11 @@ impl Reader {
     /// The newest seal.
     pub fn seal(&self) -> Option<Seal> {
         self.0.view.lock().seal.clone()
+    }
+
+    /// What the newest seal signs.
+    pub fn head(&self) -> Option<Head> {
+        self.0.view.lock().seal.as_ref().map(|seal| seal.head)
     }
 
     /// The number of entries under the newest seal.
