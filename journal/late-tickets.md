@@ -39,7 +39,16 @@ must beat. The last three rows are within the noise, and each adds a rule.
 
 With 40 nodes, 20% loss and six kinds of attack, six seeds each, the choice changed little: the geometric mean of the p99 went from 1,650 to 1,647 ms, and runs with a stall over 1.5 s from 12 to 9 of 36.
 
-## What the same search found, and is not mended
+## Then the cause
+
+A second search had slow links and sudden delays among its faults. In it, a node with a round trip of a second unseated an author that had been writing for five rounds, and
+then failed its own first slot. That was the third way in which a late ticket had hurt, so we asked why a late ticket should win at all. It did so that all nodes would
+come to one view. But a certified vertex is a better reason to agree, since a quorum has taken its author for the winner. So such a vertex now confirms its author, at every node that holds it.
+
+On 265 scenarios, the mean of the longest stalls fell from 660 to 633 ms, and those over 1.5 s from 8 to 4. Of the three runs whose p99 changed by a quarter or more, all
+got better. The earlier cures stay, because a ticket can still come between the first echoes and their certificate.
+
+## What the first search found, and is not mended
 
 Scenarios with 4,000 gauges on links of 10 Mbit/s, whose authors are struck together with a third of the nodes, take 9 to 21 s at p99. The returning nodes ask for so many shards that
 the others' links fill. Four cures were tried on five such runs, and each made some of them better and others worse:

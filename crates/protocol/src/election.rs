@@ -5,14 +5,16 @@
 //! signature on the lane and the term. Such a signature is unique, so it serves as a verifiable random function, and
 //! nobody can know a node's ticket until that node shows it.
 //!
-//! A node's view only moves forward: to a later term, a later start or a better ticket. So gossip brings all nodes to
-//! the same view, and nothing here bears on safety.
+//! A certified vertex *confirms* its author, since a quorum has taken it for the winner. No ticket unseats it then.
+//!
+//! A node's view only moves forward: to a later term, a later start, a later confirmation or a better ticket. So gossip
+//! brings all nodes to the same view, and nothing here bears on safety.
 
 use tidewatch_proof::{NodeId, Params, Round};
 
 use crate::tuning::{CANDIDATES, TERM_MS};
 pub use crate::wire::ticket::{Office, Ticket};
-use crate::wire::vertex::OVERLAP;
+use crate::wire::vertex::{Header, OVERLAP};
 use crate::wire::vote::{Certificate, Lane, Statement, Term};
 
 /// One lane's present term, with the evidence for it.
@@ -21,6 +23,8 @@ pub(crate) struct Election {
     lane: Lane,
     office: Office,
     ticket: Option<Ticket>,
+    /// The round of the latest certified vertex of this term that the node has held.
+    confirmed_in: Option<Round>,
     /// The term before, if this node saw it.
     predecessor: Office,
     /// The timeout certificates of that term that name the earliest and the latest round.
@@ -37,6 +41,7 @@ impl Election {
                 lane,
                 office,
                 ticket: None,
+                confirmed_in: None,
                 predecessor: Office::default(),
                 timeouts: None,
             }
@@ -109,7 +114,8 @@ impl Election {
             _ => {
                 self.predecessor = if term == self.office.term { self.office } else { Office::default() };
                 self.office = Office { term: term + 1, start: round + OVERLAP, author: None };
-                (self.ticket, self.timeouts) = (None, Some([certificate.clone(), certificate]));
+                (self.ticket, self.confirmed_in) = (None, None);
+                self.timeouts = Some([certificate.clone(), certificate]);
             }
         }
     }
@@ -117,7 +123,17 @@ impl Election {
     /// Whether a ticket would win the present term. This costs a hash, so losing tickets cost next to nothing.
     pub(crate) fn is_won_by(&self, ticket: &Ticket) -> bool {
         let best = self.ticket.as_ref().map_or(CANDIDATES, |best| best.rank(&self.params));
-        ticket.term > 0 && ticket.term == self.office.term && ticket.rank(&self.params) < best
+        let is_in_time = self.confirmed_in.is_none() || self.office.author == Some(ticket.holder);
+        ticket.term > 0 && ticket.term == self.office.term && is_in_time && ticket.rank(&self.params) < best
+    }
+
+    /// Takes the header of a certified vertex. A node that knew of a better ticket than the quorum did gives that up.
+    pub(crate) fn confirm(&mut self, header: &Header) {
+        let round = header.slot.round;
+        if header.term == self.office.term && round >= self.office.start && Some(round) > self.confirmed_in {
+            (self.office.author, self.confirmed_in) = (Some(header.author), Some(round));
+            self.ticket.take_if(|ticket| ticket.holder != header.author);
+        }
     }
 
     /// Takes a valid ticket that wins.

@@ -78,17 +78,20 @@ impl Puppet {
         Body { edges, entries: entries.to_vec(), is_full: true }
     }
 
-    /// A pace goes by, and the valley commits a vertex in every lane, the first with these entries.
+    /// A pace goes by, and the valley commits a vertex in every lane, the first with these entries. In a lane that
+    /// the node holds, the vertex bears its name, or the node would lose the lane to the vertex's author.
     pub fn commit_round(&mut self, round: Round, entries: &[Entry]) {
         self.wait_ms(PARAMS.pace_ms.into());
-        let terms = if self.is_running() { self.status().terms } else { Vec::new() };
-        for (lane, term) in (0..).zip(terms) {
-            let body = Self::body(round, if lane == 0 { entries } else { &[] });
-            let digest = self.propose((slot(round, lane), term), body.clone());
-            self.certify_slot(Stage::Ready, slot(round, lane), Some(digest));
+        let Some(status) = self.is_running().then(|| self.status()) else { return };
+        for ((lane, term), holder) in (0..).zip(status.terms).zip(status.authors) {
+            let (slot, peer) = (slot(round, lane), author(slot(round, lane), term));
+            let seat = Seat { slot, term, author: holder.filter(|&it| it == self.me).unwrap_or(peer) };
+            let (digest, shards) = shards_in(seat, Self::body(round, if lane == 0 { entries } else { &[] }));
+            shards.iter().for_each(|shard| _ = self.hear(peer, shard));
+            self.certify_slot(Stage::Ready, slot, Some(digest));
             // From an author that is not in office, the node takes a vertex only once it is certified.
             if term > 0 {
-                self.propose((slot(round, lane), term), body);
+                shards.iter().for_each(|shard| _ = self.hear(peer, shard));
             }
         }
     }
@@ -161,7 +164,10 @@ pub fn certificate(statement: Statement, signers: &[NodeId]) -> Message {
 
 /// A signed vertex: its digest, and just the shards that it takes.
 pub fn shards((slot, term): (Slot, Term), body: Body) -> (Digest, Vec<Message>) {
-    let seat = Seat { slot, term, author: author(slot, term) };
+    shards_in(Seat { slot, term, author: author(slot, term) }, body)
+}
+
+fn shards_in(seat: Seat, body: Body) -> (Digest, Vec<Message>) {
     let (vertex, coded) = Vertex::build(seat, body, 1.0, &PARAMS, &Credulous);
     let shards = (0..vertex.header().shape.needed).filter_map(|index| coded.shard(index));
     let messages = shards.map(|shard| Message::Shard(Hop::Push, vertex.signed.clone(), shard)).collect();

@@ -88,7 +88,9 @@ impl Dag {
                 for (lane, digest) in choices.iter().filter_map(|&(lane, choice)| Some((lane, choice?))) {
                     level.certified.entry(lane).or_insert(digest);
                 }
+                let round = *round;
                 level.certificates.push(certificate);
+                self.confirm_authors(round);
             }
             Statement::Seal(head) => {
                 self.sealed = head.round;
@@ -109,8 +111,19 @@ impl Dag {
     /// Adds a vertex whose entries have been checked.
     pub(crate) fn add_vertex(&mut self, vertex: Vertex) {
         self.version += 1;
-        let level = self.rounds.entry(vertex.header().slot.round).or_default();
-        level.vertices.push((vertex.header().digest(), vertex));
+        let round = vertex.header().slot.round;
+        self.rounds.entry(round).or_default().vertices.push((vertex.header().digest(), vertex));
+        self.confirm_authors(round);
+    }
+
+    fn confirm_authors(&mut self, round: Round) {
+        let level = &self.rounds[&round];
+        for (digest, vertex) in &level.vertices {
+            let lane = vertex.header().slot.lane;
+            if level.certified.get(&lane) == Some(digest) {
+                self.elections[usize::from(lane)].confirm(vertex.header());
+            }
+        }
     }
 
     pub(crate) fn prune(&mut self, floor: Round) {

@@ -49,7 +49,7 @@ pub struct Office {
     pub term: Term,
     /// Its first round. The lane's slots just before it are *orphans*: nobody waits for their vertices any more.
     pub start: Round,
-    /// The holder of the best ticket that has been shown.
+    /// The author of its latest certified vertex, or until there is one, the holder of the best ticket that has been shown.
     pub author: Option<NodeId>,
 }
 

@@ -304,14 +304,14 @@ fn the_wait_for_a_certificate_is_short_only_if_the_better_ticket_came_late() {
     }
 }
 
-/// A node that could hear but not send during an election shows its ticket when it is back, and a liar shows it when it likes.
+/// A node that has caught up by seals alone holds no certified vertex of the term, and so still takes a better ticket.
 #[test]
 fn the_wait_for_a_certificate_is_short_too_if_a_better_ticket_comes_late_in_the_term() {
     let (mut node, round) = (entered(), NEXT + OVERLAP);
     node.certify(timeout_vote(slot(FAILED, 0), 0));
     show(&mut node, &claim(author(slot(NEXT, 0), 1), 0.1..0.2)).unwrap();
-    (NEXT..round).for_each(|round| node.seal_round(round, &[], &[]));
-    wait_until(&mut node, |node| node.status().round == round);
+    node.certify(Statement::Seal(head(round - 1, &[])));
+    wait_until(&mut node, |node| node.status().round >= round);
     node.propose((slot(round, 0), 1), Puppet::body(round, &[]));
     node.propose((slot(round, 1), 0), Puppet::body(round, &[]));
     show(&mut node, &claim(author(slot(NEXT, 0), 2), 0.0..0.1)).unwrap();
@@ -344,4 +344,27 @@ fn a_node_that_has_just_restarted_unseats_nobody() {
     show(&mut node, &claim(rival, 6.9..7.0)).unwrap();
     node.wait_ms(node.status().patience.late_ms);
     assert_eq!(node.status().authors[0], Some(rival));
+}
+
+/// A node that could hear but not send during an election shows its ticket when it is back, and a liar shows it when it
+/// likes. The rounds in flight would split. The nodes that heard that ticket in time must come round to the quorum's view.
+#[test]
+fn the_author_of_a_certified_vertex_keeps_its_term_whenever_a_better_ticket_comes() {
+    for is_ticket_first in [false, true] {
+        let (mut node, first) = (between_terms(), slot(NEXT, 0));
+        let (winner, better) = (author(first, 1), claim(author(first, 2), 0.0..0.1));
+        show(&mut node, &claim(winner, 0.1..0.2)).unwrap();
+        if is_ticket_first {
+            show(&mut node, &better).unwrap();
+        }
+        let (digest, shards) = shards((first, 1), Puppet::body(NEXT, &[]));
+        node.certify_slot(Stage::Echo, first, Some(digest));
+        shards.iter().for_each(|shard| node.hear(winner, shard).unwrap());
+        node.wait_ms(PARAMS.pace_ms.into());
+        node.said.clear();
+        show(&mut node, &better).unwrap();
+        node.hear(node.peers()[0], &probe(0, JOINED, NEXT..NEXT)).unwrap();
+        assert_eq!(node.status().authors[0], Some(winner), "ticket first: {is_ticket_first}");
+        assert!(!sent(&node).contains(&better.holder), "ticket first: {is_ticket_first}");
+    }
 }
