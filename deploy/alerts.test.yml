@@ -4,16 +4,16 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
-      - { series: 'tidewatch_seal_age_seconds{job="tidewatch", instance="a"}', values: "9x30" }
-      - { series: 'tidewatch_seal_age_seconds{job="tidewatch", instance="b"}', values: "0x10 9x20" }
-      - { series: 'tidewatch_seal_age_seconds{job="tidewatch", instance="c"}', values: "0x30" }
+      - { series: 'tidewatch_stall_seconds{job="tidewatch", instance="a"}', values: "9x30" }
+      - { series: 'tidewatch_stall_seconds{job="tidewatch", instance="b"}', values: "0x10 9x20" }
+      - { series: 'tidewatch_stall_seconds{job="tidewatch", instance="c"}', values: "0x30" }
     alert_rule_test:
       - { alertname: ValleyStalled, eval_time: 10m, exp_alerts: [] }
       - alertname: ValleyStalled
         eval_time: 30m
         exp_alerts:
           - exp_labels: { severity: page, job: tidewatch }
-            exp_annotations: { summary: "No reading is being saved: most nodes have had no seal for over 5 s." }
+            exp_annotations: { summary: "No reading is being saved: most nodes have waited over 5 s for a seal." }
   - interval: 1m
     input_series:
       - { series: 'up{job="tidewatch", instance="a"}', values: "1x10 0x20" }

@@ -4,10 +4,10 @@ groups:
   - name: tidewatch-valley
     rules:
       - alert: ValleyStalled
-        expr: quantile by (job) (0.5, tidewatch_seal_age_seconds) > 5
+        expr: quantile by (job) (0.5, tidewatch_stall_seconds) > 5
         for: 20s
         labels: { severity: page }
-        annotations: { summary: "No reading is being saved: most nodes have had no seal for over 5 s." }
+        annotations: { summary: "No reading is being saved: most nodes have waited over 5 s for a seal." }
       - alert: ValleyUnseen
         expr: absent(up{job="tidewatch"} == 1)
         for: 30s

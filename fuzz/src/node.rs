@@ -33,7 +33,8 @@ enum Move {
 }
 
 pub(crate) fn run(mut script: &[u8]) -> bool {
-    let mut node = Puppet::start(Disk::default());
+    // The valley rests after its first rounds, so that calls have an effect.
+    let mut node = Puppet::start_busy_until(4, Disk::default());
     for step in std::iter::from_fn(|| Move::deserialize(&mut script).ok()).take(MOVES_MAX) {
         play(&mut node, step);
     }
@@ -129,6 +130,7 @@ pub(crate) fn messages() -> Vec<Message> {
         Message::Offer(vec![reading(1, 1)]),
         Message::Taken(4, vec![(reading(0, 2).sensor(), 2)]),
         Message::Plea(reading(2, 1)),
+        Message::Call(5, Some(reading(3, 1))),
         probe(1, 0, 1..2),
         Message::Hello(Hello { nonce: [1; 16], sealed: 0, top: 0, voted: 0 }),
         Message::Fetch(span, 1),

@@ -69,6 +69,9 @@ pub(crate) struct Bridge {
     /// Rings when a sync or a checkpoint has ended.
     pub(crate) disk_bell: Arc<Bell>,
     serving: AtomicBool,
+    /// Whether a client has asked for a new seal since the last one, and whether the engine has yet to hear of it.
+    is_seal_asked: AtomicBool,
+    is_seal_wanted: AtomicBool,
     lag_ms: AtomicU64,
     pub(crate) stopped: watch::Sender<bool>,
     /// Changes with every seal.
@@ -84,6 +87,8 @@ impl Bridge {
             bell: Bell::new()?,
             disk_bell: Arc::new(Bell::new()?),
             serving: AtomicBool::new(false),
+            is_seal_asked: AtomicBool::new(false),
+            is_seal_wanted: AtomicBool::new(false),
             lag_ms: AtomicU64::new(0),
             stopped: watch::Sender::new(false),
             sealed_round: watch::Sender::new(0),
@@ -114,7 +119,20 @@ impl Bridge {
         taken
     }
 
+    /// Asks for a new seal. However many clients do, the protocol's thread is woken once for each.
+    pub(crate) fn want_seal(&self) {
+        self.is_seal_wanted.store(true, SeqCst);
+        if !self.is_seal_asked.swap(true, SeqCst) {
+            self.bell.ring();
+        }
+    }
+
+    pub(crate) fn take_wish_for_seal(&self) -> bool {
+        self.is_seal_wanted.swap(false, SeqCst)
+    }
+
     pub(crate) fn announce_seal(&self, head: &Head) {
+        self.is_seal_asked.store(false, SeqCst);
         self.sealed_round.send_replace(head.round);
         self.sealed_size.send_if_modified(|size| std::mem::replace(size, head.size) != head.size);
     }

@@ -5,16 +5,16 @@ use tidewatch_proof::Params;
 use tidewatch_protocol::{Phase, Status};
 use utoipa::ToSchema;
 
-/// With no new seal for this long the log is stale: a reading should be saved within 3 s.
+/// Once a node has waited this long for a seal, the log is stale: a reading should be saved within 3 s.
 pub(crate) const STALE_MS: u64 = 5_000;
 
 /// What an operator needs to know first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
-    /// Serving, and seals keep coming.
+    /// Serving, and each round that begins is sealed.
     Healthy,
-    /// Serving, but no seal has come for a while: the log is true, and may be old.
+    /// Serving, but a seal is long overdue: the log is true, and may be old.
     Stale,
     /// Waiting for a quorum to say how far the valley has come.
     Asking,
@@ -38,7 +38,7 @@ impl Condition {
             Phase::Asking => Self::Asking,
             Phase::CatchingUp => Self::CatchingUp,
             Phase::Rejoining => Self::Rejoining,
-            Phase::Serving if status.seal_age_ms >= STALE_MS => Self::Stale,
+            Phase::Serving if status.stall_ms >= STALE_MS => Self::Stale,
             Phase::Serving => Self::Healthy,
         }
     }

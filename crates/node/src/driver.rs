@@ -112,9 +112,12 @@ impl Driver {
         Ok(())
     }
 
-    /// Returns whether the engine was handed any entry.
+    /// Returns whether the engine was handed any entry, or asked for a seal.
     fn answer_requests(&mut self, now: Time) -> bool {
-        let mut submitted = false;
+        let mut submitted = self.bridge.take_wish_for_seal();
+        if submitted {
+            self.engine.want_seal();
+        }
         let mut snapshot = None;
         self.bridge.set_lag(self.engine.lag(now));
         // A reply fails if its client has left, which is no concern of this thread.

@@ -42,6 +42,9 @@ pub trait Engine: Send {
         entries.into_iter().map(|entry| self.submit(now, entry)).collect()
     }
 
+    /// Notes that a client needs a new seal, to tell a quiet valley from one that it is cut off from.
+    fn want_seal(&mut self) {}
+
     /// Does all that is due: writes, begins syncs, and hands payloads to `wire`. After an error the node must stop.
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()>;
 
@@ -144,6 +147,8 @@ pub struct Status {
     pub log_size: u64,
     /// Time since it last learned of a newer seal, or since its start.
     pub seal_age_ms: u64,
+    /// How much of that time it has been waiting for one. A valley with nothing to order waits for none.
+    pub stall_ms: u64,
     /// Entries that wait here.
     pub waiting: usize,
     /// Each lane's present author, unless no ticket has been shown for its term yet.

@@ -166,6 +166,13 @@ pub(crate) const WARINESS_EASING: Duration = Duration::from_secs(5);
 /// Slow seals lengthen the pace no further than this. Liars can slow the seals, and longer rounds would drift apart.
 pub(crate) const SLOWED_PACE_MAX: Duration = Duration::from_millis(400);
 
+/// A call with no entry is answered this long after the last seal. Liars can call at will, so this is how often they can
+/// have a round for nothing. A follower's view is stale after 5 s, and needs a new seal in about half of that.
+pub(crate) const REST_MIN: Duration = Duration::from_millis(1500);
+
+/// With no other reason for a round, a node calls one after this long. It shows who is still there, and replaces dead authors.
+pub(crate) const HEARTBEAT: Duration = Duration::from_secs(20);
+
 /// Retries that a seal gets, before the readies behind it are signed. They would cost every node a further pairing.
 pub(crate) const SEAL_RETRIES: u32 = 8;
 
@@ -274,6 +281,11 @@ pub(crate) const UNSYNCED_BYTES_MAX: usize = 64 << 20;
 /// The time from the end of one checkpoint to the beginning of the next. A restart replays about that much.
 pub(crate) const CHECKPOINT_PAUSE: Duration = Duration::from_secs(4);
 
+/// A checkpoint writes every sensor's number, however little has changed. So in a quiet valley it waits for this many
+/// rounds, or this much longer.
+pub(crate) const QUIET_CHECKPOINT_ROUNDS: Round = 32;
+pub(crate) const QUIET_CHECKPOINT_DELAY: Duration = Duration::from_secs(56);
+
 // ---- Starting: `sync/rejoin` ----
 
 /// A sound node lifts its fence after this long without a new seal, or a blackout would never end.
@@ -327,6 +339,9 @@ pub(crate) const TARGET_EXPIRY: Duration = Duration::from_secs(2);
 
 /// The pause between probes when all is well. A certificate that gossip missed waits about that long.
 pub(crate) const PROBE_PAUSE: Duration = Duration::from_millis(200);
+
+/// The pause while the node waits for no round. Probes then only keep the round trip fresh, and find what an outage hid.
+pub(crate) const RESTING_PROBE_PAUSE: Duration = Duration::from_secs(1);
 
 /// The rounds that one probe asks about, which fit a datagram, and the certificates of slots in one reply, which each
 /// cost the asker a pairing.

@@ -11,7 +11,7 @@ mod peers;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidewatch_proof::{Entry, NodeId, Params};
+use tidewatch_proof::{Entry, NodeId, Params, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
 use tidewatch_protocol::{Engine, Machine, Refusal, Rejected, Setup, Status, Time};
@@ -36,11 +36,18 @@ pub struct Puppet {
     node: Option<Machine>,
     votes: BTreeMap<(Stage, Slot), Choice>,
     starts: u8,
+    /// Up to this round the node keeps the pace, whether or not entries wait.
+    busy_until: Round,
 }
 
 impl Puppet {
-    /// A node that has just started on this disk.
+    /// A node that has just started on this disk, in a valley that is always busy.
     pub fn start(disk: Disk) -> Self {
+        Self::start_busy_until(Round::MAX, disk)
+    }
+
+    /// The same in a valley that rests after this round, unless entries wait.
+    pub fn start_busy_until(busy_until: Round, disk: Disk) -> Self {
         let mut puppet = Self {
             me: peers::puppet(),
             said: Vec::new(),
@@ -49,6 +56,7 @@ impl Puppet {
             node: None,
             votes: BTreeMap::new(),
             starts: 0,
+            busy_until,
         };
         puppet.power_cut();
         puppet
@@ -64,7 +72,7 @@ impl Puppet {
         let setup = Setup { params: PARAMS, me: self.me, keys, entropy, trust_lost_journal: false };
         let (storage, recovered) = Mounted::new(self.disk.clone());
         let node = Machine::start(setup, Box::new(storage), recovered, self.now);
-        self.node = Some(node.expect("a node can read its own journal"));
+        self.node.insert(node.expect("a node can read its own journal")).hurry(self.busy_until);
         self.said.clear();
         self.step();
     }
@@ -103,6 +111,12 @@ impl Puppet {
         let outcomes = self.node.as_mut().expect("the node has power").submit_all(self.now, entries);
         self.step();
         outcomes
+    }
+
+    /// A follower challenges the node.
+    pub fn want_seal(&mut self) {
+        self.node.iter_mut().for_each(Machine::want_seal);
+        self.step();
     }
 
     /// Lets time pass with no input.

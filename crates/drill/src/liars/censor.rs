@@ -54,6 +54,21 @@ impl Trick for Censor {
         false
     }
 
+    fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
+        kit.send_unless_own_header(to, &message);
+    }
+
+    /// It must hear calls to know when to write, and its engine keeps their entries.
+    fn take_over(&mut self, kit: &mut Kit, draft: Draft) -> bool {
+        let has_victim = draft.entries().iter().any(|entry| is_victim(kit, entry));
+        if has_victim {
+            let censored = draft.rewrite(kit, |body| body.entries.retain(|entry| !is_victim(kit, entry)));
+            censored.spread(kit, kit.now, censored.all_shards());
+            kit.lied();
+        }
+        has_victim
+    }
+
     fn answer(&mut self, kit: &mut Kit, entry: &Entry) -> Option<Result<(), Refusal>> {
         is_victim(kit, entry).then(|| self.drop(kit, entry)).map(Ok)
     }

@@ -121,6 +121,13 @@ impl Kit {
         self.send_bytes(to, message.encode());
     }
 
+    /// A liar that rewrites its vertex must hide the original's header, which would prove that it has signed two.
+    pub(super) fn send_unless_own_header(&mut self, to: NodeId, message: &Message) {
+        if !matches!(message, Message::Header(signed) if signed.header.author == self.me) {
+            self.send(to, message);
+        }
+    }
+
     pub(super) fn send_at(&mut self, at: Time, to: NodeId, message: &Message) {
         if at <= self.now {
             self.send(to, message);

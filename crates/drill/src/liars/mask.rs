@@ -65,7 +65,7 @@ impl Mask {
     fn is_hushed(&self, message: &Message) -> bool {
         // Liars that the quorum needs would stall the valley for good with one failed attempt, and never get another.
         let is_deadlocked =
-            self.kit.band.has_sway(&self.kit.params) && self.kit.status.seal_age_ms > DEADLOCK_MS;
+            self.kit.band.has_sway(&self.kit.params) && self.kit.status.stall_ms > DEADLOCK_MS;
         if let Message::Vote(Statement::Timeout { lane, .. }, _) = *message
             && !is_deadlocked
         {

@@ -83,7 +83,7 @@ impl Twin {
         vote: VoteSignature,
     ) {
         let Setup { params, me, .. } = self.setup;
-        if matches!(statement, Statement::Timeout { .. }) && self.status(now).seal_age_ms <= DEADLOCK_MS {
+        if matches!(statement, Statement::Timeout { .. }) && self.status(now).stall_ms <= DEADLOCK_MS {
             return;
         }
         let mut votes = vec![(voter, vote)];

@@ -58,6 +58,7 @@ fn kind(message: &Message) -> &'static str {
         Message::Want(_) => "want",
         Message::Ticket(_) => "ticket",
         Message::Offer(_) | Message::Taken(..) => "offer, taken",
+        Message::Call(..) => "call",
         Message::Plea(_) => "plea",
         Message::Probe(_) | Message::Probed { .. } => "probe",
         Message::Hello(_) | Message::Answer(_) => "hello, answer",

@@ -93,6 +93,7 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
         "Time since the node learned of a newer seal",
         protocol.seal_age_ms as f64 / 1e3,
     );
+    gauge("stall_seconds", "How long the node has been waiting for a seal", protocol.stall_ms as f64 / 1e3);
     gauge("round_trip_seconds", "The median round trip to peers", protocol.round_trip_ms / 1e3);
     gauge("shard_yield_ratio", "The share of pushed shards that arrive", protocol.shard_yield);
     gauge("send_rate_bytes_per_second", "The rate at which the node may send", protocol.send_rate);

@@ -168,6 +168,7 @@ pub(super) async fn fresh(
     query: Result<Query<FreshQuery>, QueryRejection>,
 ) -> Answer<Fresh> {
     let nonce = query?.nonce;
+    api.bridge.want_seal();
     Ok(Json(Fresh::sign(&api.roster.params(), api.me, &api.secret, &nonce, api.seal()?)))
 }
 

@@ -83,6 +83,8 @@ pub struct DiskCounts {
     (status = 503, description = "The node is stuck, or too busy", body = Problem),
 ))]
 pub(super) async fn status(State(api): State<Arc<Api>>, _: NoQuery) -> Answer<NodeStatus> {
+    // Whoever keeps asking should see an outage as soon in a quiet valley as in a busy one.
+    api.bridge.want_seal();
     api.status().await.map(Json)
 }
 

@@ -21,7 +21,11 @@ fn status_and_readiness_say_plainly_what_is_wrong() {
 
     let asking = |peers_lost| Status { phase: Phase::Asking, journal_lost: true, peers_lost, ..well() };
     for (status, condition, words) in [
-        (Status { seal_age_ms: 12_400, ..well() }, Condition::Stale, "stale: no seal for 12 s"),
+        (
+            Status { seal_age_ms: 12_400, stall_ms: 5_000, ..well() },
+            Condition::Stale,
+            "stale: no seal for 12 s",
+        ),
         (asking(0), Condition::Asking, "0 of the 3 answers"),
         (asking(1), Condition::JournalsLost, "Too many journals are lost: 2, where the valley can spare 1"),
         (

@@ -180,6 +180,7 @@ pub(crate) fn well() -> Status {
         sealed_size: 0,
         log_size: 0,
         seal_age_ms: 0,
+        stall_ms: 0,
         waiting: 0,
         authors: vec![],
         terms: vec![],

@@ -125,8 +125,9 @@ impl Track {
             self.owes_repeat = self.sent.is_some() && (self.attempts > 1 || is_one_level);
         }
         let vote = Message::Vote(statement.clone(), signature);
-        // An aggregator that must make the certificate alone needs nearly every vote.
-        if is_one_level && cx.lossy {
+        // An aggregator that must make the certificate alone needs nearly every vote. A quiet valley saves the copy if
+        // it can spare a fifth of them.
+        if is_one_level && cx.lossy && (cx.is_busy || cx.peers.voting() * 4 / 5 < cx.params.quorum()) {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);

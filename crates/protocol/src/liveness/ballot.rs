@@ -65,6 +65,13 @@ impl Ballot {
         }
     }
 
+    /// Begins the waits for vertices and for their certificate again.
+    pub(crate) fn restart_timers(&mut self, now: Time) {
+        for since in [&mut self.opened_at, &mut self.echoed_at, &mut self.waiting_since] {
+            *since = since.and(Some(now));
+        }
+    }
+
     /// Casts whichever votes can be decided now.
     pub(crate) fn vote(&mut self, cx: &mut Context, dag: &Dag, broadcast: &Broadcast, safety: &mut Safety) {
         let (orphans, open) = (dag.orphans(self.round), dag.known_in(self.round).open(cx.params.lanes));

@@ -3,6 +3,7 @@
 
 pub(crate) mod ballot;
 pub(crate) mod blame;
+pub(crate) mod demand;
 pub(crate) mod lag;
 pub(crate) mod pace;
 mod stragglers;

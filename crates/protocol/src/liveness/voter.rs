@@ -20,6 +20,7 @@ pub(crate) struct Voter {
     ballots: BTreeMap<Round, Ballot>,
     /// The statements about slots that it is sending.
     sending: Vec<Statement>,
+    is_held: bool,
 }
 
 impl Voter {
@@ -29,6 +30,13 @@ impl Voter {
         for round in dag.sealed() + 1..=entered {
             let ballot = self.ballots.entry(round).or_insert_with(|| Ballot::new(round));
             ballot.opened_at = safety.may_vote(dag, round).then(|| ballot.opened_at.unwrap_or(now));
+        }
+    }
+
+    /// Holds the timers of all rounds at their start, or lets them run from now if they were held.
+    pub(crate) fn hold_timers(&mut self, is_held: bool, now: Time) {
+        if std::mem::replace(&mut self.is_held, is_held) || is_held {
+            self.ballots.values_mut().for_each(|ballot| ballot.restart_timers(now));
         }
     }
 

@@ -11,7 +11,7 @@ use crate::Time;
 use crate::context::Context;
 use crate::election::Election;
 use crate::safety::wal::{Position, Record};
-use crate::tuning::CHECKPOINT_PAUSE;
+use crate::tuning::{CHECKPOINT_PAUSE, QUIET_CHECKPOINT_DELAY, QUIET_CHECKPOINT_ROUNDS};
 
 pub(super) struct Checkpoints {
     due_at: Time,
@@ -59,12 +59,13 @@ impl Checkpoints {
 
     /// Whether the next checkpoint should begin. A log that has just fallen behind puts it off, by one pause at most:
     /// begun now, it would not cover the coming fetch, and the one that seal votes wait for would queue behind it.
-    fn is_due(&mut self, is_level: bool, now: Time) -> bool {
+    fn is_due(&mut self, is_level: bool, is_quiet: bool, now: Time) -> bool {
         if is_level {
             self.level_at = now;
         }
         let is_put_off = !is_level && now < self.level_at + CHECKPOINT_PAUSE;
-        self.running.is_none() && !is_put_off && (now >= self.due_at || !self.cover_fetches())
+        let due_at = self.due_at + if is_quiet { QUIET_CHECKPOINT_DELAY } else { Time::ZERO };
+        self.running.is_none() && !is_put_off && (now >= due_at || !self.cover_fetches())
     }
 }
 
@@ -73,7 +74,9 @@ impl Machine {
     pub(super) fn checkpoint(&mut self) -> io::Result<()> {
         self.end_checkpoint()?;
         let (reach, is_level) = (self.reach(), self.seals.behind_since(&self.ledger).is_none());
-        if !self.checkpoints.is_due(is_level, self.cx.now) || reach == self.checkpoints.last {
+        let is_quiet =
+            !self.cx.is_busy && reach.floor < self.checkpoints.last.floor + QUIET_CHECKPOINT_ROUNDS;
+        if !self.checkpoints.is_due(is_level, is_quiet, self.cx.now) || reach == self.checkpoints.last {
             return Ok(());
         }
         let sealed = self.dag.sealed();

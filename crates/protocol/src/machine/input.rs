@@ -7,6 +7,7 @@ use crate::aggregation;
 use crate::broadcast::Delivery;
 use crate::context::Progress;
 use crate::election::Ticket;
+use crate::mempool::Outlook;
 use crate::mempool::forwarder::Forwarder;
 use crate::peers::wariness::Check;
 use crate::safety::wal::Record;
@@ -50,6 +51,7 @@ impl Machine {
                 Forwarder::on_taken(&mut self.mempool, entered, from, round, &taken)
             }
             Message::Plea(entry) => self.on_plea(entry)?,
+            Message::Call(round, entry) => self.on_call(from, round, entry)?,
             Message::Probe(asked) => probe::answer(cx, dag, from, &asked)?,
             Message::Probed { nonce, clock_us } => self.prober.on_probed(cx, from, nonce, clock_us),
             Message::Hello(hello) => self.rejoin.on_hello(cx, progress, from, hello)?,
@@ -72,8 +74,7 @@ impl Machine {
         if entry.number() > last && admitted == Err(Refusal::Overloaded) {
             return admitted;
         }
-        let is_checked = self.mempool.holds(&entry) || self.verified.contains(&entry);
-        if !is_checked && !self.cx.keys.check_entries(std::slice::from_ref(&entry)) {
+        if !self.is_signed(&entry) {
             return Err(Refusal::BadSignature);
         }
         if entry.number() <= last {
@@ -127,7 +128,8 @@ impl Machine {
                 {
                     cx.timers.sealed(cx.now - at);
                 }
-                self.sealed_at = cx.now;
+                self.pace.sealed(cx.now);
+                self.demand.sealed(&cx.params, head);
             }
             &Statement::Timeout { lane, .. } => {
                 self.blame.new_term(lane);
@@ -192,6 +194,7 @@ impl Machine {
                 self.blame.time(&self.cx, &self.dag, vertex.header(), at);
             }
             vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
+            self.take_as_call(&vertex);
             self.keep(vertex);
         }
     }
@@ -272,12 +275,57 @@ impl Machine {
                 .any(|&(lane, choice)| self.safety.released_vote(stage, Slot { round, lane }) != Some(choice))
     }
 
+    /// Takes a call that is news, if the log could take its entry. The node keeps that entry, so any author that hears
+    /// the call carries it, and it cannot be shown for long.
+    fn on_call(&mut self, from: NodeId, round: Round, entry: Option<Entry>) -> Result<(), Rejected> {
+        let (round, entered) = (round.min(*self.window().end()), self.pace.entered());
+        if round <= entered || self.demand.is_urgent(round) || entry.is_none() && self.demand.is_called(round)
+        {
+            return Ok(());
+        }
+        if let Some(entry) = &entry {
+            if entry.sensor().index() >= self.cx.params.sensors {
+                return Err(Rejected::Forged);
+            }
+            let last = self.ledger.last(entry.sensor());
+            if !entry.follows(last)
+                && !entry.follows(Outlook::new(&self.dag, &self.ledger).last(entry.sensor()))
+            {
+                return Ok(());
+            }
+            if !self.is_signed(entry) {
+                return Err(Rejected::Forged);
+            }
+            // If all lanes have left it out since it came, every node answers for it, and so comes to blame them.
+            let is_mine = self.mempool.holds(entry) && self.ledger.speculated() >= entered;
+            if self.mempool.admits_offer(entry, last) {
+                self.mempool.insert(entry.clone(), last, is_mine, self.cx.now);
+            }
+        }
+        self.demand.call(&mut self.cx, from, round, entry);
+        Ok(())
+    }
+
+    /// A vertex stands in for a call that was missed. If it has several new entries, its seal will ask for another
+    /// round, and a burst of readings should not wait for that.
+    fn take_as_call(&mut self, vertex: &Vertex) {
+        let mut new = vertex.body.entries.iter().filter(|entry| !self.ledger.has_passed(entry));
+        let (first, has_more) = (new.next().cloned(), new.next().is_some());
+        _ = self.on_call(vertex.header().author, vertex.header().slot.round + Round::from(has_more), first);
+    }
+
+    fn is_signed(&self, entry: &Entry) -> bool {
+        self.mempool.holds(entry)
+            || self.verified.contains(entry)
+            || self.cx.keys.check_entries(std::slice::from_ref(entry))
+    }
+
     fn on_plea(&mut self, entry: Entry) -> Result<(), Rejected> {
         if entry.sensor().index() >= self.cx.params.sensors {
             return Err(Rejected::Forged);
         }
         let is_next = entry.follows(self.ledger.last(entry.sensor()));
-        if is_next && !self.mempool.holds(&entry) && self.blame.hears_pleas(self.cx.now) {
+        if is_next && !self.mempool.answers_for(&entry) && self.blame.hears_pleas(self.cx.now) {
             match self.take_up(entry.clone()) {
                 Ok(()) => self.blame.plead(&mut self.cx, entry),
                 Err(Refusal::BadSignature) => return Err(Rejected::Forged),

@@ -20,6 +20,7 @@ use crate::broadcast::Broadcast;
 use crate::broadcast::batch::{Batch, Verified};
 use crate::context::Context;
 use crate::liveness::blame::Blame;
+use crate::liveness::demand::Demand;
 use crate::liveness::lag::Lag;
 use crate::liveness::pace::Pace;
 use crate::liveness::voter::Voter;
@@ -55,6 +56,7 @@ pub struct Machine {
     batch: Batch,
     verified: Verified,
 
+    demand: Demand,
     pace: Pace,
     lag: Lag,
     safety: Safety,
@@ -68,8 +70,6 @@ pub struct Machine {
     fetch: Fetch,
     turnout: Turnout,
 
-    /// When the newest seal became known.
-    sealed_at: Time,
     /// The seals that this node is voting for.
     seal_votes: Vec<Statement>,
     checkpoints: Checkpoints,
@@ -123,6 +123,7 @@ impl Machine {
         cx.shares.add_data(storage.frontier().size() * ENTRY_BYTES_USUAL);
         Ok(Self {
             rejoin: Rejoin::new(&mut cx, memory, setup.trust_lost_journal, dag.sealed()),
+            demand: Demand::new(dag.seal().and_then(Certificate::to_seal).map_or(0, |seal| seal.head.size)),
             pace: Pace::new(safety.voted().max(dag.sealed()), now),
             author: Author::default(),
             fetch: Fetch::default(),
@@ -136,7 +137,6 @@ impl Machine {
             voter: Voter::default(),
             blame: Blame::default(),
             prober: Prober::default(),
-            sealed_at: now,
             lag: Lag::default(),
             seal_votes: Vec::new(),
             cx,
@@ -147,6 +147,12 @@ impl Machine {
             broadcast,
             safety,
         })
+    }
+
+    /// Has the rounds up to this one begin at the usual pace, as if the log were busy. A script that plays the node's
+    /// peers then need not supply entries for each round.
+    pub fn hurry(&mut self, round: Round) {
+        self.demand.hurry(round);
     }
 
     /// The rounds whose vertices and certificates this node can use. Older ones are in its log or
@@ -203,6 +209,10 @@ impl Engine for Machine {
             self.submit(now, entry)
         };
         entries.into_iter().map(submit).collect()
+    }
+
+    fn want_seal(&mut self) {
+        self.demand.want_seal();
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {

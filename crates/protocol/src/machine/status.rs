@@ -1,14 +1,19 @@
 //! A picture of the node, for people and metrics.
 
 use super::Machine;
-use crate::tuning::ROUNDS_SHOWN;
+use crate::tuning::{LIVE_FOR, ROUNDS_SHOWN};
 use crate::wire::vote::{Certificate, Slot};
-use crate::{Patience, RoundStatus, SlotState, SlotStatus, Status, Time};
+use crate::{Patience, Phase, RoundStatus, SlotState, SlotStatus, Status, Time};
 
 impl Machine {
     pub(super) fn picture(&self, now: Time) -> Status {
         let (cx, dag, round) = (&self.cx, &self.dag, self.pace.entered());
         let (answers, answers_needed, peers_lost) = self.rejoin.progress(cx, dag);
+        let stall = self.pace.stall(dag, now);
+        // Peers say little while the valley rests, so what they did in its last rounds still counts.
+        let is_moving = stall < LIVE_FOR && self.rejoin.phase() == Phase::Serving;
+        let is_live = |&peer: &_| cx.peers.is_live(peer, now) || is_moving && cx.is_active(peer);
+        let voters = self.turnout.voters(now, is_moving.then(|| dag.sealed()));
         let shown = round.saturating_sub(ROUNDS_SHOWN).max(dag.floor()) + 1..=round;
         let round_status =
             |round| RoundStatus { round, slots: dag.slots(round).map(|slot| self.slot(slot)).collect() };
@@ -23,12 +28,13 @@ impl Machine {
             sealed_round: dag.sealed(),
             sealed_size: dag.seal().and_then(Certificate::to_seal).map_or(0, |seal| seal.head.size),
             log_size: self.storage.frontier().size(),
-            seal_age_ms: now.saturating_sub(self.sealed_at).as_millis() as u64,
+            seal_age_ms: now.saturating_sub(self.pace.sealed_at()).as_millis() as u64,
+            stall_ms: stall.as_millis() as u64,
             waiting: self.mempool.len(),
             authors: dag.elections().iter().map(|election| election.office().author).collect(),
             terms: dag.elections().iter().map(|election| election.office().term).collect(),
-            live: cx.peers.all().filter(|&peer| cx.peers.is_live(peer, now)).collect(),
-            voters: self.turnout.voters(now).filter(|&node| !cx.peers.is_banned(node, now)).collect(),
+            live: cx.peers.all().filter(is_live).collect(),
+            voters: voters.filter(|&node| !cx.peers.is_banned(node, now)).collect(),
             banned: cx.peers.all().filter(|&peer| cx.peers.is_banned(peer, now)).collect(),
             equivocating_sensors: self.mempool.equivocators.iter().copied().collect(),
             round_trip_ms: cx.timers.round_trip().as_secs_f64() * 1e3,

@@ -68,9 +68,12 @@ impl Turnout {
         }
     }
 
-    /// The nodes that have lately both echoed a vertex and voted for a seal.
-    pub(crate) fn voters(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        let votes = move |node: &NodeId| self.last[node.index()].iter().all(|vote| now < vote.counts_until);
+    /// The nodes that have lately both echoed a vertex and voted for a seal. Unless the valley has stalled, that
+    /// includes the last rounds up to `sealed`, however long ago they were.
+    pub(crate) fn voters(&self, now: Time, sealed: Option<Round>) -> impl Iterator<Item = NodeId> {
+        let oldest = sealed.map_or(Round::MAX, |sealed| sealed.saturating_sub(TURNOUT_ROUNDS.into()) + 1);
+        let counts = move |vote: &LastVote| now < vote.counts_until || vote.round >= oldest;
+        let votes = move |node: &NodeId| self.last[node.index()].iter().all(counts);
         (0..).map(NodeId).take(self.last.len()).filter(votes)
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{Entry, SensorId};
 
-use crate::mempool::run::Run;
+use crate::mempool::run::{Run, Waiting};
 use crate::safety::dag::Dag;
 use crate::safety::ledger::{Ledger, in_order};
 use crate::tuning::*;
@@ -55,6 +55,11 @@ impl Mempool {
         self.runs.get(&entry.sensor()).and_then(|run| run.rival(entry)) == Some(entry)
     }
 
+    /// Whether this very entry is here, and this node answers for it.
+    pub(crate) fn answers_for(&self, entry: &Entry) -> bool {
+        self.holds(entry) && self.runs[&entry.sensor()].is_mine(entry)
+    }
+
     pub(crate) fn runs(&self) -> impl Iterator<Item = (SensorId, &Run)> {
         self.runs.iter().map(|(&sensor, run)| (sensor, run))
     }
@@ -65,8 +70,12 @@ impl Mempool {
 
     /// When the oldest entry came that this node answers for, and that the log could take next.
     pub(crate) fn waiting_since(&self, ledger: &Ledger) -> Option<Time> {
-        let next = self.runs().filter_map(|(sensor, run)| run.chain(ledger.last(sensor)).next());
-        next.filter(|held| held.is_mine).map(|held| held.since).min()
+        self.next(ledger).filter(|held| held.is_mine).map(|held| held.since).min()
+    }
+
+    /// Each sensor's entry that the log could take next.
+    pub(crate) fn next(&self, ledger: &Ledger) -> impl Iterator<Item = &Waiting> {
+        self.runs().filter_map(|(sensor, run)| run.chain(ledger.last(sensor)).next())
     }
 
     /// Whether there is room for an entry of a sensor whose last number is `last`.

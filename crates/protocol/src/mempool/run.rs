@@ -66,6 +66,11 @@ impl Run {
         self.entries.get(&key(entry)).map(|held| &held.entry)
     }
 
+    /// Whether this node answers for the entry that is held in this one's place.
+    pub(crate) fn is_mine(&self, entry: &Entry) -> bool {
+        self.entries.get(&key(entry)).is_some_and(|held| held.is_mine)
+    }
+
     /// The offers of the reading and the gap that end at a number.
     pub(crate) fn offers_mut(&mut self, number: u64) -> impl Iterator<Item = &mut Offer> {
         self.entries.range_mut((number, false)..=(number, true)).filter_map(|(_, held)| held.offer.as_mut())

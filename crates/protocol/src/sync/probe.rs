@@ -69,8 +69,15 @@ enum State {
 }
 
 impl Prober {
-    /// Probes a peer about some of `rounds`, more often while the node's rate holds it back.
-    pub(crate) fn step(&mut self, cx: &mut Context, dag: &Dag, rounds: RangeInclusive<Round>) {
+    /// Probes a peer about some of `rounds`, more often while the node's rate holds it back, and less often while
+    /// it rests. Returns that peer, if one was due.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        dag: &Dag,
+        rounds: RangeInclusive<Round>,
+        is_resting: bool,
+    ) -> Option<NodeId> {
         if self.survey.state == State::Planned && cx.is_due(self.survey.at) {
             (self.survey.at, self.survey.state) = (cx.now, State::Open);
             for peer in Vec::from_iter(self.panel.iter().map(|member| member.peer)) {
@@ -79,14 +86,18 @@ impl Prober {
                 cx.outbox.send_copy([peer], &probe);
             }
         }
-        let pause =
-            if cx.outbox.is_backlogged() { (cx.timers.retry() / 2).min(PROBE_PAUSE) } else { PROBE_PAUSE };
-        if self.sent_at.is_none_or(|at| cx.is_due(at + pause)) {
+        let pause = match cx.outbox.is_backlogged() {
+            true => (cx.timers.retry() / 2).min(PROBE_PAUSE),
+            false if is_resting => RESTING_PROBE_PAUSE,
+            false => PROBE_PAUSE,
+        };
+        self.sent_at.is_none_or(|at| cx.is_due(at + pause)).then(|| {
             self.sent_at = Some(cx.after(pause) - pause);
             let peer = self.next_peer(cx);
             let probe = self.probe(cx, dag, peer, Some(rounds));
             cx.outbox.send(peer, &probe);
-        }
+            peer
+        })
     }
 
     pub(crate) fn on_probed(&mut self, cx: &mut Context, from: NodeId, nonce: u64, clock_us: u64) {
@@ -298,7 +309,7 @@ mod tests {
     fn exchange(cx: &mut Context, prober: &mut Prober, round_trip_ms: u64, waits_ms: &[u64]) {
         let sent_us = cx.now.as_micros() as u64;
         prober.awaited.clear();
-        prober.step(cx, &Dag::new(&cx.params, vec![NodeId(0)]), 1..=1);
+        prober.step(cx, &Dag::new(&cx.params, vec![NodeId(0)]), 1..=1, false);
         cx.now += Time::from_millis(round_trip_ms);
         for ((peer, nonce, _), wait_ms) in prober.awaited.clone().into_iter().zip(waits_ms) {
             prober.on_probed(cx, peer, nonce, sent_us + wait_ms * 1000);

@@ -15,6 +15,8 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::context::{Context, Progress};
+use crate::liveness::demand::Demand;
+use crate::liveness::pace::Pace;
 use crate::safety::Fence;
 use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
@@ -155,14 +157,7 @@ impl Rejoin {
     }
 
     /// `voted` is the newest round in which the node remembers voting, `applied` that of its log's seal.
-    pub(crate) fn step(
-        &mut self,
-        cx: &mut Context,
-        dag: &Dag,
-        voted: Round,
-        applied: Round,
-        sealed_at: Time,
-    ) {
+    pub(crate) fn step(&mut self, cx: &mut Context, dag: &Dag, pace: &Pace, voted: Round, applied: Round) {
         let needed = self.answers_needed(cx);
         if let State::Asking(asking) = &mut self.state {
             let counted = asking.answers.values().filter(|answer| counts(answer, dag));
@@ -176,7 +171,7 @@ impl Rejoin {
                 self.record(cx, dag.sealed());
             }
             self.state = State::CatchingUp { sealed: dag.sealed(), height };
-            self.stalled_at = sealed_at;
+            self.stalled_at = pace.sealed_at();
             // Whoever is up has answered by now, or will soon. After a blackout no certificate shows who is not.
             cx.peers.pass_over_silent_since(Time::ZERO, cx.now);
         }
@@ -191,12 +186,24 @@ impl Rejoin {
             self.state = State::Serving;
         }
         // A seal up to the height may be an old one that liars have kept back, and does not show that the valley goes on.
-        let stalled_at = if dag.sealed() + OVERLAP > self.fence { sealed_at } else { self.stalled_at };
+        // After a later one, a rest is no stall.
+        let has_gone_on = dag.sealed() + OVERLAP > self.fence;
+        let stalled_at = if has_gone_on { cx.now - pace.stall(dag, cx.now) } else { self.stalled_at };
         if self.phase() >= Phase::Rejoining
             && self.fence > dag.sealed()
             && cx.is_due(stalled_at + FENCE_TIMEOUT)
         {
             self.fence = 0;
+        }
+    }
+
+    /// Has a resting valley go on: up to the height, whose seal this node needs to serve, and then past its fence.
+    pub(crate) fn ask_for_rounds(&self, entered: Round, demand: &mut Demand) {
+        if let State::CatchingUp { height, .. } | State::Rejoining { height } = self.state {
+            demand.hurry(height.max(1));
+        }
+        if self.fence().round().is_some_and(|fence| fence > entered) {
+            demand.want_seal();
         }
     }
 

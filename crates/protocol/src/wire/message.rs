@@ -55,6 +55,8 @@ pub enum Message {
     Header(SignedHeader),
     /// The best claim to a term that the sender knows.
     Ticket(Ticket),
+    /// A reason to begin the rounds up to this one: an entry that the log could take, or else the wish for a new seal.
+    Call(Round, Option<Entry>),
 }
 
 impl Message {

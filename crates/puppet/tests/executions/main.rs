@@ -13,6 +13,7 @@ mod forgeries;
 mod margin;
 mod relays;
 mod restarts;
+mod rests;
 mod seals;
 mod stalls;
 mod timing;

@@ -150,6 +150,24 @@ fn a_message_is_believed_only_under_the_secret_and_while_both_clocks_say_so() {
     }
 }
 
+/// A valley with nothing to order makes no seals for its own sake, so the follower's challenges must bring them.
+#[test]
+fn a_gate_stays_clear_on_a_dry_day_until_the_quorum_is_lost() {
+    let mut site = Site::start();
+    site.submit(0, "level=1");
+    let mut follower = site.spawn("follow --rules rules.toml --state state");
+    wait_for_answer(&site, FORD, CLEAR, "");
+    let round =
+        |site: &Site| site.get(0, "/v1/receipts/0")["seal"]["head"]["round"].as_u64().expect("a round");
+    let first = round(&site);
+    eventually(|| "five more seals".into(), || (round(&site) >= first + 5).then_some(()));
+    assert!(!follower.has_said("STALE"), "{:#?}", follower.lines());
+
+    (site.nodes[2], site.nodes[3]) = (None, None);
+    follower.wait_for("STALE");
+    wait_for_answer(&site, FORD, UNKNOWN, "");
+}
+
 #[test]
 fn a_stranger_at_the_broker_cannot_speak_for_the_follower() {
     let site = Site::start();

@@ -1,0 +1,115 @@
+//! Which rounds are worth beginning. A round costs every node some pairings and a hundred datagrams, so it needs a reason.
+//!
+//! - **The log is busy.** A seal that adds k entries asks for the k - 1 rounds after it. Every node sees the seals, so in
+//!   a flood nothing more need be said.
+//! - **An entry waits.** Its node *calls* the next round, and shows the entry. The call spreads as a certificate does.
+//! - **Someone needs a new seal.** That is a call with no entry. Nobody can check its reason, so it is answered slowly.
+//!
+//! This only chooses when a round begins. If every call is lost, it begins after [`HEARTBEAT`] all the same.
+
+use tidewatch_proof::{Entry, Head, NodeId, Params, Round};
+
+use crate::context::{Context, Progress};
+use crate::mempool::{Mempool, Outlook};
+use crate::safety::dag::Dag;
+use crate::safety::ledger::Ledger;
+use crate::tuning::{HEARTBEAT, unsealed_rounds_max};
+use crate::wire::message::Message;
+use crate::{Time, aggregation};
+
+#[derive(Default)]
+pub(crate) struct Demand {
+    /// The last round that needs no call.
+    busy: Round,
+    /// The last round that was called with an entry, and the last that was called with none.
+    urgent: Round,
+    called: Round,
+    /// When the last call with an entry was made or heard.
+    called_at: Time,
+    /// The size of the newest seal.
+    log_size: u64,
+    /// Whether a new seal has been asked of this node since its last step.
+    wants_seal: bool,
+}
+
+impl Demand {
+    pub(crate) fn new(log_size: u64) -> Self {
+        Self { log_size, ..Self::default() }
+    }
+
+    /// Whether rounds follow each other with no calls.
+    pub(crate) fn is_busy(&self, dag: &Dag) -> bool {
+        self.busy > dag.sealed()
+    }
+
+    /// Whether a round should begin at the usual pace.
+    pub(crate) fn is_urgent(&self, round: Round) -> bool {
+        round <= self.busy.max(self.urgent)
+    }
+
+    /// Whether it should begin at all.
+    pub(crate) fn is_called(&self, round: Round) -> bool {
+        self.is_urgent(round) || round <= self.called
+    }
+
+    /// Whether anything waits for the unsealed rounds. A call's entry may have been logged since, and the nodes that had
+    /// logged it already have ignored that call. If they are authors, they have failed nobody.
+    pub(crate) fn has_work(&self, mempool: &Mempool, dag: &Dag, ledger: &Ledger) -> bool {
+        let slots = dag.rounds_after(ledger.applied()).flat_map(|round| dag.slots(round));
+        let mut carried = slots.filter_map(|slot| dag.likely_vertex(slot)).flat_map(|it| &it.body.entries);
+        self.is_busy(dag)
+            || mempool.next(ledger).next().is_some()
+            || carried.any(|entry| entry.follows(ledger.last(entry.sensor())))
+    }
+
+    /// Has the rounds up to this one begin at the usual pace.
+    pub(crate) fn hurry(&mut self, round: Round) {
+        self.busy = self.busy.max(round);
+    }
+
+    pub(crate) fn want_seal(&mut self) {
+        self.wants_seal = true;
+    }
+
+    /// Takes a seal that is newer than all before.
+    pub(crate) fn sealed(&mut self, params: &Params, head: &Head) {
+        let added = head.size.saturating_sub(std::mem::replace(&mut self.log_size, head.size));
+        self.hurry(head.round + added.saturating_sub(1).min(unsealed_rounds_max(params)));
+    }
+
+    /// Takes a call that is news, and passes it on. Its entry has been checked.
+    pub(crate) fn call(&mut self, cx: &mut Context, from: NodeId, round: Round, entry: Option<Entry>) {
+        match entry {
+            Some(_) => (self.urgent, self.called_at) = (round, cx.now),
+            None => self.called = round,
+        }
+        aggregation::forward(cx, round, &Message::Call(round, entry), from, 0);
+    }
+
+    /// Calls the next round, if nobody has and this node has a reason to. It last began a round, or learned of a seal,
+    /// at `active_at`.
+    pub(crate) fn step(&mut self, cx: &mut Context, mempool: &Mempool, progress: &Progress, active_at: Time) {
+        let (next, wants_seal) = (progress.entered + 1, std::mem::take(&mut self.wants_seal));
+        if self.is_urgent(next) {
+            return;
+        }
+        if let Some(entry) = self.left_out(cx, mempool, progress) {
+            self.call(cx, cx.me, next, Some(entry));
+        } else if !self.is_called(next) && (wants_seal || cx.is_due(active_at + HEARTBEAT)) {
+            self.call(cx, cx.me, next, None);
+        }
+    }
+
+    /// An entry that this node answers for, that no vertex carries, and that the last call came too early for or has
+    /// not helped.
+    fn left_out(&self, cx: &mut Context, mempool: &Mempool, progress: &Progress) -> Option<Entry> {
+        let mut runs = mempool.runs().filter(|(_, run)| run.has_mine()).peekable();
+        runs.peek()?;
+        let outlook = Outlook::new(progress.dag, progress.ledger);
+        let mut uncarried = runs.filter_map(|(sensor, run)| run.chain(outlook.last(sensor)).next());
+        let overdue_at = self.called_at + cx.timers.repair_delay();
+        uncarried
+            .find(|held| held.since > self.called_at || cx.is_due(overdue_at))
+            .map(|held| held.entry.clone())
+    }
+}
