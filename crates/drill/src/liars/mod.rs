@@ -23,6 +23,7 @@ mod lockstep;
 mod lurk;
 mod mask;
 mod overwork;
+mod restless;
 mod silent;
 mod spoof;
 mod starve;
@@ -63,6 +64,7 @@ pub fn wrap(engine: Box<dyn Engine>, setup: &Setup, band: &Arc<Band>, cue: &Cue)
         Some(Act::FalseClock) => Box::new(false_clock::FalseClock),
         Some(Act::Overwork) => Box::<overwork::Overwork>::default(),
         Some(Act::Burst) => Box::<burst::Burst>::default(),
+        Some(Act::Restless) => Box::<restless::Restless>::default(),
         Some(Act::Worst) => Box::<worst::Worst>::default(),
         Some(Act::BadVotes) => Box::<bad_votes::BadVotes>::default(),
         Some(Act::Flood) => Box::<flood::Flood>::default(),

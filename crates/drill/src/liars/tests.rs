@@ -24,6 +24,7 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::FalseClock,
         Act::Overwork,
         Act::Burst,
+        Act::Restless,
         Act::Worst,
     ])
 }

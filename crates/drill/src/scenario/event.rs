@@ -162,6 +162,8 @@ pub enum Act {
     Overwork,
     /// Asks every node for all the certificates that its share allows, at the same moment as its fellows.
     Burst,
+    /// Calls for rounds that nobody needs, with every entry that it has seen and with none.
+    Restless,
     /// Follows the most harmful strategy that is known against the present protocol.
     Worst,
 }
@@ -200,6 +202,7 @@ impl Act {
             Self::FalseClock => "false-clock",
             Self::Overwork => "overwork",
             Self::Burst => "burst",
+            Self::Restless => "restless",
             Self::Worst => "worst",
         }
     }

@@ -24,6 +24,9 @@ const FREEZE_PATIENCE: Duration = Duration::from_secs(60);
 /// One seed in this many has real signatures, if its valley is small.
 const REAL_SIGNATURES_EVERY: u64 = 200;
 
+/// One seed in this many has so few readings that the valley rests between them, and faults strike it at rest.
+const QUIET_EVERY: u64 = 5;
+
 /// One run of the swarm.
 #[derive(Debug, Clone)]
 pub struct Trial {
@@ -81,6 +84,10 @@ impl Trial {
             events: Vec::new(),
             expect: Expect { excuse: vec![[0.0, dice.storm_s]], ..Expect::default() },
         };
+        if seed % QUIET_EVERY == 2 {
+            let period_ms = (scenario.load.period_ms * 10).min(scenario.seconds as u64 * 1000);
+            scenario.load = Load { period_ms, hot: None, lying_sensors: 0, ..scenario.load };
+        }
         dice.add_faults(&mut scenario);
         let options = Options {
             real_signatures,

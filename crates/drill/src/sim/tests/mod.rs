@@ -1,4 +1,5 @@
 mod breakdown;
+mod quiet;
 mod radio;
 mod regressions;
 
