@@ -20,6 +20,7 @@ and [its cure](complaints.md).
 | [slots-or-lottery](slots-or-lottery.md) | Would a secret lottery in every round beat standing authors, and where does the wait go under liars? |
 | [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
+| [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
 | [squall](squall.md) | Why did a surge take ten seconds to settle, when the links turned slow with it? |
 
 ## Waiting, and giving up
