@@ -221,6 +221,7 @@ impl Machine {
             self.elect(from, ticket);
         } else if let Some(best) =
             election.ticket().filter(|best| from == ticket.holder && from != best.holder)
+            && (best.term > ticket.term || best.rank(&self.cx.params) < ticket.rank(&self.cx.params))
         {
             // The holder has missed the better ticket, and is about to write.
             self.cx.reply(from, [Message::Ticket(best.clone())])?;

@@ -368,3 +368,16 @@ fn the_author_of_a_certified_vertex_keeps_its_term_whenever_a_better_ticket_come
         assert!(!sent(&node).contains(&better.holder), "ticket first: {is_ticket_first}");
     }
 }
+
+/// The holder of the better ticket would answer with its own, and so on, until it held a certified vertex too.
+#[test]
+fn a_confirmed_authors_ticket_is_no_answer_to_a_better_one() {
+    let (mut node, first) = (between_terms(), slot(NEXT, 0));
+    show(&mut node, &claim(author(first, 1), 0.1..0.2)).unwrap();
+    let digest = node.propose((first, 1), Puppet::body(NEXT, &[]));
+    node.certify_slot(Stage::Echo, first, Some(digest));
+    node.wait_ms(PARAMS.pace_ms.into());
+    node.said.clear();
+    show(&mut node, &claim(author(first, 2), 0.0..0.1)).unwrap();
+    assert_eq!((node.status().authors[0], sent(&node)), (Some(author(first, 1)), vec![]));
+}
