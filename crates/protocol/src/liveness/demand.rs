@@ -101,11 +101,11 @@ impl Demand {
     }
 
     /// An entry that this node answers for, that no vertex carries, and that the last call came too early for or has
-    /// not helped.
+    /// not helped. A vertex does not count until its round has begun, or a liar could park the entry there.
     fn left_out(&self, cx: &mut Context, mempool: &Mempool, progress: &Progress) -> Option<Entry> {
         let mut runs = mempool.runs().filter(|(_, run)| run.has_mine()).peekable();
         runs.peek()?;
-        let outlook = Outlook::new(progress.dag, progress.ledger);
+        let outlook = Outlook::up_to(progress.entered, progress.dag, progress.ledger);
         let mut uncarried = runs.filter_map(|(sensor, run)| run.chain(outlook.last(sensor)).next());
         let overdue_at = self.called_at + cx.timers.repair_delay();
         uncarried

@@ -6,7 +6,7 @@ mod run;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewatch_proof::{Entry, SensorId};
+use tidewatch_proof::{Entry, Round, SensorId};
 
 use crate::mempool::run::{Run, Waiting};
 use crate::safety::dag::Dag;
@@ -32,8 +32,14 @@ pub(crate) struct Outlook<'a> {
 
 impl<'a> Outlook<'a> {
     pub(crate) fn new(dag: &'a Dag, ledger: &'a Ledger) -> Self {
+        Self::up_to(Round::MAX, dag, ledger)
+    }
+
+    /// The same without the vertices of later rounds.
+    pub(crate) fn up_to(last: Round, dag: &'a Dag, ledger: &'a Ledger) -> Self {
+        let rounds = dag.rounds_after(ledger.speculated()).take_while(|&round| round <= last);
         let likely = |round| dag.slots(round).filter_map(|slot| dag.likely_vertex(slot)).collect();
-        Self { ledger, rounds: dag.rounds_after(ledger.speculated()).map(likely).collect() }
+        Self { ledger, rounds: rounds.map(likely).collect() }
     }
 
     /// What the sensor's last number will be if they are all kept.

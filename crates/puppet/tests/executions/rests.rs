@@ -80,6 +80,17 @@ fn a_vertex_with_several_new_entries_calls_the_next_round_too() {
     assert!(ms_until_round(&mut node, NEXT + 1) <= 2 * u64::from(PARAMS.pace_ms));
 }
 
+/// A lying author can write three rounds ahead, and lead with an entry that the log cannot take, so that its vertex is
+/// no call. A reading that it had got hold of would seem to be on its way, and wait for three heartbeats.
+#[test]
+fn a_reading_in_a_vertex_of_a_round_that_has_not_begun_still_calls() {
+    let (mut node, round) = (resting(), JOINED + OVERLAP);
+    node.propose((slot(round, 0), 0), Puppet::body(round, &[reading(0, 3), reading(1, 1)]));
+    node.submit(reading(1, 1)).unwrap();
+    assert!(!told(&node, NEXT, Some(reading(1, 1))).is_empty());
+    assert!(ms_until_round(&mut node, round) < 1_000);
+}
+
 /// Where every correct node is needed, one that was cut off during the call would hold up the round until its heartbeat.
 #[test]
 fn the_call_for_a_slow_round_is_repeated() {
