@@ -202,7 +202,8 @@ impl Rejoin {
         if let State::CatchingUp { height, .. } | State::Rejoining { height } = self.state {
             demand.hurry(height.max(1));
         }
-        if self.fence().round().is_some_and(|fence| fence > entered) {
+        // It calls while it catches up too, or a rest that lasted as long would pass for a stall.
+        if self.fence().casts_above.is_some_and(|forgotten| forgotten.max(self.fence) > entered) {
             demand.want_seal();
         }
     }

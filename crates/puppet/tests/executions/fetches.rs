@@ -1,10 +1,11 @@
 //! A fetch and the DAG, racing to bring the log up to a seal.
 
 use tidewatch_proof::{Entry, NodeId, Round};
-use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_protocol::message::{Fragment, Message, Span};
+use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{PARAMS, Puppet, head, piece, reading, slot};
+use tidewatch_protocol::{PIECE_ENTRIES, Phase};
+use tidewatch_puppet::{Disk, PARAMS, Puppet, head, piece, reading, slot};
 
 use crate::{JOINED, NEXT};
 
@@ -268,4 +269,19 @@ fn a_peer_that_dies_in_the_middle_of_a_piece_is_left_as_soon_as_one_that_never_a
         })
     };
     assert_eq!(kept_ms(true), kept_ms(false));
+}
+
+/// Its disk may be old. If the valley rested through the fetch, that would pass for a stall, and the fence would never stand.
+#[test]
+fn a_long_fetch_from_a_resting_valley_does_not_lift_the_fence() {
+    let (mut node, log, height) = (Puppet::start_busy_until(0, Disk::default()), [reading(0, 1)], 100);
+    node.certify(Statement::Seal(head(height, &log)));
+    node.welcome(height);
+    node.wait_ms(1_600);
+    if node.said.iter().any(|(_, said)| *said == Message::Call(height + 1, None)) {
+        node.certify(Statement::Seal(head(height + 1, &log)));
+    }
+    node.wait_ms(1_000);
+    serve_piece(&mut node, &log, 0);
+    assert_eq!((node.status().phase, node.status().fence), (Phase::Serving, Some(height + OVERLAP)));
 }
