@@ -92,9 +92,22 @@ These are simulated, with 5 quiet seconds and 7 of the storm. The last column is
 | That request, and at least two spare shards for every vertex | 2.1; 0 of 4 | 2.1; 0 of 4 | 537 |
 | **That request, and at least three shards for every vertex** | 2.1; 0 of 8 | 2.1; 0 of 4 | |
 
-In the row with two spare shards, the author of a valley of one group also sent each shard twice on clean links. With several groups that does nothing, and for the last row it made no clear difference, so it was left out.
+In the row with two spare shards, the author of a valley of one group also sent each shard twice on clean links, as it did on lossy ones.
 Surveys would cost most under attack, when the processors are full. Parity for the worst weather at all times is the simplest cure, and doubles the traffic on good links.
 
-With entries delta coded, the chosen cure takes 31 nodes from 3.2 to 6.4 s (four seeds) to a median of 2.1 s (twelve). **One seed of the twelve took 3.5 s,** for an honest author's dismissal.
-It is paid for on good links. At 31 nodes and no loss, a node sends 351 kB/s where it sent 299, and 170 against 125 in a quiet valley. At 2% loss it sends 444 against 364, and the p99 falls from 398 to 237 ms.
+With entries delta coded, the chosen cure takes 31 nodes from 3.2 to 6.4 s (four seeds) to a median of 2.1 s (twelve). It is paid for on good links. At 31 nodes and no loss, a node sends 351 kB/s where it sent 299, and 170 against 125 in a quiet valley. At 2% loss it sends 444 against 364, and the p99 falls from 398 to 237 ms.
 At 15 or 20% loss it sends up to 3% more, but `hamlet` sends 64 kB/s against 56. It missed in 1 seed of 32 (3.03 s), where it had missed in 3 (5.7 to 12.6 s).
+
+Three seeds of 24 still took 3.5 to 3.8 s at 31 nodes. In the one that we traced, an honest author was dismissed before anyone had seen a loss. A valley of one group has one first relay for each shard, and not two,
+so its authors now send small vertices twice in any weather. That costs 2% more bytes on clean links.
+
+| Worst p99 of any 10 s | Before | After |
+|---|--:|--:|
+| 31 simulated nodes, 24 seeds, without and with sending twice | 1.8 to 3.8 | 2.3 at most |
+| 100 simulated nodes, 2 seeds before and 6 after | 2.7, 5.0 | 2.0 to 2.5 |
+| 13 real nodes and 300 readings a second, without sending twice | 2.6, 2.9, 3.0 | 1.8, 1.8, 1.7 |
+
+We also let a round wait two or three times as long for its authors while earlier rounds were open. That looked like a cure on twelve seeds, and made no difference on twelve more.
+
+**Left open.** The whole scenario has not been run again on 100 real nodes. Seven simulated nodes at 2,000 readings a second took 2.4 to 4.1 s under the cures that we compared. They
+have proved only 400 kB/s while quiet, and their vertices stay small until the rate has grown.

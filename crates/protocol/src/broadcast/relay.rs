@@ -17,10 +17,10 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     let Header { slot, shape, .. } = assembly.signed.header;
     let layout = cx.schedule.layout(slot.round);
     // With one group, one lost datagram costs everyone the shard, so it goes twice if that takes under half a hop.
+    // That holds on clean links too, since the first vertices that meet a loss are sent before anyone has seen it.
     let quick_bytes = cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0;
-    let is_doubled = layout.groups().len() == 1
-        && cx.lossy
-        && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
+    let is_doubled =
+        layout.groups().len() == 1 && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
     for index in 0..shape.total {
         let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
         let relays =
@@ -88,5 +88,48 @@ fn push(cx: &mut Context, assembly: &mut Assembly, index: u16) {
 fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<NodeId>) {
     if let Some(shard) = assembly.shard(index) {
         cx.outbox.send_all(to, &Message::Shard(hop, assembly.signed.clone(), shard));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewatch_proof::Valley;
+
+    use super::*;
+    use crate::safety::dag::Dag;
+    use crate::safety::order::Edges;
+    use crate::wire::vertex::{Body, Seat, Vertex};
+    use crate::wire::vote::Slot;
+    use crate::{RosterKeys, Setup, Time, Wire};
+
+    struct Datagrams(usize);
+
+    impl Wire for Datagrams {
+        fn send(&mut self, _: NodeId, _: &[u8]) {
+            self.0 += 1;
+        }
+    }
+
+    #[test]
+    fn a_small_vertex_leaves_twice_in_a_valley_of_one_group_though_nothing_has_been_lost() {
+        let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 7, 1).unwrap();
+        let params = roster.params();
+        let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
+        let setup = Setup { params, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
+        let mut cx = Context { lossy: false, ..Context::new(&setup, Time::ZERO) };
+        let seat = Seat { slot: Slot { round: 1, lane: 0 }, term: 0, author: cx.me };
+        let body = Body {
+            edges: Edges::choose(&Dag::new(&params, vec![cx.me]), 1, 0).unwrap(),
+            entries: Vec::new(),
+            is_full: false,
+        };
+        let (vertex, coded) = Vertex::build(seat, body, 1.0, &params, &*cx.keys);
+
+        launch(&mut cx, &Assembly::whole(&vertex, Some(coded), Time::ZERO));
+        let mut sent = Datagrams(0);
+        cx.outbox.flush(cx.now, Time::ZERO, &mut cx.congestion, &mut sent);
+        assert_eq!(sent.0, 2 * usize::from(vertex.header().shape.total));
     }
 }
