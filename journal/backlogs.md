@@ -134,3 +134,6 @@ That took back a pass of 11053509, and so showed that it had passed by luck: it 
 **The two that still fail** need another design, and we left them and the swarm's limit as they are. In 11029221 one sensor signs 355,000 readings, eight days' worth, and 60 s would take
 5,900 a second. A sensor keeps to one lane, and a full vertex in every round is 3,300 a second there. In 10723311, 38 MB must cross links of 10 Mbit/s at 20% loss. Four nodes use no relays, so that
 is 143 MB from two lanes' authors, whose links carry 150 MB in that time. It drained at about a sixth of the rate needed, with its links full.
+
+Seed 167477 is like the first of those. It signs 96,140 readings, and most of them drain through one lane at a time. On 10 Mbit/s a vertex has room for 150 to 230, since its author
+leaves the rest of the link for the other three lanes. That is about 1,100 readings a second, and 25,000 are left after 60 s. Seed 800727 passed when we came to trace it, with a longest wait of 42 s.

@@ -127,3 +127,32 @@ These are real processes, with three seeds unless one figure is given. The large
 machine, which was about a tenth idle in both. The profile is flat. Larger vertices would not help there, and we have not run it on more cores.
 Some of the backlog is also still saved last of all, which costs a quarter more time than a perfect order would. We have not found whose it is.
 Nor do we know why seven real nodes, which share their eight cores with all the gauges, take 9 to 11 s where simulated ones take 6.
+
+### Seven nodes, looked at again
+
+**The drain is short of processors.** Three simulated seeds drain in 5.0 to 5.5 s. One real run, on four cores and without link-time optimisation, took 62 s. The drill's gauges used half of those cores, with a flat profile,
+and got 4,500 receipts a second. After twelve seconds that fell to between 700 and 2,800, and we have not traced why. A fair measure of the nodes needs the gauges on another machine.
+
+**A power cut sometimes splits the first round.** In a shortened `regroup`, 3 seeds of 96 took 3.6 to 4.0 s to their first reading, where the median is 2.1. We traced two ways, and both end in the certificate timeout.
+An author forgets a vertex that its peers have kept, and writes another. Or a node that starts late writes and echoes a vertex for a lane that has a newer ticket, which it has yet to hear of.
+Syncing each vertex as it is written left 2 such seeds. So did showing the forgotten header to the laggards. Neither was kept.
+
+### `hamlet`, looked at again
+
+With [quicker parity](squall.md#the-cause-was-parity-not-the-timeout), 12 simulated seeds of 192 miss 3 s: eleven by up to 1.1 s, and one at 6.8 s. The traces show two main causes.
+
+- **A laggard is not level when the next node fails.** It has 8 s, and needs more in one run of ten. A piece of 51 kB takes a third of a radio link so long that honest peers reach the fetch's deadline.
+- **A lost ticket splits an election.** The other candidate stands half a second later, and wins after the first has echoed its own vertex. Only the loser knows, so the rest wait for the certificate timeout.
+
+Nothing that we tried could be told from chance, and nothing was kept.
+
+| Change | Seeds over 3 s: without, with | Also |
+|---|--:|---|
+| Requests for a piece's last fragments go to the front | 5, 0 of 48; then 4, 5 of 64 | |
+| A window of two pieces | 5, 2 of 48; then 4, 5 of 64 | The median catch-up took 6.9 s, not 5.9 |
+| A peer's deadline grows with what it has sent | 5, 2 of 64 | The mean catch-up took 6.0 s, not 6.3 |
+| Hardly any backoff for a peer that sent half of its piece | 5, 4 of 64 | 6.2 s |
+| The least loaded peer is asked first | 5, 3 of 64 | 6.0 s |
+| History goes first for half of the link | 5, 2 of 64 | 5.9 s |
+| Tickets go twice on lossy links | 7, 4 of 96 | With an author paused every 6 s, two nodes wrote one slot 7 times in 40 runs, not 11 |
+| A new author shows its ticket again as it writes | 7, 5 of 96 | 3 times, not 11, but the p99 was the same |

@@ -112,6 +112,6 @@ while changing [the rules for authors](slow-authors.md) had shown none of these.
 |--:|---|---|
 | 17 | A censor that held every lane was never dismissed. The vote against it names the first round that nobody can have entered. Between two rounds that is just past the rounds that aggregators accept, and on quick links a round is open for only a few milliseconds | Aggregators accept timeout votes one round further |
 | 1 | Seed 1202336 stood still for 39 s. One node's nearest peer was 2 ms away, so it echoed its own losing vertex in every election before the far nodes' tickets came | A candidate waits as long as a quorum takes to vote. The stall is now 6.7 s |
-| 2 | Seeds 167477 and 800727 kept sealing, and took over 60 s to drain a backlog | None. They have not been traced |
+| 2 | Seeds 167477 and 800727 kept sealing, and took over 60 s to drain a backlog | None. The first [asks more than one lane can carry](backlogs.md), and the second has since passed |
 
 The first bug was new that day, and it may also have slowed other dismissals in the runs on real nodes, which came before the mend.
