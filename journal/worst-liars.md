@@ -146,3 +146,17 @@ We did not try to keep relays from starting the push. It takes half the needed s
 
 In one run each, `padding` and `starve` lost both their first lanes for waste within two seconds, and had a p99 of 0.5 s. They now test little but that dismissal.
 `late` and `lurk` lost theirs too, and had 1.1 and 1.2 s. By reading, of their four aims only the earlier release to favourites can keep a lane beside two correct authors.
+
+## How long censors in every lane last
+
+Random scenarios showed that plain censors who hold the public first lanes cost 3.4 to 3.7 s before they were gone: 2 s until nodes blamed them, and the rest for the dismissal and the elections.
+The 2 s had been chosen for slow links, and applied to all. These are simulated p99s, in seconds, of 16 s with 31 nodes and six seeds for each kind of liar.
+
+| Nodes blame all authors after | `censor` | `worst`, from the start | `slow-quorum`, no liars | `hamlet`, no liars, three seeds |
+|---|--:|--:|--:|--:|
+| 2 s | 2.4 to 2.7 | 2.0 to 3.5 | 4.0 | 1.8, 2.4, 2.4 |
+| 1 s | 1.5 to 1.8 | 1.8 to 2.5 | **5.5** | 2.0, 2.4, 2.5 |
+| **The certificate timeout, but 1 to 2 s** | 1.8 to 2.1 | 1.9 to 3.2 | 4.0 | 1.8, 2.4, 2.4 |
+
+A flat second changed 26 of 90 runs without liars, most of them by a hair. We chose the third row, which left the six slow runs that we repeated exactly as they were. Its price is that liars
+who answer probes late still get most of their 2 s.

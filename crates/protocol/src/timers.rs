@@ -102,6 +102,11 @@ impl Timers {
         self.vertex_timeout() + self.split_timeout().max(slowest * 5 / 4)
     }
 
+    /// How long all authors may leave out an entry that the log could take.
+    pub(crate) fn inclusion_timeout(&self) -> Time {
+        self.certificate_timeout().clamp(*WRONGED_AFTER.start(), *WRONGED_AFTER.end())
+    }
+
     /// How long votes that were signed together get to find a quorum. Probes do not show how slow the quorum's
     /// disks are, but its votes do.
     pub(crate) fn split_timeout(&self) -> Time {

@@ -251,8 +251,9 @@ pub(crate) const DISTRUST_ROUNDS: Round = 64;
 /// a few would delay most entries. A third slow one that is not made up for costs the author its lane.
 pub(crate) const SLOW_WEIGHT: u32 = 6;
 
-/// An entry counts as censored when it is left out for this long, and for this many rounds with room for it.
-pub(crate) const WRONGED_AFTER: Duration = Duration::from_secs(2);
+/// An entry counts as censored when it is left out for so long, and for this many rounds with room for it. The time
+/// follows the network between these bounds: a second on good links, so that censors are gone within three.
+pub(crate) const WRONGED_AFTER: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(2);
 pub(crate) const WRONGED_ROUNDS: u32 = 5;
 
 /// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.

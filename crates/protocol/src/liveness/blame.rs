@@ -145,7 +145,7 @@ impl Blame {
             Room::Plenty => CROWDED_DISCOUNT,
         };
         let mut earlier = std::mem::take(&mut self.grievances);
-        let (mut wronged, mut overdue) = (None, None);
+        let (mut wronged, mut overdue, wait) = (None, None, cx.timers.inclusion_timeout());
         // Censors can claim to be full, and repeat each other to look so. Then the log takes far less than it could.
         let is_slack = 2 * bytes < usize::from(cx.params.lanes) * vertex_bytes && room != Room::NoVertex;
         for (sensor, run) in mempool.runs() {
@@ -156,12 +156,10 @@ impl Blame {
             let stands = |held: &Grievance| last < held.owed && (last == held.last || room != Room::Crowded);
             let mut grievance = Grievance { last, ..earlier.remove(&sensor).filter(stands).unwrap_or(fresh) };
             grievance.weight += if round > grievance.entered { weight } else { 0 };
-            if grievance.weight >= WRONGED_ROUNDS * CROWDED_DISCOUNT
-                && cx.now >= grievance.since + WRONGED_AFTER
-            {
+            if grievance.weight >= WRONGED_ROUNDS * CROWDED_DISCOUNT && cx.now >= grievance.since + wait {
                 wronged = Some(next.entry.clone());
             }
-            if is_slack && cx.now >= next.since + 2 * WRONGED_AFTER && run.per_round() < OWED_ENTRIES_MAX {
+            if is_slack && cx.now >= next.since + wait * 2 && run.per_round() < OWED_ENTRIES_MAX {
                 overdue = Some(next.entry.clone());
             }
             self.grievances.insert(sensor, grievance);

@@ -55,6 +55,26 @@ fn no_author_is_blamed_over_a_sensor_whose_entries_are_being_logged() {
     assert!(!dismisses(1));
 }
 
+/// Censors that hold every lane must be gone in time for the reading to be saved within 3 s. On slow links the same
+/// haste would dismiss correct authors.
+#[test]
+fn censors_are_given_less_time_on_quick_links_than_on_slow_ones() {
+    let rounds_until_blamed = |is_quick: bool| {
+        let mut node = Puppet::serving(JOINED);
+        while is_quick && node.status().round_trip_ms > 5.0 {
+            answer_probes_for_a_pace(&mut node);
+        }
+        node.seal_round(NEXT, &[], &[]);
+        node.submit(reading(0, 1)).unwrap();
+        (NEXT + 1..NEXT + 40).position(|round| {
+            node.seal_round(round, &[], &[]);
+            node.has_signed(&timeout_vote(slot(round + 1 + OVERLAP, 0), 0))
+        })
+    };
+    let (quick, slow) = (rounds_until_blamed(true).unwrap(), rounds_until_blamed(false).unwrap());
+    assert!(quick * 3 / 2 < slow, "{quick} and {slow} rounds");
+}
+
 /// Timeout votes add up only if they name one round, and each node sees a wrong at a moment of its own.
 #[test]
 fn nodes_that_were_wronged_at_different_times_sign_the_same_complaint() {
