@@ -104,3 +104,6 @@ And a checkpoint writes up to 511 entries again, so a quiet valley takes one a m
 - **A node that nobody watches learns late that it is cut off:** after 25 s, or 5 s after it is handed a reading. Until then `/readyz` is 200.
 - **Terms are counted in rounds,** so a quiet valley keeps its authors for hours or days, unless they fail.
 - The `worst` liar knows nothing of calls, and `restless` nothing of playing for time. No liar yet does both.
+- **A restarted node is fenced for longer.** The three rounds of its fence are called without an entry, and so begin slowly. If other nodes fail meanwhile and the quorum needs it, the valley waits 2 s for the fence to lift.
+  In 300 random simulated scenarios with 2 to 30 gauges and repeated failures, runs with a stall over 1.5 s went from 10 to 25, and the geometric mean of the p99 from 706 to 767 ms. None missed 3 s. We inferred this cause from the
+  report's split of the waits, and did not trace it.
