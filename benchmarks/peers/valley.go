@@ -12,7 +12,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-// valley is what `tidewatch init` made, never started. Both systems take their sensors from it.
+// valley is what `tidewatch init` made, never started. All systems take their sensors from it.
 type valley struct {
 	folder     string
 	nodes      int
@@ -45,15 +45,9 @@ func makeValley(tidewatch, folder string, nodes int) (valley, error) {
 	return made, err
 }
 
-// prepareNodes gives Tidewatch's nodes fresh disks in `folder`, and returns each one's command.
-func (v valley) prepareNodes(tidewatch, folder string) ([][]string, error) {
-	var commands [][]string
-	toCopy := []string{"--archive", "--target-directory", folder, filepath.Join(v.folder, "roster.toml")}
-	for node := range v.nodes {
-		name := fmt.Sprint("node-", node)
-		toCopy = append(toCopy, filepath.Join(v.folder, name))
-		commands = append(commands, []string{tidewatch, "node", "--config", filepath.Join(folder, name, "node.toml")})
+func (v valley) publicKeys() (keys []ed25519.PublicKey) {
+	for _, key := range v.sensorKeys {
+		keys = append(keys, key.Public().(ed25519.PublicKey))
 	}
-	_, err := command("", "cp", toCopy...)
-	return commands, err
+	return keys
 }

@@ -20,7 +20,7 @@ const (
 	never      = time.Duration(math.MaxInt64)
 )
 
-// The one client of both systems: CometBFT's validators answer the same two requests as Tidewatch.
+// The one client of all systems: the peers' validators answer the same three requests as Tidewatch.
 var client = &http.Client{}
 
 // shareConnections keeps some file descriptors for the measuring, since each waiting reading holds one.
@@ -38,11 +38,17 @@ type status struct {
 	LogSize int  `json:"log_size"`
 }
 
-// offer sends each reading when it is due, whatever became of the earlier ones, and gives the waits of
-// readings[first:end]. A wait runs from the moment a reading was due until its node calls it saved.
-func offer(ctx context.Context, start time.Time, readings [][]byte, first, end, nodes int) []time.Duration {
+// answer is what became of one reading. Its wait runs from the moment it was due until its node calls it saved.
+type answer struct {
+	reading, body []byte
+	wait          time.Duration
+}
+
+// offer sends each reading when it is due, whatever became of the earlier ones, and gives the answers
+// for readings[:end].
+func offer(ctx context.Context, start time.Time, readings [][]byte, end, nodes int) []answer {
 	ctx, cancel := context.WithCancel(ctx)
-	waits := make([]time.Duration, len(readings))
+	answers := make([]answer, len(readings))
 	var all, measured sync.WaitGroup
 	for i := 0; i < len(readings) && ctx.Err() == nil; i++ {
 		if i == end {
@@ -54,7 +60,7 @@ func offer(ctx context.Context, start time.Time, readings [][]byte, first, end, 
 			measured.Add(1)
 		}
 		all.Go(func() {
-			waits[i] = waitUntilSaved(ctx, i%sensors%nodes, readings[i], due)
+			answers[i] = waitUntilSaved(ctx, i%sensors%nodes, readings[i], due)
 			if i < end {
 				measured.Done()
 			}
@@ -62,24 +68,23 @@ func offer(ctx context.Context, start time.Time, readings [][]byte, first, end, 
 	}
 	cancel()
 	all.Wait()
-	return waits[first:end]
+	return answers[:end]
 }
 
-func waitUntilSaved(ctx context.Context, node int, reading []byte, due time.Time) time.Duration {
+func waitUntilSaved(ctx context.Context, node int, reading []byte, due time.Time) answer {
 	for ctx.Err() == nil {
-		if submit(ctx, node, reading) == http.StatusOK {
-			return time.Since(due)
+		if code, body := submit(ctx, node, reading); code == http.StatusOK {
+			return answer{reading, body, time.Since(due)}
 		}
 		time.Sleep(retryAfter)
 	}
-	return never
+	return answer{reading, nil, never}
 }
 
-// submit gives the answer's status once the whole answer is read, or 0.
-func submit(ctx context.Context, node int, reading []byte) int {
+// submit gives the answer's status and body once all of it is read, or 0.
+func submit(ctx context.Context, node int, reading []byte) (int, []byte) {
 	body := strings.NewReader(fmt.Sprintf(`{"entries":["%x"]}`, reading))
-	code, _ := ask(ctx, http.MethodPost, node, "/v1/entries?wait_ms=30000", body)
-	return code
+	return ask(ctx, http.MethodPost, node, "/v1/entries?wait_ms=30000", body)
 }
 
 // statusOf gives the zero status for a node that does not answer.

@@ -1,5 +1,5 @@
-// Runs CometBFT and Tidewatch in turn, on the same signed readings, the same client and the same
-// packet loss. README.md has the method and the results; the script `run` builds and starts this.
+// Runs Tidewatch, CometBFT and Simplex in turn, on the same signed readings, the same client and the same
+// network. README.md has the method and the results; the script `run` builds and starts this.
 package main
 
 import (
@@ -17,12 +17,12 @@ import (
 )
 
 type options struct {
-	systems           []string
-	nodes, loss       []int
-	runs              int
-	warmUp, measured  time.Duration
-	tidewatch, tuning string
-	out, table        string
+	systems, networks  []string
+	nodes              []int
+	runs               int
+	warmUp, measured   time.Duration
+	tidewatch, simplex string
+	out, table         string
 }
 
 func main() {
@@ -44,19 +44,25 @@ func main() {
 }
 
 func parseOptions() options {
-	o := options{nodes: []int{4, 16, 64, 128}, loss: []int{0, 15}}
-	systems := flag.String("systems", "cometbft,tidewatch", "the systems to run, in turn")
-	flag.Func("nodes", "the sizes of valley (default 4,16,64,128)", numbersInto(&o.nodes))
-	flag.Func("loss", "the percentages of packets lost (default 0,15)", numbersInto(&o.loss))
+	o := options{nodes: []int{16, 64, 128}}
+	systems := flag.String("systems", "simplex tidewatch cometbft",
+		`the systems to run, in turn. A peer's name may be followed by changes to its tuning: cometbft{"degree":6}`)
+	chosen := flag.String("networks", "clean delay loss both", "what packets meet: 25 ms of delay, 15% loss, or both")
+	flag.Func("nodes", "the sizes of valley (default 16,64,128)", numbersInto(&o.nodes))
 	flag.IntVar(&o.runs, "runs", 3, "how often to run each case")
 	flag.DurationVar(&o.warmUp, "warm-up", 3*time.Second, "load before the measurement")
-	flag.DurationVar(&o.measured, "measure", 12*time.Second, "load that is measured")
+	flag.DurationVar(&o.measured, "measure", 10*time.Second, "load that is measured")
 	flag.StringVar(&o.tidewatch, "tidewatch", "tidewatch", "the tidewatch program")
-	flag.StringVar(&o.tuning, "tuning", "{}", `changes to CometBFT's tuning, such as {"degree":3}`)
-	flag.StringVar(&o.out, "out", "cometbft-results.jsonl", "where to write the results, one run a line")
+	flag.StringVar(&o.simplex, "simplex", "simplex-validator", "the program built from simplex/")
+	flag.StringVar(&o.out, "out", "peers-results.jsonl", "where to write the results, one run a line")
 	flag.StringVar(&o.table, "table", "", "run nothing, and print the table for this file of results")
 	flag.Parse()
-	o.systems = strings.Split(*systems, ",")
+	o.systems, o.networks = strings.Fields(*systems), strings.Fields(*chosen)
+	for _, name := range o.networks {
+		if _, known := networks[name]; !known {
+			log.Fatalf("there is no network called %q", name)
+		}
+	}
 	return o
 }
 
@@ -78,6 +84,9 @@ func compare(ctx context.Context, o options) error {
 	if err := prepareLoopback(); err != nil {
 		return err
 	}
+	if err := startDelayQueues(); err != nil {
+		return err
+	}
 	out, err := os.Create(o.out)
 	if err != nil {
 		return err
@@ -91,9 +100,9 @@ func compare(ctx context.Context, o options) error {
 	return printTable(o.out)
 }
 
-// compareAtSize alternates the systems, so that a drifting machine wrongs neither.
+// compareAtSize alternates the systems, so that a drifting machine wrongs none.
 func compareAtSize(ctx context.Context, o options, nodes int, out *json.Encoder) error {
-	folder, err := os.MkdirTemp("", "cometbft-benchmark-")
+	folder, err := os.MkdirTemp("", "peers-benchmark-")
 	if err != nil {
 		return err
 	}
@@ -102,12 +111,13 @@ func compareAtSize(ctx context.Context, o options, nodes int, out *json.Encoder)
 	if err != nil {
 		return err
 	}
-	for _, loss := range o.loss {
+	for _, name := range o.networks {
 		for range o.runs {
 			for _, system := range o.systems {
-				outcome, err := runTrial(ctx, o, trial{system, nodes, loss}, made)
+				bare, _, _ := strings.Cut(system, "{")
+				outcome, err := runTrial(ctx, o, trial{bare, system[len(bare):], nodes, networks[name]}, made)
 				if err != nil {
-					return fmt.Errorf("%s, %d nodes, %d%% loss: %w", system, nodes, loss, err)
+					return fmt.Errorf("%s, %d nodes, %s: %w", system, nodes, name, err)
 				}
 				log.Println(row([]result{outcome}))
 				if err := out.Encode(outcome); err != nil {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"strconv"
 
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/log"
@@ -66,6 +67,11 @@ func runValidator(ctx context.Context, home string) error {
 		now := app.status()
 		now.Serving = now.Serving && validator.Switch().Peers().Size() >= own.Neighbours
 		_ = json.NewEncoder(answer).Encode(now) // A client that has left needs no answer.
+	})
+	routes.HandleFunc("GET /v1/log", func(answer http.ResponseWriter, request *http.Request) {
+		from, _ := strconv.Atoi(request.FormValue("from"))
+		limit, _ := strconv.Atoi(request.FormValue("limit"))
+		_ = json.NewEncoder(answer).Encode(map[string]any{"entries": app.page(from, limit)})
 	})
 	server := &http.Server{Addr: fmt.Sprint("127.0.0.1:", firstHTTPPort+own.Index), Handler: routes}
 	context.AfterFunc(ctx, func() { os.Exit(0) })

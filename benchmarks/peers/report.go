@@ -26,11 +26,19 @@ type result struct {
 	HostBusyPercent float64 `json:"host_busy_percent"`
 	// The part of that which a virtual machine spent waiting for its host.
 	HostStolenPercent float64 `json:"host_stolen_percent"`
-	// Whether, soon after the load, every node's log was as long as the warm-up and the measured load.
-	Level bool `json:"level"`
+	// The delay that probes really met, each way.
+	DelayP50Ms *float64 `json:"probe_p50_ms"`
+	DelayP99Ms *float64 `json:"probe_p99_ms"`
+	// How many nodes held every reading of the warm-up and the measured load, soon after it.
+	CompleteLogs   int `json:"complete_logs"`
+	ProofsVerified int `json:"proofs_verified"`
 }
 
-func summarise(t trial, waits []time.Duration, before, after usage) result {
+func summarise(t trial, answers []answer, delays []time.Duration, before, after usage) result {
+	var waits []time.Duration
+	for _, a := range answers {
+		waits = append(waits, a.wait)
+	}
 	slices.Sort(waits)
 	saved, _ := slices.BinarySearch(waits, never)
 	nodeSeconds := float64(t.Nodes) * after.at.Sub(before.at).Seconds()
@@ -39,6 +47,7 @@ func summarise(t trial, waits []time.Duration, before, after usage) result {
 	return result{
 		trial: t, Signed: len(waits), Saved: saved,
 		P50Ms: percentile(waits, 50), P99Ms: percentile(waits, 99), MaxMs: percentile(waits, 100),
+		DelayP50Ms: percentile(delays, 50), DelayP99Ms: percentile(delays, 99),
 		CPUMsPerS:         tenths(1000 * (after.cpuSeconds - before.cpuSeconds) / nodeSeconds),
 		RSSMB:             tenths(after.rssBytes / 1e6 / float64(t.Nodes)),
 		SentKBPerS:        tenths((after.sent.Bytes - before.sent.Bytes) / 1000 / nodeSeconds),
@@ -79,8 +88,8 @@ func printTable(path string) error {
 		}
 		runs[run.trial] = append(runs[run.trial], run)
 	}
-	fmt.Println("| Nodes | Loss | System | p50 ms | p99 ms | p99, best to worst run | CPU ms/s | Sent kB/s | RSS MB | Machine busy |")
-	fmt.Println("|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|")
+	fmt.Println("| Nodes | Delay | Loss | System | p50 ms | p99 ms | p99, best to worst run | CPU ms/s | Sent kB/s | RSS MB | Machine busy |")
+	fmt.Println("|--:|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|")
 	for _, t := range cases {
 		fmt.Println(row(runs[t]))
 	}
@@ -103,8 +112,8 @@ func row(runs []result) string {
 	}
 	median := func(figure func(result) *float64) string { return ranked(len(runs)/2, figure) }
 	p99 := func(r result) *float64 { return r.P99Ms }
-	return fmt.Sprintf("| %d | %d%% | %s | %s | %s | %s to %s | %s | %s | %s | %s%% |",
-		runs[0].Nodes, runs[0].LossPercent, runs[0].System,
+	return fmt.Sprintf("| %d | %d ms | %d%% | %s | %s | %s | %s to %s | %s | %s | %s | %s%% |",
+		runs[0].Nodes, runs[0].DelayMs, runs[0].LossPercent, runs[0].System+runs[0].Changes,
 		median(func(r result) *float64 { return r.P50Ms }),
 		median(p99), ranked(0, p99), ranked(len(runs)-1, p99),
 		median(func(r result) *float64 { return &r.CPUMsPerS }),

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"sync"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -19,7 +20,7 @@ type application struct {
 	known     map[string]chan struct{}
 	finalized [][]byte
 	height    int
-	logSize   int
+	log       []string
 }
 
 // admit gives the channel that closes when the reading is committed, or nil for a forgery.
@@ -61,20 +62,20 @@ func (a *application) FinalizeBlock(ctx context.Context, request *abci.RequestFi
 }
 
 func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	fresh := 0
+	var fresh []string
 	for _, reading := range a.finalized {
 		committed := a.admit(reading)
 		select {
 		case <-committed:
 		default:
 			close(committed)
-			fresh++
+			fresh = append(fresh, string(reading))
 		}
 	}
 	a.lock.Lock()
 	defer a.lock.Unlock()
 	a.height++
-	a.logSize += fresh
+	a.log = append(a.log, fresh...)
 	return &abci.ResponseCommit{}, nil
 }
 
@@ -82,5 +83,15 @@ func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.Respon
 func (a *application) status() status {
 	a.lock.Lock()
 	defer a.lock.Unlock()
-	return status{Serving: a.height >= 3, LogSize: a.logSize}
+	return status{Serving: a.height >= 3, LogSize: len(a.log)}
+}
+
+// page gives some of the log, as hex.
+func (a *application) page(from, limit int) (entries []string) {
+	a.lock.Lock()
+	defer a.lock.Unlock()
+	for _, reading := range a.log[min(from, len(a.log)):min(from+limit, len(a.log))] {
+		entries = append(entries, hex.EncodeToString([]byte(reading)))
+	}
+	return entries
 }

@@ -20,32 +20,33 @@ import (
 
 const validatorFileName = "validator.json"
 
-// tuning holds the settings that were searched for CometBFT's lowest p99.
-type tuning struct {
+// cometTuning holds the settings that were searched for CometBFT's lowest p99.
+type cometTuning struct {
 	// A validator has up to this many neighbours.
-	Degree   int `json:"degree"`
-	CommitMs int `json:"commit_ms"`
-	GossipMs int `json:"gossip_ms"`
-	FlushMs  int `json:"flush_ms"`
-	// The floor of TCP's retransmission timeout, which is 200 ms unless set.
-	RetransmitMs int `json:"retransmit_ms"`
-	Threads      int `json:"threads"`
-	GCPercent    int `json:"gc_percent"`
+	Degree    int `json:"degree"`
+	CommitMs  int `json:"commit_ms"`
+	GossipMs  int `json:"gossip_ms"`
+	FlushMs   int `json:"flush_ms"`
+	Threads   int `json:"threads"`
+	GCPercent int `json:"gc_percent"`
+	tcpTuning
 }
 
-// bestTuning gives what had the lowest p99 in short trials on 32 cores. Short sleeps win while there is
+// bestCometTuning gives what had the lowest p99 in short trials on 32 cores. Short sleeps win while there is
 // CPU to spare, and long ones once the validators fill the machine.
-func bestTuning(t trial) tuning {
-	with := func(degree, gossipMs, flushMs, threads int) tuning {
-		return tuning{
+func bestCometTuning(t trial) cometTuning {
+	with := func(degree, gossipMs, flushMs, threads int) cometTuning {
+		return cometTuning{
 			Degree: degree, GossipMs: gossipMs, FlushMs: flushMs, Threads: threads,
-			CommitMs: 1, RetransmitMs: 1, GCPercent: 400,
+			CommitMs: 1, GCPercent: 400, tcpTuning: tcpTuning{RetransmitMs: 1, Congestion: "bbr"},
 		}
 	}
 	lossy := t.LossPercent > 0
 	switch {
 	case t.Nodes < 16:
 		return with(8, 1, 0, 4)
+	case t.Nodes < 64 && t.DelayMs > 0:
+		return with(30, 5, 2, 4)
 	case t.Nodes < 64 && lossy:
 		return with(8, 2, 1, 4)
 	case t.Nodes < 64:
@@ -54,9 +55,12 @@ func bestTuning(t trial) tuning {
 		return with(4, 10, 5, 2)
 	case t.Nodes < 128:
 		return with(4, 25, 10, 2)
-	default:
-		return with(4, 100, 25, 2)
 	}
+	best := with(4, 100, 25, 2)
+	if !lossy {
+		best.tcpTuning = tcpTuning{RetransmitMs: 200, Congestion: "reno"}
+	}
+	return best
 }
 
 // validatorFile is what one validator's process is told.
@@ -64,7 +68,7 @@ type validatorFile struct {
 	Index      int
 	Dial       []string
 	Neighbours int
-	Tuning     tuning
+	Tuning     cometTuning
 	Network    []byte
 	SensorKeys []ed25519.PublicKey
 }
@@ -91,17 +95,12 @@ func (v validatorFile) settings(home string) *config.Config {
 	return c
 }
 
-// prepareValidators writes keys and a genesis of equal voting power, and gives each validator's command.
-func prepareValidators(folder string, made valley, t trial, changes string) ([][]string, error) {
-	shared := validatorFile{Tuning: bestTuning(t), Network: made.network}
-	decoder := json.NewDecoder(strings.NewReader(changes))
-	decoder.DisallowUnknownFields()
+// prepareCometBFT writes keys and a genesis of equal voting power.
+func prepareCometBFT(folder string, made valley, t trial) (system, error) {
+	shared := validatorFile{Tuning: bestCometTuning(t), Network: made.network, SensorKeys: made.publicKeys()}
 	program, err := os.Executable()
-	if err = errors.Join(err, decoder.Decode(&shared.Tuning)); err != nil {
-		return nil, err
-	}
-	for _, key := range made.sensorKeys {
-		shared.SensorKeys = append(shared.SensorKeys, key.Public().(ed25519.PublicKey))
+	if err = errors.Join(err, t.change(&shared.Tuning)); err != nil {
+		return system{}, err
 	}
 
 	genesis := types.GenesisDoc{ChainID: "valley", GenesisTime: time.Now(), ConsensusParams: types.DefaultConsensusParams()}
@@ -115,7 +114,7 @@ func prepareValidators(folder string, made valley, t trial, changes string) ([][
 		signer.Save()
 		key, err := p2p.LoadOrGenNodeKey(home.NodeKeyFile())
 		if err != nil {
-			return nil, err
+			return system{}, err
 		}
 		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: signer.Key.PubKey, Power: 1})
 		homes, addresses = append(homes, home), append(addresses, fmt.Sprintf("%s@127.0.0.1:%d", key.ID(), firstPeerPort+index))
@@ -133,11 +132,11 @@ func prepareValidators(folder string, made valley, t trial, changes string) ([][
 		text, err := json.Marshal(own)
 		written := os.WriteFile(filepath.Join(home.RootDir, validatorFileName), text, 0o600)
 		if err = errors.Join(err, written, genesis.SaveAs(home.GenesisFile())); err != nil {
-			return nil, err
+			return system{}, err
 		}
 		commands = append(commands, []string{program, "validator", home.RootDir})
 	}
-	return commands, errors.Join(setTCP("rto_min_us", 1000*shared.Tuning.RetransmitMs), setTCP("no_metrics_save", 1))
+	return system{commands: commands}, shared.Tuning.apply()
 }
 
 // randomRings gives each node's neighbours in a union of random rings: connected, and of small diameter.

@@ -20,32 +20,28 @@ const (
 )
 
 type trial struct {
-	System      string `json:"system"`
-	Nodes       int    `json:"nodes"`
-	LossPercent int    `json:"loss_percent"`
+	System string `json:"system"`
+	// Changes to a peer's best tuning, as JSON.
+	Changes string `json:"changes,omitempty"`
+	Nodes   int    `json:"nodes"`
+	network
 }
 
-// runTrial starts a fresh valley on a clean network, turns on the loss, and measures it under load.
+// runTrial starts a fresh valley on a clean network, turns on the delay and the loss, measures it under load,
+// and checks its logs and proofs.
 func runTrial(ctx context.Context, o options, t trial, made valley) (result, error) {
-	folder, err := os.MkdirTemp("", "cometbft-benchmark-")
+	folder, err := os.MkdirTemp("", "peers-benchmark-")
 	if err != nil {
 		return result{}, err
 	}
 	defer os.RemoveAll(folder)
-	var commands [][]string
-	switch t.System {
-	case "tidewatch":
-		commands, err = made.prepareNodes(o.tidewatch, folder)
-	case "cometbft":
-		commands, err = prepareValidators(folder, made, t, o.tuning)
-	default:
-		err = errors.New("no such system")
-	}
-	if err = errors.Join(err, setLoss(0), shareConnections(t.Nodes)); err != nil {
+	contestant, err := prepare(o, t, made, folder)
+	if err = errors.Join(err, setNetwork(network{}), shareConnections(t.Nodes)); err != nil {
 		return result{}, err
 	}
 
-	pids, stop, err := startAll(commands)
+	syscall.Sync() // The disk must not still be busy with the last trial, or with a build.
+	pids, stop, err := startAll(contestant.commands)
 	defer stop()
 	if err != nil {
 		return result{}, err
@@ -56,26 +52,46 @@ func runTrial(ctx context.Context, o options, t trial, made valley) (result, err
 	}
 	forged := bytes.Clone(readings[0])
 	forged[len(forged)-signatureBytes-1] ^= 1
-	if code := submit(ctx, 0, forged); code != http.StatusUnprocessableEntity {
+	if code, _ := submit(ctx, 0, forged); code != http.StatusUnprocessableEntity {
 		return result{}, fmt.Errorf("a forged reading got status %d", code)
 	}
-	if err := setLoss(t.LossPercent); err != nil {
+	if err := setNetwork(t.network); err != nil {
 		return result{}, err
 	}
-	return measure(ctx, o, t, readings, pids)
+	outcome, answers, err := measure(ctx, o, t, readings, pids)
+	if err != nil {
+		return result{}, err
+	}
+	settle(ctx, t.Nodes)
+	outcome.CompleteLogs, err = checkLogs(ctx, t.Nodes, answers)
+	stop()
+	var unproved error
+	outcome.ProofsVerified, unproved = checkProofs(contestant.verify, answers)
+	return outcome, errors.Join(err, unproved)
 }
 
-func measure(ctx context.Context, o options, t trial, readings [][]byte, pids []int) (result, error) {
+// measure also gives the answers for the warm-up and the measured load.
+func measure(ctx context.Context, o options, t trial, readings [][]byte, pids []int) (result, []answer, error) {
 	first, end := int(o.warmUp/readingEvery), int((o.warmUp+o.measured)/readingEvery)
 	start := time.Now()
-	offered := make(chan []time.Duration)
-	go func() { offered <- offer(ctx, start, readings, first, end, t.Nodes) }()
+	offered := make(chan []answer)
+	go func() { offered <- offer(ctx, start, readings, end, t.Nodes) }()
 
 	before, failedBefore := usageAt(ctx, start.Add(o.warmUp), pids)
+	delays, unprobed := probeDelay(start.Add(o.warmUp + o.measured))
 	after, failedAfter := usageAt(ctx, start.Add(o.warmUp+o.measured), pids)
-	outcome := summarise(t, <-offered, before, after)
-	outcome.Level = awaitAll(ctx, t.Nodes, settleMax, func(s status) bool { return s.LogSize >= end })
-	return outcome, errors.Join(failedBefore, failedAfter, ctx.Err())
+	answers := <-offered
+	if err := errors.Join(failedBefore, unprobed, failedAfter, ctx.Err()); err != nil {
+		return result{}, nil, err
+	}
+	return summarise(t, answers[first:], delays, before, after), answers, nil
+}
+
+// settle gives every node a little time to reach the longest log.
+func settle(ctx context.Context, nodes int) {
+	longest := 0
+	awaitAll(ctx, nodes, settleMax, func(s status) bool { longest = max(longest, s.LogSize); return true })
+	awaitAll(ctx, nodes, settleMax, func(s status) bool { return s.LogSize >= longest })
 }
 
 // startAll gives the processes' ids, and a function that ends them, to be called even after an error.
