@@ -96,3 +96,4 @@ In the order of their writing: the later ones revise the earlier.
 | [gate-review](gate-review.md) | What did a second attack on followers, alerts and commands find, and are the changed tests as strict? |
 | [independent-check](independent-check.md) | What did the black-box checker find, run by run? |
 | [comparing-with-cometbft](comparing-with-cometbft.md) | How was CometBFT given its best chance? |
+| [comparing-with-simplex](comparing-with-simplex.md) | How was Commonware's Simplex tuned, and where does it beat us? |

@@ -1,7 +1,7 @@
 # Giving CometBFT its best chance
 
 A comparison is worth little if the peer runs on settings that its users would change. The results are in
-[benchmarks/cometbft](../benchmarks/cometbft/README.md); this is how its side was set up. All figures are measured.
+[benchmarks/peers](../benchmarks/peers/README.md); this is how its side was set up. All figures are measured.
 
 ## One client for both
 
@@ -41,4 +41,4 @@ was slower under loss in the survey, nor its mempool run by the application.
 
 - Two random rings over 4 validators did not join them all, and the extra hop cost CometBFT about 10 ms. Small valleys now get a full mesh.
 - Each waiting reading holds a connection. At 128 nodes CometBFT's backlog took every file descriptor that the client had, and three
-  runs ended with no result. The client now keeps some back. Those runs have not been repeated.
+  runs ended with no result. The client now keeps some back. Every run of [the later comparison](comparing-with-simplex.md) finished.

@@ -89,7 +89,7 @@ and from 64 nodes up the machine's CPU was the limit. Mysticeti at 128 needed it
 It would have been easy to read the rows with loss as a verdict on those protocols. They are mostly a verdict on TCP,
 which waits at least 200 ms before it resends after a timeout. Two things follow. Tidewatch should own its retries, over UDP.
 And a fair comparison must give the peer the short timeout, though that only works because loopback has no delay.
-This first tuning was also too timid: [benchmarks/cometbft](../benchmarks/cometbft/README.md) later made CometBFT
+This first tuning was also too timid: [benchmarks/peers](../benchmarks/peers/README.md) later made CometBFT
 two or more times quicker in small valleys, and its figures replace these.
 
 ## Where such systems have broken (published)
