@@ -3,47 +3,92 @@
 ## The problem
 
 A gauge needed Linux, and spent about 2.2 kB of TCP on each reading. At 20% loss each way, one exchange over TCP had a p99 of 3.2 s on a kept connection and
-7.6 s on a new one. The aim is a p99 of 3 s and 1,200 bytes a reading on the gauge's link, with headers and retries. [docs/coap.md](../docs/coap.md) has what we built.
+7.6 s on a new one. The aim is a p99 of 3 s and 1,200 bytes a reading on the gauge's link, with headers and retries, or 250 bytes with one receipt a minute.
+[docs/coap.md](../docs/coap.md) has what we built.
 
-## The receipt decides the design
+## The first design: repeat blindly
 
 With 1,000 nodes, a receipt with a path of 14 hashes is a datagram of 680 bytes, and at 20% loss it is sent 1.25 times. That is 850 of the 1,200, and leaves room for
-two and a half requests of 139. The other options were priced on paper, and not built.
+two and a half requests of 139. All but the first of these options were priced on paper, and not built.
 
 | Option | Bytes a reading | |
 |---|--:|---|
-| One request that waits for its receipt, and is repeated blindly | 1,180, measured | Chosen. The node ignores repeats while it waits |
+| One request that waits for its receipt, and is repeated blindly | 1,180, measured | Built first |
 | Hand in at `/e` until it is acknowledged, and then ask `/r` | 1,310 | |
 | The hedging of the Linux gauge | 1,600 or more | A third of first tries are lost, which its helpers would blame on the node |
 | CoAP's own retransmission, after 2 s and doubling | about 1,070 | One exchange in eight needs a third try, at 6 s |
 
-So the firmware does not judge nodes. It stays with the one that it asked last, which also denies a censor the credit for another node's work.
+Against scripted nodes it had a p99 of 1.9 s, or 2.4 s with a quarter dead and 3.0 s with a third censoring. It had four faults.
 
-The node keeps no state for an address and repeats no answer. `/e` needs no proof of address, since its answer is shorter than any entry.
-It uses `coap-lite`. The firmware writes its one request by hand, since that library needs a heap, and its tests read each request with it.
+- **It could not tell a dead node from one that was waiting for a seal,** so each dead node cost 1.7 s. When two real nodes of seven died, [gauges that retried like it](independent-check.md#readings-over-coap) had a p99 of 3.4 s, and of 4.1 s at 20% loss.
+- **Paths grow with the log.** After a year in flood they have 23 hashes, which made a reading 1,540 bytes.
+- **One receipt a minute** would have cost 272 bytes a reading on paper.
+- **It called some readings saved that no receipt showed:** one that the spool had lost, and any that lay before a later receipt, even where a gap or an older entry could hold its number.
+
+## What replaced it
+
+**Every request is acknowledged at once.** We had ruled that out for its bytes, by pricing it as two exchanges. As one exchange it costs a datagram of 32 bytes, and saves the blind repeats.
+A lost request is then repeated after a round trip, and a dead node shows in 0.5 to 0.9 s. We first sent two responses to one request, which RFC 7252 does not allow. Its own empty acknowledgement and
+separate response do the same, and libcoap's client understands them. `/r` stays, because a stock client stops repeating a request once that is acknowledged, and would wait in vain for a lost receipt.
+
+**A gauge that has left a node sends copies to others while it looks for the next.** With 16 simulated nodes, of which a third began to censor, that took the p99 from 1.83 to 1.66 s, and the p99.9 from 3.2 to 2.8 s, for 21 bytes a reading.
+Against dead nodes the p99 was 1.64 s either way. The gauge still listens to one node only, so a censor gets no credit for another node's work.
+
+**The gauge keeps the old end of its last path,** in 2 kB of RAM, and the node leaves those hashes out. It is sent 11.7 hashes [whether the log is ten minutes or ten years old](../docs/coap.md#answers), where the whole path grows from 15.5 to 25.
+So the bytes below hold for an old log too. Only the first receipt after a start is whole, with some 430 bytes more after ten years. Nothing rests on the kept hashes, since the seal must sign the root that they lead to.
+
+**A short form** sends only the low bits of a reading's number, time and values: 71 bytes for 98. At 20% loss each way a request is sent 1.56 times, so this saves 42 bytes a reading. The 250 cannot be met without it,
+since the signature and the headers alone take 190.
+
+**A receipt covers earlier readings only where no second entry is known.** [The rule](../docs/coap.md#what-it-calls-saved) costs a receipt for each reading that is in the spool at a start.
+The drills look up in the log every reading that a gauge called saved.
+
+The node keeps no state for an address and repeats no answer. It uses `coap-lite`. The firmware writes its requests by hand, since that library needs a heap, and its tests read each request with it.
+
+## Wrong guesses
+
+- **That a gauge in an outage should stretch all its waits.** Once at 3 s, each dead node cost it 9 s, and each lost datagram 3 s. After 30 s with no node up, and a third of 16 simulated nodes still dead, the backlog took 40 s.
+  It now pauses only between nodes, and the backlog takes 19 s. Wired gauges take 2.8 s.
+- **That after two failed nodes it should send again all that has no receipt,** in case the first had lied about the log. With a receipt every 30 s, a gauge that reports five times a second then sent 150 old readings before any new one,
+  and readings took up to 7.4 s to be readable. A new node challenges the gauge anyway, so that answer now says how far the log is. The longest wait fell to 3.0 s, and the rule is gone.
+- **That the simulator's nodes need not check the signature of an entry whose number is logged.** A short form that was worked out wrongly then got another reading's receipt, which the firmware refused and the checker reported.
+  Real nodes do check, and the simulator's now refuse such an entry too.
 
 ## What it measures
 
-These are scripted nodes that seal in 250 to 550 ms, behind 30 to 70 ms and 20% loss each way. Each of 100 gauges knows 16 nodes, and signs 60 readings 2 s apart.
-Every receipt is counted as 680 bytes, and checking it takes no time. The test `measure_crowds` prints them.
+Gauges are behind 30 to 70 ms and 20% loss each way. Each cell has seeds 1, 2 and 3, at the code that became `de61646`. Every reading was saved, and every run passed. [The summaries](../benchmarks/reports/radio-gauges.jsonl) have the rest.
 
-| Nodes | p50 | p99 | Longest | Bytes a reading |
-|---|--:|--:|--:|--:|
-| All well | 0.59 s | 1.9 s | 4.0 s | 1,183 |
-| A quarter dead | 0.59 s | 2.4 s | 7.2 s | 1,182 |
-| A third censoring | 0.59 s | 3.0 s | 11.4 s | 1,188 |
+| Scenario | Nodes | Gauges | p99 until saved, s | p99 until readable, s | Bytes a reading |
+|---|--:|--:|---|---|---|
+| `radio-gauges` | 24 real | 4,000 | 1.69, 1.55, 1.54 | 1.10, 0.85, 0.89 | 878, 866, 870 |
+| `radio-gauges`, cut to 40 s | 1,000 simulated | 4,000 | 1.75, 1.78, 1.72 | 1.14, 1.18, 1.21 | 1,062, 1,063, 1,058 |
+| `radio-minute` | 24 real | 4,000 | 62.5, 62.5, 62.5 | 0.83, 0.80, 0.78 | 239, 238, 238 |
+| `radio-deaths` | 7 real | 1,000 | 1.55, 1.67, 1.66 | 1.07, 1.09, 1.10 | 807, 819, 805 |
+| `radio-censors` | 22 real | 4,000 | 1.72, 1.70, 1.72 | 1.18, 1.18, 1.19 | 896, 890, 893 |
 
-We first slowed down after two failed nodes and not four. Under censors that gave a p99 of 3.2 s, and a longest wait of 26 s.
+The real runs shared four cores, which 24 nodes kept 80 to 91% busy. **With 40 nodes on them, `radio-gauges` missed,** at a p99 of 4.5 s. Those cores were overfull, and that run came before the mends above. The first simulated seed came before the second mend.
+One more run of 24 nodes, at `2bd69c3`, where rounds begin only for a reason, gave 1.53 s and 878 bytes.
+A receipt of 1,000 nodes has 122 more bytes of signers than one of 24, which we reckon makes `radio-minute` about 245 bytes there.
 
-We also ran 60 copies of the C example against ten real nodes, at a pace of 200 ms, through a relay with the same delay and loss. Two nodes were killed after 20 s of 80.
-In three runs all 2,400 readings were saved, with p99s of 1.9, 1.9 and 1.6 s, and longest waits of 3.4, 3.9 and 2.8 s. A reading took 690, 662 and 671 bytes, but receipts there have only 334.
+In harder cases, on seven simulated nodes with 400 gauges, and one seed:
 
-On a real node, at 20,000 datagrams a second from one unproved address, noise cost 2.2 µs each and forged readings 4.8 µs, and none was dropped.
-The library takes 190 kB of flash at `opt-level = "s"`, and 96 kB at `"z"`.
+| Case | p99 until saved | Bytes a reading |
+|---|--:|--:|
+| The link above | 1.3 s | 732 |
+| Its losses come in runs of three | 2.2 s | 801 |
+| It loses 40% each way | **3.1 s** | **1,205** |
+| It takes 250 to 350 ms each way | **6.1 s** | 716 |
+| The valley's pace is 800 ms | 1.5 s | 860 |
+| Every sync takes 400 ms, so that wired gauges have a p99 of 2.1 s | **3.4 s** | **2,744** |
+
+On four real nodes, libcoap's client got the right answer at each path, with confirmable requests and without. Of 16,312 answers to 20,000 sound and damaged requests from an unproved address, none was longer than its request.
+At 20,000 datagrams a second from that address, noise cost a node 1.0 µs each, a forged reading 6.6 µs, and a datagram of 16 forged short forms 12.7 µs. None was dropped.
+
+The library takes 101 kB of flash at `opt-level = "z"`. The first design took 96 kB there, and 190 kB at `"s"`.
 
 ## What is left
 
-- **No drill has radio gauges yet.** That needs `[load.link]`, CoAP addresses in the drills' rosters, and this gauge in the simulator. The margins above are thin enough for real nodes to undo them.
-- **Paths grow with the log.** After a year in flood they have about 23 hashes, which makes a reading 1,540 bytes. A gauge could say which hashes it still holds from its last receipt.
-- **One receipt a minute.** The node allows it, and the firmware does not do it. On paper it costs 272 bytes a reading against an aim of 250, so entries need a shorter form on the link.
-  A microcontroller probably needs it too, for the time that a pairing takes.
+- **No radio scenario has run on 1,000 real nodes,** and the firmware has not run on a microcontroller. The waits leave out its time for signatures and pairings.
+- **The gauge gives a node a fixed 0.6 s for the seal.** In a slower valley it goes from node to node, which nearly quadruples its bytes.
+- **After an outage it is slow to find a live node,** since it tries one every 3.5 s.
+- **With one receipt a minute, a lying node can hold a gauge's readings for that minute.** The drills' liars answer gauges truthfully, so only the firmware's own tests have such a node.
