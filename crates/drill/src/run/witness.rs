@@ -9,6 +9,9 @@ use crate::check::Checker;
 /// Evidence that may wait for the checker. Whoever has more must wait too.
 const BACKLOG_MAX: usize = 1 << 16;
 
+/// How long evidence piles up once the checker has seen all. Each piece bears its own time, so this changes no verdict.
+const REST: Duration = Duration::from_millis(5);
+
 type Errand = Box<dyn FnOnce(&mut Option<Checker>) + Send>;
 
 /// A way to the checker, and the clock that its times are on.
@@ -30,7 +33,12 @@ impl Witness {
     pub(super) fn spawn(checker: Checker, start: Instant) -> Self {
         let (errands, queue) = sync_channel::<Errand>(BACKLOG_MAX);
         let mut checker = Some(checker);
-        thread::spawn(move || queue.into_iter().for_each(|errand| errand(&mut checker)));
+        thread::spawn(move || {
+            while let Ok(first) = queue.recv() {
+                std::iter::once(first).chain(queue.try_iter()).for_each(|errand| errand(&mut checker));
+                thread::sleep(REST);
+            }
+        });
         Self { errands, start }
     }
 
