@@ -61,6 +61,17 @@ type Reply = oneshot::Sender<Result<Receipt, Refused>>;
 impl Client {
     /// Starts the client's task on the current Tokio runtime.
     pub fn spawn(submitter: Submitter, transport: Arc<dyn Transport>, verifier: Arc<dyn Verifier>) -> Self {
+        let (client, task) = Self::with_task(submitter, transport, verifier);
+        tokio::spawn(task);
+        client
+    }
+
+    /// A client and its task, for a caller that chooses where the task runs.
+    pub fn with_task(
+        submitter: Submitter,
+        transport: Arc<dyn Transport>,
+        verifier: Arc<dyn Verifier>,
+    ) -> (Self, impl Future<Output = ()> + Send) {
         let (inbox, entries) = mpsc::channel(UNSAVED_MAX);
         let (shown, state) = watch::channel(State::of(&submitter, &*transport));
         let task = Task {
@@ -71,8 +82,7 @@ impl Client {
             open: HashMap::new(),
             replies: HashMap::new(),
         };
-        tokio::spawn(task.run(entries, shown));
-        Self { inbox, state }
+        (Self { inbox, state }, task.run(entries, shown))
     }
 
     /// Hands in the sensor's next entry now, whether or not the result is ever awaited.

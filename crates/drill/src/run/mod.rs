@@ -16,6 +16,7 @@ mod process;
 mod progress;
 mod radios;
 mod readers;
+mod sensor_thread;
 mod sensors;
 mod witness;
 
@@ -38,6 +39,7 @@ pub use self::machines::Machines;
 use self::progress::Progress;
 use self::radios::RadioTasks;
 use self::readers::Readers;
+use self::sensor_thread::SensorThread;
 pub(crate) use self::sensors::weathered_client;
 use self::sensors::{Cues, Sensors};
 use self::witness::Witness;
@@ -52,7 +54,7 @@ use crate::scenario::Scenario;
 const BOOT_PATIENCE: Duration = Duration::from_secs(240);
 /// From the moment when all are ready until the load starts: time for the readers to connect.
 const RUN_UP: Duration = Duration::from_millis(500);
-/// Threads for sensors and readers, at most. With few, a busy machine starves all sensors at once.
+/// Threads for sensors, and as many for readers, at most. With few, a busy machine starves all sensors at once.
 const WORKERS_MAX: usize = 16;
 
 /// Where and when a drill runs.
@@ -77,7 +79,8 @@ pub struct Options {
 
 /// What a drill needs in all its stages.
 struct Stage {
-    /// Declared first, so that no client outlives the nodes and reports their end.
+    /// These two are declared first, so that no client outlives the nodes and reports their end.
+    sensors: Vec<SensorThread>,
     runtime: Runtime,
     fleet: Fleet,
     bulletin: Bulletin,
@@ -117,19 +120,18 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     let (sign, cues) = (signer(valley), Cues::new(scenario, &plan));
     let radios = Radios::new(scenario, sign.clone(), seals.clone());
     // One stretch for each thread, so that no single one has all the signing to do.
-    let stretches = machines.stretches(stage.runtime.metrics().num_workers()).map(|stretch| {
+    for stretch in machines.stretches(stage.runtime.metrics().num_workers()) {
         let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
-        let (http, network) = (stage.http.clone(), cues.network.subscribe());
+        let (http, network) = (Http::new(seals.roster().clone()), cues.network.subscribe());
         let radios = radios.clone().map(|radios| RadioTasks::new(radios, machines.coap_addresses()));
         let sensors = Sensors::new(scenario, http, seals.clone(), witness.clone(), network, radios);
-        stage.runtime.spawn(sensors.run(load, cues.forecast.subscribe()))
-    });
-    let sensors: Vec<_> = stretches.collect();
+        stage.sensors.push(SensorThread::spawn(sensors.run(load, cues.forecast.subscribe()))?);
+    }
     stage.interrupt.sleep(start.saturating_duration_since(Instant::now()))?;
 
     let mut conductor = Conductor::new(scenario, plan, stage, witness, readers);
     conductor.inject(&cues)?;
-    conductor.conclude(&sensors)
+    conductor.conclude()
 }
 
 impl Stage {
@@ -140,7 +142,7 @@ impl Stage {
         valley: &Valley,
         plan: &Plan,
     ) -> Result<Self> {
-        // Each node costs the drill two pipes and a connection.
+        // Each node costs the drill two pipes, and up to a connection from each thread.
         tidewatch_node::allow_all_descriptors();
         let workers = std::thread::available_parallelism()?.get().min(WORKERS_MAX);
         let runtime =
@@ -168,7 +170,7 @@ impl Stage {
             progress.say(&format!("keeping their files in {}", fleet.folder().display()));
         }
         let http = Http::new(Arc::new(valley.roster.clone()));
-        Ok(Self { runtime, fleet, bulletin, interrupt, progress, http, correct })
+        Ok(Self { sensors: Vec::new(), runtime, fleet, bulletin, interrupt, progress, http, correct })
     }
 
     /// Starts the nodes, and waits until the correct ones serve.

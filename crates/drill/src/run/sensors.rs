@@ -71,7 +71,8 @@ impl Sensors {
         Self { scenario: scenario.clone(), http, seals, witness, network, clients: HashMap::new(), radios }
     }
 
-    /// Hands in the load as it falls due, and returns once all is handed in.
+    /// Hands in the load as it falls due, and returns once all is handed in. It needs a
+    /// [`SensorThread`](super::sensor_thread::SensorThread).
     pub(super) async fn run(mut self, mut load: Load, mut forecasts: watch::Receiver<Forecast>) {
         for greedy in load.take_greedy() {
             tokio::spawn(flood(greedy, self.http.clone(), self.witness.clone()));
@@ -114,7 +115,10 @@ impl Sensors {
     }
 
     fn client(&self, sensor: SensorId) -> Client {
-        weathered_client(&self.scenario, sensor, self.http.clone(), self.seals.clone(), self.network.clone())
+        let (http, seals, network) = (self.http.clone(), self.seals.clone(), self.network.clone());
+        let (client, task) = weathered_client(&self.scenario, sensor, http, seals, network);
+        tokio::task::spawn_local(task);
+        client
     }
 
     /// Sends a lie once. Any true receipt that it earns is evidence like the rest.
@@ -151,19 +155,19 @@ async fn flood(mut greedy: Greedy, http: Http, witness: Witness) {
     }
 }
 
-/// A sensor's client, whose ways to all but its own node suffer the network's weather.
+/// A sensor's client, whose ways to all but its own node suffer the network's weather, and its task.
 pub(crate) fn weathered_client(
     scenario: &Scenario,
     sensor: SensorId,
     http: Http,
     seals: Arc<SealCache>,
     network: watch::Receiver<Network>,
-) -> Client {
+) -> (Client, impl Future<Output = ()> + use<>) {
     let home = NodeId(scenario.home(sensor.index()) as u16);
     let mut rng = scenario.rng("client", sensor.0.into());
     let submitter = Submitter::new(&seals.roster().params(), home, rng.random());
     let paths = Paths { http, home, network, rng: Arc::new(Mutex::new(rng)) };
-    Client::spawn(submitter, Arc::new(paths), seals)
+    Client::with_task(submitter, Arc::new(paths), seals)
 }
 
 impl Paths {

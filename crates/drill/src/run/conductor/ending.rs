@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use super::{Conductor, TICK};
 use crate::check::Checker;
 use crate::record::Record;
+use crate::run::sensor_thread::SensorThread;
 
 /// How long the valley has to settle once the load has ended, not counting the reading of whole logs.
 const SETTLE_PATIENCE: Duration = Duration::from_secs(120);
@@ -35,10 +36,10 @@ type Places = BTreeMap<NodeId, u64>;
 
 impl Conductor {
     /// Lets the valley settle, reads its logs, and returns what this machine saw.
-    pub(in crate::run) fn conclude(mut self, sensors: &[JoinHandle<()>]) -> Result<Record> {
+    pub(in crate::run) fn conclude(mut self) -> Result<Record> {
         self.stage.progress.say("the load has ended: waiting for the valley to settle");
         let deadline = self.load_end + SETTLE_PATIENCE;
-        let is_level = self.await_level(sensors, deadline)?;
+        let is_level = self.await_level(deadline)?;
         let time_left = deadline.saturating_sub(self.witness.now());
 
         self.stage.progress.say("reading every correct node's whole log");
@@ -59,11 +60,11 @@ impl Conductor {
 
     /// Waits until every honest reading is saved, and then until every correct node serves all that
     /// was sealed by then. False if time ran out.
-    fn await_level(&mut self, sensors: &[JoinHandle<()>], deadline: Duration) -> Result<bool> {
+    fn await_level(&mut self, deadline: Duration) -> Result<bool> {
         let mut goal = None;
         loop {
             self.wait_until(self.next_tick)?;
-            let all_handed_in = sensors.iter().all(JoinHandle::is_finished);
+            let all_handed_in = self.stage.sensors.iter().all(SensorThread::has_handed_in);
             let size = self.witness.ask(|checker| {
                 let is_level = goal.is_none_or(|size| checker.all_serve(size));
                 (all_handed_in && checker.unsaved() == 0 && is_level).then(|| checker.progress().log_size)
