@@ -72,6 +72,7 @@ In the order of their writing: the later ones revise the earlier.
 | [signature-costs](signature-costs.md) | What do signatures cost, and how was that cut? |
 | [own-signature-code](own-signature-code.md) | Is our own signature code worth keeping, and can it cost less? |
 | [cpu](cpu.md) | Where does the rest of the processor's time go? |
+| [around-the-protocol](around-the-protocol.md) | What do the kernel, the allocator and the store cost, and why did a drill's gauges jam while the valley was well? |
 | [bytes](bytes.md) | What does a node send in flood, and how was a sixth taken off it? |
 | [memory](memory.md) | What keeps a node under 128 MB? |
 | [sharing-the-api](sharing-the-api.md) | Why can clients that dawdle or hoard no longer keep gauges out? |
