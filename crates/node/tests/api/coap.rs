@@ -197,6 +197,8 @@ fn a_short_form_is_worked_out_from_the_latest_reading_or_asked_for_in_full() {
 fn a_path_leaves_out_the_subtrees_that_the_last_receipt_had() {
     let rig = Rig::serving();
     let (entries, mut gauge) = (rig.fill(0b1110_1111), Gauge::proved(&rig));
+    // Two answers can be compared only under one seal, and the rig makes a new one every 10 ms.
+    rig.script().sealing = false;
     let mut proof = |index: usize, known: Option<u8>| {
         let mut request = gauge.request("r", &entries[index..=index]);
         known.into_iter().for_each(|known| request.add_option(CoapOption::ETag, vec![known]));
