@@ -394,3 +394,52 @@ The test's seeds and assertion are as they were, and seeds 1 to 24 all fork at 7
 
 A second reader checked that change, by reading alone, and found it as strict: a stall still fails the test, and no run with f liars or fewer can reach the new code. It did not reproduce the three-way
 split. The same case had already failed at `dd9f21b`, before the two fixes, and nobody has found which commit first moved it.
+
+## The review of resting, delta coding and late tickets
+
+A reader who wrote none of it went through the changes since `69403ed`. It found no wrong answer, and three faults. Each has a test that failed before its mend, and a planted bug.
+
+| Fault | Mend |
+|---|---|
+| **A liar could keep a resting valley asleep while a reading waited.** A lying author that had seen the reading wrote it into a vertex three rounds ahead, behind an entry that the log could not take. That vertex was no call, and the reading's node thought the reading on its way. It would have waited for three heartbeats | Only the vertices of rounds that have begun excuse a node from calling. We did not just pick a better entry for the vertex's call, since a later vertex can change which entries follow |
+| **A fetch of two seconds from a resting valley lifted the fence** of a node whose disk may be old. It called no round until it had caught up, and so took the rest for a stall | It calls from the start of its catch-up |
+| A confirmed author and the holder of a better ticket answered each other's tickets without end, until the second held a certified vertex | A ticket is answered only with a better one |
+
+Two weaknesses are left. Both come from reading, and were not measured.
+
+- A lying author can call three rounds ahead with an entry that is then logged. A reading that comes next cannot call, so the others hold their timers, and the liar can delay it by 1.5 s more than in a busy valley.
+- A node calls nothing while it is still asking. If that and the rest together take 2 s, its fence still lifts. It has caught up by then, and an undetected rollback counts toward f in any case.
+
+These held, by reading:
+
+- **Delta coding** has one encoding for a list, and a body grows by at most 2.3 times when it is decoded. A vertex whose header misstates its size is invalid.
+- **Elections.** Nodes that differ on an author agree at the next certified vertex or time out, and a timeout vote names no author. So every term can end.
+- **Signatures.** A remembered entry is compared whole, and a remembered hash by its whole message. The halves of a key's weight add up for points of any order.
+- **The firmware** releases a reading only on a checked receipt. A spool that is an old copy can still have a reading wrongly *covered*, if a liar has kept back entries of its earlier life. [The documents](../docs/coap.md#what-it-calls-saved) exclude such a spool.
+
+### The tests that changed since `69403ed`
+
+| Change | Verdict |
+|---|---|
+| The checker judges each answer as that of its process | As strict, and stricter in one way. The running process is judged as before, an earlier one is still held against its successors, and an answer that names none fails the drill. |
+| The checker takes a radio gauge's claims | An addition. Each claim must be in the served log, under the claimed seal. |
+| `relays.rs` sends 499 readings, not 399 | As strict. Delta coding had shrunk the vertex, and its three planted bugs are caught. |
+| `written()` gives the entries' size | As strict. One test uses the size, in a ratio, and catches its planted bug. |
+| `commit_round` names the node as author in its own lane | As strict. The four planted bugs of the tests that elect the node are caught. |
+| Three planted bugs follow their lines | The same bugs, and all are caught. |
+| The test of a ticket late in the term catches up by a seal alone | As strict for the one case in which such a ticket still wins. A new test has the other. |
+| The Ed25519 tests have moved, and the fuzz targets `signatures` and `sums` are new | Stricter. Every old case is there, for each backend, with more sizes and Wycheproof's cases. |
+| The firmware's tests | Stricter on what is called saved, with the same link and limits. One is looser in time: a backlog of 300 must still be logged in 30 s, but has 60 s to be settled, since each reading now needs its own receipt. |
+| The CoAP tests use another unknown path, and mangle requests to four paths, not two | As strict, though each old path gets half of the 4,000 turns. |
+| The puppet's valley is always busy, and the stale node and the alert go by `stall_ms` | The old tests mean what they did, but say nothing of a valley at rest. The fuzz target `node` does rest. |
+| Each kind of liar may find its occasion in any of three seeds | As strict on the promises, which seed 1 must still keep. Looser on the occasion, and for every act though only `spoof` needed it. |
+| A fifth of the swarm's seeds are quiet, and have no lying sensors | **A lighter load for those seeds,** 12 of the 60 in the test. All 60 also passed with their old loads. |
+| A drill's sensors take turns on threads of their own | The same verdicts and limits. An overworked drill sends fewer needless repeats, which is a lighter load, though a truer one. |
+| A new CoAP test stops the rig's seals | As strict: the same comparisons, now under one seal. |
+
+**Two planted bugs are now missed,** of the 38 that were run. Both rest on lucky seeds, which any change of timing moves. We left those seeds as they are, since changing them needs a second reader.
+
+| Planted bug | Where it still shows |
+|---|---|
+| `swarm-passed-taken-as-skip`, in seeds 1 to 1,099 | In 5 of the next 2,900 seeds, first in 1439. The model check catches the same bug. |
+| `one-order-twin-meets-a-short-quorum`, in seed 4 | In seeds 12 and 13 of the first 24, where it used to be a quarter. Seed 4 fails on the short seals, but has no fork. |
