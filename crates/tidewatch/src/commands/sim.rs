@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use tidewatch_drill::check::Progress;
 use tidewatch_drill::report::Report;
 use tidewatch_drill::scenario::{Overrides, Scenario};
-use tidewatch_drill::sim::swarm::{self, Sizes, Tally, Trial};
+use tidewatch_drill::sim::swarm::{self, Tally, Trial, Valleys};
 use tidewatch_drill::sim::{self, Options, Outcome, Scene, Sharing};
 use tidewatch_proof::redact;
 use tidewatch_protocol::Status;
@@ -59,6 +59,9 @@ pub(crate) struct Args {
     /// Draw valleys of 129 to 160 nodes, which aggregate votes in two levels, not of 4 to 40
     #[arg(long, conflicts_with = "file", help_heading = "Swarm")]
     large: bool,
+    /// Draw so few readings that the valleys rest between them
+    #[arg(long, conflicts_with = "file", help_heading = "Swarm")]
+    resting: bool,
     /// Start no more seeds after this long
     #[arg(long, requires = "swarm", value_name = "SECONDS", help_heading = "Swarm")]
     stop_after: Option<u32>,
@@ -74,7 +77,7 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         match &self.file {
             Some(file) => self.simulate(file),
-            None if !self.swarm => self.conclude_swarm(&add_up(&self.add, self.sizes())?),
+            None if !self.swarm => self.conclude_swarm(&add_up(&self.add, self.valleys())?),
             None if self.seeds.end - self.seeds.start == 1 => self.replay(),
             None => self.hunt(),
         }
@@ -95,17 +98,17 @@ impl Args {
     }
 
     fn replay(&self) -> anyhow::Result<()> {
-        let trial = Trial::draw(self.seeds.start, self.sizes());
+        let trial = Trial::draw(self.seeds.start, self.valleys());
         say(format!("{}\n# {:?}\n", trial.scenario.to_toml()?, trial.options))?;
         self.play(&trial.scenario, &trial.options)
     }
 
     fn hunt(&self) -> anyhow::Result<()> {
-        let sizes = self.sizes();
+        let valleys = self.valleys();
         let usual_hook = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             usual_hook(panic);
-            swarm::running_seed().into_iter().for_each(|seed| print_failure((seed, sizes), "a panic"));
+            swarm::running_seed().into_iter().for_each(|seed| print_failure((seed, valleys), "a panic"));
         }));
         let until = self.stop_after.map(|seconds| Instant::now() + Duration::from_secs(seconds.into()));
         let on_seed = |report: &Report, tally: &Tally| {
@@ -113,11 +116,11 @@ impl Args {
                 .violations
                 .first()
                 .into_iter()
-                .for_each(|first| print_failure((report.seed, sizes), first));
+                .for_each(|first| print_failure((report.seed, valleys), first));
             show_progress(&format!("{} seeds, {} failed", tally.seeds, tally.failures.len()));
         };
         self.conclude_swarm(&swarm::hunt(
-            (self.seeds.clone(), sizes),
+            (self.seeds.clone(), valleys),
             self.threads(usize::MAX),
             until,
             &on_seed,
@@ -144,8 +147,8 @@ impl Args {
         Ok(())
     }
 
-    fn sizes(&self) -> Sizes {
-        if self.large { Sizes::Large } else { Sizes::Small }
+    fn valleys(&self) -> Valleys {
+        Valleys { large: self.large, resting: self.resting }
     }
 
     fn threads(&self, useful: usize) -> usize {
@@ -154,7 +157,7 @@ impl Args {
     }
 }
 
-fn add_up(files: &[PathBuf], sizes: Sizes) -> anyhow::Result<Tally> {
+fn add_up(files: &[PathBuf], valleys: Valleys) -> anyhow::Result<Tally> {
     let mut sum = Tally::default();
     for file in files {
         let read = || {
@@ -163,7 +166,7 @@ fn add_up(files: &[PathBuf], sizes: Sizes) -> anyhow::Result<Tally> {
         };
         sum.add(read().with_context(|| format!("cannot read a tally from {}", file.display()))?);
     }
-    sum.failures.iter().for_each(|(seed, first)| print_failure((*seed, sizes), first));
+    sum.failures.iter().for_each(|(seed, first)| print_failure((*seed, valleys), first));
     Ok(sum)
 }
 
@@ -185,10 +188,11 @@ fn trace(headline: &str, scene: &Scene) {
     }
 }
 
-fn print_failure((seed, sizes): (u64, Sizes), why: &str) {
+fn print_failure((seed, valleys): (u64, Valleys), why: &str) {
     show_progress("");
-    let large = if sizes == Sizes::Large { " --large" } else { "" };
-    say(format!("tidewatch sim --swarm{large} --seeds {seed}  # {why}")).ok();
+    let large = if valleys.large { " --large" } else { "" };
+    let resting = if valleys.resting { " --resting" } else { "" };
+    say(format!("tidewatch sim --swarm{large}{resting} --seeds {seed}  # {why}")).ok();
 }
 
 /// Rewrites the terminal's last line.

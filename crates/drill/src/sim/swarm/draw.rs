@@ -24,9 +24,6 @@ const FREEZE_PATIENCE: Duration = Duration::from_secs(60);
 /// One seed in this many has real signatures, if its valley is small.
 const REAL_SIGNATURES_EVERY: u64 = 200;
 
-/// One seed in this many has so few readings that the valley rests between them, and faults strike it at rest.
-const QUIET_EVERY: u64 = 5;
-
 /// One run of the swarm.
 #[derive(Debug, Clone)]
 pub struct Trial {
@@ -37,12 +34,13 @@ pub struct Trial {
 }
 
 /// The valleys that a swarm draws.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Sizes {
-    /// 4 to 40 nodes, mostly few, since a seed is then cheap and a quorum is soon lost.
-    Small,
-    /// 129 to 160 nodes: the cheapest that aggregate their votes in two levels.
-    Large,
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Valleys {
+    /// 129 to 160 nodes: the cheapest that aggregate their votes in two levels. Otherwise 4 to 40, mostly few, since a
+    /// seed is then cheap and a quorum is soon lost.
+    pub large: bool,
+    /// So few readings that the valley rests between them, and faults strike it at rest.
+    pub resting: bool,
 }
 
 struct Dice {
@@ -53,11 +51,11 @@ struct Dice {
 
 impl Trial {
     /// The same seed always gives the same trial.
-    pub fn draw(seed: u64, sizes: Sizes) -> Self {
+    pub fn draw(seed: u64, valleys: Valleys) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let real_signatures = sizes == Sizes::Small && seed.is_multiple_of(REAL_SIGNATURES_EVERY);
+        let real_signatures = !valleys.large && seed.is_multiple_of(REAL_SIGNATURES_EVERY);
         let nodes = match rng.random_range(0..100) {
-            _ if sizes == Sizes::Large => rng.random_range(129..=160),
+            _ if valleys.large => rng.random_range(129..=160),
             _ if real_signatures => rng.random_range(4..=6),
             0..40 => 4,
             40..82 => rng.random_range(5..=7),
@@ -84,7 +82,7 @@ impl Trial {
             events: Vec::new(),
             expect: Expect { excuse: vec![[0.0, dice.storm_s]], ..Expect::default() },
         };
-        if seed % QUIET_EVERY == 2 {
+        if valleys.resting {
             let period_ms = (scenario.load.period_ms * 10).min(scenario.seconds as u64 * 1000);
             scenario.load = Load { period_ms, hot: None, lying_sensors: 0, ..scenario.load };
         }

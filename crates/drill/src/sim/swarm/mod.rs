@@ -17,7 +17,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::draw::{Sizes, Trial};
+pub use self::draw::{Trial, Valleys};
 use super::SetupError;
 use crate::report::Report;
 
@@ -67,7 +67,7 @@ pub struct Tail {
 
 /// Runs the seeds in order until they or the time run out. `on_seed` hears of each as it ends.
 pub fn hunt(
-    (seeds, sizes): (Range<u64>, Sizes),
+    (seeds, valleys): (Range<u64>, Valleys),
     threads: usize,
     until: Option<Instant>,
     on_seed: &(dyn Fn(&Report, &Tally) + Sync),
@@ -80,7 +80,7 @@ pub fn hunt(
                 break;
             }
             RUNNING.set(Some(seed));
-            let trial = Trial::draw(seed, sizes);
+            let trial = Trial::draw(seed, valleys);
             let report = super::run(&trial.scenario, &trial.options, &mut |_| {})?.report;
             let mut tally = tally.lock();
             tally.count(&trial, &report);

@@ -7,7 +7,7 @@ use std::num::NonZero;
 
 use rayon::prelude::*;
 
-use super::swarm::{Sizes, Trial};
+use super::swarm::{Trial, Valleys};
 use super::*;
 use crate::scenario::{Choice, Effect, Overrides};
 
@@ -118,16 +118,19 @@ fn an_event_that_strikes_no_node_fails_the_run() {
 
 #[test]
 fn every_drawn_scenario_is_valid() {
-    for sizes in [Sizes::Small, Sizes::Large] {
-        (0..5000).for_each(|seed| Trial::draw(seed, sizes).scenario.validate().unwrap());
+    for (large, resting) in [(false, false), (true, false), (false, true), (true, true)] {
+        (0..5000).for_each(|seed| Trial::draw(seed, Valleys { large, resting }).scenario.validate().unwrap());
     }
 }
 
 #[test]
 fn the_first_seeds_of_the_swarm_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(4);
-    let tally = swarm::hunt((1..61, Sizes::Small), threads, None, &|_, _| {}).unwrap();
-    assert_eq!((tally.seeds, &tally.failures), (60, &Default::default()));
+    for resting in [false, true] {
+        let tally =
+            swarm::hunt((1..61, Valleys { large: false, resting }), threads, None, &|_, _| {}).unwrap();
+        assert_eq!((tally.seeds, &tally.failures), (60, &Default::default()), "resting: {resting}");
+    }
 }
 
 /// The whole valley loses power, just as one node reaches each of its writes and syncs in turn. That

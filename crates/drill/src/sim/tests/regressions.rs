@@ -149,7 +149,7 @@ fn a_censor_is_dismissed_in_a_valley_whose_links_are_far_quicker_than_its_pace()
 /// A candidate with one near neighbour underrates the round trip. It echoed its own losing vertex in every election.
 #[test]
 fn a_candidate_that_is_far_from_the_quorum_does_not_sink_election_after_election() {
-    let tally = swarm::hunt((1_202_336..1_202_337, Sizes::Small), 1, None, &|_, _| {}).unwrap();
+    let tally = swarm::hunt((1_202_336..1_202_337, Valleys::default()), 1, None, &|_, _| {}).unwrap();
     assert_eq!((tally.seeds, &tally.failures), (1, &Default::default()));
 }
 
