@@ -41,14 +41,8 @@ const NIGHT: &str = "
 fn f_liars_of_any_kind_find_occasions_and_break_no_promise() {
     for act in every_act() {
         for nodes in [4, 10] {
-            // A lone `spoof` has no occasion in a run that loses the one hello sent to it. Every run must still pass.
-            let has_lied = (1..=3).any(|seed| {
-                let night = Scenario { seed, ..scenario(nodes, ((nodes - 1) / 3, act), NIGHT) };
-                let report = simulate(&night, false);
-                assert!(report.passed, "{report}");
-                report.faults[act.name()] > 0
-            });
-            assert!(has_lied, "{act:?} found no occasion among {nodes} nodes");
+            let report = simulate(&scenario(nodes, ((nodes - 1) / 3, act), NIGHT), false);
+            assert!(report.passed && report.faults[act.name()] > 0, "{report}");
         }
     }
 }
