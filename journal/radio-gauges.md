@@ -43,6 +43,10 @@ since the signature and the headers alone take 190.
 **A receipt covers earlier readings only where no second entry is known.** [The rule](../docs/coap.md#what-it-calls-saved) costs a receipt for each reading that is in the spool at a start.
 The drills look up in the log every reading that a gauge called saved.
 
+**Those receipts are asked for four at a time.** One at a time, a spool of 300 took 39 to 40 s to settle in five seeds of the firmware's scripted world, and broke a test's limit of 30 s. It now takes 18 to 19 s.
+At 20% loss each way it takes 44 to 51 s, where it took 66 to 79 s. The number of receipts is the same, but three in four carry their whole path, since the kept hashes may change while they are under way.
+We did not let a later receipt cover the spool, since a gap from before the power cut may hold one of its numbers.
+
 The node keeps no state for an address and repeats no answer. It uses `coap-lite`. The firmware writes its requests by hand, since that library needs a heap, and its tests read each request with it.
 
 ## Wrong guesses

@@ -156,6 +156,7 @@ static void take_datagram(tw_gauge *gauge, int radio, const struct sockaddr_in *
         if (news.kind == TW_TAKEN) printf("taken %" PRIu64 "\n", news.number);
         if (news.kind == TW_LOST) printf("lost %" PRIu64 "\n", news.number);
         if (news.kind >= TW_REJECTED) warnx("address %d gave a bad answer", node);
+        for (uint64_t number; (number = tw_next_saved(gauge, clock_ms(CLOCK_MONOTONIC)));) printf("saved %" PRIu64 "\n", number);
     }
 }
 

@@ -97,4 +97,8 @@ uint64_t tw_deadline(const tw_gauge *gauge);
 /* Takes a datagram from one of the addresses, and says what it showed. */
 tw_news tw_receive(tw_gauge *gauge, uint64_t now_ms, uint16_t address, const uint8_t *datagram, size_t length);
 
+/* Call this after tw_receive until it returns 0. Returns the number of the next reading that is saved, if its own receipt
+ * came before its turn. */
+uint64_t tw_next_saved(tw_gauge *gauge, uint64_t now_ms);
+
 #endif

@@ -177,6 +177,7 @@ impl Radio {
     }
 
     /// Liars lie to their peers and keep entries back, but their answers to gauges are the ordinary code's.
+    /// The spool starts empty, so no receipt comes before its turn.
     fn receive(&mut self, now: Duration, node: NodeId, datagram: &[u8]) -> Option<Evidence> {
         let (sensor, address) = (self.sensor, self.addresses.iter().position(|&known| known == node)?);
         Some(match self.gauge.receive(now, address as u16, datagram).transpose()? {

@@ -134,6 +134,11 @@ pub unsafe extern "C" fn tw_receive(
     News { kind, number, covered }
 }
 
+#[unsafe(no_mangle)]
+pub extern "C" fn tw_next_saved(gauge: &mut Gauge, now_ms: u64) -> u64 {
+    gauge.next_saved(Duration::from_millis(now_ms)).unwrap_or(0)
+}
+
 impl Spool for Callbacks {
     fn last(&self) -> u64 {
         (self.last)(self.context)

@@ -7,8 +7,10 @@
 //! - those in the spool at the start, and the next one, since the spool may be an old copy, or have caused a gap before;
 //! - those up to a gap, since the reading may be read again later, and the log may hold either;
 //! - those up to and including the one after any number that was taken.
+//!
+//! A round trip for each would make a long backlog slow to settle. So the receipts of a few are asked for at once.
 
-use core::ops::RangeInclusive;
+use core::ops::{Range, RangeInclusive};
 use core::time::Duration;
 
 use crate::coap::{self, Answer, ENTRIES_BYTES_MAX, Echo, Head, ReceiptRequest};
@@ -16,6 +18,9 @@ use crate::retry::{Retry, SEAL_WAIT};
 use crate::{
     BadAnswer, Entry, Keys, Measurement, REQUEST_BYTES_MAX, Settings, Settled, Spool, Unrecorded, Verifier,
 };
+
+/// The numbers in doubt whose receipts are asked for at once.
+const WINDOW: u64 = 4;
 
 /// One sensor, and its way to the nodes. Times are from any clock that does not go back.
 pub struct Gauge<K, S> {
@@ -25,9 +30,14 @@ pub struct Gauge<K, S> {
     verifier: Verifier,
     retry: Retry,
     session: Session,
-    /// The request that is under way, and the last message ID. A repeat keeps its ID.
+    /// The request that is under way, and its message ID. A repeat keeps its ID.
     request: Option<Request>,
     id: u16,
+    last_id: u16,
+    /// Numbers of that request that are yet to be sent, each in a datagram of its own.
+    ahead: Range<u64>,
+    /// Readings whose own receipts came before their turn, each at its number modulo the window.
+    early: [u64; WINDOW as usize],
     /// A node that is yet to get a copy of its entries.
     copy_to: Option<u16>,
     /// The last number in the log, by a node's word. It decides what is sent again, and never what is released.
@@ -60,6 +70,15 @@ struct Request {
     wants_receipt: bool,
     /// Whether it reached the newest entry when it was sent.
     is_whole: bool,
+    /// Whether it asks for a receipt for each of its numbers.
+    is_for_doubt: bool,
+}
+
+impl Request {
+    /// The number whose receipt is awaited, if one is.
+    fn number(&self) -> u64 {
+        if self.is_for_doubt { *self.numbers.start() } else { *self.numbers.end() }
+    }
 }
 
 impl<K: Keys, S: Spool> Gauge<K, S> {
@@ -73,6 +92,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             session: Session { handed: spool.released(), ..Session::default() },
             request: None,
             id: settings.first_id,
+            last_id: settings.first_id,
+            ahead: 0..0,
+            early: [0; WINDOW as usize],
             copy_to: None,
             logged: spool.released(),
             doubted: spool.last() + 1,
@@ -105,10 +127,13 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             let (_, entries_bytes) = self.write_entries(self.spool.last(), false, datagram);
             return Some((node, head.prepend(datagram, entries_bytes)));
         }
+        let released = self.spool.released();
+        if let Some(number) = self.ahead.find(|number| *number > released && !self.early.contains(number)) {
+            return Some((self.retry.node(), self.write_ahead(number, datagram)));
+        }
         self.deadline().filter(|&deadline| deadline <= now)?;
         if self.retry.move_on(now) {
-            (self.session, self.id) =
-                (Session { handed: self.logged, ..Session::default() }, self.id.wrapping_add(1));
+            (self.session, self.id) = (Session { handed: self.logged, ..Session::default() }, self.next_id());
         }
         if now < self.retry.deadline() {
             return None;
@@ -116,12 +141,18 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         // New nodes are asked for the same receipt. While the log is slow, none of them would have the newest reading's in time.
         let overdue =
             self.request.as_ref().filter(|request| request.wants_receipt && self.retry.failures() > 0);
-        let goal = overdue.map_or(self.spool.last(), |request| *request.numbers.end());
-        let (request, entries_bytes) = self.write_entries(goal, now >= receipt_at, datagram);
+        let goal = overdue.map_or(self.spool.last(), Request::number);
+        let (mut request, entries_bytes) = self.write_entries(goal, now >= receipt_at, datagram);
         let (token, wants_receipt) = (*request.numbers.end() as u16, request.wants_receipt);
-        let ask = |request: &Request| (*request.numbers.end(), request.wants_receipt);
+        // Only a node that has just served the gauge is asked for more, so that repeats do not crowd a bad link.
+        if request.is_for_doubt && self.request.is_none() {
+            let oldest = *request.numbers.start();
+            let end = (oldest + WINDOW - 1).min(self.doubted).min(self.session.handed);
+            (request.numbers, self.ahead) = (oldest..=end, oldest + 1..end + 1);
+        }
+        let ask = |request: &Request| (request.number(), request.wants_receipt);
         if Some(ask(&request)) != self.request.replace(request).as_ref().map(ask) {
-            self.id = self.id.wrapping_add(1);
+            self.id = self.next_id();
         }
         let echo = self.session.echo.filter(|_| wants_receipt || self.session.always_needs_echo);
         self.retry.send(now);
@@ -186,6 +217,17 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         Ok(None)
     }
 
+    /// Settles the next reading as saved, if its own receipt came before its turn, and returns its number.
+    /// Call it after [`Self::receive`] until there is none.
+    pub fn next_saved(&mut self, now: Duration) -> Option<u64> {
+        let number = self.spool.released() + 1;
+        *self.early.iter_mut().find(|early| **early == number)? = 0;
+        self.logged = self.logged.max(number);
+        self.finish(now, number, false);
+        self.spool.release(number);
+        Some(number)
+    }
+
     /// The keys, for the firmware's own use.
     pub fn keys(&self) -> &K {
         &self.keys
@@ -211,12 +253,25 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         // A backlog waits for a receipt after each datagram, so that it goes no faster than the log.
         let wants_receipt = end < last || if self.is_in_doubt() { end == oldest } else { is_receipt_due };
-        (Request { numbers: first..=end, wants_receipt, is_whole: end == last }, bytes)
+        (Request { numbers: first..=end, wants_receipt, is_whole: end == last, is_for_doubt }, bytes)
+    }
+
+    /// Writes a request for one number's receipt. It asks for the whole path, since the kept hashes may change before that comes.
+    fn write_ahead(&mut self, number: u64, datagram: &mut [u8; REQUEST_BYTES_MAX]) -> usize {
+        let entry = self.entry(number);
+        datagram[..entry.bytes().len()].copy_from_slice(entry.bytes());
+        let receipt = Some(ReceiptRequest { token: number as u16, known_index: None });
+        Head { id: self.next_id(), receipt, echo: self.session.echo }.prepend(datagram, entry.bytes().len())
+    }
+
+    fn next_id(&mut self) -> u16 {
+        self.last_id = self.last_id.wrapping_add(1);
+        self.last_id
     }
 
     /// The request is to be sent in another form, which makes it a new message.
     fn correct(&mut self, now: Duration) {
-        self.id = self.id.wrapping_add(1);
+        self.id = self.next_id();
         self.retry.correct(now);
     }
 
@@ -245,12 +300,17 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     ) -> Result<Option<Settled>, BadAnswer> {
         let own = self.entry(number);
         let logged = logged.unwrap_or_else(|| own.clone());
-        if !logged.holds(self.settings.sensor, number)
-            || self.verifier.verify(&self.keys, &logged, proof).is_none()
-        {
+        let covered = number - self.spool.released() - 1;
+        let is_early = covered > 0 && self.request.as_ref().is_some_and(|request| request.is_for_doubt);
+        // The receipt that is awaited may rest on the kept hashes, so an early one must not replace them.
+        let is_proved = logged.holds(self.settings.sensor, number)
+            && match is_early {
+                true => self.verifier.check(&self.keys, &logged, proof).is_some(),
+                false => self.verifier.verify(&self.keys, &logged, proof).is_some(),
+            };
+        if !is_proved {
             return Err(BadAnswer::FalseReceipt);
         }
-        let covered = number - self.spool.released() - 1;
         let settled = match logged.payload() == own.payload() {
             _ if own.is_gap() => Settled::Lost(number),
             true => Settled::Saved { number, covered },
@@ -258,6 +318,13 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         };
         if !matches!(settled, Settled::Saved { .. }) {
             self.doubted = self.doubted.max(number + 1);
+        }
+        // It does not count as service, or a node could keep the gauge without ever settling the oldest number.
+        if is_early {
+            if matches!(settled, Settled::Saved { .. }) {
+                self.early[(number % WINDOW) as usize] = number;
+            }
+            return Ok(None);
         }
         if number >= self.logged {
             (self.logged, self.session.base) = (number, Some(logged));

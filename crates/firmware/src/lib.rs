@@ -1,7 +1,8 @@
 //! A gauge for a microcontroller: it signs, numbers, retries and checks receipts, with no operating system and no heap.
 //!
 //! The firmware supplies a clock, a UDP socket and a [`Spool`]. It calls [`Gauge::record`] with each reading,
-//! [`Gauge::receive`] with each datagram, and [`Gauge::poll`] after either and at [`Gauge::deadline`].
+//! [`Gauge::receive`] and then [`Gauge::next_saved`] with each datagram,
+//! and [`Gauge::poll`] after either and at [`Gauge::deadline`].
 //! `docs/coap.md` describes the datagrams and the retries.
 
 #![no_std]

@@ -30,6 +30,22 @@ impl Verifier {
 
     /// The seal in `proof`, if that shows that a quorum has sealed a log that holds `entry`.
     pub fn verify<'a>(&mut self, keys: &impl Keys, entry: &Entry, proof: &'a [u8]) -> Option<Seal<'a>> {
+        let (seal, index, path) = self.check(keys, entry, proof)?;
+        let lefts = siblings(index, seal.size - 1).zip(path).filter(|((_, is_left), _)| *is_left);
+        for ((height, _), hash) in lefts {
+            self.left[height] = *hash;
+        }
+        self.index = Some(index);
+        Some(seal)
+    }
+
+    /// The same check, which keeps no hashes. Returns the entry's index and path too.
+    pub(crate) fn check<'a>(
+        &self,
+        keys: &impl Keys,
+        entry: &Entry,
+        proof: &'a [u8],
+    ) -> Option<(Seal<'a>, u64, &'a [Hash])> {
         let (numbers, rest) = proof.split_first_chunk::<24>()?;
         let [index, round, size] = core::array::from_fn(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
         let (signature, rest) = rest.split_first_chunk()?;
@@ -37,14 +53,7 @@ impl Verifier {
         let (path, []) = path.as_chunks() else { return None };
         let last = size.checked_sub(1).filter(|&last| index <= last)?;
         let seal = Seal { round, size, root: self.root(entry, index, last, path)?, signature, signers };
-        if !keys.verify(&seal) {
-            return None;
-        }
-        for ((height, _), hash) in siblings(index, last).zip(path).filter(|((_, is_left), _)| *is_left) {
-            self.left[height] = *hash;
-        }
-        self.index = Some(index);
-        Some(seal)
+        keys.verify(&seal).then_some((seal, index, path))
     }
 
     /// The root that an audit path leads to (RFC 9162, section 2.1.3.2). Where it ends early, the kept hashes go on.

@@ -108,10 +108,23 @@ fn after_a_power_cut_the_spool_is_sent_and_damage_becomes_a_gap() {
     let mut world = World::new(&[Act::Well; 4], spool, 1);
     world.report(1, 30_000);
     assert_eq!((world.log.len(), world.log.iter().position(Entry::is_gap)), (301, Some(4)));
-    // Each needs a receipt of its own, which takes a round trip.
-    world.pass(30_000);
     let settled = |number| if number == 5 { Settled::Lost(5) } else { saved(number) };
     assert_eq!(world.settled, Vec::from_iter((1..=301).map(settled)));
+}
+
+#[test]
+fn receipts_that_are_lost_or_out_of_turn_settle_each_number_once_and_truly() {
+    let is_taken = |number| number % 7 == 3;
+    for seed in 0..8 {
+        let mut world = World::new(&[Act::Well, Act::ForgesSeals, Act::SwapsReceipts], spool_of(30), seed);
+        world
+            .log
+            .extend((1..=30).map(|number| reading(&VALLEY, number, if is_taken(number) { 9 } else { 7 })));
+        world.loss = 0.2;
+        world.pass(60_000);
+        let settled = |number| if is_taken(number) { Settled::Taken(number) } else { saved(number) };
+        assert_eq!(world.settled, Vec::from_iter((1..=30).map(settled)), "{seed}");
+    }
 }
 
 #[test]

@@ -159,6 +159,8 @@ impl World {
             }
             Event::Answer(node, datagram) => {
                 self.settled.extend(self.gauge.receive(self.now, node, &datagram).unwrap_or(None));
+                let early = std::iter::from_fn(|| self.gauge.next_saved(self.now));
+                self.settled.extend(early.map(|number| Settled::Saved { number, covered: 0 }));
                 let saved = &self.recorded[self.waits.len()..self.gauge.spool().released() as usize];
                 self.waits.extend(saved.iter().map(|&recorded| self.now - recorded));
             }
