@@ -137,3 +137,6 @@ is 143 MB from two lanes' authors, whose links carry 150 MB in that time. It dra
 
 Seed 167477 is like the first of those. It signs 96,140 readings, and most of them drain through one lane at a time. On 10 Mbit/s a vertex has room for 150 to 230, since its author
 leaves the rest of the link for the other three lanes. That is about 1,100 readings a second, and 25,000 are left after 60 s. Seed 800727 passed when we came to trace it, with a longest wait of 42 s.
+
+A further 37,344 seeds at `44d39dd` found two more of the first kind, and nothing else. Both fail at `69403ed` too, and neither is mended. In 2025801 one lane drains 34,000 large readings, and misses by 4 s.
+In 2029930 two sensors sign 276,000 readings in 12 s, which drain at about 1,400 a second, so that 23,000 were still waiting when the run ended after three minutes.

@@ -30,6 +30,8 @@ Simulated, on `valley`:
 | 1,000 nodes for 10 s, before | 502 | | | 535 |
 | 1,000 nodes for 10 s, after | 432 | | | 518 |
 
+On 1,000 real nodes the whole of `valley` then cost 417 kB a second, so the target is missed by 4%. At a pace of 300 ms, which sends fewer and fuller shards, it cost 384.
+
 The bench's gauges are more alike than real ones may be: their numbers run in step, and all send the same kinds of measurement.
 Entries with nothing in common grow by an eighth of their payload, which is about 5% of an entry.
 

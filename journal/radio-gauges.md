@@ -66,6 +66,7 @@ Gauges are behind 30 to 70 ms and 20% loss each way. Each cell has seeds 1, 2 an
 |---|--:|--:|---|---|---|
 | `radio-gauges` | 24 real | 4,000 | 1.69, 1.55, 1.54 | 1.10, 0.85, 0.89 | 878, 866, 870 |
 | `radio-gauges`, cut to 40 s | 1,000 simulated | 4,000 | 1.75, 1.78, 1.72 | 1.14, 1.18, 1.21 | 1,062, 1,063, 1,058 |
+| `radio-gauges`, cut to 60 s, one seed | 1,000 real | 4,000 | 1.68 | 1.08 | 1,052 |
 | `radio-minute` | 24 real | 4,000 | 62.5, 62.5, 62.5 | 0.83, 0.80, 0.78 | 239, 238, 238 |
 | `radio-deaths` | 7 real | 1,000 | 1.55, 1.67, 1.66 | 1.07, 1.09, 1.10 | 807, 819, 805 |
 | `radio-censors` | 22 real | 4,000 | 1.72, 1.70, 1.72 | 1.18, 1.18, 1.19 | 896, 890, 893 |
@@ -92,7 +93,7 @@ The library takes 101 kB of flash at `opt-level = "z"`. The first design took 96
 
 ## What is left
 
-- **No radio scenario has run on 1,000 real nodes,** and the firmware has not run on a microcontroller. The waits leave out its time for signatures and pairings.
+- **Only `radio-gauges` has run on 1,000 real nodes,** and the firmware has not run on a microcontroller. The waits leave out its time for signatures and pairings.
 - **The gauge gives a node a fixed 0.6 s for the seal.** In a slower valley it goes from node to node, which nearly quadruples its bytes.
 - **After an outage it is slow to find a live node,** since it tries one every 3.5 s.
 - **With one receipt a minute, a lying node can hold a gauge's readings for that minute.** The drills' liars answer gauges truthfully, so only the firmware's own tests have such a node.
