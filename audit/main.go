@@ -43,11 +43,15 @@ func run(flags *flag.FlagSet, arguments []string) error {
 	hold := flags.Duration("hold", 6*time.Second, "how long each fault lasts")
 	seed := flags.Uint64("seed", 1, "draws the victims and the damage")
 	power := flags.Bool("power", false, "make every kill a power cut, and run the stages that test the syncs; needs /dev/fuse")
+	quiet := flags.Bool("quiet", false, "in place of the load, harm a valley that rests between single readings")
 	judge := judgeFlags(flags)
 	flags.Parse(arguments)
 	unreached := []check.Promise{check.SealSynced, check.EchoSynced}
 	if *power {
 		unreached = []check.Promise{check.StopsClean}
+	}
+	if *quiet {
+		unreached = append(unreached, check.StopsClean, check.GaugeKeeps, check.FollowsAll, check.SaysStale, check.SaysLag, check.TellsOnce, check.Recovers)
 	}
 	judge.required = slices.DeleteFunc(slices.Clone(check.Promises), func(p check.Promise) bool { return slices.Contains(unreached, p) })
 
@@ -66,7 +70,7 @@ func run(flags *flag.FlagSet, arguments []string) error {
 		}
 		load, err := clients.New(valleyFolder, out)
 		if err == nil {
-			err = valley.Run(load, *period, *hold)
+			err = valley.Run(load, *period, *hold, *quiet)
 		}
 		if closed := valley.Close(); err == nil {
 			return closed

@@ -94,6 +94,7 @@ func (c *Checker) Check(events []record.Event) Report {
 	for _, promise := range Promises {
 		t.report[promise] = new(Verdict)
 	}
+	t.quiet = slices.ContainsFunc(events, func(e record.Event) bool { return e.Kind == record.Quiet })
 	t.readAnswers()
 	t.readFinalLogs()
 	for _, check := range []func(){
@@ -111,6 +112,7 @@ func (c *Checker) Check(events []record.Event) Report {
 type trial struct {
 	*Checker
 	events  []record.Event
+	quiet   bool // whether the valley was left to rest
 	answers []*answer
 	logs    [][]proof.Entry // each node's, at the end
 	log     []proof.Entry   // the longest of them

@@ -38,6 +38,7 @@ func (t *trial) checkTimes() {
 	stageAt := func(at int64) int { return sort.Search(len(stages), func(i int) bool { return stages[i].At > at }) - 1 }
 	waits := make([][]int64, len(stages))
 	firstSaves := slices.Repeat([]int64{never}, len(quorums))
+	prompted := make([]bool, len(quorums)) // whether a reading was signed in the quorum's first second
 	for entry, saved := range t.saves {
 		signed := entry.TimeMs() * 1000
 		at := slices.IndexFunc(quorums, func(s span) bool { return s.holds(signed) })
@@ -45,6 +46,7 @@ func (t *trial) checkTimes() {
 			continue
 		}
 		firstSaves[at] = min(firstSaves[at], saved)
+		prompted[at] = prompted[at] || signed-quorums[at].from < 1_000_000
 		if (span{quorums[at].from + returnMax, quorums[at].to - waitMax}).holds(signed) {
 			waits[stageAt(signed)] = append(waits[stageAt(signed)], saved-signed)
 		}
@@ -63,8 +65,8 @@ func (t *trial) checkTimes() {
 	}
 	t.judgeWaits("all", slices.Concat(waits...))
 	for i, quorum := range quorums {
-		// The first quorum is there before any gauge is.
-		if took := firstSaves[i] - quorum.from; i > 0 && quorum.to-quorum.from > returnMax {
+		// The first quorum is there before any gauge is. In a quiet valley, another may have nothing to save.
+		if took := firstSaves[i] - quorum.from; i > 0 && quorum.to-quorum.from > returnMax && (prompted[i] || !t.quiet) {
 			t.expect(Resumes, took <= returnMax, nil, "the quorum of %d took %d ms to save a new reading", quorum.from, took/1000)
 			t.figure(Resumes, "a new reading was saved %d ms after a quorum's return", took/1000)
 		}

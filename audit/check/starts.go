@@ -13,6 +13,7 @@ const (
 	fenceRounds = 3
 	fenceLifts  = 2_000_000
 	staleAfter  = 5_000_000
+	restMax     = 20_000_000
 )
 
 // checkAsking wants no answer from the log of a node that has had no quorum to ask since it started.
@@ -61,9 +62,12 @@ func (t *trial) checkFence(node int, life life) {
 }
 
 // checkReadiness wants no node ready that was started in an outage, nor any once it has had time to see that it is
-// stale, and a second more for the seals that were under way.
+// stale, and a second more for the seals that were under way. In a quiet valley it first waits out a rest.
 func (t *trial) checkReadiness() {
-	outages := t.spans(condition.mayVote, false)
+	outages, allowed := t.spans(condition.mayVote, false), int64(staleAfter+1_000_000)
+	if t.quiet {
+		allowed += restMax
+	}
 	for node := range t.roster.Nodes {
 		lives := t.lives(node)
 		for _, event := range t.events {
@@ -71,7 +75,7 @@ func (t *trial) checkReadiness() {
 				continue
 			}
 			life, _ := lifeAt(lives, event.At)
-			if within(outages, max(life.from, event.At-staleAfter-1_000_000), event.Done) {
+			if within(outages, max(life.from, event.At-allowed), event.Done) {
 				t.expect(SaysUnwell, event.Status == http.StatusServiceUnavailable, &event, "status %d without a quorum", event.Status)
 			}
 		}

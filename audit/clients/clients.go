@@ -43,6 +43,8 @@ type Clients struct {
 	toReplay         atomic.Pointer[proof.Entry] // an entry that is saved
 	saved            atomic.Int64                // how many readings are
 	size             atomic.Uint64               // the longest log that any node has shown
+	round            atomic.Uint64               // the newest seal's
+	quiet            bool                        // whether readers must call no round
 }
 
 // New reads the roster and the sensors' keys from a folder that `tidewatch init` made.
@@ -92,9 +94,17 @@ func (c *Clients) Start(period time.Duration) {
 	}
 	c.writers.repeat(100*time.Millisecond, func() { c.stream() })
 	c.writers.repeat(200*time.Millisecond, c.streamPair)
+	c.startIntruders()
+	c.startReaders()
+}
+
+func (c *Clients) startIntruders() {
 	c.writers.repeat(50*time.Millisecond, c.forge)
 	c.writers.repeat(100*time.Millisecond, c.replay)
 	c.writers.repeat(200*time.Millisecond, c.garbage)
+}
+
+func (c *Clients) startReaders() {
 	for node := range c.Roster.Nodes {
 		c.readers.repeat(20*time.Millisecond, func() { c.read(node) })
 	}
@@ -180,12 +190,17 @@ func (c *Clients) answered(event record.Event, response *http.Response, answer [
 	}
 	c.record.Write(event)
 	body, _ := event.Parse() // The checker reports an answer that does not parse.
-	for body.Seal != nil {
-		if size := c.size.Load(); size >= body.Seal.Head.Size || c.size.CompareAndSwap(size, body.Seal.Head.Size) {
-			break
-		}
+	if body.Seal != nil {
+		raise(&c.size, body.Seal.Head.Size)
+		raise(&c.round, body.Seal.Head.Round)
 	}
 	return body
+}
+
+func raise(most *atomic.Uint64, to uint64) {
+	for old := most.Load(); old < to && !most.CompareAndSwap(old, to); {
+		old = most.Load()
+	}
 }
 
 // group is a set of clients that stop together.

@@ -22,6 +22,9 @@ func (c *Clients) read(node int) {
 		fmt.Sprintf("/v1/log?from=%d&limit=%d", rand.Uint64N(size), 1+rand.IntN(64)),
 		fmt.Sprintf("/v1/consistency?from=%d", 1+rand.Uint64N(size)),
 	}
+	if c.quiet {
+		paths = paths[1:] // A challenge calls a round.
+	}
 	c.get(node, paths[rand.IntN(len(paths))])
 }
 

@@ -10,21 +10,26 @@ import (
 	"tidewatch/audit/record"
 )
 
-// Run takes the valley through every stage, under load. Each fault lasts for `hold`, and each stage ends in health.
-func (v *Valley) Run(load *clients.Clients, period, hold time.Duration) error {
+// Run takes the valley through every stage, under load or else quiet. Each fault lasts for `hold`, and each stage ends in health.
+func (v *Valley) Run(load *clients.Clients, period, hold time.Duration, quiet bool) error {
 	r := run{v, load, hold, load.Roster.Faults(), len(v.nodes) - load.Roster.Quorum()}
 	v.start(v.all()...)
 	r.awaitHealth()
-	load.Start(period)
-	load.StartWatchers()
-	load.StartPrograms(v.program)
-	stop := make(chan struct{})
-	defer close(stop)
-	go v.timeSyncs(stop)
 	stages := r.stages()
 	if v.disks != nil {
 		stages = r.powerStages()
 	}
+	if quiet {
+		stages = r.quietStages()
+		load.StartQuiet()
+	} else {
+		load.Start(period)
+		load.StartPrograms(v.program)
+	}
+	load.StartWatchers()
+	stop := make(chan struct{})
+	defer close(stop)
+	go v.timeSyncs(stop)
 	for _, stage := range stages {
 		if v.err != nil {
 			break

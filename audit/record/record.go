@@ -39,6 +39,7 @@ const (
 const (
 	Roster Kind = "roster" // Text is the roster
 	Stage  Kind = "stage"  // Text names what follows
+	Quiet  Kind = "quiet"  // in this record readings are rare, and no follower calls rounds
 	Kill   Kind = "kill"   // Nodes were killed, or lost power
 	Start  Kind = "start"  // Nodes are started
 	Pause  Kind = "pause"  // Nodes were frozen
