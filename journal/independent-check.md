@@ -390,3 +390,39 @@ each in one run. Memory rose in all three plain runs, from 66 to 71 MB to 81 to 
 
 A reading of both changes found no wrong answer, deadlock or panic. It found one possible delay, which was not tested. After four slow rounds in a row, a candidate holds back its own echo for as long as the quickest of them took,
 up to 4 s, even if the quorum is quick again. Where its echo is needed, that could cost an election. One quick round ends it.
+
+## After resting
+
+Nodes now [rest](resting.md) while there is nothing to order, which the audit's load never lets them do. So `audit/run -quiet` was added. It changes no limit, load or seed of the other runs.
+
+**One failure was never explained.** The author of `-quiet` was making runs of all kinds on the node of `35563b2`, and noted that one had really failed. The machine was then restarted, and all
+their records were lost. We do not know how many runs there were, nor which run or check failed. It may have been the burst below, but nothing shows that.
+
+Someone who wrote neither the node nor the audit then made the runs below, on a release build of `4d4ca06`. These are all of them. Six ran at a time, each on cores of its own but with one disk, and the host took under 0.3% of their time.
+Three plain runs and three with `-power` had eight cores each, and [passed every check](../docs/promises.md#results).
+
+| Quiet runs | Cores | Seeds | Passed | p99 of all gauges at once, in each run, s | Slowest lone reading | Slowest to resume |
+|---|--:|---|---|---|--:|--:|
+| Plain | 2 | 1 | **5 of 6** | 2.7, **3.2**, 1.4, 2.0, 1.6, 2.0 | 2.0 s | 2.3 s |
+| `-power` | 2 | 1 | **5 of 6** | 2.9, **3.4**, 1.5, 2.0, 2.1, 1.9 | 2.0 s | 2.5 s |
+| Plain | 4 | 2 to 4, 8 to 10 | 6 of 6 | 1.0, 0.7, 1.1, 0.6, 0.6, 0.8 | 2.0 s | 2.1 s |
+| `-power` | 4 | 5 to 7, 11 to 13 | 6 of 6 | 0.8, 0.8, 1.1, 0.9, 0.7, 1.0 | 2.0 s | 2.3 s |
+
+The runs on two cores were all planned beforehand. Those on four were added to look for the lost failure with other seeds, and do not take their place.
+
+**Two runs missed promise 4 in the burst.** No node had failed, 3,995 gauges each opened a connection at once, and seven nodes shared two cores with them. Both runs were among the first four, which began
+in the same second. The check is right, and was not changed. Nor was the node. Most requests ran past the gauges' 1.25 s and were sent again. In the plain run even `/readyz` took 1 s at the median, and in the other
+only 11 entries had been shown under a seal after 2.7 s. The audit's own probe took up to 0.9 and 0.4 s for a sync, but that includes its wait for a core.
+
+The burst was then run by itself nine times, with the processor time counted.
+
+| Cores | Runs | p99, s | Nodes' processor time, s | Clients', s | Cores busy |
+|--:|--:|---|---|---|---|
+| 2 | 5 | 1.4 to 3.0 | 1.9 to 3.0 | 0.9 to 2.5 | 84 to 97% |
+| 8 | 4 | 0.4 to 0.6 | 1.4 to 1.9 | 1.3 to 1.8 | 68 to 79% |
+
+So the burst is 2.6 to 5.5 s of work, and two cores are full for as long as it lasts. We infer that the failed runs lacked processor time, though it was not counted in them. The repeated requests probably add to the work.
+
+**A lone reading often takes 2 s** when the quorum needs a node that has just restarted. That is [the wait for its fence](resting.md#what-is-left), and is within the limit.
+
+**`-doctor` does not suit a quiet record.** On one, with `-untimed`, it caught 23 of 26 lies. The other three alter a rogue's answer, a challenge and a list with a next page, none of which that record held.
