@@ -47,6 +47,16 @@ fn f_liars_of_any_kind_find_occasions_and_break_no_promise() {
     }
 }
 
+/// In the night an old seal is occasion enough. Here no hello is lost, and the node is back before `spoof` misses it.
+#[test]
+fn spoof_gives_a_starting_node_a_false_answer() {
+    let brief = NIGHT.replace("loss = 0.1", "loss = 0").replace("for = 3", "for = 1");
+    for nodes in [4, 10] {
+        let report = simulate(&scenario(nodes, ((nodes - 1) / 3, Act::Spoof), &brief), false);
+        assert!(report.passed && report.faults[Act::Spoof.name()] > 0, "{report}");
+    }
+}
+
 #[test]
 fn what_liars_sign_fares_the_same_under_real_signatures() {
     for act in [Act::Equivocate, Act::Forge, Act::BadVotes] {
