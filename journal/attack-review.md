@@ -463,4 +463,24 @@ Each of the three now has a range that includes its old one and holds several ca
 | `swarm-votes-not-recalled` | 1 to 59 | 1 to 1,499 | 12 |
 | `one-order-twin-meets-a-short-quorum` | 4 | 1 to 100 | 13 |
 
-A wider range asks more of the untouched code, but lets the swarm take longer to find a bug. We do not know whether these three have become rarer since `69403ed`, or whether their old seeds were only lucky.
+A wider range asks more of the untouched code, but lets the swarm take longer to find a bug.
+
+### A second reader's check of those changes
+
+**The ranges were widened in order to pass, as `241f461` had done once before, but the old tests were wrong.** A reader who wrote none of this planted the same bugs at `69403ed`. None has become rarer.
+A seed fixes the faults, but not the votes that are under way when they strike, so new timing moves the catches. The old seeds had about one chance in three, three and seven of holding one.
+
+| Planted bug | Catching seeds at `69403ed` | At `4d4ca06` | Now required |
+|---|--:|--:|--:|
+| `swarm-passed-taken-as-skip` | 2 of 6,124 | 7 of 6,999 | 2 |
+| `swarm-votes-not-recalled` | 10 of 1,499 | 12 of 1,499 | 6 |
+| `one-order-twin-meets-a-short-quorum` | 9 of 64 | 13 of 100 | 7 |
+
+The untouched code passed every seed. One catch in so wide a range would hide a simulator that had become much worse at finding the bug, so `mutants/run` now asks for about half of the usual number.
+That is still fewer catches for each seed than the old ranges asked, but `69403ed` did not reach that rate either.
+
+The swarm's loads and the firmware's backlog are as strict as at `69403ed`, or stricter. **The test of every liar had its old text, but asked less of `spoof`:** it passed with neither the false answer nor the false history counted,
+since the old seal is now occasion enough. A new test fails in that case.
+
+`audit/run -quiet` changes no verdict on a record under load. In a quiet record two checks ask less. `says-unwell` allows 26 s, not 6, which is a real cost of resting.
+And `resumes` skips a quorum in whose first second nothing was signed, so a reading signed in its next four seconds must be saved, but is not timed.
