@@ -317,6 +317,10 @@ pub(crate) const FETCH_QUEUE_MAX: Duration = Duration::from_millis(50);
 /// The most first fragments whose delays are compared. With more, the window would be slow to see a queue.
 pub(crate) const DELAYS_MAX: usize = 8;
 
+/// The last few fragments of a piece are asked for twice, and so are sent twice. That costs little, while one more loss
+/// would hold up all the pieces that follow.
+pub(crate) const TAIL_FRAGMENTS_MAX: usize = 4;
+
 /// A peer gets this much beyond its retries, for reading a piece from its disk.
 pub(crate) const PIECE_TIMEOUT_MIN: Duration = Duration::from_millis(50);
 

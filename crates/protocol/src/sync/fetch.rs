@@ -400,7 +400,11 @@ impl Piece {
             let wanted = held.fold(u128::MAX, |wanted, (index, _)| wanted ^ 1 << index);
             // A liar may have given a false count, and left only fragments to ask for that do not exist.
             let wanted = wanted | u128::from(!transfer.has_answered);
-            cx.outbox.send(transfer.peer, &Message::Fetch(self.span, wanted));
+            let request = Message::Fetch(self.span, wanted);
+            cx.outbox.send(transfer.peer, &request);
+            if (1..=TAIL_FRAGMENTS_MAX).contains(&self.fragments.iter().filter(|it| it.is_none()).count()) {
+                cx.outbox.send_copy([transfer.peer], &request);
+            }
             transfer.ask_at = cx.after(cx.timers.retry() * 3 / 2);
         }
     }

@@ -7,7 +7,7 @@ use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_protocol::{PIECE_ENTRIES, Phase};
 use tidewatch_puppet::{Disk, PARAMS, Puppet, head, piece, reading, slot};
 
-use crate::{JOINED, NEXT};
+use crate::{JOINED, NEXT, wait_until};
 
 /// A node that has ordered the first reading, and is fetching up to the seal of `sealed`.
 fn fetching(log: &[Entry], sealed: Round) -> Puppet {
@@ -284,4 +284,17 @@ fn a_long_fetch_from_a_resting_valley_does_not_lift_the_fence() {
     node.wait_ms(1_000);
     serve_piece(&mut node, &log, 0);
     assert_eq!((node.status().phase, node.status().fence), (Phase::Serving, Some(height + OVERLAP)));
+}
+
+/// On a lossy link, waiting again and again for one lost fragment took longer than all the rest of a fetch.
+#[test]
+fn only_the_last_fragments_of_a_piece_are_asked_for_twice() {
+    for (count, requests) in [(2, 2), (20, 1)] {
+        let mut node = fetching(&[reading(0, 1), reading(0, 2)], NEXT + 1);
+        let (peer, span, _) = newest_request(&node).unwrap();
+        node.hear(peer, &Message::Fragment(Fragment { span, index: 0, count, bytes: vec![0] })).unwrap();
+        node.said.clear();
+        wait_until(&mut node, |node| newest_request(node).is_some());
+        assert_eq!(node.said.iter().filter(|(_, said)| matches!(said, Message::Fetch(..))).count(), requests);
+    }
 }
