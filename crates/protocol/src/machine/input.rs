@@ -164,7 +164,12 @@ impl Machine {
     /// Takes in the best ticket so far for a term. Its holder shows it to everyone, since all have entries to offer.
     pub(super) fn elect(&mut self, from: NodeId, ticket: Ticket) {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
-        aggregation::forward(cx, start, &Message::Ticket(ticket.clone()), from, cx.params.nodes);
+        let message = Message::Ticket(ticket.clone());
+        aggregation::forward(cx, start, &message, from, cx.params.nodes);
+        // A small valley has few paths for gossip, and a candidate that misses the ticket shows its own too late.
+        if from == cx.me && cx.params.nodes <= ONE_HOP_NODES_MAX {
+            cx.outbox.send_copy(cx.peers.all(), &message);
+        }
         cx.wal.record(self.dag.sealed() + 1, &Record::Ticket(ticket.clone()));
         cx.peers.heard(ticket.holder, cx.now);
         self.dag.add_ticket(ticket);

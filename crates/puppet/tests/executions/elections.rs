@@ -381,3 +381,13 @@ fn a_confirmed_authors_ticket_is_no_answer_to_a_better_one() {
     show(&mut node, &claim(author(first, 2), 0.0..0.1)).unwrap();
     assert_eq!((node.status().authors[0], sent(&node)), (Some(author(first, 1)), vec![]));
 }
+
+/// Of four nodes with one away, only one other could pass on a ticket that was lost.
+#[test]
+fn in_a_small_valley_a_candidate_shows_its_ticket_twice() {
+    let node = elected();
+    for peer in node.peers() {
+        let shown = node.said.iter().filter(|(to, said)| *to == peer && matches!(said, Message::Ticket(_)));
+        assert_eq!(shown.count(), 2);
+    }
+}
