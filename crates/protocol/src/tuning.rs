@@ -166,11 +166,6 @@ pub(crate) const WARINESS_EASING: Duration = Duration::from_secs(5);
 /// Slow seals lengthen the pace no further than this. Liars can slow the seals, and longer rounds would drift apart.
 pub(crate) const SLOWED_PACE_MAX: Duration = Duration::from_millis(400);
 
-/// A node that waits for the processor leaves this many times as long between rounds, up to the time that the largest
-/// valleys leave anyway. The wait of a millisecond that any timer may have then makes no difference.
-pub(crate) const RELIEF_PER_LATENESS: u32 = 20;
-pub(crate) const RELIEF_MAX: Duration = Duration::from_millis(160);
-
 /// A call with no entry is answered this long after the last seal. Liars can call at will, so this is how often they can
 /// have a round for nothing. A follower's view is stale after 5 s, and needs a new seal in about half of that.
 pub(crate) const REST_MIN: Duration = Duration::from_millis(1500);

@@ -129,12 +129,6 @@ impl Puppet {
         }
     }
 
-    /// Lets time pass in which the node gets no processor, and then steps it.
-    pub fn starve_ms(&mut self, ms: u64) {
-        self.now += Time::from_millis(ms);
-        self.step();
-    }
-
     /// The running node's picture of itself.
     pub fn status(&self) -> Status {
         self.node.as_ref().expect("the node has power").status(self.now)

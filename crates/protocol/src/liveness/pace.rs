@@ -11,9 +11,7 @@ use crate::context::Context;
 use crate::liveness::demand::Demand;
 use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
-use crate::tuning::{
-    HEARTBEAT, RELIEF_MAX, RELIEF_PER_LATENESS, REST_MIN, SLOWED_PACE_MAX, unsealed_rounds_max,
-};
+use crate::tuning::{HEARTBEAT, REST_MIN, SLOWED_PACE_MAX, unsealed_rounds_max};
 
 pub(crate) struct Pace {
     entered: Round,
@@ -76,7 +74,7 @@ impl Pace {
         let is_vacant = dag.elections().iter().any(|it| it.office().start >= next);
         let needs_anchor = || (dag.sealed() + 1..next).any(|round| dag.may_need_anchor(round));
         let due_at = match demand.is_urgent(next) || needs_anchor() {
-            true => Some(self.entered_at + self.period(cx, dag).max(relief(cx, dag, next))),
+            true => Some(self.entered_at + self.period(cx, dag)),
             // All nodes learn of a seal at about one moment, so this keeps them in step too.
             false => demand.is_called(next).then(|| self.active_at() + REST_MIN),
         };
@@ -100,12 +98,4 @@ impl Pace {
         let excess = self.entered.saturating_sub(dag.sealed() + unsealed_rounds_max(&cx.params));
         period.mul_f64(1.0 + excess as f64 / 16.0)
     }
-}
-
-/// How long a node that is short of processor time would like to leave before a round, since each costs the same pairings
-/// however little it carries. Nodes differ in that, so it follows the first author that writes. Rounds then slow down only
-/// if all authors are short of time, and none of them falls behind the others.
-fn relief(cx: &Context, dag: &Dag, round: Round) -> Time {
-    let has_begun = dag.slots(round).any(|slot| dag.vertices(slot).next().is_some());
-    if has_begun { Time::ZERO } else { (cx.timers.lateness() * RELIEF_PER_LATENESS).min(RELIEF_MAX) }
 }

@@ -7,7 +7,7 @@ use tidewatch_protocol::schedule::Schedule;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{PARAMS, Puppet, head, probe, slot};
 
-use crate::{JOINED, NEXT, wait_until};
+use crate::{JOINED, NEXT};
 
 /// With one round at a time, a late author would add its whole delay to every round.
 #[test]
@@ -119,24 +119,4 @@ fn a_peer_cannot_draw_many_certificates_at_one_moment() {
         let bytes: usize = certificates.map(|(_, message)| message.encode().len()).sum();
         assert!((1..4000).contains(&bytes), "{bytes} bytes");
     }
-}
-
-/// Seven nodes on two cores would spend one of them on rounds, however few readings the other core let through. But an
-/// author that slowed down alone would be dismissed.
-#[test]
-fn a_node_that_waits_for_the_processor_puts_off_a_round_until_an_author_writes() {
-    let pace_ms = u64::from(PARAMS.pace_ms);
-    let waited = |starved_ms, has_author_written: bool| {
-        let mut node = Puppet::serving(JOINED);
-        node.starve_ms(starved_ms);
-        let entered = node.status().round;
-        wait_until(&mut node, |node| node.status().round > entered);
-        if has_author_written {
-            node.propose((slot(entered + 2, 0), 0), Puppet::body(entered + 2, &[]));
-        }
-        wait_until(&mut node, |node| node.status().round > entered + 1)
-    };
-    assert!(waited(0, false) <= pace_ms * 5 / 4);
-    assert!(waited(4 * pace_ms, false) > pace_ms * 3 / 2);
-    assert!(waited(4 * pace_ms, true) <= pace_ms * 5 / 4);
 }
