@@ -96,7 +96,12 @@ impl Outbox {
         }
     }
 
-    /// Whether such a reply to this peer is waiting for the link. Its next request may only be a repeat of that one.
+    /// Whether such a reply to this peer has yet to leave.
+    pub(crate) fn holds_reply(&self, peer: NodeId, kind: Reply) -> bool {
+        self.replies.keys().any(|&(_, to, its_kind)| (to, its_kind) == (peer, kind))
+    }
+
+    /// Whether the link has had no room for such a reply to this peer. Its next request may only be a repeat of that one.
     pub(crate) fn is_replying_to(&self, peer: NodeId, kind: Reply) -> bool {
         let is_waiting = |reply: &VecDeque<Datagram>| {
             reply.front().is_some_and(|first| first.queued_at <= self.flushed_at)

@@ -254,7 +254,7 @@ pub(crate) fn serve(
         && cx.outbox.history_bytes() as f64 > rate * (cx.timers.retry() * 2).as_secs_f64()
         && cx.shares.has_backlog(from, rate, cx.now);
     if would_queue || bytes >= cx.allowance(from, kind) {
-        if !cx.outbox.is_replying_to(from, kind) {
+        if !cx.outbox.holds_reply(from, kind) {
             cx.reply(from, declined())?;
         }
         return Err(Rejected::OverBudget);

@@ -298,3 +298,22 @@ fn only_the_last_fragments_of_a_piece_are_asked_for_twice() {
         assert_eq!(node.said.iter().filter(|(_, said)| matches!(said, Message::Fetch(..))).count(), requests);
     }
 }
+
+/// Copies of a request can be read in one batch. A refusal of the last would overtake the answer to the first.
+#[test]
+fn a_request_is_not_declined_while_its_copy_is_being_answered() {
+    let share = PIECE_ENTRIES / 4;
+    let log =
+        Vec::from_iter((0..4).flat_map(|sensor| (1..=share).map(move |number| reading(sensor, number))));
+    let mut node = Puppet::serving(JOINED);
+    node.seal_round(NEXT, &[], &log);
+    node.said.clear();
+    let span = Span { start: 0, end: PIECE_ENTRIES, size: PIECE_ENTRIES };
+    _ = node.receive(node.peers()[0], &Message::Fetch(span, u128::MAX).encode().repeat(4));
+    node.wait_ms(100);
+    let counts = node.said.iter().filter_map(|(_, said)| match said {
+        Message::Fragment(fragment) => Some(fragment.count),
+        _ => None,
+    });
+    assert!(counts.min().is_some_and(|least| least > 0));
+}
