@@ -21,6 +21,7 @@ and [its cure](complaints.md).
 | [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
+| [bursts](bursts.md) | Should a node that is short of processor time run fewer rounds, and why was that taken back? |
 | [squall](squall.md) | Why did a surge take ten seconds to settle, when the links turned slow with it? |
 
 ## Waiting, and giving up
@@ -40,6 +41,7 @@ In the order of their writing: the later ones revise the earlier.
 | [playing-for-time](playing-for-time.md) | Why was a valley slow with correct authors, when its liars only dawdled? |
 | [tickets-and-timeouts](tickets-and-timeouts.md) | How does an eviction become cheap, and who follows a dismissed author? It replaces most timers of the entries above. |
 | [late-tickets](late-tickets.md) | Why did half a second's outage stall the log for two, and what did random scenarios find? |
+| [hamlet](hamlet.md) | What did a valley of four on radio modems still wait for? |
 | [slow-authors](slow-authors.md) | What kept the elected authors slow under liars, and why did a valley of four collapse with none? |
 
 ## Clients and backlogs

@@ -144,7 +144,7 @@ With [quicker parity](squall.md#the-cause-was-parity-not-the-timeout), 12 simula
 - **A laggard is not level when the next node fails.** It has 8 s, and needs more in one run of ten. A piece of 51 kB takes a third of a radio link so long that honest peers reach the fetch's deadline.
 - **A lost ticket splits an election.** The other candidate stands half a second later, and wins after the first has echoed its own vertex. Only the loser knows, so the rest wait for the certificate timeout.
 
-Nothing that we tried could be told from chance, and nothing was kept.
+Nothing that we tried could be told from chance, and nothing was kept. [A later search](hamlet.md), on more seeds, kept two changes.
 
 | Change | Seeds over 3 s: without, with | Also |
 |---|--:|---|
