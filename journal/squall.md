@@ -111,3 +111,9 @@ We also let a round wait two or three times as long for its authors while earlie
 
 **Left open.** On 100 real nodes the whole scenario then took [3.7, 2.2 and 2.1 s](../docs/performance.md#before-and-after-the-savings), so one seed of three still misses. Seven simulated nodes at 2,000 readings a second took 2.4 to 4.1 s under the cures that we compared. They
 have proved only 400 kB/s while quiet, and their vertices stay small until the rate has grown.
+
+## The seeds that still miss
+
+Of 36 further simulated seeds at 100 nodes, cut to 72 s, 32 had a p99 under 2.5 s, and one was just over 3 s. We looked at the three worst and at a usual one. In each of the three, one or two correct authors were dismissed
+in the first second of the storm, when the round trip had grown eightfold and the timeouts had not. The log then stood still for about 2.5 s. The usual seed lost no author.
+The real run that missed probably did the same, but we have no trace of it. This is not mended.
