@@ -399,7 +399,17 @@ Nodes now [rest](resting.md) while there is nothing to order, which the audit's 
 their records were lost. We do not know how many runs there were, nor which run or check failed. It may have been the burst below, but nothing shows that.
 
 Someone who wrote neither the node nor the audit then made the runs below, on a release build of `4d4ca06`. These are all of them. Six ran at a time, each on cores of its own but with one disk, and the host took under 0.3% of their time.
-Three plain runs and three with `-power` had eight cores each, and [passed every check](../docs/promises.md#results).
+Three plain runs and three with `-power` had eight cores each, and passed every check.
+
+| | Limit | Plain 1 | Plain 2 | Plain 3 | `-power` 1 | `-power` 2 | `-power` 3 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Checks passed | | 26 of 26 | 26 of 26 | 26 of 26 | 27 of 27 | 27 of 27 | 27 of 27 |
+| `timely`: the worst stage's p99 | 3 s | 1.3 s | 1.3 s | 1.3 s | 1.0 s | 1.0 s | 1.0 s |
+| The longest wait of a timed reading | | 2.3 s | 2.3 s | 2.3 s | 2.0 s | 1.0 s | 1.0 s |
+| `resumes`: the slowest | 5 s | 2.2 s | 2.3 s | 2.1 s | 2.3 s | 2.6 s | 2.4 s |
+| `recovers`: the slowest backlog | 15 s | 3.2 s | 3.3 s | 3.1 s | 3.7 s | 3.6 s | 3.6 s |
+| `recovers`: its receipts, at p99 | 3 s | 1.0 s | 0.9 s | 0.9 s | 1.4 s | 1.0 s | 1.2 s |
+| `bounded`, in MB | 128 | 67 | 74 | 66 | 68 | 62 | 74 |
 
 | Quiet runs | Cores | Seeds | Passed | p99 of all gauges at once, in each run, s | Slowest lone reading | Slowest to resume |
 |---|--:|---|---|---|--:|--:|
@@ -426,3 +436,37 @@ So the burst is 2.6 to 5.5 s of work, and two cores are full for as long as it l
 **A lone reading often takes 2 s** when the quorum needs a node that has just restarted. That is [the wait for its fence](resting.md#what-is-left), and is within the limit.
 
 **`-doctor` does not suit a quiet record.** On one, with `-untimed`, it caught 23 of 26 lies. The other three alter a rogue's answer, a challenge and a list with a next page, none of which that record held.
+
+## After the doubled requests and tickets
+
+[Three changes](hamlet.md) to the node followed: `a53f490`, `a5d8386` and `b3b79ea`. A fourth was [taken back](bursts.md) whole. Someone who wrote none of them ran the unchanged audit on a release build of `6158c84`.
+**All twelve runs passed.** They were planned beforehand, all had seed 1, and none was repeated. They ran in two batches of six, each on cores of its own but with one disk.
+The host took 0.02% of the machine's time in the first batch, and 1.4 to 1.7% in the second.
+
+| Run | Cores | Batch | Checks passed | Worst stage's p99 | Longest timed wait | Slowest to resume | Slowest backlog |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Plain 1 | 8 | 1 | 26 | 1.3 s | 2.3 s | 2.1 s | 3.1 s |
+| Plain 2 | 8 | 1 | 26 | 1.3 s | 2.3 s | 2.1 s | 3.1 s |
+| Plain 3 | 8 | 2 | 26 | 1.3 s | 2.3 s | 2.2 s | 3.8 s |
+| `-power` 1 | 8 | 1 | 27 | 1.0 s | 2.0 s | 2.7 s | 3.7 s |
+| `-power` 2 | 8 | 2 | 27 | 1.0 s | 2.1 s | 2.8 s | 5.4 s |
+| `-power` 3 | 8 | 2 | 27 | 1.1 s | 3.0 s | 2.3 s | 5.0 s |
+
+| Quiet run | Cores | Batch | Checks passed | p99 of all gauges at once | Slowest lone reading | Slowest to resume |
+|---|--:|--:|--:|--:|--:|--:|
+| Plain | 4 | 1 | 19 | 0.8 s | 2.0 s | 2.1 s |
+| `-power` | 4 | 2 | 21 | 0.9 s | 0.7 s | 2.2 s |
+| Plain | 2 | 1 | 19 | 1.9 s | 2.0 s | 2.1 s |
+| Plain | 2 | 2 | 19 | 2.3 s | 0.3 s | 2.2 s |
+| `-power` | 2 | 1 | 22 | 1.4 s | 0.5 s | 2.2 s |
+| `-power` | 2 | 2 | 21 | 1.9 s | 0.7 s | 2.3 s |
+
+A check counts only if the run gave it a case. Of the quiet runs, only the one with 22 gave `recovers` any.
+
+**The miss on two cores stands.** If one run in six misses, four runs in a row pass about half of the time.
+
+**Three figures are worse than at `4d4ca06`.** The slowest backlog rose from 3.7 to 5.4 s, of 15 allowed, and the slowest resumption under load from 2.6 to 2.8 s, of 5. The longest timed wait rose from 2.3 s
+to 3,006 ms, in a stage whose p99 kept the limit. All three were in the second batch, so the host may be the cause, but a run that passes keeps no record to trace.
+
+**A reading of `b3b79ea` found no wrong answer, deadlock or panic.** It only withholds a refusal while an answer for the same piece is in the outbox, and the peer asks again by its own timer. Its test fails when the change is undone.
+A copy of a request that comes just after the answer has left can still be declined, if the peer's share is used up. If that answer is also lost, the piece goes to another peer, which costs only time.
