@@ -29,7 +29,7 @@ Each row is the same 200 seeds. The last column takes each run's longest catch-u
 | The row above, with the more frequent requests and the second row's change too | 31 | 6 | 5.6 |
 
 The best of many rows flatters itself, so we ran the row in bold, which we kept, on 360 seeds that it had not seen. **Misses fell from 29 to 15,** and catch-up from 6.4 to 5.8 s. That is the figure to believe.
-On 200 of those seeds 10 missed with the doubled requests alone, and 7 with the doubled tickets too. So the evidence for the tickets is weaker: seeds over 2.5 s fell from 82 to 61 of 400.
+On 200 of those seeds 10 missed with the doubled requests alone, and 7 with the doubled tickets too. So the evidence for the tickets is weaker: adding them took the seeds over 2.5 s from 43 to 29 of the first 200, and from 39 to 32 of these.
 `survivors`, `churn` and `bare-quorum` at 31 nodes, and `last-quorum`, were no slower. All of this is simulated.
 
 A second reader found that the copy of a request could be declined while the answer to the first was still in the outbox, and that the refusal would overtake it. That is mended (`b3b79ea`), but the effect of the mend alone was not measured.
