@@ -484,3 +484,8 @@ since the old seal is now occasion enough. A new test fails in that case.
 
 `audit/run -quiet` changes no verdict on a record under load. In a quiet record two checks ask less. `says-unwell` allows 26 s, not 6, which is a real cost of resting.
 And `resumes` skips a quorum in whose first second nothing was signed, so a reading signed in its next four seconds must be saved, but is not timed.
+
+## A planted bug that its seed no longer met
+
+When all planted bugs were run at `599d25f`, `candidate-waits-only-for-near-nodes` was not caught. Its test replays one seed of the swarm, and some change of timing had taken that seed away from the election in question.
+The seed's test stays. The bug is now caught by a new scripted test, which times how long a candidate holds its own echo, and so depends on no seed.

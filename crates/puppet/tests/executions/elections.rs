@@ -249,6 +249,28 @@ fn a_candidate_that_loses_just_after_writing_echoes_the_winner() {
     assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digest)));
 }
 
+/// The median round trip may be that of near neighbours, while a better ticket comes from the far end of the quorum.
+#[test]
+fn a_candidate_holds_its_own_echo_for_as_long_as_a_quorum_takes_to_vote() {
+    let (mut node, voting_ms, failed) = (Puppet::serving(JOINED), 500, NEXT + 4);
+    for round in NEXT..failed {
+        wait_until(&mut node, |node| node.status().round >= round);
+        let propose = |lane| (lane, Some(node.propose((slot(round, lane), 0), Puppet::body(round, &[]))));
+        let choices = (0..PARAMS.lanes).map(propose).collect();
+        node.wait_ms(voting_ms);
+        node.certify(Statement::Slots { stage: Stage::Echo, round, choices });
+        node.certify(Statement::Seal(head(round, &[])));
+    }
+    node.dismiss(slot(failed, 0));
+    (0..PARAMS.lanes).for_each(|lane| node.certify_slot(Stage::Echo, slot(failed, lane), None));
+    node.certify(Statement::Seal(head(failed, &[])));
+    let own = slot(failed + OVERLAP, 0);
+    wait_until(&mut node, |node| written(node, own.round).is_some());
+    node.propose((slot(own.round, 1), 0), Puppet::body(failed + 1, &[]));
+    let held_ms = wait_until(&mut node, |node| node.vote(Stage::Echo, own).is_some());
+    assert!((voting_ms * 9 / 10..=voting_ms * 11 / 10).contains(&held_ms), "{held_ms} ms");
+}
+
 /// The dismissed author's entries wait for that round.
 #[test]
 fn a_terms_first_round_begins_as_soon_as_the_round_that_it_builds_on_has_closed() {
