@@ -485,7 +485,11 @@ since the old seal is now occasion enough. A new test fails in that case.
 `audit/run -quiet` changes no verdict on a record under load. In a quiet record two checks ask less. `says-unwell` allows 26 s, not 6, which is a real cost of resting.
 And `resumes` skips a quorum in whose first second nothing was signed, so a reading signed in its next four seconds must be saved, but is not timed.
 
-## A planted bug that its seed no longer met
+## Two planted bugs that their seeds no longer caught
 
-When all planted bugs were run at `599d25f`, `candidate-waits-only-for-near-nodes` was not caught. Its test replays one seed of the swarm, and some change of timing had taken that seed away from the election in question.
-The seed's test stays. The bug is now caught by a new scripted test, which times how long a candidate holds its own echo, and so depends on no seed.
+When all planted bugs were run at `599d25f`, these two were missed. Each relied on one seed, and we did not trace why that seed now passes with the bug planted.
+
+- **`candidate-waits-only-for-near-nodes`** was caught by replaying a seed of the swarm. That test stays, and the bug is now caught by a scripted one, which times how long a candidate holds its own echo.
+  That checks the rule, and not that elections fail without it.
+- **`one-order-wiped-node-votes-in-a-stall`** was still caught by a scripted test and by the model checker, but not by seed 1 of its scenario. Of seeds 1 to 16, thirteen catch it.
+  The scenario is unchanged. All sixteen must now pass without the bug, and ten must catch it.
