@@ -493,3 +493,4 @@ When all planted bugs were run at `599d25f`, these two were missed. Each relied 
   That checks the rule, and not that elections fail without it.
 - **`one-order-wiped-node-votes-in-a-stall`** was still caught by a scripted test and by the model checker, but not by seed 1 of its scenario. Of seeds 1 to 16, thirteen catch it.
   The scenario is unchanged. All sixteen must now pass without the bug, and ten must catch it.
+  We chose ten after seeing thirteen, and have no earlier figure for these seeds, so a decline is neither shown nor ruled out. With 200 gauges in place of 20, all sixteen caught it.
