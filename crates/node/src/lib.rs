@@ -30,7 +30,7 @@ pub use diary::init_logging;
 pub use driver::{Counts, wake_gap};
 pub use error::{Error, Result};
 pub use heap::CountedHeap;
-pub use http::{DiskCounts, NodeStatus, Waits, coap, page};
+pub use http::{DiskCounts, NodeStatus, Waits, coap, page, refusal_reason};
 pub use layout::{Layout, free_addresses};
 pub use node::{Node, Parts, allow_all_descriptors};
 pub use transport::{Transport, Udp};

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tidewatch_client::api::Reason;
 use tidewatch_node::coap::{Gate, Job, Verdict};
+use tidewatch_node::refusal_reason;
 use tidewatch_proof::{Entry, NodeId, SensorId};
 use tidewatch_protocol::{Engine, Phase};
 use tidewatch_store::Reader;
 
-use super::desk::reason;
 use super::post::{Content, Post};
 
 /// Whom to answer.
@@ -77,7 +77,7 @@ impl Coap {
             return Some(Reason::NotReady);
         }
         let new = job.entries().iter().filter(|entry| !self.is_logged(entry)).cloned().collect();
-        engine.submit_all(now, new).into_iter().find_map(reason)
+        engine.submit_all(now, new).into_iter().find_map(refusal_reason)
     }
 
     fn receipt(&self, job: &Job) -> Option<Verdict> {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tidewatch_client::Request;
 use tidewatch_client::api::{Outcome, Reason, Submitted};
+use tidewatch_node::refusal_reason;
 use tidewatch_proof::{Entry, NodeId, SensorId};
-use tidewatch_protocol::{Engine, Phase, Refusal};
+use tidewatch_protocol::{Engine, Phase};
 use tidewatch_store::Reader;
 
 use super::breakdown::Event;
@@ -48,7 +49,8 @@ impl Desk {
             return call.reply(now, Some(Submitted::new(outcomes, None)), post);
         }
         let answers = engine.submit_all(now, call.request.entries.clone());
-        let standing = Vec::from_iter(answers.into_iter().map(|answer| reason(answer).map(Outcome::refused)));
+        let standing =
+            Vec::from_iter(answers.into_iter().map(|answer| refusal_reason(answer).map(Outcome::refused)));
         for (entry, _) in call.request.entries.iter().zip(&standing).filter(|(_, refusal)| refusal.is_none())
         {
             post.trace(now, Some(Event::Accepted(entry.sensor(), entry.number())));
@@ -126,17 +128,5 @@ impl Call {
 
     fn logged(&self, log: &Reader) -> usize {
         self.request.entries.iter().filter(|entry| entry.number() <= log.last_number(entry.sensor())).count()
-    }
-}
-
-/// Why the engine refused an entry. `None` if the log will give the answer.
-pub(super) fn reason(answer: Result<(), Refusal>) -> Option<Reason> {
-    match answer.err()? {
-        Refusal::AlreadyLogged => None,
-        Refusal::UnknownSensor => Some(Reason::UnknownSensor),
-        Refusal::BadSignature => Some(Reason::BadSignature),
-        Refusal::TooFarAhead { .. } => Some(Reason::TooFarAhead),
-        Refusal::Overloaded => Some(Reason::Overloaded),
-        Refusal::NotReady => Some(Reason::NotReady),
     }
 }

@@ -47,6 +47,7 @@ use self::client::CLIENT;
 use self::failure::Failure;
 use self::intake::Intake;
 pub use self::intake::Waits;
+pub use self::run::refusal_reason;
 pub use self::status::{DiskCounts, NodeStatus};
 use crate::bridge::Bridge;
 use crate::keys::SharedKeys;

@@ -131,7 +131,7 @@ impl Run {
         let answers = timeout_at(deadline, ask).await.ok().flatten();
         let answers = answers.unwrap_or_else(|| vec![Err(Refusal::Overloaded); new.len()]);
         for ((_, standing), answer) in new.into_iter().zip(answers) {
-            *standing = answer.err().and_then(reason).map_or(Standing::Waiting, Standing::Refused);
+            *standing = refusal_reason(answer).map_or(Standing::Waiting, Standing::Refused);
         }
     }
 
@@ -228,9 +228,9 @@ fn is_logged(api: &Api, entry: &Entry) -> bool {
     entry.number() <= api.log.last_number(entry.sensor())
 }
 
-/// `None` if the log will give the answer.
-fn reason(refusal: Refusal) -> Option<Reason> {
-    match refusal {
+/// What a client is told of the engine's answer to an entry. `None` if the log will give the answer.
+pub fn refusal_reason(answer: Result<(), Refusal>) -> Option<Reason> {
+    match answer.err()? {
         Refusal::AlreadyLogged => None,
         Refusal::UnknownSensor => Some(Reason::UnknownSensor),
         Refusal::BadSignature => Some(Reason::BadSignature),
