@@ -93,16 +93,12 @@ fn send(cx: &mut Context, assembly: &Assembly, index: u16, hop: Hop, to: Vec<Nod
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use tidewatch_proof::Valley;
-
     use super::*;
     use crate::safety::dag::Dag;
     use crate::safety::order::Edges;
     use crate::wire::vertex::{Body, Seat, Vertex};
     use crate::wire::vote::Slot;
-    use crate::{RosterKeys, Setup, Time, Wire};
+    use crate::{Time, Wire};
 
     struct Datagrams(usize);
 
@@ -114,11 +110,8 @@ mod tests {
 
     #[test]
     fn a_small_vertex_leaves_twice_in_a_valley_of_one_group_though_nothing_has_been_lost() {
-        let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 7, 1).unwrap();
-        let params = roster.params();
-        let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
-        let setup = Setup { params, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
-        let mut cx = Context { lossy: false, ..Context::new(&setup, Time::ZERO) };
+        let mut cx = Context { lossy: false, ..Context::first_of_seven(Time::ZERO) };
+        let params = cx.params;
         let seat = Seat { slot: Slot { round: 1, lane: 0 }, term: 0, author: cx.me };
         let body = Body {
             edges: Edges::choose(&Dag::new(&params, vec![cx.me]), 1, 0).unwrap(),

@@ -282,20 +282,11 @@ pub(crate) fn answer(cx: &mut Context, dag: &Dag, from: NodeId, probe: &Probe) -
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use tidewatch_proof::Valley;
-
     use super::*;
-    use crate::{RosterKeys, Setup};
 
     /// A node of seven, with a survey of its six peers planned. Its last step was `late_ms` late.
     fn surveyor(late_ms: u64) -> (Context, Prober) {
-        let Valley { roster, mut nodes, .. } = Valley::new([1; 32], 7, 1).unwrap();
-        let params = roster.params();
-        let keys = Arc::new(RosterKeys::new(Arc::new(roster), nodes.remove(0)));
-        let setup = Setup { params, me: NodeId(0), keys, entropy: [0; 32], trust_lost_journal: false };
-        let mut cx = Context::new(&setup, Time::from_millis(late_ms));
+        let mut cx = Context::first_of_seven(Time::from_millis(late_ms));
         cx.timers.stepped(Time::ZERO, cx.now);
 
         let panel = (1..7).map(|peer| Member { peer: NodeId(peer), quickest_us: Some(0) }).collect();
