@@ -50,13 +50,13 @@ impl Diary {
         self.sealed_at = now;
     }
 
-    /// Warns of peers that seem to hold another roster, even if this node is healthy without them.
+    /// Warns of peers that seem to hold another roster or run another version, even if this node is healthy without them.
     pub(crate) fn warn_of(&mut self, strangers: &Strangers, now: Time, engine: &dyn Engine) {
         if now < self.strangers_at {
             return;
         }
         self.strangers_at = now + LOOK_EVERY;
-        if strangers.suspects(now).next().is_some()
+        if strangers.are_about(now)
             && let Some(sentence) = strangers.explain(&engine.status(now), &self.params, now)
         {
             self.strangers_at = now + REMINDER_EVERY;

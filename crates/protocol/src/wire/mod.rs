@@ -9,6 +9,8 @@ pub(crate) mod ticket;
 pub mod vertex;
 pub mod vote;
 
+use tidewatch_proof::NodeId;
+
 /// The most that a payload may hold, so that with its link header it fits 1,200 bytes.
 pub const PAYLOAD_BYTES_MAX: usize = 1200 - link::OVERHEAD_BYTES;
 
@@ -21,6 +23,9 @@ pub enum Rejected {
     /// Its link tag is wrong.
     #[error("unauthentic")]
     Unauthentic,
+    /// This peer made it, in this other version of the wire.
+    #[error("other_version")]
+    OtherVersion(NodeId, u8),
     /// A signature or proof in it is false. Its sender is ignored for a while.
     #[error("forged")]
     Forged,
