@@ -45,6 +45,11 @@ impl Disk {
     pub fn lost() -> Self {
         Self { is_lost: true, ..Self::default() }
     }
+
+    /// The entries that can be read without the journal.
+    pub fn log(&self) -> &[Entry] {
+        &self.log.entries
+    }
 }
 
 impl Mounted {

@@ -77,6 +77,12 @@ impl Puppet {
         self.step();
     }
 
+    /// Asks the node to stop cleanly. Returns whether it has, and is not waiting for its disk.
+    pub fn close(&mut self) -> bool {
+        let node = self.node.as_mut().expect("the node has power");
+        (0..8).any(|_| node.close().expect("the disk works"))
+    }
+
     /// What would survive a power cut.
     pub fn disk(&self) -> MutexGuard<'_, Disk> {
         disk::lock(&self.disk)

@@ -1,0 +1,85 @@
+//! Stopping a valley, and starting it with a newer program. `fixtures/record-valley` made the old one.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::process::Command;
+
+use serde_json::Value;
+use tidewatch_node::Condition;
+
+use crate::harness::{Site, eventually};
+
+const OLD_VALLEY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/valley-01c2cc0.tar.gz");
+
+/// The files that `01c2cc0` left at a clean stop, with this site's addresses.
+fn old_site() -> Site {
+    let site = Site::laid_out();
+    (0..4).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}"))).expect("it is there"));
+    let unpacked = Command::new("tar").args(["-xzf", OLD_VALLEY]).current_dir(site.path("")).status();
+    assert!(unpacked.is_ok_and(|status| status.success()));
+    for name in (0..4).map(|node| format!("node-{node}/node.toml")).chain(["roster.toml".into()]) {
+        let readdress = |text: String, node| {
+            text.replace(&format!("127.0.0.1:2500{node}\""), &format!("{} \"", site.address(node)))
+        };
+        // The space keeps a new address from being taken for an old one.
+        site.write(&name, &(0..4).fold(site.read(&name), readdress).replace(" \"\n", "\"\n"));
+    }
+    site
+}
+
+fn assert_each_log_holds(site: &Site, entries: usize) {
+    for node in 0..4 {
+        let verdict = site.run(&format!("audit node-{node}/data"), "");
+        assert!(verdict.contains(&format!("sound, {entries} entries")), "{verdict}");
+    }
+}
+
+#[test]
+fn a_clean_stop_leaves_no_saved_reading_in_the_journal_alone() {
+    let mut site = Site::start();
+    site.wait_for_logs(&[site.submit(0, "level=1"), site.submit(0, "level=2")]);
+    (0..4).for_each(|node| site.node(node).stop());
+    assert_each_log_holds(&site, 2);
+}
+
+#[test]
+fn the_folders_of_01c2cc0_open_with_the_readings_that_only_their_journals_hold() {
+    let mut site = old_site();
+    assert_each_log_holds(&site, 10);
+    site.start_all();
+    let receipts = site.read("receipts");
+    assert_eq!(receipts.lines().count(), 5);
+    for node in 0..4 {
+        site.wait_for_status(node, |node| node.condition == Condition::Healthy && node.status.log_size == 15);
+        assert!(!site.node(node).has_said("lost"), "{:#?}", site.node(node).lines());
+        for receipt in receipts.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+            assert_eq!(
+                site.get(node, &format!("/v1/receipts/{}", receipt["index"]))["entry"],
+                receipt["entry"]
+            );
+        }
+    }
+    assert_eq!(site.submit(0, "level=6")["index"], 15);
+}
+
+/// The datagram is one that node 1 sent while it ran `01c2cc0`.
+#[test]
+fn a_peer_that_runs_01c2cc0_is_named_and_a_replay_cannot_blame_one_that_is_heard() {
+    let mut site = old_site();
+    let (socket, datagram) =
+        (UdpSocket::bind("127.0.0.1:0").unwrap(), fs::read(site.path("datagram")).unwrap());
+    site.start_node(0);
+    let (address, words) = (site.address(0), "Datagrams from node 1 are from an older version");
+    let replay = || socket.send_to(&datagram, address).unwrap();
+    let is_named = || {
+        replay();
+        site.node(0).has_said(words).then_some(())
+    };
+    eventually(|| "the old peer to be named".into(), is_named);
+    let status = site.wait_for_status(0, |status| replay() > 0 && status.summary.contains(words));
+    assert!(status.protocol.live.len() == 1 && !status.summary.contains("another roster"), "{status:?}");
+
+    site.start_node(1);
+    let status = site.wait_for_status(0, |status| replay() > 0 && status.protocol.live.len() == 2);
+    assert!(!status.summary.contains("version") && status.protocol.banned.is_empty(), "{status:?}");
+}
