@@ -8,8 +8,8 @@ use crate::harness::{PATIENCE, Site};
 pub(crate) const PROMISED_BYTES_MAX: u64 = 128_000_000;
 
 pub(crate) const DATA: u8 = 0;
-const HEADERS: u8 = 1;
-const SETTINGS: u8 = 4;
+pub(crate) const HEADERS: u8 = 1;
+pub(crate) const SETTINGS: u8 = 4;
 const UNKNOWN: u8 = 0x77;
 pub(crate) const END_HEADERS: u8 = 4;
 pub(crate) const END_BOTH: u8 = 5;

@@ -242,7 +242,7 @@ async fn pester(mut stream: TcpStream, opening: &[u8], refrain: &[u8], takes_ans
     }
 }
 
-async fn connect(from: Ipv4Addr, to: SocketAddr) -> std::io::Result<TcpStream> {
+pub(crate) async fn connect(from: Ipv4Addr, to: SocketAddr) -> std::io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     // A closed connection then frees its port at once.
     socket.set_zero_linger()?;
@@ -260,18 +260,18 @@ async fn submit_once(from: Ipv4Addr, to: SocketAddr, entry: &Entry) -> String {
     timeout(PATIENCE, exchange).await.expect("an end to the wait").unwrap_or_else(|error| error.to_string())
 }
 
-fn post(entries: &[Entry], connection: &str) -> Vec<u8> {
+pub(crate) fn post(entries: &[Entry], connection: &str) -> Vec<u8> {
     let body = submission(entries);
     let head = format!("connection: {connection}\r\ncontent-length: {}", body.len());
     format!("POST /v1/entries?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}").into()
 }
 
-fn submission(entries: &[Entry]) -> String {
+pub(crate) fn submission(entries: &[Entry]) -> String {
     serde_json::to_string(&Submission { entries: entries.to_vec() }).expect("it is JSON")
 }
 
 /// Saves enough readings to make a page of the log large, and returns them.
-fn fill_log(site: &Site) -> Vec<Entry> {
+pub(crate) fn fill_log(site: &Site) -> Vec<Entry> {
     let entries: Vec<_> = (1..=512).map(|number| reading(site, FILLER, number)).collect();
     for run in entries.chunks(64) {
         let url = format!("http://{}/v1/entries?wait_ms=30000", site.address(0));
@@ -280,13 +280,13 @@ fn fill_log(site: &Site) -> Vec<Entry> {
     entries
 }
 
-fn reading(site: &Site, sensor: u32, number: u64) -> Entry {
+pub(crate) fn reading(site: &Site, sensor: u32, number: u64) -> Entry {
     let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: -3, value: 1 }];
     let payload = Payload::Reading(Reading { sensor: SensorId(sensor), number, time_ms: 1, measurements });
     let network = site.valley.roster.params().network;
     site.valley.sensors[sensor as usize].sign(&network, &payload).expect("a sound reading")
 }
 
-fn runtime() -> Runtime {
+pub(crate) fn runtime() -> Runtime {
     Builder::new_multi_thread().worker_threads(2).enable_all().build().expect("a runtime")
 }
