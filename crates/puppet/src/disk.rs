@@ -1,13 +1,14 @@
 //! The least that [`Storage`](tidewatch_protocol::Storage) promises. What is pruned is gone at once, and
 //! all that is not synced is gone at a power cut, so no mistake hides behind a kind disk.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{Entry, Hash, Round, Seal, SensorId};
-use tidewatch_protocol::{Journal, Log, Recovered};
+use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES, Recovered};
 
 /// What survives a power cut.
 #[derive(Clone, Default)]
@@ -21,6 +22,8 @@ pub struct Disk {
     pub syncs_left: Option<usize>,
     /// The same for checkpoints.
     pub checkpoints_left: Option<usize>,
+    /// The numbers of the pieces that are known to be damaged.
+    pub damaged: BTreeSet<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -146,12 +149,16 @@ impl Log for Mounted {
         piece(&self.log.entries, range, size)
     }
 
-    fn damage(&self) -> Option<Range<u64>> {
-        None
+    fn damage(&self, from: u64) -> Option<Range<u64>> {
+        let mut starts = Vec::from_iter(lock(&self.disk).damaged.iter().map(|piece| piece * PIECE_ENTRIES));
+        starts.retain(|&start| start >= from);
+        starts.first().map(|&start| start..start + PIECE_ENTRIES)
     }
 
-    fn mend(&mut self, _: u64, _: &[Entry]) -> io::Result<()> {
-        Err(io::Error::other("nothing is damaged"))
+    fn mend(&mut self, start: u64, entries: &[Entry]) -> io::Result<()> {
+        assert!(self.log.entries[start as usize..].starts_with(entries), "a piece was mended falsely");
+        assert!(lock(&self.disk).damaged.remove(&(start / PIECE_ENTRIES)), "that piece is not damaged");
+        Ok(())
     }
 }
 

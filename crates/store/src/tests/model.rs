@@ -227,7 +227,7 @@ pub(super) fn check_log(store: &Store) {
     assert_eq!(reader.seal(), sealed.map(|size| HISTORY.seal(size)));
     assert_eq!(refused_reads(&reader), 0);
     scrub_all(store);
-    assert_eq!(store.damage(), None);
+    assert_eq!(store.damage(0), None);
 }
 
 pub(super) fn scrub_all(store: &Store) {

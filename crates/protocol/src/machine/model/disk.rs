@@ -138,7 +138,7 @@ impl Log for Mounted {
         Some((part(range.clone())?.to_vec(), merkle::range_proof(range, size, root)?))
     }
 
-    fn damage(&self) -> Option<Range<u64>> {
+    fn damage(&self, _: u64) -> Option<Range<u64>> {
         None
     }
 

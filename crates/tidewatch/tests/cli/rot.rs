@@ -1,0 +1,35 @@
+//! Damage to the log of every node at once.
+
+use std::fs;
+
+use crate::harness::Site;
+
+/// Without its index a node can prove no old piece until its own rotten one is back.
+#[test]
+fn nodes_that_have_each_lost_their_index_and_a_piece_mend_each_other() {
+    let (mut site, entries) = (Site::start(), 4 * 512);
+    let lines = String::from_iter((0..entries).map(|value| format!("{value}\n")));
+    site.write("levels", &lines);
+    let mut gauge = site.command("gauge --key sensors/0.key --spool spool");
+    assert!(gauge.stdin(fs::File::open(site.path("levels")).unwrap()).output().unwrap().status.success());
+    for node in 0..4 {
+        site.wait_for_status(node, |node| node.status.log_size == entries);
+    }
+    (0..4).for_each(|node| site.node(node).stop());
+
+    let file =
+        |site: &Site, node: usize, part: &str| site.path(&format!("node-{node}/data/log-000000.{part}"));
+    let sound = fs::read(file(&site, 0, "entries")).unwrap();
+    for node in 0..4 {
+        let mut rotten = sound.clone();
+        rotten[sound.len() * node / 4 + 1000] ^= 1;
+        fs::write(file(&site, node, "entries"), rotten).unwrap();
+        fs::remove_file(file(&site, node, "index")).unwrap();
+    }
+    site.start_all();
+    for node in 0..4 {
+        site.wait_for_status(node, |node| node.disk.mended_pieces > 0);
+        assert!(fs::read(file(&site, node, "entries")).unwrap() == sound);
+    }
+    site.run("audit --node 0,1,2,3", "");
+}
