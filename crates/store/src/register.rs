@@ -57,27 +57,32 @@ impl Register {
         name: &str,
         network: &Hash,
     ) -> Result<Option<Stored<T>>, OpenError> {
-        let mut copies = Vec::new();
+        let (mut copies, mut unread) = (Vec::new(), None);
         for copy_name in copy_names(name) {
             if let Some(file) = files.open(&copy_name)? {
-                copies.extend(read_copy(&file, name, network)?);
+                copies.extend(read_copy_or_note(&file, name, network, &mut unread)?);
             }
         }
-        Ok(copies.into_iter().max_by_key(|copy| copy.version))
+        let newest = copies.into_iter().max_by_key(|copy| copy.version);
+        unread.filter(|_| newest.is_none()).map_or(Ok(newest), |error| Err(error.into()))
     }
 
     /// Gives the newest intact value, and leaves it durable in both copies. The caller syncs the folder.
+    ///
+    /// A copy that cannot be read may be sound. So it is given up only for an intact one of at least `version_min`.
     pub(crate) fn open<T: BorshDeserialize + BorshSerialize>(
         files: &Files,
         name: &'static str,
         owner: Owner,
+        version_min: u64,
     ) -> Result<(Self, Option<T>), OpenError> {
-        let open = |copy_name: &str| -> Result<_, OpenError> {
+        let mut unread = None;
+        let mut open = |copy_name: &str| -> Result<_, OpenError> {
             let file = files.create(copy_name)?;
             if file.size()? > 0 {
                 file.settle()?;
             }
-            match read_copy::<T>(&file, name, &owner.network)? {
+            match read_copy_or_note::<T>(&file, name, &owner.network, &mut unread)? {
                 Some(copy) if copy.owner.node != owner.node => {
                     Err(OpenError::OtherNode { found: copy.owner.node, expected: owner.node })
                 }
@@ -88,6 +93,9 @@ impl Register {
         let mut copies = [open(&a)?, open(&b)?];
         copies.sort_by_key(|(version, ..)| *version);
         let [(older_version, older, _), (version, newer, copy)] = copies;
+        if let Some(error) = unread.filter(|_| version < version_min.max(1)) {
+            return Err(error.into());
+        }
         let register = Self { name, owner, copies: [older, newer], version };
         let value = copy.map(|copy| copy.value);
         if let Some(value) = value.as_ref().filter(|_| older_version < version) {
@@ -129,16 +137,31 @@ fn copy_names(name: &str) -> [String; 2] {
     [format!("{name}.a"), format!("{name}.b")]
 }
 
+/// A copy that cannot be read at the second try counts as none, and its error is left in `unread`.
+fn read_copy_or_note<T: BorshDeserialize>(
+    file: &File,
+    name: &str,
+    network: &Hash,
+    unread: &mut Option<io::Error>,
+) -> Result<Option<Stored<T>>, OpenError> {
+    match read_copy(file, name, network).or_else(|_| read_copy(file, name, network)) {
+        Err(OpenError::Io(error)) => {
+            *unread = Some(error);
+            Ok(None)
+        }
+        copy => copy,
+    }
+}
+
 fn read_copy<T: BorshDeserialize>(
     file: &File,
     name: &str,
     network: &Hash,
 ) -> Result<Option<Stored<T>>, OpenError> {
     let size = file.size()?;
-    let length = file.read(0, LENGTH_BYTES).and_then(|bytes| borsh::from_slice::<u32>(&bytes).ok());
-    let wrapped = length
-        .filter(|&length| u64::from(length) <= size)
-        .and_then(|length| file.read(LENGTH_BYTES as u64, length as usize + CHECKSUM_BYTES));
+    let length = file.read_or_fail(0, LENGTH_BYTES)?.and_then(|bytes| borsh::from_slice::<u32>(&bytes).ok());
+    let Some(length) = length.filter(|&length| u64::from(length) <= size) else { return Ok(None) };
+    let wrapped = file.read_or_fail(LENGTH_BYTES as u64, length as usize + CHECKSUM_BYTES)?;
     let Some(mut body) = wrapped.as_ref().and_then(|wrapped| Salt::new(name.as_bytes()).check(wrapped))
     else {
         return Ok(None);
