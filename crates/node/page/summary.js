@@ -8,6 +8,7 @@ const WAIT_MS_MAX = 3000;
 const CONDITIONS = {
   healthy: ["good", "Healthy"],
   stale: ["bad", "The log is stale"],
+  disk_stuck: ["bad", "The disk is stuck"],
   unreachable: ["bad", "No answer from the node"],
   journals_lost: ["bad", "Journals are lost"],
   asking: ["warn", "Waiting for a quorum"],

@@ -14,6 +14,8 @@ use crate::strangers::Strangers;
 
 /// How often an unwell node looks at its condition.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Seals keep coming to a node whose disk is stuck, so one that seems well must look too.
+const LOOK_WHILE_WELL_EVERY: Duration = Duration::from_secs(5);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 const REMINDER_EVERY: Duration = Duration::from_secs(60);
 
@@ -64,11 +66,11 @@ impl Diary {
         }
     }
 
-    /// Cheap enough for every step: a node that is well is never asked for its status.
+    /// Cheap enough for every step: a node that is well is seldom asked for its status.
     pub(crate) fn keep(&mut self, now: Time, engine: &dyn Engine) {
         let fresh = now < self.sealed_at + Duration::from_millis(STALE_MS);
         let well = fresh && engine.phase() == Phase::Serving && self.written == Some(Condition::Healthy);
-        if well || now < self.looked_at + LOOK_EVERY {
+        if now < self.looked_at + if well { LOOK_WHILE_WELL_EVERY } else { LOOK_EVERY } {
             return;
         }
         self.looked_at = now;
@@ -85,7 +87,7 @@ impl Diary {
         let sentence = condition.explain(&status, &self.params);
         match condition {
             Condition::JournalsLost => error!("{sentence}"),
-            Condition::Stale => warn!("{sentence}"),
+            Condition::Stale | Condition::DiskStuck => warn!("{sentence}"),
             Condition::Asking | Condition::Rejoining if unchanged => warn!("{sentence}"),
             _ => info!("{sentence}"),
         }

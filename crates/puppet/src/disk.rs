@@ -22,6 +22,8 @@ pub struct Disk {
     pub syncs_left: Option<usize>,
     /// The same for checkpoints.
     pub checkpoints_left: Option<usize>,
+    /// Whether the journal's work between syncs is under way.
+    pub is_preparing: bool,
     /// The numbers of the pieces that are known to be damaged.
     pub damaged: BTreeSet<u64>,
 }
@@ -95,6 +97,10 @@ impl Journal for Mounted {
             })?;
         }
         Ok(self.syncing.is_none())
+    }
+
+    fn is_preparing(&self) -> bool {
+        lock(&self.disk).is_preparing
     }
 
     fn prune(&mut self, round: Round) -> io::Result<()> {
