@@ -1,8 +1,8 @@
 //! The status, as Prometheus wants it. No label names a sensor or a peer, so a node has the same few
 //! dozen series in a valley of any size.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, PoisonError};
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -102,12 +102,8 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     gauge("heap_bytes", "Memory allocated, which `limits.memory_mb` bounds", crate::heap::bytes() as f64);
     gauge("http_connections", "Open connections", api.server.connections.load(Relaxed) as f64);
     gauge("uptime_seconds", "Time since the node's start", status.uptime_ms as f64 / 1e3);
-    if let Ok(disk) = rustix::fs::statvfs(&api.data) {
-        gauge(
-            "disk_free_bytes",
-            "Room left for the data folder",
-            disk.f_bavail as f64 * disk.f_frsize as f64,
-        );
+    if let Some(bytes) = *api.free_bytes.lock().unwrap_or_else(PoisonError::into_inner) {
+        gauge("disk_free_bytes", "Room left for the data folder", bytes as f64);
     }
 }
 

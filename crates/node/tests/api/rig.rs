@@ -51,6 +51,12 @@ impl Rig {
     }
 
     pub(crate) fn with(limits: Limits) -> Self {
+        Self::with_store(limits, |valley, disk| {
+            Store::create(disk, &valley.roster.params(), NodeId(0)).unwrap()
+        })
+    }
+
+    pub(crate) fn with_store(limits: Limits, open: impl FnOnce(&Valley, MemoryDisk) -> Store) -> Self {
         let addresses = free_addresses(5).unwrap();
         let valley = Valley::with([7; 32], 4, 3, |file| {
             for (node, address) in file.nodes.iter_mut().zip(&addresses) {
@@ -61,7 +67,7 @@ impl Rig {
         let coap = addresses[4];
         let config = Config { limits, coap: Some(coap), data: std::env::temp_dir(), ..Config::new(address) };
         let node = Node::new(config, Arc::new(valley.roster.clone()), valley.nodes[0].clone()).unwrap();
-        let store = Store::create(disk.clone(), &valley.roster.params(), node.me).unwrap();
+        let store = open(&valley, disk.clone());
 
         let script = Script { status: well(), sealing: true, refusal: None, waiting: vec![], echoes: vec![] };
         let (script, stop, log) = (Arc::new(Mutex::new(script)), node.stopper(), store.reader());

@@ -37,16 +37,16 @@ pub struct Found {
 }
 
 impl Reader {
-    /// Finds an entry if it is among the newest, which are in memory.
+    /// Finds an entry if it is among the newest, which are in memory. It never reads the disk.
     pub fn find_recent(&self, wanted: Wanted) -> Option<Found> {
-        let index = self.0.view.lock().find(wanted.sensor, wanted.number)?;
-        self.prove(&mut Lookup::new(&self.0), index, wanted.size).ok()
+        let index = self.shared.view.lock().find(wanted.sensor, wanted.number)?;
+        self.prove(&mut Lookup::in_memory(&self.shared), index, wanted.size).ok()
     }
 
     /// Answers the first of `wanted`, and all others that it finds in the same span of the log. The answers are
     /// keyed by their places in `wanted`.
     pub fn scan(&self, wanted: &[Wanted]) -> BTreeMap<usize, Result<Found, ReadError>> {
-        let (mut answers, mut lookup) = (BTreeMap::new(), Lookup::new(&self.0));
+        let (mut answers, mut lookup) = (BTreeMap::new(), self.lookup());
         let Some(&first) = wanted.first() else { return answers };
         let mut places = BTreeMap::<_, Vec<_>>::new();
         for (place, wanted) in wanted.iter().enumerate() {

@@ -1,0 +1,195 @@
+//! A node whose reads and writes of the disk do not return.
+
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use tidewatch_client::api::{Outcome, Problem, Reason, path};
+use tidewatch_node::Limits;
+use tidewatch_proof::{Entry, Gap, Head, NodeId, Payload, SensorId, Valley};
+use tidewatch_protocol::Log;
+use tidewatch_store::{Disk, DiskFile, MemoryDisk, Store};
+
+use crate::rig::{PATIENCE, Rig, decode, until};
+
+/// One entry short of four pieces.
+const OLD_ENTRIES: u64 = 2047;
+
+#[derive(Debug, Default)]
+struct Faults {
+    reads_hang: AtomicBool,
+    writes_hang: AtomicBool,
+    hung_calls: AtomicUsize,
+}
+
+/// Lets all calls go on when it is dropped, so that a test which fails can end.
+#[derive(Default)]
+struct Switch(Arc<Faults>);
+
+#[derive(Debug)]
+struct Hanging<T>(T, Arc<Faults>);
+
+impl Faults {
+    fn wait_while(&self, hangs: &AtomicBool) {
+        self.hung_calls.fetch_add(hangs.load(SeqCst).into(), SeqCst);
+        while hangs.load(SeqCst) {
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+impl Drop for Switch {
+    fn drop(&mut self) {
+        self.0.reads_hang.store(false, SeqCst);
+        self.0.writes_hang.store(false, SeqCst);
+    }
+}
+
+impl Hanging<MemoryDisk> {
+    /// Only the log's volumes hang, since the rig's engine takes its checkpoints on its own thread.
+    fn wrap(&self, name: &str, file: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        if name.starts_with("log-") { Arc::new(Hanging(file, self.1.clone())) } else { file }
+    }
+}
+
+impl Disk for Hanging<MemoryDisk> {
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        Ok(self.0.open(name)?.map(|file| self.wrap(name, file)))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap(name, self.0.create(name)?))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+impl DiskFile for Hanging<Arc<dyn DiskFile>> {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.1.wait_while(&self.1.reads_hang);
+        self.0.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.1.wait_while(&self.1.writes_hang);
+        self.0.write_at(offset, bytes)
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.0.resize(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.0.drop_cache()
+    }
+}
+
+fn old_entry(valley: &Valley, number: u64) -> Entry {
+    let gap = Gap { sensor: SensorId(0), from: number, to: number };
+    valley.sensors[0].sign(&valley.roster.params().network, &Payload::Gap(gap)).unwrap()
+}
+
+/// A node that has been restarted, so that even the newest whole pieces are on its disk alone.
+fn restarted(limits: Limits) -> (Rig, Switch) {
+    let switch = Switch::default();
+    let rig = Rig::with_store(limits, |valley, disk| {
+        let params = valley.roster.params();
+        let mut store = Store::create(disk.clone(), &params, NodeId(0)).unwrap();
+        let entries = Vec::from_iter((1..=OLD_ENTRIES).map(|number| old_entry(valley, number)));
+        store.append(&entries, &Vec::from_iter(entries.iter().map(Entry::leaf))).unwrap();
+        let head = Head { round: 1, size: OLD_ENTRIES, root: store.frontier().root() };
+        store.publish(valley.seal(head)).and_then(|()| store.begin_checkpoint()).unwrap();
+        Store::open(Hanging(disk, switch.0.clone()), &params, NodeId(0)).unwrap().0
+    });
+    (rig, switch)
+}
+
+/// Sends a request, and leaves its answer unread.
+fn ask(rig: &Rig, path: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(rig.address).unwrap();
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
+    stream
+}
+
+#[test]
+fn hung_reads_hold_up_nothing_that_needs_no_disk_and_not_the_stop() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_hang.store(true, SeqCst);
+    let _hung = [0, 512, 1024].map(|from| ask(&rig, &format!("/v1/log?from={from}")));
+    until(|| switch.0.hung_calls.load(SeqCst) >= 2);
+
+    assert_eq!(rig.submit(&[rig.reading(1, 1, 0)], 30_000).0, 200);
+    let paths = [
+        "/openapi.json",
+        "/metrics",
+        "/v1/sensors/1",
+        "/v1/receipts/2047",
+        "/v1/log?from=2047",
+        path::LATEST,
+    ];
+    // Sensor 0 must have an entry since the restart for the last of these.
+    assert_eq!(rig.submit(&[old_entry(&rig.valley, OLD_ENTRIES + 1)], 30_000).0, 200);
+    for path in paths {
+        assert_eq!(rig.get(path).status(), 200, "{path}");
+    }
+    assert_eq!(rig.submit(&[old_entry(&rig.valley, 1)], 1000).0, 503);
+
+    let (stopped, stop) = mpsc::channel();
+    thread::spawn(move || {
+        drop(rig);
+        stopped.send(())
+    });
+    assert_eq!(stop.recv_timeout(PATIENCE), Ok(()));
+}
+
+#[test]
+fn a_read_that_hangs_is_refused_before_its_connection_is_closed() {
+    let (rig, switch) = restarted(Limits { idle_s: 8.try_into().unwrap(), ..Limits::default() });
+    switch.0.reads_hang.store(true, SeqCst);
+    let (code, problem) = decode::<Problem>(rig.get("/v1/receipts/0"));
+    assert!(code == 503 && problem.retry && problem.error.contains("disk"), "{problem:?}");
+}
+
+/// The next entry fills a piece, which the protocol's thread writes.
+fn held_up_by_a_write() -> (Rig, Switch) {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.writes_hang.store(true, SeqCst);
+    let entry = rig.reading(1, 1, 0);
+    rig.script().waiting.push(entry);
+    until(|| switch.0.hung_calls.load(SeqCst) > 0);
+    (rig, switch)
+}
+
+#[test]
+fn a_log_that_stands_still_behind_a_hung_write_is_not_served() {
+    let (rig, switch) = held_up_by_a_write();
+    assert_eq!(rig.submit(&[rig.reading(2, 1, 0)], 1000).0, 503);
+    until(|| rig.get("/v1/sensors/1").status() == 503);
+    assert_eq!(rig.submit(&[rig.reading(2, 1, 0)], 30_000).1.outcomes, [Outcome::refused(Reason::NotReady)]);
+    drop(switch);
+    until(|| rig.get("/v1/sensors/1").status() == 200);
+}
+
+#[test]
+#[should_panic(expected = "the protocol's thread waits for the disk")]
+fn known_issue_a_write_that_blocks_does_not_hold_up_the_protocols_thread() {
+    let (rig, _switch) = held_up_by_a_write();
+    assert!(rig.get("/v1/status").status() == 200, "the protocol's thread waits for the disk");
+}
