@@ -17,19 +17,22 @@ typedef struct {
     int32_t value;
 } tw_measurement;
 
-/* Where the gauge keeps its entries, and with them its number, across a power cut. */
+/* Where the gauge keeps its entries, and with them its number, across a power cut.
+ * Its places count from 1. An entry's number is its place, unless the gauge has had to skip numbers that were taken. */
 typedef struct {
     void *context;
-    /* The number of the last entry that was appended, or 0. It must never go back. */
+    /* The place of the last entry that was appended, or 0. It should never go back. */
     uint64_t (*last)(void *context);
-    /* Stores entry number last + 1. Returns true, and advances last, only once it would survive a power cut. */
-    bool (*append)(void *context, const uint8_t *entry, size_t length);
-    /* Copies out an entry. False if it is damaged: the gauge then signs a gap in its place. */
-    bool (*read)(void *context, uint64_t number, uint8_t entry[TW_ENTRY_BYTES_MAX]);
-    /* The number up to which entries have been released, or 0. If a power cut sets it back, they are sent again. */
+    /* Stores an entry at last + 1. Returns true, and advances last, only once it would survive a power cut.
+     * Store `released` in the same record: whenever the entry survives, released() must be at least that. It is one more
+     * than at present if the entry is a new copy of the oldest. Keep one place free for those. */
+    bool (*append)(void *context, const uint8_t *entry, size_t length, uint64_t released);
+    /* Copies out an entry that is not released, or the last one. False if it is damaged: the gauge then signs a gap for it. */
+    bool (*read)(void *context, uint64_t place, uint8_t entry[TW_ENTRY_BYTES_MAX]);
+    /* The place up to which entries have been released, or 0. If a power cut sets it back, they are sent again. */
     uint64_t (*released)(void *context);
-    /* Entries up to this number are needed no longer. */
-    void (*release)(void *context, uint64_t number);
+    /* Entries up to this place are needed no longer, except that the last one keeps the gauge's number. */
+    void (*release)(void *context, uint64_t place);
 } tw_spool;
 
 typedef struct {
@@ -45,14 +48,15 @@ typedef struct {
     uint16_t address_count;
     /* How long an answer may take: the link's longest usual round trip, and 40 ms for the node. */
     uint32_t answer_wait_ms;
-    /* How long a reading may go before its receipt is asked for. It is sent at once all the same. */
+    /* How long a reading may go before its receipt is asked for. It is sent at once all the same.
+     * The receipts of one interval take two pairings together, but more bytes than if each came at once. */
     uint32_t receipt_interval_ms;
     /* The first message ID. It should be new at each start. */
     uint16_t first_id;
 } tw_config;
 
 typedef struct {
-    uint64_t opaque[368];
+    uint64_t opaque[416];
 } tw_gauge;
 
 /* Each number is settled once and in order, by one of the three kinds after TW_NOTHING. */
@@ -60,7 +64,7 @@ enum {
     TW_NOTHING,
     /* The log holds this very reading. */
     TW_SAVED,
-    /* The log holds something else for this number, so the reading is not saved and cannot be. */
+    /* The log holds something else for this number, as after a lost spool. The reading has been signed again, and is settled later. */
     TW_TAKEN,
     /* The spool has lost this reading. The log holds a gap for it, unless it got through before. */
     TW_LOST,
@@ -73,10 +77,8 @@ enum {
 typedef struct {
     uint8_t kind;
     uint64_t number;
-    /* With TW_SAVED, so many readings just before it have no receipt of their own. The log holds an entry with this gauge's
-     * signature for each, and the gauge has signed no other. So they are saved too, unless another device has the key
-     * or the spool's last number has gone back. */
-    uint64_t covered;
+    /* With TW_TAKEN, the number that the reading has now. */
+    uint64_t new_number;
 } tw_news;
 
 /* Expands a roster's vote_key. Do this once, when the gauge is fitted. False if it is not a key. */
@@ -97,8 +99,7 @@ uint64_t tw_deadline(const tw_gauge *gauge);
 /* Takes a datagram from one of the addresses, and says what it showed. */
 tw_news tw_receive(tw_gauge *gauge, uint64_t now_ms, uint16_t address, const uint8_t *datagram, size_t length);
 
-/* Call this after tw_receive until it returns 0. Returns the number of the next reading that is saved, if its own receipt
- * came before its turn. */
-uint64_t tw_next_saved(tw_gauge *gauge, uint64_t now_ms);
+/* Call this after tw_receive until it gives TW_NOTHING. Settles the next reading, if its own receipt came before its turn. */
+tw_news tw_next_settled(tw_gauge *gauge, uint64_t now_ms);
 
 #endif

@@ -17,7 +17,7 @@ type Gauge = tidewatch_firmware::Gauge<SoftwareKeys<'static>, Callbacks>;
 
 // It must fit in a `tw_gauge`.
 const _: () =
-    assert!(size_of::<Gauge>() <= size_of::<[u64; 368]>() && align_of::<Gauge>() <= align_of::<u64>());
+    assert!(size_of::<Gauge>() <= size_of::<[u64; 416]>() && align_of::<Gauge>() <= align_of::<u64>());
 
 /// `tw_spool`.
 #[derive(Clone, Copy)]
@@ -25,7 +25,7 @@ const _: () =
 pub struct Callbacks {
     context: *mut c_void,
     last: extern "C" fn(*mut c_void) -> u64,
-    append: extern "C" fn(*mut c_void, *const u8, usize) -> bool,
+    append: extern "C" fn(*mut c_void, *const u8, usize, u64) -> bool,
     read: extern "C" fn(*mut c_void, u64, &mut [u8; ENTRY_BYTES_MAX]) -> bool,
     released: extern "C" fn(*mut c_void) -> u64,
     release: extern "C" fn(*mut c_void, u64),
@@ -51,7 +51,7 @@ pub struct Config {
 pub struct News {
     kind: Kind,
     number: u64,
-    covered: u64,
+    new_number: u64,
 }
 
 #[repr(u8)]
@@ -123,20 +123,26 @@ pub unsafe extern "C" fn tw_receive(
 ) -> News {
     // SAFETY: the caller gives so many bytes.
     let datagram = unsafe { slice::from_raw_parts(datagram, length) };
-    let (kind, number, covered) = match gauge.receive(Duration::from_millis(now_ms), address, datagram) {
-        Ok(None) => (Kind::Nothing, 0, 0),
-        Ok(Some(Settled::Saved { number, covered })) => (Kind::Saved, number, covered),
-        Ok(Some(Settled::Taken(number))) => (Kind::Taken, number, 0),
-        Ok(Some(Settled::Lost(number))) => (Kind::Lost, number, 0),
-        Err(BadAnswer::Rejected) => (Kind::Rejected, 0, 0),
-        Err(BadAnswer::FalseReceipt) => (Kind::FalseReceipt, 0, 0),
-    };
-    News { kind, number, covered }
+    News::of(gauge.receive(Duration::from_millis(now_ms), address, datagram))
 }
 
 #[unsafe(no_mangle)]
-pub extern "C" fn tw_next_saved(gauge: &mut Gauge, now_ms: u64) -> u64 {
-    gauge.next_saved(Duration::from_millis(now_ms)).unwrap_or(0)
+pub extern "C" fn tw_next_settled(gauge: &mut Gauge, now_ms: u64) -> News {
+    News::of(Ok(gauge.next_settled(Duration::from_millis(now_ms))))
+}
+
+impl News {
+    fn of(result: Result<Option<Settled>, BadAnswer>) -> Self {
+        let (kind, number, new_number) = match result {
+            Ok(None) => (Kind::Nothing, 0, 0),
+            Ok(Some(Settled::Saved(number))) => (Kind::Saved, number, 0),
+            Ok(Some(Settled::Taken { number, new_number })) => (Kind::Taken, number, new_number),
+            Ok(Some(Settled::Lost(number))) => (Kind::Lost, number, 0),
+            Err(BadAnswer::Rejected) => (Kind::Rejected, 0, 0),
+            Err(BadAnswer::FalseReceipt) => (Kind::FalseReceipt, 0, 0),
+        };
+        Self { kind, number, new_number }
+    }
 }
 
 impl Spool for Callbacks {
@@ -144,21 +150,21 @@ impl Spool for Callbacks {
         (self.last)(self.context)
     }
 
-    fn append(&mut self, entry: &Entry) -> bool {
-        (self.append)(self.context, entry.bytes().as_ptr(), entry.bytes().len())
+    fn append(&mut self, entry: &Entry, released: u64) -> bool {
+        (self.append)(self.context, entry.bytes().as_ptr(), entry.bytes().len(), released)
     }
 
-    fn read(&self, number: u64) -> Option<Entry> {
+    fn read(&self, place: u64) -> Option<Entry> {
         let mut bytes = [0; ENTRY_BYTES_MAX];
-        (self.read)(self.context, number, &mut bytes).then(|| Entry::parse(&bytes))?
+        (self.read)(self.context, place, &mut bytes).then(|| Entry::parse(&bytes))?
     }
 
     fn released(&self) -> u64 {
         (self.released)(self.context)
     }
 
-    fn release(&mut self, number: u64) {
-        (self.release)(self.context, number);
+    fn release(&mut self, place: u64) {
+        (self.release)(self.context, place);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The CoAP requests that a gauge makes, and their answers. The node's library for CoAP needs a heap.
 
+use crate::collector::Question;
 use crate::{Entry, REQUEST_BYTES_MAX};
 
 /// A message's first byte has the version and the type. Its low four bits are the token's length.
@@ -34,6 +35,7 @@ pub(crate) struct Head {
 }
 
 pub(crate) struct ReceiptRequest {
+    pub(crate) question: Question,
     /// The low bits of the number whose receipt is wanted.
     pub(crate) token: u16,
     /// The index of the last receipt, whose hashes the gauge still has.
@@ -74,7 +76,7 @@ impl Head {
         extend(&self.id.to_be_bytes());
         // An option starts with its number less the last one's, and its length. 13 means 13 plus the next byte.
         let mut option = 0;
-        if let Some(ReceiptRequest { token, known_index }) = self.receipt {
+        if let Some(ReceiptRequest { question, token, known_index }) = self.receipt {
             extend(&token.to_le_bytes());
             if let Some(index) = known_index {
                 let index = &index.to_le_bytes()[..=(index | 1).ilog2() as usize / 8];
@@ -82,7 +84,7 @@ impl Head {
                 extend(index);
                 option = ETAG;
             }
-            extend(&[(URI_PATH - option) << 4 | 1, b'w']);
+            extend(&[(URI_PATH - option) << 4 | 1, if question == Question::LogsEnd { b'l' } else { b'w' }]);
             option = URI_PATH;
         }
         if let Some(echo) = self.echo {

@@ -87,8 +87,18 @@ impl Entry {
 
     /// Whether it is that sensor's reading of that number, or a gap over it.
     pub(crate) fn holds(&self, sensor: u32, number: u64) -> bool {
-        let last = self.u64_at(if self.is_gap() { 13 } else { 5 });
-        self.bytes[1..5] == sensor.to_le_bytes() && (self.u64_at(5)..=last).contains(&number)
+        self.bytes[1..5] == sensor.to_le_bytes() && (self.u64_at(5)..=self.last_number()).contains(&number)
+    }
+
+    /// A reading's number, or the last that a gap covers.
+    pub(crate) fn last_number(&self) -> u64 {
+        self.u64_at(if self.is_gap() { 13 } else { 5 })
+    }
+
+    /// The same reading under another number.
+    pub(crate) fn renumbered(&self, number: u64) -> Unsigned {
+        let payload = self.payload();
+        Unsigned(Self::of(&[&payload[..5], &number.to_le_bytes(), &payload[13..]]))
     }
 
     /// The reading with only the low bits of its number, time and values, if it is so near to `base` that a node

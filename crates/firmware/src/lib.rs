@@ -1,16 +1,18 @@
 //! A gauge for a microcontroller: it signs, numbers, retries and checks receipts, with no operating system and no heap.
 //!
 //! The firmware supplies a clock, a UDP socket and a [`Spool`]. It calls [`Gauge::record`] with each reading,
-//! [`Gauge::receive`] and then [`Gauge::next_saved`] with each datagram,
+//! [`Gauge::receive`] and then [`Gauge::next_settled`] with each datagram,
 //! and [`Gauge::poll`] after either and at [`Gauge::deadline`].
 //! `docs/coap.md` describes the datagrams and the retries.
 
 #![no_std]
 
 mod coap;
+mod collector;
 mod entry;
 mod gauge;
 mod keys;
+mod queue;
 mod receipt;
 mod retry;
 
@@ -25,21 +27,26 @@ pub use self::receipt::Verifier;
 pub const REQUEST_BYTES_MAX: usize = 1152;
 
 /// Where a gauge keeps its entries, and with them its number, across a power cut.
+///
+/// Its places count from 1. An entry's number is its place, unless the gauge has had to skip numbers that were taken.
 pub trait Spool {
-    /// The number of the last entry that was appended, or 0. It must never go back, even once that entry is released.
+    /// The place of the last entry that was appended, or 0. It should never go back, even once that entry is released.
     fn last(&self) -> u64;
 
-    /// Stores the entry numbered `last() + 1`. Returns true, and advances `last`, only once it would survive a power cut.
-    fn append(&mut self, entry: &Entry) -> bool;
+    /// Stores an entry at `last() + 1`. Returns true, and advances `last`, only once it would survive a power cut.
+    ///
+    /// Store `released` in the same record: whenever the entry survives, [`Self::released`] must be at least that. It is
+    /// one more than at present if the entry is a new copy of the oldest. Keep one place free for those.
+    fn append(&mut self, entry: &Entry, released: u64) -> bool;
 
-    /// An entry that has not been released. `None` if it is damaged: the gauge then signs a gap in its place.
-    fn read(&self, number: u64) -> Option<Entry>;
+    /// An entry that has not been released, or the last one. `None` if it is damaged: the gauge then signs a gap for it.
+    fn read(&self, place: u64) -> Option<Entry>;
 
-    /// The number up to which entries have been released, or 0. If a power cut sets it back, they are sent again.
+    /// The place up to which entries have been released, or 0. If a power cut sets it back, they are sent again.
     fn released(&self) -> u64;
 
-    /// Entries up to this number are needed no longer.
-    fn release(&mut self, number: u64);
+    /// Entries up to this place are needed no longer, except that the last one keeps the gauge's number.
+    fn release(&mut self, place: u64);
 }
 
 /// What is chosen when a gauge is fitted.
@@ -52,7 +59,8 @@ pub struct Settings {
     pub addresses: u16,
     /// How long an answer may take: the link's longest usual round trip, and 40 ms for the node.
     pub answer_wait: Duration,
-    /// How long a reading may go before its receipt is asked for. It is sent at once all the same.
+    /// How long a reading may go before its receipt is asked for. It is sent at once all the same. The receipts of one
+    /// interval take two pairings together, but more bytes than if each came at once.
     pub receipt_interval: Duration,
     /// The first message ID. It should be new at each start.
     pub first_id: u16,
@@ -71,17 +79,15 @@ pub enum Unrecorded {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Settled {
     /// The log holds this very reading.
-    Saved {
-        /// Its number.
+    Saved(u64),
+    /// The log holds something else for this number. The spool was lost, is an old copy or could not be read for a while,
+    /// or the key is in use elsewhere. The reading has been signed again, with its own time, and is settled later.
+    Taken {
+        /// The number that it had.
         number: u64,
-        /// So many readings just before it have no receipt of their own. The log holds an entry with this gauge's
-        /// signature for each, and the gauge has signed no other. So they are saved too, **unless another device has the key,
-        /// or [`Spool::last`] has gone back**.
-        covered: u64,
+        /// The number that it has now.
+        new_number: u64,
     },
-    /// The log holds something else for this number, so the reading is not saved and cannot be. The spool is an old
-    /// copy, or could not be read for a while, or the key is in use elsewhere.
-    Taken(u64),
     /// The spool has lost this reading. The log holds a gap for it, unless it got through before.
     Lost(u64),
 }

@@ -6,10 +6,10 @@ use crate::{Entry, Keys, Seal};
 
 type Hash = [u8; 32];
 
-/// Checks proofs, and keeps the hashes of the last one that the next may leave out.
+/// Checks proofs, and keeps the hashes of the newest entry's that the next may leave out.
 ///
 /// The top of a path is the log's old, complete subtrees, of which there are more as it grows. They are the same from
-/// one receipt to the next. Nothing rests on them being right, since the seal must sign the root that they lead to.
+/// one receipt to the next. A seal has signed the root that they lead to, so they prove earlier entries too.
 pub struct Verifier {
     index: Option<u64>,
     /// The siblings to the left of that entry's path, by their height.
@@ -23,7 +23,7 @@ impl Default for Verifier {
 }
 
 impl Verifier {
-    /// The index of the last entry whose proof held.
+    /// The index of the newest entry whose proof held.
     pub fn index(&self) -> Option<u64> {
         self.index
     }
@@ -31,12 +31,31 @@ impl Verifier {
     /// The seal in `proof`, if that shows that a quorum has sealed a log that holds `entry`.
     pub fn verify<'a>(&mut self, keys: &impl Keys, entry: &Entry, proof: &'a [u8]) -> Option<Seal<'a>> {
         let (seal, index, path) = self.check(keys, entry, proof)?;
-        let lefts = siblings(index, seal.size - 1).zip(path).filter(|((_, is_left), _)| *is_left);
-        for ((height, _), hash) in lefts {
-            self.left[height] = *hash;
+        if self.index < Some(index) {
+            let lefts = siblings(index, seal.size - 1).zip(path).filter(|((_, is_left), _)| *is_left);
+            for ((height, _), hash) in lefts {
+                self.left[height] = *hash;
+            }
+            self.index = Some(index);
         }
-        self.index = Some(index);
         Some(seal)
+    }
+
+    /// Whether `proof` shows `entry` to lie before the newest entry whose proof held. That takes no pairing.
+    ///
+    /// The siblings to the left of that entry's path are the complete subtrees that hold all before it. The start of
+    /// this path must lead to one of them.
+    pub(crate) fn precedes(&self, keys: &impl Keys, entry: &Entry, proof: &[u8]) -> bool {
+        let Some((index, path)) = proof.first_chunk().zip(proof.get(24 + 48 + keys.nodes().div_ceil(8)..))
+        else {
+            return false;
+        };
+        let index = u64::from_le_bytes(*index);
+        let Some(known) = self.index.filter(|&known| index < known) else { return false };
+        let height = (index ^ known).ilog2() as usize;
+        let last = (1 << height) - 1;
+        let path = path.as_chunks().0.get(..height);
+        path.and_then(|path| self.root(entry, index & last, last, path)) == Some(self.left[height])
     }
 
     /// The same check, which keeps no hashes. Returns the entry's index and path too.

@@ -81,9 +81,12 @@ impl Coap {
     }
 
     fn receipt(&self, job: &Job) -> Option<Verdict> {
-        let index = self.log.find(last(job).sensor(), last(job).number()).transpose()?;
+        let number = if job.wants_latest() { self.log.last_number(job.sensor()) } else { last(job).number() };
+        let index = self.log.find(job.sensor(), number).transpose()?;
         Some(match index.and_then(|index| self.log.receipt(index)) {
-            Ok(receipt) if receipt.entry == *last(job) => Verdict::Logged(receipt.into()),
+            Ok(receipt) if job.wants_latest() || receipt.entry == *last(job) => {
+                Verdict::Logged(receipt.into())
+            }
             // Radio gauges are honest, so this is a short form that was worked out wrongly. A real node checks its signature.
             Ok(_) => Verdict::Refused(Reason::BadSignature),
             Err(_) => Verdict::Refused(Reason::NotReady),

@@ -16,8 +16,10 @@ struct Memory {
     /// `None` where an entry is damaged.
     entries: Vec<Option<Entry>>,
     released: u64,
-    is_broken: bool,
-    /// A number that cannot be read for now.
+    /// What a power cut leaves of that.
+    durably_released: u64,
+    is_broken: Cell<bool>,
+    /// A place that cannot be read for now.
     unreadable: Cell<u64>,
 }
 
@@ -35,21 +37,24 @@ impl Spool for Memory {
         self.entries.len() as u64
     }
 
-    fn append(&mut self, entry: &Entry) -> bool {
-        self.entries.extend((!self.is_broken).then(|| Some(entry.clone())));
-        !self.is_broken
+    fn append(&mut self, entry: &Entry, released: u64) -> bool {
+        if !self.is_broken.get() {
+            self.entries.push(Some(entry.clone()));
+            (self.released, self.durably_released) = (released, released);
+        }
+        !self.is_broken.get()
     }
 
-    fn read(&self, number: u64) -> Option<Entry> {
-        self.entries[number as usize - 1].clone().filter(|_| number != self.unreadable.get())
+    fn read(&self, place: u64) -> Option<Entry> {
+        self.entries[place as usize - 1].clone().filter(|_| place != self.unreadable.get())
     }
 
     fn released(&self) -> u64 {
         self.released
     }
 
-    fn release(&mut self, number: u64) {
-        self.released = number;
+    fn release(&mut self, place: u64) {
+        self.released = place;
     }
 }
 

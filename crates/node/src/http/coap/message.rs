@@ -45,6 +45,8 @@ pub(super) enum Resource {
     Receipt,
     /// `/w`, which is `/r` with a separate response (RFC 7252, section 5.2.2) if the receipt has to be waited for.
     SeparateReceipt,
+    /// `/l`, for the receipt of the sensor's last entry in the log. A gauge whose numbers are taken goes on from there.
+    Latest,
 }
 
 pub(super) enum Answer {
@@ -174,7 +176,7 @@ impl Submission {
 
 impl Resource {
     pub(super) fn has_receipt(self) -> bool {
-        matches!(self, Self::Receipt | Self::SeparateReceipt)
+        matches!(self, Self::Receipt | Self::SeparateReceipt | Self::Latest)
     }
 }
 
@@ -202,6 +204,7 @@ fn submission(
         [b"e"] => Resource::Word,
         [b"r"] => Resource::Receipt,
         [b"w"] => Resource::SeparateReceipt,
+        [b"l"] => Resource::Latest,
         _ => return error(ResponseType::NotFound, "post entries to /e, or to /r for a receipt"),
     };
     if packet.header.code != MessageClass::Request(RequestType::Post) {

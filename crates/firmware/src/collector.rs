@@ -1,0 +1,106 @@
+//! The requests for receipts that the present node owes at once, since it has proved a later number.
+//!
+//! A round trip for each would be too slow for a backlog, so a few are under way together.
+
+use core::time::Duration;
+
+use crate::retry::{SEAL_WAIT, TRIES_TRUSTED};
+
+/// The requests that are under way at once. More would crowd a radio link.
+const ASKS_MAX: usize = 4;
+/// A node is left once it has needed this many more repeats than it has given receipts. Otherwise it could give each at
+/// the last moment, and so fewer than the gauge needs. At 20% loss each way, a receipt takes 0.56 repeats.
+const ARREARS_MAX: u32 = 32;
+
+#[derive(Default)]
+pub(crate) struct Collector {
+    asks: [Option<Ask>; ASKS_MAX],
+    arrears: u32,
+    /// Nothing new is asked for before then.
+    rests_until: Duration,
+}
+
+/// What is asked about a number.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Question {
+    Receipt,
+    /// The receipt of the sensor's last entry in the log.
+    LogsEnd,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Ask {
+    pub(crate) number: u64,
+    pub(crate) question: Question,
+    /// Its message ID, which a repeat keeps.
+    pub(crate) id: u16,
+    repeat_at: Duration,
+    leave_at: Duration,
+    is_acknowledged: bool,
+}
+
+/// The node has not given the receipts in time.
+pub(crate) struct Overdue;
+
+impl Collector {
+    pub(crate) fn has_asked(&self, number: u64) -> bool {
+        self.asks.iter().flatten().any(|ask| ask.number == number)
+    }
+
+    pub(crate) fn with_id(&self, id: u16) -> Option<Ask> {
+        self.asks.iter().flatten().find(|ask| ask.id == id).copied()
+    }
+
+    /// From when on one more request may be made.
+    pub(crate) fn room_at(&self) -> Option<Duration> {
+        self.asks.iter().any(Option::is_none).then_some(self.rests_until)
+    }
+
+    /// When the next repeat is due.
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.asks.iter().flatten().map(|ask| ask.repeat_at).min()
+    }
+
+    /// Notes a new request, if there is room for it.
+    pub(crate) fn ask(
+        &mut self,
+        now: Duration,
+        answer_wait: Duration,
+        (number, question): (u64, Question),
+        id: u16,
+    ) -> Option<Ask> {
+        let (repeat_at, leave_at) = (now + answer_wait, now + answer_wait * TRIES_TRUSTED);
+        let ask = Ask { number, question, id, repeat_at, leave_at, is_acknowledged: false };
+        Some(*self.asks.iter_mut().find(|ask| ask.is_none())?.insert(ask))
+    }
+
+    /// A request that is due again.
+    pub(crate) fn repeat(&mut self, now: Duration, answer_wait: Duration) -> Result<Option<Ask>, Overdue> {
+        let Some(ask) = self.asks.iter_mut().flatten().find(|ask| ask.repeat_at <= now) else {
+            return Ok(None);
+        };
+        self.arrears += 1;
+        if now >= ask.leave_at || self.arrears > ARREARS_MAX {
+            return Err(Overdue);
+        }
+        ask.repeat_at = now + answer_wait;
+        Ok(Some(*ask))
+    }
+
+    /// The node is alive, and looks for the entry on its disk. That earns it more time, once.
+    pub(crate) fn acknowledge(&mut self, id: u16) {
+        if let Some(ask) = self.asks.iter_mut().flatten().find(|ask| ask.id == id && !ask.is_acknowledged) {
+            (ask.leave_at, ask.is_acknowledged) = (ask.leave_at + SEAL_WAIT, true);
+        }
+    }
+
+    pub(crate) fn finish(&mut self, number: u64) {
+        if self.asks.iter_mut().any(|ask| ask.take_if(|ask| ask.number == number).is_some()) {
+            self.arrears = self.arrears.saturating_sub(1);
+        }
+    }
+
+    pub(crate) fn rest(&mut self, until: Duration) {
+        self.rests_until = until;
+    }
+}
