@@ -41,11 +41,12 @@ impl Coap {
         post: &mut Post,
     ) {
         let peer = SocketAddr::from((Ipv4Addr::from_bits(caller.sensor.0), 0));
+        self.gate.is_serving = engine.phase() == Phase::Serving;
         let mut job = match self.gate.admit(now, peer, datagram) {
             Ok(job) => job,
             Err(answer) => return caller.answer(now, answer, post),
         };
-        let verdict = match (self.hand_in(now, &job, engine), job.wait()) {
+        let verdict = match (self.hand_in(now, &mut job, engine), job.wait()) {
             (Some(reason), _) => Verdict::Refused(reason),
             (None, None) => Verdict::Taken { is_logged: self.is_logged(last(&job)), lag: engine.lag(now) },
             (None, Some(wait)) => match self.receipt(&job) {
@@ -72,12 +73,22 @@ impl Coap {
     }
 
     /// Why the first entry that was refused was refused.
-    fn hand_in(&self, now: Duration, job: &Job, engine: &mut dyn Engine) -> Option<Reason> {
+    fn hand_in(&self, now: Duration, job: &mut Job, engine: &mut dyn Engine) -> Option<Reason> {
         if engine.phase() != Phase::Serving {
             return Some(Reason::NotReady);
         }
         let new = job.entries().iter().filter(|entry| !self.is_logged(entry)).cloned().collect();
-        engine.submit_all(now, new).into_iter().find_map(refusal_reason)
+        let refusal = engine.submit_all(now, new).into_iter().find_map(refusal_reason);
+        refusal.or_else(|| job.take_unchecked(&self.log).iter().find_map(|entry| self.check_logged(entry)))
+    }
+
+    /// A real node checks the signature. Radio gauges are honest, so an entry is true if it is the one in the log.
+    fn check_logged(&self, entry: &Entry) -> Option<Reason> {
+        let index = self.log.find(entry.sensor(), entry.number()).transpose()?;
+        match index.and_then(|index| self.log.receipt(index)) {
+            Ok(receipt) => (receipt.entry != *entry).then_some(Reason::BadSignature),
+            Err(_) => Some(Reason::NotReady),
+        }
     }
 
     fn receipt(&self, job: &Job) -> Option<Verdict> {

@@ -16,6 +16,9 @@ const UNPROVED_PER_S: u32 = 200;
 const PROVED_PER_S: u32 = 4_000;
 /// A forged request counts as this many more entries, so that an address can have 80 such checked a second.
 const FORGERY_ENTRIES: u32 = 49;
+/// An entry from the old log counts as this many more. Anyone can copy one, and its signature has to be checked. So an
+/// address can have no more of those checked than of forgeries.
+const OLD_CHECK_ENTRIES: u32 = 3;
 /// How much unused allowance a sender may save up.
 const BURST: Duration = Duration::from_secs(1);
 /// Proved addresses share this many allowances, by a keyed hash, so that their number costs no memory.
@@ -70,6 +73,13 @@ impl Admission {
     pub(super) fn charge_forgery(&mut self, now: Duration, sender: Sender) {
         if sender.is_proved {
             self.charge(now, sender, FORGERY_ENTRIES);
+        }
+    }
+
+    /// Unproved senders are spared this too.
+    pub(super) fn charge_old_checks(&mut self, now: Duration, sender: Sender, entries: usize) {
+        if sender.is_proved {
+            self.charge(now, sender, OLD_CHECK_ENTRIES * entries as u32);
         }
     }
 
