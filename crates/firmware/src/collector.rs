@@ -7,15 +7,19 @@ use core::time::Duration;
 use crate::retry::{SEAL_WAIT, TRIES_TRUSTED};
 
 /// The requests that are under way at once. More would crowd a radio link.
-const ASKS_MAX: usize = 4;
+const ASKS_MAX: usize = 8;
 /// A node is left once it has needed this many more repeats than it has given receipts. Otherwise it could give each at
 /// the last moment, and so fewer than the gauge needs. At 20% loss each way, a receipt takes 0.56 repeats.
-const ARREARS_MAX: u32 = 32;
+const ARREARS_MAX: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Collector {
     asks: [Option<Ask>; ASKS_MAX],
     arrears: u32,
+    /// A repeat that is to be sent once more. Readings are settled in order, so all later ones wait for this receipt.
+    double: Option<Ask>,
+    /// The last number that an earlier node owed in vain. Those may have to come from a busy disk, and get more time.
+    overdue: u64,
     /// Nothing new is asked for before then.
     rests_until: Duration,
 }
@@ -36,13 +40,20 @@ pub(crate) struct Ask {
     pub(crate) id: u16,
     repeat_at: Duration,
     leave_at: Duration,
-    is_acknowledged: bool,
 }
 
 /// The node has not given the receipts in time.
 pub(crate) struct Overdue;
 
 impl Collector {
+    pub(crate) fn new(overdue: u64) -> Self {
+        Self { overdue, ..Self::default() }
+    }
+
+    pub(crate) fn overdue(&self) -> u64 {
+        self.overdue
+    }
+
     pub(crate) fn has_asked(&self, number: u64) -> bool {
         self.asks.iter().flatten().any(|ask| ask.number == number)
     }
@@ -69,13 +80,17 @@ impl Collector {
         (number, question): (u64, Question),
         id: u16,
     ) -> Option<Ask> {
-        let (repeat_at, leave_at) = (now + answer_wait, now + answer_wait * TRIES_TRUSTED);
-        let ask = Ask { number, question, id, repeat_at, leave_at, is_acknowledged: false };
+        let grace = if number <= self.overdue { SEAL_WAIT } else { Duration::ZERO };
+        let leave_at = now + answer_wait * TRIES_TRUSTED + grace;
+        let ask = Ask { number, question, id, repeat_at: now + answer_wait, leave_at };
         Some(*self.asks.iter_mut().find(|ask| ask.is_none())?.insert(ask))
     }
 
     /// A request that is due again.
     pub(crate) fn repeat(&mut self, now: Duration, answer_wait: Duration) -> Result<Option<Ask>, Overdue> {
+        if self.double.is_some() {
+            return Ok(self.double.take());
+        }
         let Some(ask) = self.asks.iter_mut().flatten().find(|ask| ask.repeat_at <= now) else {
             return Ok(None);
         };
@@ -83,20 +98,20 @@ impl Collector {
         if now >= ask.leave_at || self.arrears > ARREARS_MAX {
             return Err(Overdue);
         }
-        ask.repeat_at = now + answer_wait;
-        Ok(Some(*ask))
+        ask.repeat_at = ask.leave_at.min(now + answer_wait);
+        self.double = Some(*ask);
+        Ok(self.double)
     }
 
-    /// The node is alive, and looks for the entry on its disk. That earns it more time, once.
-    pub(crate) fn acknowledge(&mut self, id: u16) {
-        if let Some(ask) = self.asks.iter_mut().flatten().find(|ask| ask.id == id && !ask.is_acknowledged) {
-            (ask.leave_at, ask.is_acknowledged) = (ask.leave_at + SEAL_WAIT, true);
-        }
-    }
-
-    pub(crate) fn finish(&mut self, number: u64) {
-        if self.asks.iter_mut().any(|ask| ask.take_if(|ask| ask.number == number).is_some()) {
-            self.arrears = self.arrears.saturating_sub(1);
+    /// On a thin link the answers to later requests queue behind this one, so they are not repeated at once.
+    pub(crate) fn finish(&mut self, now: Duration, answer_wait: Duration, number: u64) {
+        self.double.take_if(|ask| ask.number == number);
+        let Some(done) = self.asks.iter_mut().find_map(|ask| ask.take_if(|ask| ask.number == number)) else {
+            return;
+        };
+        self.arrears = self.arrears.saturating_sub(1);
+        for later in self.asks.iter_mut().flatten().filter(|ask| ask.repeat_at >= done.repeat_at) {
+            later.repeat_at = later.repeat_at.max(now + answer_wait / 2).min(later.leave_at);
         }
     }
 
