@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidewatch_field::rules::{Memory, Rule, Rules, Take};
+use tidewatch_field::rules::{self, Memory, Rule, Rules, Take};
 use tidewatch_field::state::Answer::{self, Alert, Clear, Unknown};
 use tidewatch_proof::{Entry, Gap, Payload, Reading, SensorId, Valley};
 
@@ -65,18 +65,23 @@ fn the_rules_agree_with_a_simple_implementation() {
         let mut log = Vec::from_iter((0..4).flat_map(|gauge| (1..=2_000).map(move |count| (gauge, count))));
         log.sort_by_key(|&(gauge, count)| rivers[gauge][count - 1].0 as u64);
         let (mut memory, mut heard, mut raised) = (Memory::default(), [0; 4], BTreeMap::new());
-        let mut simple = [[[(Unknown, None); 4]; 2]; 4];
+        let (mut simple, mut answers) = ([[[(Unknown, None); 4]; 2]; 4], [Unknown; 4]);
         for (index, (gauge, count)) in (0..).zip(log) {
             let ((time, level, rain, is_gap), sensor) = (rivers[gauge][count - 1], SensorId(gauge as u32));
             let values = [format!("level={level}"), format!("rain={rain}")].map(|it| it.parse().unwrap());
             let reading = Reading { sensor, number: 2, time_ms: time as u64, measurements: values.into() };
             let gap = is_gap.then_some(Payload::Gap(Gap { sensor, from: 1, to: 1 }));
             heard[gauge] = reading.time_ms;
+            let mut begins = [false; 4];
             for payload in gap.into_iter().chain([Payload::Reading(reading)]) {
                 let entry = Entry::new(&payload, [0; 64]).unwrap();
                 for it in rules.apply(&mut memory, index, &entry, heard[gauge]) {
                     let stands = it.clears.is_none().then_some(it.at);
-                    assert_eq!(raised.insert((it.rule, it.gauge), stands).flatten(), it.clears, "{seed}");
+                    let stood = raised.insert((it.rule, it.gauge), stands).flatten();
+                    // Gauges in doubt can keep an agreement from its all-clear, though it has ceased to hold.
+                    let is_anew = stands.is_some() && it.gauge.is_none() && answers[it.rule] == Unknown;
+                    assert!(stood == it.clears || is_anew, "{seed}: {it:?} follows {stood:?}");
+                    begins[it.rule] |= stands.is_some();
                 }
             }
             let states = rules.states(&memory, heard[gauge]);
@@ -97,10 +102,55 @@ fn the_rules_agree_with_a_simple_implementation() {
                 assert!(least <= answer && answer <= most, "{seed}, {} at {index}: {answer:?}", rule.name);
                 let stands = raised.iter().any(|((rule, _), at)| *rule == place && at.is_some());
                 assert!(answer == Unknown || stands == (answer == Alert), "{seed}: the documents at {index}");
+                let was = std::mem::replace(&mut answers[place], answer);
+                assert!(answer != Alert || was == Alert || begins[place], "{seed}: no document at {index}");
                 seen[place][answer as usize] += 1;
                 inexact += u32::from(answer != least);
             }
         }
     }
     assert!(seen.as_flattened().iter().all(|count| *count > 1_000) && inexact < 3_000, "{seen:?}, {inexact}");
+}
+
+/// Two followers read one gauge. One's log has each reading once. The other's also has parts of the history again.
+#[test]
+fn history_that_is_sent_again_never_clears_what_holds() {
+    let roster = Valley::new([1; 32], 4, 4).unwrap().roster;
+    let takes =
+        ["above = 2", "above = 1.5\ntake = 'rise'\nwindow = '30m'", "above = 9\ntake = 'sum'\nwindow = '1h'"];
+    let mut floods = 0;
+    for seed in 0..3_000 {
+        let (take, hold) = (takes[seed % 3], ["", "hold = '25m'"][seed / 3 % 2]);
+        let rule = format!("name = 'r'\ngauges = {{ gauge-0 = 0 }}\nkind = 'level'\n{take}\n{hold}");
+        let rules = Rules::from_toml(&format!("sender = 'a@b'\n[[rule]]\n{rule}"), &roster).unwrap();
+        let (rng, mut history) = (&mut StdRng::seed_from_u64(seed as u64), Vec::new());
+        let (mut once, mut again, mut clockless) = (Memory::default(), Memory::default(), Memory::default());
+        let (mut now_ms, mut index) = (1_000_000_000_000, 0);
+        for _ in 0..40 {
+            now_ms += 60_000 * rng.random_range(3..=16);
+            let level = format!("level={}", [0, 0, 1, 1, 1, 2, 2, 4][rng.random_range(0..8)]);
+            let measurements = vec![level.parse().unwrap()];
+            let reading = Reading { sensor: SensorId(0), number: 1, time_ms: now_ms, measurements };
+            history.push(Entry::new(&Payload::Reading(reading), [0; 64]).unwrap());
+            let newest = history.len() - 1;
+            rules.apply(&mut once, index, &history[newest], now_ms);
+            let holds = rules.states(&once, now_ms)["r"].answer == Alert;
+            let from = if rng.random_bool(0.15) { rng.random_range(0..=newest) } else { newest + 1 };
+            for place in [newest].into_iter().chain((from..=newest).filter(|_| rng.random_bool(0.7))) {
+                let [alerts, timeless] = [(&mut again, now_ms), (&mut clockless, 0)]
+                    .map(|(memory, now_ms)| rules.apply(memory, index, &history[place], now_ms));
+                assert_eq!(format!("{alerts:?}"), format!("{timeless:?}"), "{seed}: documents need no clock");
+                // An old flood can be raised again, and then has its old all-clear again. That is a known issue.
+                let is_false = |it: &rules::Alert| holds && it.clears.is_some() && it.at.time_ms == now_ms;
+                assert!(!alerts.iter().any(is_false), "{seed}: an all-clear at {index}");
+                assert!(
+                    !holds || rules.states(&again, now_ms)["r"].answer != Clear,
+                    "{seed}: clear at {index}"
+                );
+                index += 1;
+            }
+            floods += u32::from(holds);
+        }
+    }
+    assert!(floods > 20_000, "{floods}");
 }

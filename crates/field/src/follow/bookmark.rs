@@ -9,9 +9,12 @@ use tidewatch_proof::Hash;
 use super::FollowError;
 use super::outbox::Outbox;
 use crate::durable::replace;
-use crate::rules::Memory;
+use crate::rules::{FirstMemory, Memory};
+use crate::state::wall_ms;
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
+/// What follows the checksum. The first format has no such mark, and begins with the network.
+const FORMAT: &[u8] = b"tidewatch bookmark 2";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Bookmark {
@@ -27,7 +30,12 @@ pub(super) struct Bookmark {
     pub(super) outbox: Outbox,
     /// How many entries before `next` have not.
     pub(super) unexported: u64,
+    /// Alerts that have gone out, but whose files could not be written.
+    pub(super) unfiled: Outbox,
 }
+
+/// A bookmark of the first format.
+type First = (Hash, Option<Hash>, Option<u64>, Option<u64>, FirstMemory, Outbox, u64);
 
 impl Bookmark {
     /// The bookmark kept at `path`, or this one if there is none yet.
@@ -39,7 +47,7 @@ impl Bookmark {
         };
         let body = bytes.split_first_chunk().filter(|(sum, body)| **sum == checksum(body));
         let (_, body) = body.ok_or_else(|| unfit("is damaged, or is not a bookmark"))?;
-        match borsh::from_slice::<Self>(body).ok() {
+        match body.strip_prefix(FORMAT).map_or_else(|| Self::of_first_format(body), borsh::from_slice).ok() {
             None => Err(unfit("was made by another version")),
             Some(kept) if kept.network != self.network => Err(unfit("belongs to another valley")),
             Some(kept) if kept.rules != self.rules => Err(unfit("was made with other rules")),
@@ -50,11 +58,75 @@ impl Bookmark {
 
     /// Takes a copy now, and returns the work of writing it, which may wait for the disk.
     pub(super) fn keeping(&self, path: &Path) -> impl FnOnce() -> Result<(), FollowError> + use<> {
-        let (body, path) = (borsh::to_vec(self).expect("writing to memory cannot fail"), path.to_owned());
+        let (mut body, path) = (FORMAT.to_vec(), path.to_owned());
+        self.serialize(&mut body).expect("writing to memory cannot fail");
         move || replace(&path, &[&checksum(&body)[..], &body].concat()).map_err(FollowError::file(&path))
+    }
+
+    fn of_first_format(body: &[u8]) -> io::Result<Self> {
+        let (network, rules, from, next, memory, outbox, unexported): First = borsh::from_slice(body)?;
+        let (memory, unfiled) = (memory.upgrade(wall_ms()), Outbox::default());
+        Ok(Self { network, rules, from, next, memory, outbox, unexported, unfiled })
     }
 }
 
 fn checksum(body: &[u8]) -> Hash {
     blake3::derive_key(CHECKSUM_CONTEXT, body)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Entry, Payload, Reading, SensorId, Valley};
+
+    use super::*;
+    use crate::rules::Rules;
+    use crate::state::Answer::{Alert, Clear, Unknown};
+
+    /// The program of `01c2cc0` wrote it, with the example's rules, while its broker was away. Every 15 minutes up to
+    /// `NEWEST_MS`, gauge 0 gave 2.6, 2, 2.2, 2.4 and 2.7 m, and 0, 0, 0, 9 and 16 mm. Gauges 1 to 3 then gave 3.4, 3.4 and 1 m.
+    const FIRST: &[u8] = include_bytes!("../../tests/first-format.bookmark");
+    const NEWEST_MS: u64 = 1_798_000_000_000;
+
+    #[test]
+    fn a_bookmark_of_the_first_format_opens_with_nothing_lost() {
+        let roster = Valley::new([1; 32], 4, 16).unwrap().roster;
+        let rules = Rules::from_toml(include_str!("../../../../examples/rules.toml"), &roster).unwrap();
+        let blank = || Bookmark {
+            network: FIRST[32..64].try_into().unwrap(),
+            rules: Some(rules.fingerprint()),
+            from: Some(0),
+            next: Some(0),
+            memory: Memory::default(),
+            outbox: Outbox::default(),
+            unexported: 0,
+            unfiled: Outbox::default(),
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("bookmark");
+        fs::write(&path, FIRST).unwrap();
+        blank().or_kept(&path).unwrap().keeping(&path)().unwrap();
+        let Bookmark { next, mut memory, mut outbox, unexported, .. } = blank().or_kept(&path).unwrap();
+        assert_eq!((next, unexported), (Some(8), 8));
+
+        let send = || outbox.start().inspect(|it| outbox.sent(&it.alert)).map(|it| it.alert);
+        let waiting = std::iter::from_fn(send).map(|it| (it.rule, it.evidence, it.clears.map(|at| at.index)));
+        let expected = [(3, vec![6, 5], None), (0, vec![0], None), (0, vec![1], Some(0)), (0, vec![4], None)];
+        assert_eq!(Vec::from_iter(waiting), expected);
+
+        let states = rules.states(&memory, NEWEST_MS);
+        let states = rules.rules.iter().map(|rule| (states[&rule.name].answer, states[&rule.name].changes));
+        assert_eq!(Vec::from_iter(states), [(Alert, 3), (Unknown, 0), (Unknown, 0), (Alert, 1)]);
+
+        let mut read = |sensor, index, values: &str| {
+            let measurements = values.split(' ').map(|value| value.parse().unwrap()).collect();
+            let reading =
+                Reading { sensor: SensorId(sensor), number: 9, time_ms: NEWEST_MS + 1, measurements };
+            let entry = Entry::new(&Payload::Reading(reading), [0; 64]).unwrap();
+            let alerts = rules.apply(&mut memory, index, &entry, NEWEST_MS).into_iter();
+            Vec::from_iter(alerts.map(|it| (it.rule, it.evidence, it.clears.map(|at| at.index))))
+        };
+        assert_eq!(read(0, 8, "level=2 rain=6"), [(0, vec![8], Some(4)), (2, vec![8, 3, 4], None)]);
+        assert_eq!(read(1, 9, "level=1"), [(3, vec![9], Some(6))]);
+        assert_eq!(rules.states(&memory, NEWEST_MS)["close-the-gate"].answer, Clear);
+    }
 }

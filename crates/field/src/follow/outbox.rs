@@ -86,3 +86,20 @@ fn a_flapping_gauge_waits_for_a_calm_one_and_ends_on_its_newest_change_with_no_m
     let last = send(&mut outbox).unwrap();
     assert_eq!((last.alert.at.index, last.left_out, last.replaces), (999, 743, Some(0)));
 }
+
+#[test]
+fn one_subject_keeps_the_order_of_the_log_with_a_document_in_flight_and_through_a_restart() {
+    let mut before = Outbox::default();
+    for index in 1..=3 {
+        let at = crate::rules::Moment { index, time_ms: 0 };
+        before.push(Alert { rule: 0, gauge: None, at, clears: None, gauges: vec![], evidence: vec![] });
+    }
+    assert_eq!((before.start().is_some(), before.start().is_some()), (true, false));
+    let mut after: Outbox = borsh::from_slice(&borsh::to_vec(&before).unwrap()).unwrap();
+    for index in 1..=3 {
+        let alert = after.start().unwrap().alert;
+        assert_eq!((alert.at.index, after.start().is_some()), (index, false));
+        after.sent(&alert);
+    }
+    assert!(after.start().is_none());
+}
