@@ -31,6 +31,9 @@ pub struct State {
     /// The valley.
     #[serde(with = "hex")]
     pub network: Hash,
+    /// What its topic begins with, if it goes to a broker. Another follower may have been given the same secret.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<String>,
     /// The rules have seen the entries before this index.
     pub index: u64,
     /// When it was written.
@@ -143,6 +146,9 @@ impl State {
                     continue;
                 };
                 match Self::believe(&String::from_utf8_lossy(&payload), Some(secret), &Clocks::now()) {
+                    Ok(state) if state.prefix.as_ref().is_some_and(|theirs| theirs != prefix) => {
+                        why = "the message is from a follower with another --prefix";
+                    }
                     Ok(state) => return Ok(state),
                     Err(error) => why = error,
                 }
