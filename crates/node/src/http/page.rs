@@ -3,7 +3,7 @@
 //! The page asks for everything by relative paths, and only reads. Its two documents here are its own, and
 //! no part of the API. Neither involves the protocol's thread.
 
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError};
 
 use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
@@ -11,10 +11,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::Serialize;
-use tidewatch_proof::{Entry, Kind, Payload, SensorId};
 
 use super::Api;
 use super::failure::Answer;
+use super::levels::{self, Level};
 
 /// The page itself, for the path `/`.
 pub const INDEX: &str = include_str!("../../page/index.html");
@@ -45,8 +45,8 @@ struct Valley<'a> {
 /// What the picture needs of the log, in a fraction of the bytes that the API's readings take.
 #[derive(Serialize)]
 struct Levels {
-    /// For each sensor whose last entry is a reading: its time, and its level if it has one.
-    sensors: Vec<Option<(u64, Option<f64>)>>,
+    /// For each sensor: its newest level and that reading's time, or else the time of its newest reading.
+    sensors: Vec<Option<Level>>,
 }
 
 /// Routes for the page's scripts, styles and icon.
@@ -89,16 +89,12 @@ async fn valley(State(api): State<Arc<Api>>) -> Response {
 async fn levels(State(api): State<Arc<Api>>) -> Answer<Levels> {
     api.seal()?;
     api.on_disk(|api| {
-        // One reading that is being mended must not blank the whole picture.
-        let newest = |sensor| time_and_level(&api.log.latest(sensor).ok()??.1);
-        let sensors = (0..).map(SensorId).take(api.roster.sensors().len()).map(newest).collect();
+        // The work is done on a copy, so that a read that hangs holds up no other request.
+        let mut gauges = api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        levels::update(&mut gauges, &api.log);
+        let sensors = gauges.iter().map(|gauge| gauge.newest).collect();
+        api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone_from_slice(&gauges);
         Ok(Json(Levels { sensors }))
     })
     .await
-}
-
-fn time_and_level(entry: &Entry) -> Option<(u64, Option<f64>)> {
-    let Payload::Reading(reading) = entry.payload() else { return None };
-    let level = reading.measurements.iter().find(|measurement| measurement.kind == Kind::LEVEL);
-    Some((reading.time_ms, level.map(|level| level.to_f64())))
 }

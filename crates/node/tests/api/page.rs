@@ -1,6 +1,7 @@
 //! What the page is given. `crates/tidewatch/tests/browser` tests what it makes of it.
 
 use serde_json::{Value, json};
+use tidewatch_proof::{Entry, Gap, Payload, Reading, SensorId};
 use tidewatch_protocol::Phase;
 
 use crate::rig::{Rig, decode, until};
@@ -25,4 +26,42 @@ fn levels_come_from_the_sealed_log_and_only_while_serving() {
 
     rig.script().status.phase = Phase::CatchingUp;
     until(|| rig.get("/page/levels.json").status() == 503);
+}
+
+/// Seals `entries`, and then so many readings of sensor 1's battery, each dated by its number.
+fn seal_batteries(rig: &Rig, entries: &[Entry], numbers: std::ops::Range<u64>) {
+    let battery = |number| {
+        let measurements = vec!["battery=12.1".parse().unwrap()];
+        rig.sign(1, &Payload::Reading(Reading { sensor: SensorId(1), number, time_ms: number, measurements }))
+    };
+    let entries = Vec::from_iter(entries.iter().cloned().chain(numbers.map(battery)));
+    let size = rig.status().status.log_size + entries.len() as u64;
+    rig.script().waiting.extend(entries);
+    until(|| rig.status().status.log_size >= size);
+}
+
+fn level_of_sensor_1(rig: &Rig) -> Value {
+    decode::<Value>(rig.get("/page/levels.json")).1["sensors"][1].clone()
+}
+
+#[test]
+fn a_level_outlasts_gaps_and_readings_that_have_none() {
+    let rig = Rig::serving();
+    seal_batteries(&rig, &[], 1..3);
+    assert_eq!(level_of_sensor_1(&rig), json!([2, null]));
+    seal_batteries(&rig, &[rig.reading(1, 3, 1000), rig.reading(1, 4, 4200)], 5..100);
+    until(|| level_of_sensor_1(&rig) == json!([1, 4.2]));
+    let gap = rig.sign(1, &Payload::Gap(Gap { sensor: SensorId(1), from: 101, to: 9_000 }));
+    seal_batteries(&rig, &[rig.reading(1, 100, 4300), gap], 9_001..9_003);
+    until(|| level_of_sensor_1(&rig) == json!([1, 4.3]));
+    seal_batteries(&rig, &[], 9_003..9_700);
+    assert_eq!(level_of_sensor_1(&rig), json!([1, 4.3]));
+}
+
+#[test]
+#[should_panic(expected = "the level is forgotten")]
+fn known_issue_a_level_is_found_behind_any_number_of_readings_that_have_none() {
+    let rig = Rig::serving();
+    seal_batteries(&rig, &[rig.reading(1, 1, 4200)], 2..600);
+    assert!((0..100).any(|_| level_of_sensor_1(&rig) == json!([1, 4.2])), "the level is forgotten");
 }
