@@ -5,6 +5,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use tidewatch_protocol::Fork;
+
 /// A result with this crate's error.
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -47,12 +49,25 @@ pub enum Error {
          up by itself"
     )]
     Disk(io::Error),
+    /// The node has met a seal that contradicts one of its own.
+    #[error(
+        "the node has stopped, because {0}.\nMore nodes than the valley can bear have lied, or have run on old or \
+         lost disks. This node may hold saved readings that the others lack, so it will not start on this data \
+         folder again. Keep the folder, and see \"If the log forks\" in docs/operating.md. The two seals are:\n{seals}",
+        seals = serde_json::to_string(.0).unwrap_or_default()
+    )]
+    Fork(Box<Fork>),
     /// The system refused a thread, a descriptor or the like.
     #[error("the system refused the node what it needs: {0}")]
     System(io::Error),
 }
 
 impl Error {
+    /// Why the protocol could not go on.
+    pub(crate) fn halt(error: io::Error) -> Self {
+        error.downcast().map_or_else(Self::Disk, |fork| Self::Fork(Box::new(fork)))
+    }
+
     /// Turns a problem into an error that names the file.
     pub(crate) fn file<P: Display>(path: &Path) -> impl FnOnce(P) -> Self {
         move |problem| Self::File { path: path.to_owned(), problem: problem.to_string() }

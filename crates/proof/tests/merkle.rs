@@ -103,6 +103,19 @@ fn a_range_proof_proves_its_own_leaves_and_no_others() {
 }
 
 #[test]
+fn a_range_proof_shows_the_root_of_all_before_it() {
+    for size in 1..=40 {
+        let leaves = leaves(size);
+        for (start, end) in (0..size).flat_map(|start| (start + 1..=size).map(move |end| (start, end))) {
+            let proof = range_proof(start..end, size, stored(&leaves)).unwrap();
+            let shown = |root| prefix_root(start, slice(&leaves, start..end), &proof, size, &root);
+            assert_eq!(shown(root(&leaves)), Some(root(slice(&leaves, 0..start))));
+            assert_eq!(shown([7; 32]), None);
+        }
+    }
+}
+
+#[test]
 fn a_consistency_proof_ties_a_tree_to_its_prefixes_alone() {
     let leaves = leaves(40);
     for (old_size, size) in (1..=40).flat_map(|size| (0..=size).map(move |old_size| (old_size, size))) {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidewatch_proof::{Entry, NodeId, Params, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
-use tidewatch_protocol::{Engine, Machine, Refusal, Rejected, Setup, Status, Time};
+use tidewatch_protocol::{Engine, Fork, Machine, Refusal, Rejected, Setup, Status, Time};
 
 use self::disk::Mounted;
 pub use self::disk::{Disk, piece};
@@ -30,6 +30,8 @@ pub struct Puppet {
     pub me: NodeId,
     /// All that it has sent, and to whom. A script may clear this.
     pub said: Vec<(NodeId, Message)>,
+    /// The fork at which it has stopped in this life, if it has.
+    pub fork: Option<Fork>,
     now: Time,
     disk: Arc<Mutex<Disk>>,
     /// `None` once the disk's fuse has blown.
@@ -51,6 +53,7 @@ impl Puppet {
         let mut puppet = Self {
             me: peers::puppet(),
             said: Vec::new(),
+            fork: None,
             now: Time::ZERO,
             disk: Arc::new(Mutex::new(disk)),
             node: None,
@@ -74,6 +77,7 @@ impl Puppet {
         let node = Machine::start(setup, Box::new(storage), recovered, self.now);
         self.node.insert(node.expect("a node can read its own journal")).hurry(self.busy_until);
         self.said.clear();
+        self.fork = None;
         self.step();
     }
 
@@ -154,7 +158,9 @@ impl Puppet {
 
     fn step(&mut self) {
         let mut wire = Vec::new();
-        self.node.take_if(|node| node.step(self.now, &mut wire).is_err());
+        if let Some(Err(error)) = self.node.as_mut().map(|node| node.step(self.now, &mut wire)) {
+            (self.node, self.fork) = (None, error.downcast().ok());
+        }
         for (to, payload) in wire {
             assert!(to != self.me && to.index() < PARAMS.nodes, "a datagram for node {to}");
             for message in Message::decode_all(&payload).expect("a node sends what nodes can read") {
