@@ -18,7 +18,9 @@ use tidewatch_protocol::{Engine, Fork, Machine, Refusal, Rejected, Setup, Status
 
 use self::disk::Mounted;
 pub use self::disk::{Disk, piece};
-pub use self::peers::{author, certificate, head, probe, reading, shards, slot, ticket, timeout_vote};
+pub use self::peers::{
+    author, certificate, head, probe, reading, shards, shards_in, slot, ticket, timeout_vote,
+};
 
 /// The puppet's valley. Its quorum is five.
 pub const PARAMS: Params =
@@ -30,6 +32,8 @@ pub struct Puppet {
     pub me: NodeId,
     /// All that it has sent, and to whom. A script may clear this.
     pub said: Vec<(NodeId, Message)>,
+    /// Whether its next start is under the operator's order to take a lost journal as sound.
+    pub trusts_lost_journal: bool,
     /// The fork at which it has stopped in this life, if it has.
     pub fork: Option<Fork>,
     now: Time,
@@ -53,6 +57,7 @@ impl Puppet {
         let mut puppet = Self {
             me: peers::puppet(),
             said: Vec::new(),
+            trusts_lost_journal: false,
             fork: None,
             now: Time::ZERO,
             disk: Arc::new(Mutex::new(disk)),
@@ -72,7 +77,13 @@ impl Puppet {
         drop(disk);
         self.starts = self.starts.wrapping_add(1);
         let (keys, entropy) = (Arc::new(keys::Credulous), [self.starts; 32]);
-        let setup = Setup { params: PARAMS, me: self.me, keys, entropy, trust_lost_journal: false };
+        let setup = Setup {
+            params: PARAMS,
+            me: self.me,
+            keys,
+            entropy,
+            trust_lost_journal: self.trusts_lost_journal,
+        };
         let (storage, recovered) = Mounted::new(self.disk.clone());
         let node = Machine::start(setup, Box::new(storage), recovered, self.now);
         self.node.insert(node.expect("a node can read its own journal")).hurry(self.busy_until);

@@ -86,7 +86,8 @@ impl Puppet {
         for ((lane, term), holder) in (0..).zip(status.terms).zip(status.authors) {
             let (slot, peer) = (slot(round, lane), author(slot(round, lane), term));
             let seat = Seat { slot, term, author: holder.filter(|&it| it == self.me).unwrap_or(peer) };
-            let (digest, shards) = shards_in(seat, Self::body(round, if lane == 0 { entries } else { &[] }));
+            let (digest, shards) =
+                shards_in(seat, Self::body(round, if lane == 0 { entries } else { &[] }), 1.0);
             shards.iter().for_each(|shard| _ = self.hear(peer, shard));
             self.certify_slot(Stage::Ready, slot, Some(digest));
             // From an author that is not in office, the node takes a vertex only once it is certified.
@@ -164,11 +165,12 @@ pub fn certificate(statement: Statement, signers: &[NodeId]) -> Message {
 
 /// A signed vertex: its digest, and just the shards that it takes.
 pub fn shards((slot, term): (Slot, Term), body: Body) -> (Digest, Vec<Message>) {
-    shards_in(Seat { slot, term, author: author(slot, term) }, body)
+    shards_in(Seat { slot, term, author: author(slot, term) }, body, 1.0)
 }
 
-fn shards_in(seat: Seat, body: Body) -> (Digest, Vec<Message>) {
-    let (vertex, coded) = Vertex::build(seat, body, 1.0, &PARAMS, &Credulous);
+/// The same for any author, with the parity for links that deliver this share of the shards.
+pub fn shards_in(seat: Seat, body: Body, shard_yield: f64) -> (Digest, Vec<Message>) {
+    let (vertex, coded) = Vertex::build(seat, body, shard_yield, &PARAMS, &Credulous);
     let shards = (0..vertex.header().shape.needed).filter_map(|index| coded.shard(index));
     let messages = shards.map(|shard| Message::Shard(Hop::Push, vertex.signed.clone(), shard)).collect();
     (vertex.header().digest(), messages)
