@@ -43,7 +43,10 @@ pub(crate) fn write(entries: &[Entry], writer: &mut impl Write) -> io::Result<()
 pub(crate) fn read(reader: &mut impl Read) -> io::Result<Vec<Entry>> {
     let count = u32::deserialize_reader(reader)?;
     let mut payload = [0; Entry::BYTES_MAX];
-    (0..count).map(|_| read_entry(reader, &mut payload)).collect()
+    let mut entries = (0..count).map(|_| read_entry(reader, &mut payload)).collect::<io::Result<Vec<_>>>()?;
+    // It has grown by doubling, since the count is only a claim, and is held until its round is sealed.
+    entries.shrink_to_fit();
+    Ok(entries)
 }
 
 /// Turns the previous payload into the next, and joins that to its signature.
