@@ -26,32 +26,40 @@ struct Record {
     others: BTreeMap<String, IgnoredAny>,
 }
 
-pub(super) fn parse(text: &str, now_ms: u64) -> Result<Vec<Sample>, BadInput> {
+/// A bad record costs the reading of its own moment, and no other.
+pub(super) fn parse(text: &str, now_ms: u64) -> Result<Vec<Result<Sample, BadInput>>, BadInput> {
     let pack: Vec<Record> = serde_json::from_str(text).map_err(|error| BadInput::Senml(error.to_string()))?;
-    let mut moments = BTreeMap::<u64, Vec<Measurement>>::new();
-    let mut last = Record::default();
+    let mut moments = BTreeMap::<u64, Vec<Result<Measurement, BadInput>>>::new();
+    let (mut last, mut rows) = (Record::default(), Vec::new());
     for record in pack {
+        // The RFC marks a field that must be understood with a final underscore. It may bear on any record.
+        if let Some(field) = record.others.keys().find(|field| field.ends_with('_')) {
+            return Err(unsignable(field));
+        }
         let (bn, bt, bu, bv) =
             (record.bn.or(last.bn), record.bt.or(last.bt), record.bu.or(last.bu), record.bv.or(last.bv));
         last = Record { bn, bt, bu, bv, ..record };
-        if let Some(measurement) = last.measurement()? {
-            moments.entry(last.time_ms(now_ms)?).or_default().push(measurement);
+        match (last.measurement().transpose(), last.time_ms(now_ms)) {
+            (None, _) => {}
+            (Some(measurement), Ok(time_ms)) => moments.entry(time_ms).or_default().push(measurement),
+            (Some(_), Err(why)) => rows.push(Err(why)),
         }
     }
-    if moments.is_empty() {
-        return Err(BadInput::Count(0));
-    }
-    Ok(moments.into_iter().map(|(time_ms, measurements)| Sample { time_ms, measurements }).collect())
+    rows.extend(moments.into_iter().map(|(time_ms, measurements)| {
+        Ok(Sample { time_ms, measurements: measurements.into_iter().collect::<Result<_, _>>()? })
+    }));
+    if rows.is_empty() { Err(BadInput::Count(0)) } else { Ok(rows) }
+}
+
+fn unsignable(field: &str) -> BadInput {
+    BadInput::Senml(format!("the field `{field}` cannot be signed"))
 }
 
 impl Record {
     /// `None` for a record that only sets base fields.
     fn measurement(&self) -> Result<Option<Measurement>, BadInput> {
-        // The RFC marks a field that must be understood with a final underscore.
-        let is_unsignable =
-            |field: &&String| field.ends_with('_') || ["vs", "vb", "vd", "s"].contains(&field.as_str());
-        if let Some(field) = self.others.keys().find(is_unsignable) {
-            return Err(BadInput::Senml(format!("the field `{field}` cannot be signed")));
+        if let Some(field) = ["vs", "vb", "vd", "s"].iter().find(|field| self.others.contains_key(**field)) {
+            return Err(unsignable(field));
         }
         let Some(value) = self.v else { return Ok(None) };
         let name = [&self.bn, &self.n].map(|part| part.as_deref().unwrap_or_default()).concat();
