@@ -207,6 +207,17 @@ impl Program {
         (program, out)
     }
 
+    /// Its standard input is the caller's, and may outlast it.
+    pub(crate) fn spawn_on(command: &mut Command, input: impl Into<Stdio>) -> Self {
+        let command = command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().expect("it starts");
+        let (out, err) = (child.stdout.take().expect("a pipe"), child.stderr.take().expect("a pipe"));
+        let mut program = Self { child, lines: Arc::default(), readers: Vec::new(), passed: 0 };
+        program.collect(out);
+        program.collect(err);
+        program
+    }
+
     fn collect(&mut self, output: impl Read + Send + 'static) {
         let lines = self.lines.clone();
         let keep = move |line| lines.lock().expect("no panic holds it").push(line);

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::Serialize;
 use tidewatch_proof::{Payload, Reading};
 
-use super::{Segments, count_above, read_note, settled};
+use super::{Segments, count_above, read_note, settled, unnumbered};
 
 const LISTED_MAX: usize = 10;
 
@@ -24,7 +24,8 @@ impl Backlog {
     /// Looks into the spool in `folder`.
     pub fn read(folder: &Path) -> io::Result<Self> {
         let (segments, noted) = (Segments::list(folder)?, read_note(folder)?);
-        if noted.is_none() && segments.end().is_none() {
+        let unnumbered = unnumbered::count(folder)?;
+        if noted.is_none() && segments.end().is_none() && unnumbered == 0 {
             return Err(io::Error::other("no gauge has kept anything there"));
         }
         let settled = settled(noted, &segments);
@@ -33,7 +34,7 @@ impl Backlog {
             Payload::Gap(_) => None,
         };
         let oldest = segments.above(settled).flatten().take(LISTED_MAX).filter_map(reading).collect();
-        Ok(Self { waiting: count_above(settled, &segments), oldest })
+        Ok(Self { waiting: count_above(settled, &segments) + unnumbered, oldest })
     }
 }
 

@@ -1,4 +1,5 @@
 use std::ops::RangeInclusive;
+use std::os::unix::fs::symlink;
 
 use tempfile::{TempDir, tempdir};
 use tidewatch_proof::{Payload, Reading};
@@ -126,4 +127,57 @@ fn a_spool_serves_one_gauge_at_a_time_and_one_sensor_ever() {
     assert!(refusal([1; 32], 3).contains("another gauge"));
     drop(spool);
     assert!(refusal([1; 32], 4).contains("another sensor") && refusal([2; 32], 3).contains("another roster"));
+}
+
+#[test]
+fn an_append_that_meets_a_full_disk_leaves_nothing_behind() {
+    let (folder, last) = (tempdir().unwrap(), SEGMENT_SLOTS + 2);
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=2)).unwrap();
+    symlink("/dev/full", spool.segments.path(SEGMENT_SLOTS + 1)).unwrap();
+    assert!(is_full(&spool.append(&entries(3..=last)).unwrap_err()));
+    assert_eq!((spool.next_number(), Backlog::read(folder.path()).unwrap().waiting), (3, 2));
+    spool.append(&entries(3..=last)).unwrap();
+    assert_eq!(backlog(&spool), format!("1-{last}"));
+}
+
+/// Reading or writing the start of this file fails with EIO.
+const BAD_SECTOR: &str = "/proc/self/mem";
+
+#[test]
+fn a_bad_sector_is_given_up_only_while_the_disk_works() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=2)).unwrap();
+    let (segment, draft) = (spool.segments.path(1), folder.path().join("progress.part"));
+    fs::remove_file(&segment).and_then(|()| symlink(BAD_SECTOR, &segment)).unwrap();
+    spool.append(&entries(3..=3)).unwrap();
+    assert!(is_unreadable(&spool.after(0).unwrap_err()));
+
+    symlink(BAD_SECTOR, &draft).unwrap();
+    assert!(spool.after_bad_sector(0).is_err());
+    fs::remove_file(draft).unwrap();
+    assert_eq!(spool.after_bad_sector(0).unwrap(), Some(Held::Lost { from: 1, to: 2 }));
+    assert_eq!(spool.after(2).unwrap(), entries(3..=3).pop().map(Held::Entry));
+}
+
+#[test]
+fn a_note_in_a_bad_sector_counts_as_none() {
+    let folder = tempdir().unwrap();
+    open(&folder).append(&entries(1..=2)).unwrap();
+    [NOTE, MARKS].iter().for_each(|name| symlink(BAD_SECTOR, folder.path().join(name)).unwrap());
+    assert_eq!(backlog(&open(&folder)), "1-2");
+}
+
+#[test]
+fn a_twin_is_not_taken_for_the_copy_of_a_reading_whose_move_was_cut_short() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=1)).unwrap();
+    let sample = spool.sample(1).unwrap().unwrap();
+    assert!(spool.begin_move(1, &sample).unwrap());
+    drop(spool);
+    let mut spool = open(&folder);
+    spool.append(&entries(2..=2)).unwrap();
+    assert!(spool.begin_move(1, &sample).unwrap());
 }

@@ -1,0 +1,115 @@
+//! The way from a source into the spool, on which each sample is stored once.
+
+use super::source::{Delivery, Key, Message, Rows};
+use super::spool::{Changes, unnumbered};
+use super::{Error, Gauge};
+
+/// Messages share a sync until they have this many rows. A disk that is nearly full may have room for no more.
+const BATCH_ROWS: usize = 2048;
+
+impl Gauge {
+    /// Stores what is held, and only then lets the source acknowledge it. What cannot be stored stays held.
+    /// With `sync_marks`, it is known again after a power cut too.
+    pub(super) fn take(&mut self, sync_marks: bool) -> Result<(), Error> {
+        if self.spool.is_new() {
+            return self.put_aside();
+        }
+        if self.unnumbered > 0 {
+            self.number_what_was_put_aside()?;
+        }
+        while !self.held.is_empty() {
+            let mut held = std::mem::take(&mut self.held);
+            let count = batch_length(&held);
+            let outcome =
+                self.store(&held[..count], sync_marks).and_then(|()| self.report(held.drain(..count)));
+            self.held = held;
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Keeps on disk, without numbers, whatever no broker keeps.
+    fn put_aside(&mut self) -> Result<(), Error> {
+        let mut held = std::mem::take(&mut self.held);
+        held.retain(|delivery| {
+            let key = message(delivery).and_then(|message| message.origin).map(|origin| origin.key);
+            !matches!(key, Some(Key::Packet(_)))
+        });
+        let messages = held.iter().filter_map(message).map(|message| (message.origin, &message.rows.samples));
+        unnumbered::append(self.spool.folder(), messages.clone())?;
+        self.unnumbered += messages.map(|(_, samples)| samples.len() as u64).sum::<u64>();
+        self.report(held.into_iter())
+    }
+
+    fn number_what_was_put_aside(&mut self) -> Result<(), Error> {
+        let deliveries =
+            Vec::from_iter(unnumbered::read(self.spool.folder())?.into_iter().map(|(origin, samples)| {
+                let rows = Rows { samples, skipped: Vec::new() };
+                Delivery::Message(Message { origin: Some(origin), rows, stored: Box::new(|| ()) })
+            }));
+        let mut rest = &deliveries[..];
+        while !rest.is_empty() {
+            let (batch, later) = rest.split_at(batch_length(rest));
+            self.store(batch, true)?;
+            rest = later;
+        }
+        unnumbered::remove(self.spool.folder())?;
+        self.unnumbered = 0;
+        Ok(())
+    }
+
+    /// Signs and stores those samples that are not in the spool already.
+    fn store(&mut self, deliveries: &[Delivery], sync_marks: bool) -> Result<(), Error> {
+        let (mut entries, mut changes) = (Vec::new(), Changes::default());
+        for delivery in deliveries {
+            match delivery {
+                Delivery::Message(Message { origin, rows, .. }) => {
+                    let (places, before) =
+                        (self.spool.missing(&changes, *origin, rows.samples.len()), entries.len());
+                    for &place in &places {
+                        let number = self.spool.next_number() + entries.len() as u64;
+                        entries.push(self.sign_sample(&rows.samples[place], number)?);
+                    }
+                    if let Some(origin) = origin {
+                        changes.mark(*origin, &places, &entries[before..]);
+                    }
+                }
+                Delivery::Forget(is_past) => self.spool.forget(&mut changes, is_past),
+                Delivery::Notice(_) | Delivery::Failed(_) => {}
+            }
+        }
+        Ok(self.spool.append_marked(&entries, changes, sync_marks)?)
+    }
+
+    /// Tells the source and the operator of deliveries that are on disk.
+    fn report(&mut self, deliveries: impl Iterator<Item = Delivery>) -> Result<(), Error> {
+        for delivery in deliveries {
+            match delivery {
+                Delivery::Message(message) => {
+                    (message.stored)();
+                    message.rows.skipped.into_iter().for_each(&mut self.tell);
+                }
+                Delivery::Notice(notice) => (self.tell)(notice),
+                Delivery::Forget(_) => {}
+                Delivery::Failed(why) => return Err(Error::Source(why)),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn message(delivery: &Delivery) -> Option<&Message> {
+    match delivery {
+        Delivery::Message(message) => Some(message),
+        _ => None,
+    }
+}
+
+fn batch_length(deliveries: &[Delivery]) -> usize {
+    let mut rows = 0;
+    let is_enough = |delivery| {
+        rows += message(delivery).map_or(0, |message| message.rows.samples.len());
+        rows >= BATCH_ROWS
+    };
+    deliveries.iter().position(is_enough).map_or(deliveries.len(), |last| last + 1)
+}

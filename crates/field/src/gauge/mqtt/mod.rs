@@ -1,0 +1,350 @@
+//! Values from an MQTT 5 broker, each once: a message is acknowledged only when it is on disk, and is known if it
+//! comes again.
+//!
+//! A broker repeats a message with the DUP flag and under its first packet identifier. It may give that identifier
+//! to another message, perhaps one that looks alike, as soon as it has the acknowledgement. So the spool must forget
+//! the first message then. MQTT confirms no acknowledgement, but a broker answers requests in order. So the
+//! acknowledgements are followed by a request to leave a topic that was never asked for, and its answer confirms them.
+
+mod trim;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
+use rumqttc::mqttbytes::QoS;
+use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeReasonCode};
+use rumqttc::{
+    AckMode, AsyncClient, ConnectionError, Event, EventLoop, ManualAck, Outgoing, PersistedAckMode,
+    PersistedSession, SessionStore, SessionStoreError, SessionStoreKey, SubscribeFilterInput,
+};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+use super::source::{AHEAD_MAX, Delivery, Key, Message, Origin, Rows, digest};
+use super::{BadInput, Columns, Notice};
+use crate::{Broker, durable};
+
+/// How long the broker keeps messages for a gauge that is away.
+const SESSION_EXPIRY_S: u32 = 30 * 24 * 3600;
+/// The most messages that the broker may send ahead of their acknowledgements.
+const UNACKNOWLEDGED_MAX: u16 = 32;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// The file in the spool that names the topic which the broker's session holds.
+const TOPIC_FILE: &str = "topic";
+
+/// Which messages to take.
+pub struct Subscription {
+    /// Where from.
+    pub broker: Broker,
+    /// The name under which the broker keeps messages while the gauge is away.
+    pub client_id: String,
+    /// The topic, which may have wildcards.
+    pub topic: String,
+}
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+struct Listener {
+    subscription: Subscription,
+    columns: Columns,
+    topic_file: PathBuf,
+    client: AsyncClient,
+    gauge: mpsc::Sender<Delivery>,
+    /// Room for rows that are not on disk yet.
+    room: Arc<Semaphore>,
+    /// Messages on their way to the disk. The connection is served meanwhile, or the broker would hang up on a
+    /// gauge with a slow disk. Each gives its acknowledgement, or an error if the gauge has let it go.
+    storing: FuturesOrdered<BoxFuture<'static, Result<Option<ManualAck>, oneshot::error::RecvError>>>,
+    connection: Option<Connection>,
+    is_lost: bool,
+    is_stopping: bool,
+}
+
+/// What is known of packet identifiers on one connection.
+#[derive(Default)]
+struct Connection {
+    /// Those of the messages that were taken, and whose acknowledgements the broker has not confirmed.
+    open: BTreeSet<u16>,
+    /// Those whose acknowledgements have left, and have no request behind them yet.
+    acknowledged: BTreeSet<u16>,
+    /// Those that the answer to each request will confirm.
+    confirming: BTreeMap<u16, BTreeSet<u16>>,
+    is_asking: bool,
+    /// How many messages have come that were no repeats.
+    new_messages: u64,
+}
+
+pub(super) async fn listen(
+    subscription: Subscription,
+    columns: Columns,
+    spool: PathBuf,
+    gauge: mpsc::Sender<Delivery>,
+    stop: watch::Receiver<bool>,
+) {
+    let mut options = subscription.broker.options(&subscription.client_id);
+    options
+        .set_clean_start(false)
+        .set_session_expiry_interval(Some(SESSION_EXPIRY_S))
+        .set_session_store(NothingInFlight)
+        .set_ack_mode(AckMode::Manual)
+        .set_receive_maximum(Some(UNACKNOWLEDGED_MAX))
+        .set_socket_connector(trim::connect)
+        .set_unlimited_incoming_packet_size();
+    // This task also drains the queue of requests, so it must never have to wait for room there.
+    let (client, events) = AsyncClient::builder(options).capacity(usize::from(u16::MAX)).build();
+    let mut listener = Listener {
+        subscription,
+        columns,
+        topic_file: spool.join(TOPIC_FILE),
+        client,
+        gauge,
+        room: Arc::new(Semaphore::new(AHEAD_MAX)),
+        storing: FuturesOrdered::new(),
+        connection: None,
+        is_lost: false,
+        is_stopping: false,
+    };
+    if let Err(why) = listener.run(events, stop).await {
+        listener.gauge.send(Delivery::Failed(why.to_string())).await.ok();
+    }
+}
+
+impl Listener {
+    /// After a stop it takes no more messages, and ends once the broker has confirmed the acknowledgements of the rest.
+    async fn run(&mut self, mut events: EventLoop, mut stop: watch::Receiver<bool>) -> Result<(), Failure> {
+        loop {
+            let mut next = pin!(events.poll());
+            let event = loop {
+                if self.is_stopping
+                    && self.connection.as_ref().is_none_or(|connection| connection.open.is_empty())
+                {
+                    return Ok(());
+                }
+                tokio::select! {
+                    event = &mut next => break event,
+                    Some(stored) = self.storing.next() => match stored {
+                        Ok(Some(acknowledgement)) => self.client.try_manual_ack(acknowledgement)?,
+                        Ok(None) => {}
+                        Err(_) => return Ok(()),
+                    },
+                    _ = stop.changed(), if !self.is_stopping => self.is_stopping = true,
+                }
+            };
+            match event {
+                Ok(Event::Incoming(packet)) => self.on_packet(packet).await?,
+                Ok(Event::Outgoing(packet)) => self.on_sent(&packet),
+                Ok(Event::Auth(_)) => {}
+                Err(error) => self.on_lost(&error).await?,
+            }
+            if let Some(connection) = &mut self.connection
+                && !connection.is_asking
+                && !connection.acknowledged.is_empty()
+            {
+                connection.is_asking = true;
+                self.client.try_unsubscribe(format!("{}/acknowledged", self.subscription.client_id))?;
+            }
+        }
+    }
+
+    async fn on_packet(&mut self, packet: Packet) -> Result<(), Failure> {
+        let topic = &self.subscription.topic;
+        match packet {
+            Packet::ConnAck(answer) => {
+                (self.connection, self.is_lost) = (Some(Connection::default()), false);
+                // A message that fits both an earlier topic and this one would come twice.
+                if let Some(earlier) =
+                    fs::read_to_string(&self.topic_file).ok().filter(|earlier| earlier != topic)
+                {
+                    self.client.try_unsubscribe(earlier).ok();
+                }
+                // A retained message is an old value, which would be signed anew at every start.
+                let filter = SubscribeFilterInput::new(topic, QoS::AtLeastOnce);
+                self.client.try_subscribe_many([filter.retain_forward_rule(RetainForwardRule::Never)])?;
+                if !answer.session_present {
+                    self.forget(|_| true).await?;
+                }
+            }
+            Packet::SubAck(answer) => {
+                let [SubscribeReasonCode::Success(_)] = answer.return_codes[..] else {
+                    return Err(
+                        format!("the broker refuses the topic {topic}: {:?}", answer.return_codes).into()
+                    );
+                };
+                if !fs::read_to_string(&self.topic_file).is_ok_and(|noted| noted == *topic) {
+                    // A full disk must not keep the backlog from being handed in. The next connection tries again.
+                    durable::replace(&self.topic_file, topic.as_bytes()).ok();
+                }
+                self.send(Delivery::Notice(Notice::Listening(topic.clone()))).await?;
+            }
+            Packet::UnsubAck(answer) => {
+                let Some(connection) = &mut self.connection else { return Ok(()) };
+                let confirmed = connection.confirming.remove(&answer.pkid).unwrap_or_default();
+                connection.open.retain(|id| !confirmed.contains(id));
+                connection.is_asking = false;
+                self.forget(move |id| confirmed.contains(&id)).await?;
+            }
+            Packet::Publish(message) => self.on_message(message).await?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn on_sent(&mut self, packet: &Outgoing) {
+        let Some(connection) = &mut self.connection else { return };
+        match *packet {
+            Outgoing::PubAck(id) => _ = connection.acknowledged.insert(id),
+            Outgoing::Unsubscribe(request) => {
+                connection.confirming.insert(request, std::mem::take(&mut connection.acknowledged));
+            }
+            _ => {}
+        }
+    }
+
+    async fn on_lost(&mut self, error: &ConnectionError) -> Result<(), Failure> {
+        // On the next connection, their packet identifiers may come to mean other messages.
+        self.storing.clear();
+        self.connection = None;
+        if std::mem::replace(&mut self.is_lost, true) {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            return Ok(());
+        }
+        self.send(Delivery::Notice(Notice::BrokerLost(error.to_string()))).await
+    }
+
+    async fn on_message(&mut self, message: Publish) -> Result<(), Failure> {
+        let (id, is_kept) = (message.pkid, message.qos != QoS::AtMostOnce);
+        if let Some(connection) = self.connection.as_mut().filter(|_| is_kept) {
+            // Whatever had this identifier before is done with, and no answer may have this message forgotten.
+            connection.confirming.values_mut().for_each(|ids| _ = ids.remove(&id));
+            connection.acknowledged.remove(&id);
+            if self.is_stopping {
+                connection.open.remove(&id);
+                return self.forget(move |other| other == id && !message.dup).await;
+            }
+            connection.open.insert(id);
+            connection.new_messages += u64::from(!message.dup);
+            // Repeats come first. Of what has not come by now, the broker had the acknowledgement.
+            if !message.dup && connection.new_messages == u64::from(UNACKNOWLEDGED_MAX) {
+                let open = connection.open.clone();
+                self.forget(move |id| !open.contains(&id)).await?;
+            }
+        }
+        let name = String::from_utf8_lossy(&message.topic);
+        let (mut rows, place) = (Rows::default(), format!("a message on {name:.200}"));
+        if is_asked_for(&name, &self.subscription.topic) {
+            // A header holds for its own message only, since other publishers may share the topic.
+            rows.read(&message.payload, &mut self.columns.clone(), &place);
+        } else {
+            rows.skip(&place, BadInput::OtherTopic);
+        }
+        let digest = digest(&[&message.topic, &message.payload]);
+        let origin = is_kept.then_some(Origin { key: Key::Packet(id), digest, is_repeat: message.dup });
+        let room = self.room.clone().acquire_many_owned(rows.weight() as u32).await?;
+        let ((report, on_disk), acknowledgement) = (oneshot::channel(), self.client.prepare_ack(&message));
+        self.storing.push_back(on_disk.map(|stored| stored.map(|()| acknowledgement)).boxed());
+        let stored = Box::new(move || drop((room, report.send(()))));
+        self.send(Delivery::Message(Message { origin, rows, stored })).await
+    }
+
+    async fn forget(&mut self, is_past: impl Fn(u16) -> bool + Send + 'static) -> Result<(), Failure> {
+        self.send(Delivery::Forget(Box::new(move |key| matches!(key, Key::Packet(id) if is_past(id))))).await
+    }
+
+    async fn send(&mut self, delivery: Delivery) -> Result<(), Failure> {
+        self.gauge.send(delivery).await.or(Err("the gauge has stopped".into()))
+    }
+}
+
+/// The library matches no name that starts with `$`, and knows no shared subscriptions.
+fn is_asked_for(name: &str, topic: &str) -> bool {
+    let shared = topic.strip_prefix("$share/").and_then(|rest| Some(rest.split_once('/')?.1));
+    // Some brokers take these for a shared and an exclusive subscription, and others for part of the name.
+    let special = topic.strip_prefix("$queue/").or(topic.strip_prefix("$exclusive/"));
+    let mut filters = [Some(topic), shared, special].into_iter().flatten();
+    filters.any(|filter| rumqttc::mqttbytes::matches(&format!("/{name}"), &format!("/{filter}")))
+}
+
+/// The client's half of a lasting session, which for a subscriber at QoS 1 is always empty. With no
+/// store at all, the library resumes the broker's half but then drops any request to subscribe.
+#[derive(Debug)]
+struct NothingInFlight;
+
+type Stored<'a, T> = BoxFuture<'a, Result<T, SessionStoreError>>;
+
+impl SessionStore for NothingInFlight {
+    fn load<'a>(&'a self, key: &'a SessionStoreKey) -> Stored<'a, Option<PersistedSession>> {
+        Box::pin(async {
+            Ok(Some(PersistedSession {
+                format_version: 1,
+                client_id: key.client_id().into(),
+                clean_start: false,
+                session_expiry_interval: Some(SESSION_EXPIRY_S),
+                outgoing_inflight_upper_limit: None,
+                ack_mode: PersistedAckMode::Manual,
+                last_pkid: 0,
+                last_puback: 0,
+                replay: Vec::new(),
+                incoming_qos2: Vec::new(),
+            }))
+        })
+    }
+
+    fn save<'a>(&'a self, _: &'a SessionStoreKey, _: &'a PersistedSession) -> Stored<'a, ()> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn clear<'a>(&'a self, _: &'a SessionStoreKey) -> Stored<'a, ()> {
+        Box::pin(async { Ok(()) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// If each message waited for its own sync, a slow disk would keep acknowledgements and pings from the broker.
+    /// It would hang up and send the same messages again, and the gauge would sign them again, without end.
+    #[tokio::test]
+    async fn the_connection_is_served_while_messages_wait_for_the_disk() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let broker = listener.local_addr().unwrap().to_string().parse().unwrap();
+        let (finished, acknowledged) = oneshot::channel();
+        std::thread::spawn(move || {
+            let (mut stream, mut bytes, mut heard) = (listener.accept().unwrap().0, [0; 512], Vec::new());
+            assert!(stream.read(&mut bytes).unwrap() > 0);
+            let (connack, publish) = ([0x20, 3, 0, 0, 0], |id| [0x32, 7, 0, 1, b't', 0, id, 0, b'1']);
+            stream.write_all(&[&connack[..], &publish(1), &publish(2)].concat()).unwrap();
+            let has_puback =
+                |heard: &[u8], id| heard.windows(4).any(|it| it[0] == 0x40 && it[2..] == [0, id]);
+            while !has_puback(&heard, 1) {
+                let count = stream.read(&mut bytes).unwrap();
+                assert!(count > 0, "the gauge hung up");
+                heard.extend(&bytes[..count]);
+            }
+            finished.send(has_puback(&heard, 2))
+        });
+        let (gauge, mut deliveries) = mpsc::channel(8);
+        let subscription = Subscription { broker, client_id: "gauge".into(), topic: "t".into() };
+        let (spool, (_stop, stopped)) = (tempfile::tempdir().unwrap(), watch::channel(false));
+        tokio::spawn(listen(subscription, Columns::default(), spool.path().into(), gauge, stopped));
+
+        let mut waiting = Vec::new();
+        while waiting.len() < 2 {
+            let next = tokio::time::timeout(Duration::from_secs(30), deliveries.recv()).await;
+            if let Delivery::Message(message) = next.expect("the second waits for the first").unwrap() {
+                waiting.push(message.stored);
+            }
+        }
+        waiting.remove(0)();
+        assert_eq!(acknowledged.await, Ok(false), "only what is on disk is acknowledged");
+    }
+}

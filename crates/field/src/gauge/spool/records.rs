@@ -1,0 +1,54 @@
+//! Files of records, each a line of JSON with a checksum, so that a torn one costs no other.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::is_unreadable;
+
+const CHECKSUM_DIGITS: usize = 16;
+
+/// A record begins with a newline too, in case the one before it was torn.
+pub(in crate::gauge) fn encode(records: impl IntoIterator<Item = impl Serialize>) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    for record in records {
+        let json = serde_json::to_string(&record)?;
+        write!(bytes, "\n{}{json}\n", checksum(json.as_bytes()))?;
+    }
+    Ok(bytes)
+}
+
+/// The sound records of a file, which need not exist.
+pub(in crate::gauge) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result?,
+    };
+    let lines = bytes.split(|&byte| byte == b'\n').filter_map(|line| line.split_at_checked(CHECKSUM_DIGITS));
+    let sound = lines.filter(|(sum, json)| *sum == checksum(json).as_bytes());
+    Ok(sound.filter_map(|(_, json)| serde_json::from_slice(json).ok()).collect())
+}
+
+/// The same, for a file that holds no readings, and whose bad sector must not keep the gauge from starting.
+pub(in crate::gauge) fn read_or_forget<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
+    read(path).or_else(|error| {
+        if is_unreadable(&error) { fs::remove_file(path).map(|()| Vec::new()) } else { Err(error) }
+    })
+}
+
+/// Adds to a file. With `sync`, it returns once that would survive a power cut.
+pub(super) fn append(path: &Path, bytes: &[u8], sync: bool) -> io::Result<()> {
+    let mut file = File::options().append(true).create(true).open(path)?;
+    if file.metadata()?.len() == 0 {
+        File::open(path.parent().unwrap_or(Path::new(".")))?.sync_all()?;
+    }
+    file.write_all(bytes)?;
+    if sync { file.sync_data() } else { Ok(()) }
+}
+
+fn checksum(json: &[u8]) -> String {
+    blake3::hash(json).to_hex()[..CHECKSUM_DIGITS].into()
+}

@@ -1,0 +1,220 @@
+//! `tidewatch gauge` logs each message once, whether or not it has a time, and whatever it looks like.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+use std::{fs, thread};
+
+use rustix::process::Signal;
+
+use crate::gauges::{GAUGE, counted, listening, logged, logged_before_a_mark};
+use crate::harness::{PATIENCE, Program, Site, eventually};
+use crate::mosquitto::Mosquitto;
+
+const PUBACK: u8 = 4;
+const SUBSCRIBE: u8 = 8;
+const UNSUBSCRIBE: u8 = 10;
+const PINGREQ: u8 = 12;
+const TIP: &str = "time=1800000000,rain=1";
+
+/// One connection to a broker that does just as the test says.
+struct Scripted(TcpStream);
+
+impl Scripted {
+    fn listen(site: &Site) -> (TcpListener, String) {
+        let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
+        site.run(GAUGE, "");
+        let command = format!("{GAUGE} --mqtt {} --topic t", listener.local_addr().expect("it is bound"));
+        (listener, command)
+    }
+
+    /// It says that it has the gauge's session.
+    fn accept(listener: &TcpListener) -> Self {
+        let mut broker = Self(listener.accept().expect("a gauge").0);
+        broker.0.set_read_timeout(Some(PATIENCE)).expect("a socket");
+        broker.packet();
+        broker.send(0x20, &[1, 0, 0]);
+        let id = broker.expect(SUBSCRIBE);
+        broker.send(0x90, &[id[0], id[1], 0, 1]);
+        broker
+    }
+
+    fn publish(&mut self, id: u8, is_repeat: bool, text: &str) {
+        self.send(if is_repeat { 0x3a } else { 0x32 }, &[&[0, 1, b't', 0, id, 0], text.as_bytes()].concat());
+    }
+
+    /// Waits for the acknowledgement too.
+    fn deliver(&mut self, id: u8, is_repeat: bool, text: &str) {
+        self.publish(id, is_repeat, text);
+        assert_eq!(self.expect(PUBACK)[..2], [0, id]);
+    }
+
+    /// Answers the request that follows acknowledgements.
+    fn confirm(&mut self) {
+        let id = self.expect(UNSUBSCRIBE);
+        self.send(0xb0, &[id[0], id[1], 0, 0x11]);
+    }
+
+    fn expect(&mut self, kind: u8) -> Vec<u8> {
+        loop {
+            match self.packet() {
+                (found, body) if found == kind => return body,
+                (PINGREQ, _) => self.send(0xd0, &[]),
+                _ => {}
+            }
+        }
+    }
+
+    /// Every packet here is short enough for its length to fit one byte.
+    fn packet(&mut self) -> (u8, Vec<u8>) {
+        let mut head = [0; 2];
+        self.0.read_exact(&mut head).expect("a packet");
+        let mut body = vec![0; head[1].into()];
+        self.0.read_exact(&mut body).expect("a whole packet");
+        (head[0] >> 4, body)
+    }
+
+    fn send(&mut self, first: u8, body: &[u8]) {
+        self.0.write_all(&[&[first, body.len() as u8], body].concat()).expect("the gauge listens");
+    }
+}
+
+/// Has a last message saved, and gives what was logged before it.
+fn logged_in_all(site: &Site, broker: &mut Scripted, gauge: &mut Program) -> Vec<String> {
+    broker.deliver(99, false, "9999");
+    let all = || Some(logged(site, 1)).filter(|all| all.last().is_some_and(|last| last == "9999"));
+    let mut all = eventually(|| format!("the last message: {:#?}", gauge.lines()), all);
+    all.pop();
+    all
+}
+
+#[test]
+fn a_message_without_a_time_that_comes_again_is_logged_once() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let gauge = site.spawn(&command);
+    // The acknowledgements are lost, first with the connection and then with the gauge.
+    Scripted::accept(&listener).deliver(1, false, "1\n2");
+    let mut broker = Scripted::accept(&listener);
+    broker.deliver(1, true, "1\n2");
+    broker.deliver(2, false, "3");
+    drop(gauge);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, true, "1\n2");
+    broker.deliver(2, true, "3");
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(3));
+}
+
+#[test]
+fn true_readings_that_look_alike_are_all_logged() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, TIP);
+    broker.confirm();
+    // Each repeat is of a message whose first sending was lost. The first has an identifier that is free again.
+    broker.deliver(1, true, TIP);
+    broker.deliver(2, true, TIP);
+    broker.deliver(2, false, TIP);
+    broker.deliver(3, true, &format!("{TIP}\n{TIP}"));
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 6]);
+}
+
+#[test]
+fn a_gauge_that_is_stopped_waits_until_the_broker_has_its_acknowledgements() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, TIP);
+    gauge.signal(Signal::TERM);
+    thread::sleep(Duration::from_millis(200));
+    broker.confirm();
+    assert_eq!(gauge.exit_code(), Some(0));
+    // So the identifier is known to be free.
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, true, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
+}
+
+#[test]
+fn the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once() {
+    let mut site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    site.nodes.fill_with(|| None);
+    let gauge = site.spawn(&command);
+    Scripted::accept(&listener).deliver(1, false, "1\n2\n3");
+    drop(gauge);
+    let segment = site.path("spool/00000000000000000001.entries");
+    let slots = fs::read(&segment).unwrap();
+    fs::write(segment, &slots[..slots.len() / 3]).unwrap();
+    site.start_all();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {} --topic t", listener.local_addr().unwrap()));
+    let mut broker = Scripted::accept(&listener);
+    broker.deliver(1, true, "1\n2\n3");
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(3));
+}
+
+/// To the gauge, this is just what a broker does that missed the acknowledgement and repeats the first message.
+#[test]
+#[should_panic(expected = "a true reading was taken for a repeat")]
+fn known_issue_a_twin_under_the_same_identifier_is_lost_if_the_connection_breaks_between_them() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let mut gauge = site.spawn(&command);
+    Scripted::accept(&listener).deliver(1, false, TIP);
+    let mut broker = Scripted::accept(&listener);
+    broker.deliver(1, true, TIP);
+    assert_eq!(
+        logged_in_all(&site, &mut broker, &mut gauge),
+        ["1"; 2],
+        "a true reading was taken for a repeat"
+    );
+}
+
+#[test]
+fn a_backlog_of_equal_messages_without_a_time_is_logged_once_through_stops_and_kills() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    site.run(GAUGE, "");
+    listening(&site, &broker, "weir").stop();
+    site.write("tips", &"rain=1\n".repeat(200));
+    let stored =
+        || fs::metadata(site.path("spool/00000000000000000001.entries")).map_or(0, |file| file.len());
+    for is_clean in [true, false, true, false] {
+        broker.publish_lines("weir", &site.path("tips"));
+        let before = stored();
+        let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {} --topic weir", broker.address));
+        eventually(|| "a message to be stored".into(), || (stored() > before).then_some(()));
+        if is_clean {
+            gauge.stop();
+        }
+    }
+    let _gauge = listening(&site, &broker, "weir");
+    assert_eq!(logged_before_a_mark(&site, &broker), 800);
+}
+
+#[test]
+fn a_message_of_any_size_is_named_and_not_held_in_memory() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    let mut gauge = listening(&site, &broker, "weir");
+    site.write("huge", &"1".repeat(70 << 20));
+    broker.publish_file("weir", &site.path("huge"));
+    broker.publish("weir", "1", &[]);
+    gauge.wait_for("saved number 1 ");
+    assert!(gauge.peak_bytes() < 64_000_000, "it held {} bytes", gauge.peak_bytes());
+    gauge.stop();
+    assert!(gauge.has_said("longer than 64 KiB"), "{:#?}", gauge.lines());
+}
+
+#[test]
+fn a_message_that_fits_an_earlier_topic_too_is_logged_once() {
+    let site = Site::start();
+    let broker = Mosquitto::start(&site);
+    listening(&site, &broker, "+").stop();
+    let _gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", "1", &[]);
+    assert_eq!(logged_before_a_mark(&site, &broker), 1);
+    assert_eq!(logged(&site, 2), ["1", "9999"]);
+}

@@ -1,0 +1,69 @@
+//! `tidewatch gauge` on a disk that is full or has a bad sector, and on the spool of an earlier version.
+
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::fs::symlink;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::io::ioctl_fionread;
+use tidewatch_proof::{Payload, Receipt};
+
+use crate::gauges::{GAUGE, counted, logged, restart_nodes, store_during_an_outage, waiting};
+use crate::harness::{Program, Site, eventually};
+
+const FIRST_SEGMENT: &str = "spool/00000000000000000001.entries";
+
+#[test]
+fn lines_that_meet_a_full_disk_are_stored_with_their_times_once_there_is_room() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    store_during_an_outage(&mut site, &["2"]);
+    let (pipe, mut logger) = io::pipe().unwrap();
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), pipe);
+    logger.write_all(b"3\n").unwrap();
+    eventually(|| "a line to be stored".into(), || (waiting(&site) == 2).then_some(()));
+    // Every store begins with a write to this file.
+    fs::rename(site.path("spool/messages"), site.path("messages")).unwrap();
+    symlink("/dev/full", site.path("spool/messages")).unwrap();
+    // The second lot waits behind the first.
+    for rows in [&counted(600)[3..400], &counted(600)[400..]] {
+        logger.write_all((rows.join("\n") + "\n").as_bytes()).unwrap();
+        eventually(|| "the pipe to be read".into(), || (ioctl_fionread(&logger) == Ok(0)).then_some(()));
+    }
+    let read_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    assert_eq!(waiting(&site), 2);
+    fs::rename(site.path("messages"), site.path("spool/messages")).unwrap();
+    restart_nodes(&mut site);
+    gauge.wait_for("saved number 600 ");
+    assert_eq!(logged(&site, 600), counted(600));
+    let last: Receipt = serde_json::from_value(site.get(0, "/v1/sensors/0")["receipt"].take()).unwrap();
+    assert!(matches!(last.entry.payload(), Payload::Reading(reading) if reading.time_ms <= read_by));
+}
+
+/// The copy needs room, and only what is behind the copy can be deleted.
+#[test]
+#[should_panic(expected = "the backlog was not handed in")]
+fn known_issue_readings_that_must_be_signed_again_wait_for_room_on_a_full_disk() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    site.run("gauge --key sensors/0.key --spool elsewhere", "2\n");
+    store_during_an_outage(&mut site, &["3"]);
+    restart_nodes(&mut site);
+    symlink("/dev/full", site.path("spool/progress.part")).unwrap();
+    assert!(site.output(GAUGE, "").status.success(), "the backlog was not handed in");
+}
+
+#[test]
+fn a_bad_sector_costs_only_its_own_reading() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    store_during_an_outage(&mut site, &["1", "2", "3"]);
+    restart_nodes(&mut site);
+    // The first slot gets a segment of its own, and reading that fails with EIO.
+    let slots = fs::read(site.path(FIRST_SEGMENT)).unwrap();
+    fs::write(site.path("spool/00000000000000000002.entries"), &slots[slots.len() / 3..]).unwrap();
+    fs::remove_file(site.path(FIRST_SEGMENT)).unwrap();
+    symlink("/proc/self/mem", site.path(FIRST_SEGMENT)).unwrap();
+    site.run(GAUGE, "4\n");
+    assert_eq!(logged(&site, 4), ["gap 1-1", "2", "3", "4"]);
+}

@@ -1,0 +1,130 @@
+//! `tidewatch gauge` on files and on pipes that outlast it, and with nobody to read what it prints.
+
+use std::fs::{self, File};
+use std::io::{self, PipeReader, PipeWriter, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::io::ioctl_fionread;
+use tidewatch_proof::{Payload, Receipt};
+
+use crate::gauges::{GAUGE, counted, logged, waiting};
+use crate::harness::{Program, Site, eventually};
+
+fn gauge_on(site: &Site, pipe: &PipeReader) -> Program {
+    Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().expect("a copy"))
+}
+
+/// Writes to a pipe, and waits until a gauge has taken all of it.
+fn feed(logger: &mut PipeWriter, text: &str) {
+    logger.write_all(text.as_bytes()).expect("the pipe is open");
+    eventually(|| "the pipe to be read".into(), || (ioctl_fionread(&*logger) == Ok(0)).then_some(()));
+}
+
+fn last_reading(site: &Site, number: u64) -> tidewatch_proof::Reading {
+    let last = || serde_json::from_value::<Receipt>(site.get(0, "/v1/sensors/0")["receipt"].take()).ok();
+    let receipt =
+        eventually(|| format!("number {number}"), || last().filter(|it| it.entry.number() >= number));
+    let Payload::Reading(reading) = receipt.entry.payload() else { panic!("a gap was logged") };
+    reading
+}
+
+#[test]
+fn a_regular_files_last_line_needs_no_newline() {
+    let site = Site::start();
+    site.write("rows.csv", "level\r\n1\r\n2");
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
+    assert_eq!(gauge.exit_code(), Some(0), "{:#?}", gauge.lines());
+    assert_eq!(logged(&site, 2), counted(2));
+    assert!(site.fail(GAUGE, "3").contains("may be cut short"));
+    assert!(site.fail(GAUGE, "rainfall\n12\n").contains("taken for a header"));
+}
+
+#[test]
+fn a_row_that_ends_in_a_carriage_return_is_logged_before_the_next_comes() {
+    let site = Site::start();
+    let (socket, mut logger) = UnixStream::pair().unwrap();
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), OwnedFd::from(socket));
+    logger.write_all(b"1\r").unwrap();
+    gauge.wait_for("saved number 1 ");
+}
+
+#[test]
+fn a_gauge_that_is_killed_in_the_middle_of_a_row_goes_on_with_that_row_under_its_header() {
+    let site = Site::start();
+    let (pipe, mut logger) = io::pipe().unwrap();
+    let gauge = gauge_on(&site, &pipe);
+    feed(&mut logger, "rain\n1.");
+    drop(gauge);
+    let mut gauge = gauge_on(&site, &pipe);
+    feed(&mut logger, "250\n");
+    assert_eq!(last_reading(&site, 1).measurements[0].to_string(), "rain=1.250");
+    gauge.stop();
+    // Another input starts afresh.
+    site.run(GAUGE, "2\n");
+    assert_eq!(last_reading(&site, 2).measurements[0].to_string(), "level=2");
+}
+
+#[test]
+fn a_row_whose_beginning_was_read_from_a_named_pipe_before_a_restart_is_refused() {
+    let site = Site::start();
+    assert!(Command::new("mkfifo").arg(site.path("fifo")).status().unwrap().success());
+    let open = || File::options().read(true).write(true).open(site.path("fifo")).unwrap();
+    let (gauge, mut logger) =
+        (Program::spawn_on(&mut site.command(GAUGE), open()), OwnedFd::from(open()).into());
+    feed(&mut logger, "1.");
+    drop(gauge);
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), open());
+    feed(&mut logger, "250\n1.251\n");
+    gauge.wait_for("restarted in the middle of it");
+    assert_eq!(logged(&site, 1), ["1.251"]);
+}
+
+/// So it is if a serial port is opened in the middle of a row. Nothing shows that `250` had a beginning.
+#[test]
+#[should_panic(expected = "half a row was signed")]
+fn known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed() {
+    let site = Site::start();
+    site.output(GAUGE, &"1.250\n1.251\n"[2..]);
+    assert_eq!(logged(&site, 1)[0], "1.251", "half a row was signed");
+}
+
+#[test]
+fn a_gauge_that_is_killed_again_and_again_on_a_pipe_logs_each_row_once() {
+    let site = Site::start();
+    let (pipe, mut logger) = io::pipe().unwrap();
+    // The rows are so long that most reads end in the middle of one.
+    let rows = String::from_iter((1..=2_000).map(|value| format!("{value},{}\n", "x".repeat(900))));
+    let writer = std::thread::spawn(move || write!(logger, "level,-\n{rows}").unwrap());
+    let stored =
+        || fs::metadata(site.path("spool/00000000000000000001.entries")).map_or(0, |file| file.len());
+    for _ in 0..10 {
+        let (before, _gauge) = (stored(), gauge_on(&site, &pipe));
+        eventually(|| "a row".into(), || (stored() > before || writer.is_finished()).then_some(()));
+    }
+    let mut gauge = gauge_on(&site, &pipe);
+    assert_eq!(gauge.exit_code(), Some(0), "{:#?}", gauge.lines().last());
+    assert_eq!(last_reading(&site, 1).number, 2_000);
+    assert_eq!(logged(&site, 2_000), counted(2_000));
+}
+
+#[test]
+fn lines_that_come_before_a_new_spool_has_its_number_are_kept_with_their_times() {
+    let mut site = Site::laid_out();
+    let (pipe, mut logger) = io::pipe().unwrap();
+    let gauge = gauge_on(&site, &pipe);
+    feed(&mut logger, "1\n");
+    drop(gauge);
+    let mut gauge = gauge_on(&site, &pipe);
+    feed(&mut logger, &(counted(600)[1..].join("\n") + "\n"));
+    gauge.stop();
+    assert_eq!(waiting(&site), 600);
+    let read_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    site.start_all();
+    site.run(GAUGE, "");
+    assert_eq!(logged(&site, 600), counted(600));
+    assert!(last_reading(&site, 600).time_ms <= read_by);
+    assert_eq!(waiting(&site), 0);
+}
