@@ -5,6 +5,7 @@
 
 mod commands;
 mod output;
+mod printer;
 
 use std::env;
 use std::process::ExitCode;

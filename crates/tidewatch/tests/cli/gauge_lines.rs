@@ -8,6 +8,7 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::io::ioctl_fionread;
+use serde_json::Value;
 use tidewatch_proof::{Payload, Receipt};
 
 use crate::gauges::{GAUGE, counted, logged, waiting};
@@ -127,4 +128,30 @@ fn lines_that_come_before_a_new_spool_has_its_number_are_kept_with_their_times()
     assert_eq!(logged(&site, 600), counted(600));
     assert!(last_reading(&site, 600).time_ms <= read_by);
     assert_eq!(waiting(&site), 0);
+}
+
+#[test]
+fn a_gauge_whose_output_is_not_read_goes_on_and_can_be_stopped() {
+    let site = Site::start();
+    let (mut gauge, _unread) = Program::spawn_with_output(&mut site.command(&format!("{GAUGE} --json")));
+    // More than the pipe and the queue for it hold.
+    (0..6_000).for_each(|_| gauge.type_line("1"));
+    last_reading(&site, 6_000);
+    gauge.wait_for("nobody reads the output");
+    gauge.stop();
+    assert!(gauge.has_said("were not printed"), "{:#?}", gauge.lines());
+}
+
+#[test]
+fn a_reader_that_comes_late_gets_every_receipt() {
+    let site = Site::start();
+    site.write("rows.csv", &"1\n".repeat(300));
+    let mut command = site.command(&format!("{GAUGE} --json"));
+    let gauge =
+        command.stdin(File::open(site.path("rows.csv")).unwrap()).stdout(std::process::Stdio::piped());
+    let gauge = gauge.spawn().unwrap();
+    last_reading(&site, 300);
+    let output = gauge.wait_with_output().unwrap();
+    let receipts = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    assert_eq!((output.status.code(), receipts.flatten().count()), (Some(0), 300));
 }
