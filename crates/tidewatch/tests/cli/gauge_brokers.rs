@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::Signal;
@@ -56,7 +56,9 @@ impl Scripted {
     }
 
     fn expect(&mut self, kind: u8) -> Vec<u8> {
+        let start = Instant::now();
         loop {
+            assert!(start.elapsed() < PATIENCE, "no packet of type {kind} came");
             match self.packet() {
                 (found, body) if found == kind => return body,
                 (PINGREQ, _) => self.send(0xd0, &[]),
@@ -111,13 +113,22 @@ fn true_readings_that_look_alike_are_all_logged() {
     let (listener, command) = Scripted::listen(&site);
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     broker.deliver(1, false, TIP);
-    broker.confirm();
-    // Each repeat is of a message whose first sending was lost. The first has an identifier that is free again.
-    broker.deliver(1, true, TIP);
+    broker.deliver(1, false, TIP);
+    // Each repeat is of a message whose first sending was lost.
     broker.deliver(2, true, TIP);
-    broker.deliver(2, false, TIP);
     broker.deliver(3, true, &format!("{TIP}\n{TIP}"));
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 6]);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 5]);
+}
+
+#[test]
+fn a_message_is_forgotten_once_the_broker_has_its_acknowledgement() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, TIP);
+    broker.confirm();
+    broker.deliver(1, true, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use tidewatch_proof::{Payload, Receipt};
 
 use crate::gauges::{GAUGE, counted, logged, restart_nodes, store_during_an_outage, waiting};
 use crate::harness::{Program, Site, eventually};
+use crate::upgrades::unpack;
 
 const FIRST_SEGMENT: &str = "spool/00000000000000000001.entries";
 
@@ -66,4 +67,16 @@ fn a_bad_sector_costs_only_its_own_reading() {
     symlink("/proc/self/mem", site.path(FIRST_SEGMENT)).unwrap();
     site.run(GAUGE, "4\n");
     assert_eq!(logged(&site, 4), ["gap 1-1", "2", "3", "4"]);
+}
+
+/// `fixtures/record-spool` made it.
+#[test]
+fn a_spool_of_01c2cc0_opens_with_nothing_lost() {
+    let mut site = unpack(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/spool-01c2cc0.tar.gz"));
+    assert_eq!(waiting(&site), 100);
+    site.start_all();
+    let said = site.run(GAUGE, "106\n");
+    assert!(said.starts_with("saved number 6 at index 5\n") && said.lines().count() == 101, "{said}");
+    let log = site.run("tail --from 0 --once --format csv", "");
+    assert_eq!(Vec::from_iter(log.lines().skip(1).filter_map(|row| row.split(',').nth(6))), counted(106));
 }

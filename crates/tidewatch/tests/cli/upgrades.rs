@@ -13,9 +13,14 @@ const OLD_VALLEY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/va
 
 /// The files that `01c2cc0` left at a clean stop, with this site's addresses.
 fn old_site() -> Site {
+    unpack(OLD_VALLEY)
+}
+
+/// A recorded valley, with a new site's addresses.
+pub(crate) fn unpack(archive: &str) -> Site {
     let site = Site::laid_out();
     (0..4).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}"))).expect("it is there"));
-    let unpacked = Command::new("tar").args(["-xzf", OLD_VALLEY]).current_dir(site.path("")).status();
+    let unpacked = Command::new("tar").args(["-xzf", archive]).current_dir(site.path("")).status();
     assert!(unpacked.is_ok_and(|status| status.success()));
     for name in (0..4).map(|node| format!("node-{node}/node.toml")).chain(["roster.toml".into()]) {
         let readdress = |text: String, node| {
