@@ -1,6 +1,7 @@
 //! Keeping a node level with its peers: probing for certificates that it missed, fetching the log, and finding out
 //! where it may vote again.
 
+pub(crate) mod behind;
 pub(crate) mod fetch;
 pub(crate) mod probe;
 pub(crate) mod rejoin;
