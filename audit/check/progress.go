@@ -38,7 +38,7 @@ func (t *trial) checkTimes() {
 	stageAt := func(at int64) int { return sort.Search(len(stages), func(i int) bool { return stages[i].At > at }) - 1 }
 	waits := make([][]int64, len(stages))
 	firstSaves := slices.Repeat([]int64{never}, len(quorums))
-	prompted := make([]bool, len(quorums)) // whether a reading was signed in the quorum's first second
+	firstSigned := slices.Clone(firstSaves)
 	for entry, saved := range t.saves {
 		signed := entry.TimeMs() * 1000
 		at := slices.IndexFunc(quorums, func(s span) bool { return s.holds(signed) })
@@ -46,7 +46,7 @@ func (t *trial) checkTimes() {
 			continue
 		}
 		firstSaves[at] = min(firstSaves[at], saved)
-		prompted[at] = prompted[at] || signed-quorums[at].from < 1_000_000
+		firstSigned[at] = min(firstSigned[at], signed)
 		if (span{quorums[at].from + returnMax, quorums[at].to - waitMax}).holds(signed) {
 			waits[stageAt(signed)] = append(waits[stageAt(signed)], saved-signed)
 		}
@@ -65,11 +65,39 @@ func (t *trial) checkTimes() {
 	}
 	t.judgeWaits("all", slices.Concat(waits...))
 	for i, quorum := range quorums {
-		// The first quorum is there before any gauge is. In a quiet valley, another may have nothing to save.
-		if took := firstSaves[i] - quorum.from; i > 0 && quorum.to-quorum.from > returnMax && (prompted[i] || !t.quiet) {
-			t.expect(Resumes, took <= returnMax, nil, "the quorum of %d took %d ms to save a new reading", quorum.from, took/1000)
-			t.figure(Resumes, "a new reading was saved %d ms after a quorum's return", took/1000)
+		// The first quorum is there before any gauge is.
+		if i == 0 || quorum.to-quorum.from <= returnMax {
+			continue
 		}
+		if t.quiet && firstSigned[i]-quorum.from > returnMax-waitMax {
+			t.judgeIdleReturn(quorum, firstSigned[i], firstSaves[i])
+			continue
+		}
+		took := firstSaves[i] - quorum.from
+		t.expect(Resumes, took <= returnMax, nil, "the quorum of %d took %d ms to save a new reading", quorum.from, took/1000)
+		t.figure(Resumes, "a new reading was saved %d ms after a quorum's return", took/1000)
+	}
+}
+
+// judgeIdleReturn is for a quorum that had nothing to save at first. It must seal a new round in the time that it has to
+// resume, and save its first reading as quickly as any other.
+func (t *trial) judgeIdleReturn(quorum span, signed, saved int64) {
+	before, resumed := uint64(0), int64(never)
+	for _, a := range t.answers {
+		if a.Seal != nil && a.Done < quorum.from {
+			before = max(before, a.Seal.Head.Round)
+		}
+	}
+	for _, a := range t.answers {
+		if a.Seal != nil && a.Seal.Head.Round > before {
+			resumed = min(resumed, a.Done)
+		}
+	}
+	took := resumed - quorum.from
+	t.expect(Resumes, took <= returnMax, nil, "the quorum of %d took %d ms to seal a new round", quorum.from, took/1000)
+	t.figure(Resumes, "a new round was sealed %d ms after a quorum's return", took/1000)
+	if signed < quorum.to-waitMax {
+		t.expect(Resumes, saved-signed <= waitMax, nil, "the quorum of %d took %d ms over its first reading", quorum.from, (saved-signed)/1000)
 	}
 }
 

@@ -13,7 +13,6 @@ const (
 	fenceRounds = 3
 	fenceLifts  = 2_000_000
 	staleAfter  = 5_000_000
-	restMax     = 20_000_000
 )
 
 // checkAsking wants no answer from the log of a node that has had no quorum to ask since it started.
@@ -62,12 +61,9 @@ func (t *trial) checkFence(node int, life life) {
 }
 
 // checkReadiness wants no node ready that was started in an outage, nor any once it has had time to see that it is
-// stale, and a second more for the seals that were under way. In a quiet valley it first waits out a rest.
+// stale, and a second more for the seals that were under way.
 func (t *trial) checkReadiness() {
 	outages, allowed := t.spans(condition.mayVote, false), int64(staleAfter+1_000_000)
-	if t.quiet {
-		allowed += restMax
-	}
 	for node := range t.roster.Nodes {
 		lives := t.lives(node)
 		for _, event := range t.events {

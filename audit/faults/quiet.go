@@ -14,7 +14,7 @@ const (
 	stillness = 3 * time.Second
 	// fencePasses is twice what docs/protocol.md gives a resting valley to pass a node's fence.
 	fencePasses = 10 * time.Second
-	// unwatched is longer than a node that nobody watches may take to see an outage.
+	// unwatched is longer than a node may take to see an outage by its heartbeat alone.
 	unwatched = 28 * time.Second
 )
 
@@ -181,7 +181,7 @@ func (r run) rest() {
 	})
 }
 
-// startReady waits for the nodes by /readyz, which calls no round.
+// startReady waits for the nodes by /readyz, which calls no round until the valley has rested for 4 s.
 func (r run) startReady(nodes ...int) {
 	r.start(nodes...)
 	client := http.Client{Timeout: 2 * time.Second}

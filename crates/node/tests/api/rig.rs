@@ -32,6 +32,8 @@ pub(crate) struct Script {
     pub(crate) status: Status,
     /// Whether there is a quorum.
     pub(crate) sealing: bool,
+    /// Whether a client has asked for a new seal.
+    pub(crate) is_called: bool,
     pub(crate) refusal: Option<Refusal>,
     pub(crate) waiting: Vec<Entry>,
     /// Each payload that arrives is sent back.
@@ -69,7 +71,14 @@ impl Rig {
         let node = Node::new(config, Arc::new(valley.roster.clone()), valley.nodes[0].clone()).unwrap();
         let store = open(&valley, disk.clone());
 
-        let script = Script { status: well(), sealing: true, refusal: None, waiting: vec![], echoes: vec![] };
+        let script = Script {
+            status: well(),
+            sealing: true,
+            is_called: false,
+            refusal: None,
+            waiting: vec![],
+            echoes: vec![],
+        };
         let (script, stop, log) = (Arc::new(Mutex::new(script)), node.stopper(), store.reader());
         let engine =
             Scripted { valley: valley.clone(), store, script: script.clone(), stepped_at: Time::ZERO };
@@ -237,6 +246,10 @@ impl Engine for Scripted {
         (*sealed_round, *sealed_size, *log_size) = (*sealed_round + 1, size, size);
         self.store.publish(self.valley.seal(Head { round: *sealed_round, size, root }))?;
         self.store.begin_checkpoint()
+    }
+
+    fn want_seal(&mut self) {
+        self.script.lock().unwrap().is_called = true;
     }
 
     fn deadline(&self) -> Time {
