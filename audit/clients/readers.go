@@ -14,7 +14,7 @@ import (
 func (c *Clients) read(node int) {
 	size := max(c.size.Load(), 1)
 	paths := []string{
-		fmt.Sprintf("/v1/fresh?nonce=%x", noise(32)),
+		fmt.Sprintf("/v%d/fresh?nonce=%x", 1+rand.IntN(2), noise(32)),
 		fmt.Sprintf("/v1/sensors/%d", rand.IntN(len(c.keys))),
 		fmt.Sprintf("/v1/receipts/%d", size-1),
 		fmt.Sprintf("/v1/receipts/%d", rand.Uint64N(size)),

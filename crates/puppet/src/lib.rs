@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidewatch_proof::{Entry, NodeId, Params, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
-use tidewatch_protocol::{Engine, Fork, Machine, Refusal, Rejected, Setup, Status, Time};
+use tidewatch_protocol::{Engine, Fork, Machine, Refusal, Rejected, Setup, Status, Time, Wire};
 
 use self::disk::Mounted;
 pub use self::disk::{Disk, piece};
@@ -41,9 +41,27 @@ pub struct Puppet {
     /// `None` once the disk's fuse has blown.
     node: Option<Machine>,
     votes: BTreeMap<(Stage, Slot), Choice>,
+    /// The newest round that its host knows it to have voted to seal.
+    voted: Round,
     starts: u8,
     /// Up to this round the node keeps the pace, whether or not entries wait.
     busy_until: Round,
+}
+
+/// What a step sends, each with the round that the host would then have given to clients as voted for.
+struct Tap {
+    payloads: Vec<(NodeId, Vec<u8>, Round)>,
+    voted: Round,
+}
+
+impl Wire for Tap {
+    fn send(&mut self, to: NodeId, payload: &[u8]) {
+        self.payloads.push((to, payload.to_vec(), self.voted));
+    }
+
+    fn note_voted(&mut self, round: Round) {
+        self.voted = self.voted.max(round);
+    }
 }
 
 impl Puppet {
@@ -63,6 +81,7 @@ impl Puppet {
             disk: Arc::new(Mutex::new(disk)),
             node: None,
             votes: BTreeMap::new(),
+            voted: 0,
             starts: 0,
             busy_until,
         };
@@ -168,11 +187,12 @@ impl Puppet {
     }
 
     fn step(&mut self) {
-        let mut wire = Vec::new();
+        let mut wire = Tap { payloads: Vec::new(), voted: self.voted };
         if let Some(Err(error)) = self.node.as_mut().map(|node| node.step(self.now, &mut wire)) {
             (self.node, self.fork) = (None, error.downcast().ok());
         }
-        for (to, payload) in wire {
+        self.voted = wire.voted;
+        for (to, payload, voted) in wire.payloads {
             assert!(to != self.me && to.index() < PARAMS.nodes, "a datagram for node {to}");
             for message in Message::decode_all(&payload).expect("a node sends what nodes can read") {
                 if let Message::Vote(Statement::Slots { stage, round, choices }, _) = &message {
@@ -180,6 +200,9 @@ impl Puppet {
                         let first = *self.votes.entry((*stage, slot(*round, lane))).or_insert(choice);
                         assert_eq!(first, choice, "two {stage:?} votes in round {round}, lane {lane}");
                     }
+                }
+                if let Message::Vote(Statement::Seal(head), _) = &message {
+                    assert!(head.round <= voted, "a vote for {head:?} left before clients could learn of it");
                 }
                 self.said.push((to, message));
             }

@@ -41,7 +41,9 @@ pub mod path {
     /// `GET` with a [`ConsistencyQuery`](super::ConsistencyQuery), for a [`Consistency`](super::Consistency).
     pub const CONSISTENCY: &str = "/v1/consistency";
     /// `GET` with a [`FreshQuery`](super::FreshQuery), for a [`Fresh`](super::Fresh).
-    pub const FRESH: &str = "/v1/fresh";
+    pub const FRESH: &str = "/v2/fresh";
+    /// The same for clients that know nothing of `voted`, for a [`FreshV1`](super::FreshV1).
+    pub const FRESH_V1: &str = "/v1/fresh";
     /// `GET` a [`Status`](super::Status), among the further fields that a node shows to its operator.
     pub const STATUS: &str = "/v1/status";
 }

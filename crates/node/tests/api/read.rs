@@ -1,4 +1,6 @@
-use tidewatch_client::api::{Consistency, Fresh, Outcome, Page, Problem, Readings, Reason, SensorLast};
+use tidewatch_client::api::{
+    Consistency, Fresh, FreshV1, Outcome, Page, Problem, Readings, Reason, SensorLast,
+};
 use tidewatch_proof::{Entry, Receipt, merkle};
 use tidewatch_protocol::Phase;
 
@@ -72,7 +74,7 @@ fn sensors_receipts_and_proofs_can_be_looked_up() {
     let old_root = merkle::root(&entries[..3].iter().map(Entry::leaf).collect::<Vec<_>>());
     assert!(merkle::verify_consistency(3, &old_root, &proof, 9, &seal.head.root));
     assert!(
-        decode::<Fresh>(rig.get(&format!("/v1/fresh?nonce={}", hex::encode([5; 32]))))
+        decode::<Fresh>(rig.get(&format!("/v2/fresh?nonce={}", hex::encode([5; 32]))))
             .1
             .answers(roster, &[5; 32])
     );
@@ -84,6 +86,7 @@ fn sensors_receipts_and_proofs_can_be_looked_up() {
         ("/v1/consistency?from=10", 404),
         ("/v1/consistency?from=5&to=4", 404),
         ("/v1/fresh?nonce=00", 400),
+        ("/v2/fresh?nonce=00", 400),
         ("/v1/entries", 405),
         ("/v2", 404),
     ] {
@@ -106,11 +109,33 @@ fn nothing_from_the_log_is_served_before_the_node_is_level() {
             assert_eq!(response.headers()["retry-after"], "1", "{path}");
             assert!(matches!(decode(response), (503, Problem { retry: true, .. })), "{path}");
         }
+        assert_eq!(rig.get(&format!("/v2/{fresh}")).status(), 503);
         assert_eq!(rig.submit(&entries[..1], 0).1.outcomes, [Outcome::refused(Reason::NotReady)]);
 
         rig.script().status.phase = Phase::Serving;
         until(|| rig.get("/v1/log").status() == 200);
     }
+}
+
+/// Liars can complete a seal by themselves, and give receipts under it. A follower from before `voted` must go on
+/// working, and must not be shown an older seal meanwhile.
+#[test]
+fn a_node_tells_of_the_seals_that_it_has_voted_for_or_waits_for_them() {
+    let rig = Rig::serving();
+    let mut script = rig.script();
+    let round = script.status.sealed_round;
+    (script.sealing, script.voted) = (false, round + 3);
+    drop(script);
+    let fresh = |version| rig.get(&format!("/{version}/fresh?nonce={}", hex::encode([5; 32])));
+    until(|| decode::<Fresh>(fresh("v2")).1.voted == round + 3);
+    let (_, last) = decode::<SensorLast>(rig.get("/v1/sensors/0"));
+    assert_eq!((last.round, last.voted, fresh("v1").status().as_u16()), (round, round + 3, 503));
+
+    rig.script().sealing = true;
+    until(|| fresh("v1").status() == 200);
+    let (FreshV1 { node, seal, signature }, params) = (decode(fresh("v1")).1, rig.valley.roster.params());
+    let message = params.message("tidewatch/1/fresh", &[&[5; 32], &seal.head.message(&params)[..]].concat());
+    assert!(seal.head.round >= round + 3 && rig.valley.roster.check_node(node, &message, &signature));
 }
 
 #[test]

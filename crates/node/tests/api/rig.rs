@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 use tidewatch_client::api::{Submission, Submitted, path};
 use tidewatch_node::{Config, Limits, Node, NodeStatus, Parts, Stop, free_addresses};
-use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, SensorId, Valley};
+use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Round, SensorId, Valley};
 use tidewatch_protocol::{Engine, Log, Phase, Refusal, Rejected, Status, Time, Wire};
 use tidewatch_store::{MemoryDisk, Store};
 use ureq::http::Response;
@@ -34,6 +34,7 @@ pub(crate) struct Script {
     pub(crate) sealing: bool,
     /// Whether a client has asked for a new seal.
     pub(crate) is_called: bool,
+    pub(crate) voted: Round,
     pub(crate) refusal: Option<Refusal>,
     pub(crate) waiting: Vec<Entry>,
     /// Each payload that arrives is sent back.
@@ -75,6 +76,7 @@ impl Rig {
             status: well(),
             sealing: true,
             is_called: false,
+            voted: 0,
             refusal: None,
             waiting: vec![],
             echoes: vec![],
@@ -262,6 +264,10 @@ impl Engine for Scripted {
 
     fn lag(&self, _: Time) -> Time {
         Time::from_millis(250)
+    }
+
+    fn voted(&self) -> Round {
+        self.script.lock().unwrap().voted
     }
 
     fn status(&self, _: Time) -> Status {
