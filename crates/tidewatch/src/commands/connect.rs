@@ -17,7 +17,7 @@ pub(crate) struct Connect {
     /// The node to try first [default: a sensor's nearest, or else any]
     #[arg(long, value_name = "ID")]
     node: Option<u16>,
-    /// The fewest nodes that must say how far the log has come [default: a quorum, or 16 if that is fewer]
+    /// The fewest nodes that must say how far the log has come. Fewer than a quorum can give old news [default: a quorum]
     #[arg(long, value_name = "COUNT")]
     witnesses: Option<usize>,
 }
@@ -40,6 +40,8 @@ impl Connect {
         let chosen = self.node.map(usize::from).or_else(|| km.and_then(nearest));
         let home = chosen.unwrap_or_else(|| rand::random_range(0..nodes.len()));
         ensure!(home < nodes.len(), "the roster has no node {home}: its nodes are 0 to {}", nodes.len() - 1);
+        // There is a connection to each witness.
+        tidewatch_node::allow_all_descriptors();
         let seals = Arc::new(SealCache::new(roster.clone()));
         let reader = Reader::new(Http::new(roster), seals, NodeId(home as u16));
         Ok(match self.witnesses {
