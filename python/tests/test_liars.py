@@ -45,6 +45,10 @@ def saved(receipt):
     return {"outcomes": [{"state": "saved", **receipt}], "seal": receipt["seal"]}
 
 
+def last(receipt, voted=0):
+    return {"receipt": receipt, "round": 0, "voted": voted}
+
+
 def test_only_a_receipt_for_the_very_entry_is_believed(roster, vectors, answers):
     true = vectors["receipts"][0]
     lies = [saved(case["receipt"]) for case in vectors["false_receipts"]]
@@ -77,25 +81,52 @@ def test_following_times_out_on_an_old_seal(roster, vectors, answers):
 
 def test_the_last_number_is_the_highest_that_is_proven(roster, vectors, answers):
     receipts = vectors["receipts"]
-    answers.update({node: {"last": 0, "receipt": None} for node in range(6)})
-    answers.update({6: {"receipt": receipts[1]}, 7: {"receipt": receipts[4]}, 8: {"receipt": receipts[3]}})
+    answers.update({node: last(None) for node in range(6)})
+    answers.update({6: last(receipts[1]), 7: last(receipts[4]), 8: last(receipts[3])})
     assert Client(roster, node=0).last_number(0) == 2
 
 
 def test_liars_cannot_give_the_last_number_by_being_the_only_ones_to_answer(roster, answers):
     roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(100)]
     roster.quorum = 67
-    answers.update({node: {"last": 0, "receipt": None} for node in range(1, 100, 3)})
+    answers.update({node: last(None) for node in range(1, 100, 3)})
     with pytest.raises(TimeoutError):
         Client(roster, timeout=2).last_number(0)
-    answers.update({node: {"last": 0, "receipt": None} for node in range(0, 100, 3)})
+    answers.update({node: last(None) for node in range(0, 100, 3)})
     assert Client(roster).last_number(0) == 0
 
 
+def test_liars_and_nodes_that_are_cut_off_cannot_give_the_last_number(roster, answers):
+    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(100)]
+    roster.quorum = 67
+    answers.update({node: last(None) for node in range(66)})
+    with pytest.raises(TimeoutError):
+        Client(roster, timeout=0).last_number(0)
+
+
+def test_the_last_number_waits_for_the_seals_that_nodes_have_voted_for(roster, vectors, answers):
+    def starved():
+        shown = iter([last(None, voted=5)])
+        return lambda: next(shown, {**last(vectors["receipts"][4], voted=9), "round": 5})
+
+    answers.update({node: starved() for node in range(10)})
+    assert Client(roster).last_number(0) == 2
+
+
 def test_following_from_past_the_end_is_an_error(roster, vectors, answers):
-    answers.update({node: {**vectors["pages"][0], "from": 99, "entries": []} for node in range(10)})
+    answers.update(
+        {node: {**vectors["pages"][0], "from": 99, "entries": [], "voted": 0} for node in range(10)}
+    )
     with pytest.raises(IndexError, match="past the log's end"):
         next(Client(roster, patience=1).follow(99))
+
+
+def test_a_start_is_not_called_past_the_end_while_liars_may_hold_a_newer_seal(roster, vectors, answers):
+    answers.update(
+        {node: {**vectors["pages"][0], "from": 99, "entries": [], "voted": 2**40} for node in range(10)}
+    )
+    with pytest.raises(TimeoutError):
+        next(Client(roster, patience=0.3, timeout=1).follow(99))
 
 
 def test_following_leaves_a_node_that_replays_old_seals(roster, vectors, answers, monkeypatch):
@@ -114,7 +145,7 @@ def test_following_leaves_a_node_that_replays_old_seals(roster, vectors, answers
 
 
 def test_nodes_with_another_roster_are_called_that(roster, answers):
-    answers.update({node: {"last": 0, "receipt": None} for node in range(10)} | {"network": "00" * 32})
+    answers.update({node: last(None) for node in range(10)} | {"network": "00" * 32})
     with pytest.raises(TimeoutError, match="another roster"):
         Client(roster, timeout=0).last_number(0)
 

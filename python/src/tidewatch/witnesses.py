@@ -1,4 +1,4 @@
-"""Asking enough nodes that one of those who answer is correct.
+"""Asking enough nodes: a quorum, or a sample in which one of those who answer is correct.
 
 Liars can always answer, so answers are set against the number of nodes asked. `docs/alerts.md` has the odds.
 """
@@ -13,7 +13,7 @@ from math import comb
 
 from .errors import Invalid
 
-_ANSWERS_MIN = 16
+SAMPLE_MIN = 16
 _ASKED_MAX = 256
 _WIDEN_AFTER_S = 0.5
 # Liars alone are enough among the first m nodes once in this many draws, for each m.
@@ -23,9 +23,9 @@ _ODDS = 10**10
 class Witnesses:
     """Nodes in a random order. It is drawn once, since each draw is a chance for the liars."""
 
-    def __init__(self, nodes: int, quorum: int) -> None:
-        self._order = random.SystemRandom().sample(range(nodes), min(nodes, _ASKED_MAX))
-        self._nodes, self._fewest = nodes, min(quorum, _ANSWERS_MIN)
+    def __init__(self, nodes: int, fewest: int) -> None:
+        self._order = random.SystemRandom().sample(range(nodes), min(nodes, max(_ASKED_MAX, 16 * fewest)))
+        self._nodes, self._fewest = nodes, fewest
 
     def highest(self, ask: Callable[[int], int]) -> int:
         """The highest of enough nodes' answers. Raises `Invalid` if too few give one."""
@@ -48,7 +48,7 @@ class Witnesses:
                     except (HTTPException, Invalid, OSError) as error:
                         failure = f"node {node}: {error}"
         finally:
-            pool.shutdown(wait=False)
+            pool.shutdown(wait=False, cancel_futures=True)
         return max(answers.values())
 
     def _are_enough(self, answered: Container[int]) -> bool:
