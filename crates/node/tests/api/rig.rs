@@ -198,6 +198,7 @@ pub(crate) fn well() -> Status {
         log_size: 0,
         seal_age_ms: 0,
         stall_ms: 0,
+        unsealed_ms: 0,
         disk_wait_ms: 0,
         waiting: 0,
         authors: vec![],

@@ -36,6 +36,12 @@ impl Lag {
         self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(LAG_MEMORY_MAX));
     }
 
+    /// How long ago the node entered the oldest round after this one, as far as it has kept count.
+    pub(crate) fn age_after(&self, round: Round, now: Time) -> Time {
+        let oldest = self.entered.iter().find(|&&(entered, _)| entered > round);
+        oldest.map_or(Time::ZERO, |&(_, since)| now.saturating_sub(since))
+    }
+
     /// The longest of the oldest unsealed round's age, the last sealed round's time, and what is left of a slower one's.
     pub(crate) fn at(&self, now: Time) -> Time {
         let oldest = self.entered.front().map_or(Time::ZERO, |&(_, since)| now.saturating_sub(since));

@@ -63,3 +63,15 @@ fn a_vertex_that_came_last_is_synced_before_the_vote_for_its_seal() {
     node.certify(seal);
     assert_eq!(node.status().log_size, 1);
 }
+
+/// Each old seal would pass for progress, and the node would be `healthy` with a log that is a minute old.
+#[test]
+fn seals_that_are_handed_out_late_do_not_hide_how_long_rounds_wait() {
+    let mut node = Puppet::serving(JOINED);
+    (NEXT..NEXT + 10).for_each(|round| node.commit_round(round, &[]));
+    for round in NEXT..NEXT + 3 {
+        node.wait_ms(2000);
+        node.certify(Statement::Seal(head(round, &[])));
+    }
+    assert_eq!((node.status().stall_ms, node.status().unsealed_ms / 1000), (0, 6));
+}
