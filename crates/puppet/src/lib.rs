@@ -169,6 +169,11 @@ impl Puppet {
         }
     }
 
+    /// Lets time pass in which the node does not run.
+    pub fn pause_ms(&mut self, ms: u64) {
+        self.now += Time::from_millis(ms);
+    }
+
     /// The running node's picture of itself.
     pub fn status(&self) -> Status {
         self.node.as_ref().expect("the node has power").status(self.now)
