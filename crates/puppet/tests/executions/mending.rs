@@ -59,6 +59,29 @@ fn a_piece_that_no_peer_can_serve_holds_up_no_other_and_is_not_forgotten() {
     assert_eq!(node.disk().damaged, [].into());
 }
 
+/// Peers on thin links send what their allowance leaves room for, and decline the rest.
+#[test]
+fn a_piece_that_comes_bit_by_bit_between_refusals_is_mended() {
+    let log = log();
+    let (mut node, mut requests) = (damaged(&log, &[0]), 0);
+    for _ in 0..6000 {
+        node.wait_ms(100);
+        for (peer, message) in std::mem::take(&mut node.said) {
+            let (Message::Fetch(span, wanted) | Message::Mend(span, wanted)) = message else { continue };
+            let bytes = borsh::to_vec(&proved(&log, span).unwrap()).unwrap();
+            let count = bytes.len().div_ceil(1000) as u8;
+            let parts = (0..).zip(bytes.chunks(1000)).filter(|(index, _)| wanted >> index & 1 == 1);
+            let parts = parts.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
+            requests += 1;
+            let refusal = Fragment { span, index: 0, count: 0, bytes: Vec::new() };
+            for fragment in parts.take(if requests % 3 == 0 { 5 } else { 0 }).chain([refusal]) {
+                assert_eq!(node.hear(peer, &Message::Fragment(fragment)), Ok(()));
+            }
+        }
+    }
+    assert_eq!(node.disk().damaged, [].into());
+}
+
 /// The liars agree on true entries in a false order. The disk panics if it is given those.
 #[test]
 fn a_piece_without_a_proof_is_taken_from_more_than_f_peers_and_no_fewer() {

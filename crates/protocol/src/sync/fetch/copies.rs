@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tidewatch_proof::{Entry, Hash, NodeId, Params, merkle};
 
-use crate::tuning::{MEND_PROOF_TRIES, MEND_TRIES};
+use crate::tuning::{MEND_PROOF_TRIES, MEND_TRIES, MEND_TRIES_MAX};
 use crate::{PIECE_ENTRIES, Rejected};
 
 /// What peers have answered for one damaged piece, short of proving it.
@@ -55,8 +55,9 @@ impl Copies {
         self.fruitless >= MEND_PROOF_TRIES || !self.roots.is_empty()
     }
 
-    /// Whether other damaged pieces should have their turns first.
-    pub(super) fn is_hopeless(&self) -> bool {
-        self.fruitless >= MEND_TRIES
+    /// Whether other damaged pieces should have their turns first. On a thin link refusals come between the parts of
+    /// a piece, so one that is partly here gets longer. Not for ever, since a liar can always send a part.
+    pub(super) fn is_hopeless(&self, is_partly_here: bool) -> bool {
+        self.fruitless >= if is_partly_here { MEND_TRIES_MAX } else { MEND_TRIES }
     }
 }
