@@ -6,6 +6,7 @@ mod durable;
 pub mod export;
 pub mod follow;
 pub mod gauge;
+pub mod pages;
 pub mod recheck;
 pub mod rules;
 pub mod state;

@@ -10,6 +10,7 @@ use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{Payload, Roster};
 
 use crate::cap::{self, Received};
+use crate::pages::Pages;
 use crate::rules::{Alert, Memory, Moment, Rules, Take};
 
 /// The most characters of a line that an error quotes.
@@ -93,9 +94,9 @@ pub async fn derive(
 ) -> Result<BTreeMap<u64, Vec<Alert>>, ReadError> {
     let mut wanted: BTreeMap<_, _> = indices.into_iter().map(|index| (index, Vec::new())).collect();
     let end = wanted.last_key_value().map_or(0, |(last, _)| last + 1);
-    let (mut memory, mut next) = (Memory::default(), from);
+    let (mut memory, mut next, mut pages) = (Memory::default(), from, Pages::new(reader.clone()));
     while next < end {
-        for entry in reader.entries(next..end).await? {
+        for entry in pages.read(next..end).await? {
             let alerts = rules.apply(&mut memory, next, &entry, 0);
             wanted.entry(next).and_modify(|derived| *derived = alerts);
             next += 1;

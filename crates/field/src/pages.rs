@@ -1,20 +1,57 @@
-//! How fast an export reads entries again, so that it leaves a thin link to the log and the witnesses.
+//! Reading a long stretch of the log at a pace that a thin link can bear, and that leaves room for a follower.
 //!
 //! A page that is late is asked of more nodes, and all of their answers would crowd the link. So pages are sized by
 //! the time that they take beyond the round trip.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewatch_client::api::PAGE_ENTRIES_MAX;
+use tidewatch_client::{ReadError, Reader};
+use tidewatch_proof::Entry;
+use tokio::time::{Instant, sleep};
 
 const PAGE_ENTRIES_MIN: u64 = 32;
-/// Pages grow while they take less than this. After a slower one the export rests for twice the excess.
+/// Pages grow while they take less than this. After a slower one the reader rests for twice the excess.
 const PAGE_QUICK: Duration = Duration::from_millis(100);
 const REST_MAX: Duration = Duration::from_secs(4);
 
-pub(super) struct Pace {
+/// A reader of page after page.
+pub struct Pages {
+    reader: Reader,
+    pace: Pace,
+    /// What is owed to the link before the next page.
+    rest: Duration,
+}
+
+struct Pace {
     entries: u64,
     round_trip: Duration,
+}
+
+impl Pages {
+    /// Starts with small pages, from the reader's home node.
+    pub fn new(reader: Reader) -> Self {
+        Self { reader, pace: Pace::default(), rest: Duration::ZERO }
+    }
+
+    /// The most entries that the next page will hold.
+    pub fn size(&self) -> u64 {
+        self.pace.entries
+    }
+
+    /// The first of these entries: all of them, or a whole page.
+    pub async fn read(&mut self, indices: Range<u64>) -> Result<Vec<Entry>, ReadError> {
+        if !self.rest.is_zero() {
+            // It may have been the node that was slow, and not the link.
+            self.reader = self.reader.clone().asking_the_next();
+            sleep(self.rest).await;
+        }
+        let (asked, end) = (Instant::now(), indices.end.min(indices.start.saturating_add(self.size())));
+        let entries = self.reader.entries(indices.start..end).await;
+        self.rest = self.pace.rest_after(asked.elapsed());
+        entries
+    }
 }
 
 impl Default for Pace {
@@ -24,13 +61,8 @@ impl Default for Pace {
 }
 
 impl Pace {
-    /// The entries to ask for next.
-    pub(super) fn entries(&self) -> u64 {
-        self.entries
-    }
-
     /// Takes the time of a page, and gives the time to rest before the next.
-    pub(super) fn rest_after(&mut self, took: Duration) -> Duration {
+    fn rest_after(&mut self, took: Duration) -> Duration {
         let on_the_wire = took.saturating_sub(self.round_trip);
         // The smallest page takes little but the round trip, which may have grown.
         self.round_trip = if self.entries == PAGE_ENTRIES_MIN { took } else { self.round_trip.min(took) };
@@ -46,8 +78,8 @@ fn pages_stay_small_on_a_thin_link_and_grow_again_on_one_whose_round_trip_has_gr
         let mut pace = Pace::default();
         pace.rest_after(Duration::from_millis(20));
         let sizes = (0..100).map(|_| {
-            pace.rest_after(Duration::from_millis(took_ms(pace.entries())));
-            pace.entries()
+            pace.rest_after(Duration::from_millis(took_ms(pace.entries)));
+            pace.entries
         });
         sizes.max()
     };
