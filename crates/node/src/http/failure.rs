@@ -41,6 +41,10 @@ impl Failure {
         Self::unavailable(Reason::NotReady)
     }
 
+    pub(super) fn slow_disk() -> Self {
+        Self::unavailable("the node's disk is too slow for this request: ask another node")
+    }
+
     pub(super) fn busy() -> Self {
         Self::unavailable("the node is too busy for this request")
     }

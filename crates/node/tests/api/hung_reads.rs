@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use tidewatch_client::api::{Outcome, Problem, Reason, path};
+use tidewatch_client::api::{Outcome, Problem, Reason, SensorLast, path};
 use tidewatch_node::Limits;
 use tidewatch_proof::{Entry, Gap, Head, NodeId, Payload, SensorId, Valley};
 use tidewatch_protocol::Log;
@@ -21,6 +21,8 @@ const OLD_ENTRIES: u64 = 2047;
 #[derive(Debug, Default)]
 struct Faults {
     reads_hang: AtomicBool,
+    /// Reads that hang already go on doing so.
+    later_reads_pass: AtomicBool,
     writes_hang: AtomicBool,
     hung_calls: AtomicUsize,
 }
@@ -79,7 +81,9 @@ impl DiskFile for Hanging<Arc<dyn DiskFile>> {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.1.wait_while(&self.1.reads_hang);
+        if !self.1.later_reads_pass.load(SeqCst) {
+            self.1.wait_while(&self.1.reads_hang);
+        }
         self.0.read_at(offset, buffer)
     }
 
@@ -108,13 +112,17 @@ fn old_entry(valley: &Valley, number: u64) -> Entry {
 
 /// A node that has been restarted, so that even the newest whole pieces are on its disk alone.
 fn restarted(limits: Limits) -> (Rig, Switch) {
+    restarted_with(limits, OLD_ENTRIES)
+}
+
+fn restarted_with(limits: Limits, size: u64) -> (Rig, Switch) {
     let switch = Switch::default();
     let rig = Rig::with_store(limits, |valley, disk| {
         let params = valley.roster.params();
         let mut store = Store::create(disk.clone(), &params, NodeId(0)).unwrap();
-        let entries = Vec::from_iter((1..=OLD_ENTRIES).map(|number| old_entry(valley, number)));
+        let entries = Vec::from_iter((1..=size).map(|number| old_entry(valley, number)));
         store.append(&entries, &Vec::from_iter(entries.iter().map(Entry::leaf))).unwrap();
-        let head = Head { round: 1, size: OLD_ENTRIES, root: store.frontier().root() };
+        let head = Head { round: 1, size, root: store.frontier().root() };
         store.publish(valley.seal(head)).and_then(|()| store.begin_checkpoint()).unwrap();
         Store::open(Hanging(disk, switch.0.clone()), &params, NodeId(0)).unwrap().0
     });
@@ -165,6 +173,32 @@ fn a_read_that_hangs_is_refused_before_its_connection_is_closed() {
     switch.0.reads_hang.store(true, SeqCst);
     let (code, problem) = decode::<Problem>(rig.get("/v1/receipts/0"));
     assert!(code == 503 && problem.retry && problem.error.contains("disk"), "{problem:?}");
+}
+
+/// A node whose log is on its disk alone, and whose threads for strangers' reads are all taken.
+fn busy_with_strangers() -> (Rig, Switch, [TcpStream; 3]) {
+    let (rig, switch) = restarted_with(Limits::default(), OLD_ENTRIES + 1);
+    switch.0.reads_hang.store(true, SeqCst);
+    let strangers = [0, 512, 1024].map(|from| ask(&rig, &format!("/v1/log?from={from}")));
+    until(|| switch.0.hung_calls.load(SeqCst) >= 2);
+    switch.0.later_reads_pass.store(true, SeqCst);
+    (rig, switch, strangers)
+}
+
+#[test]
+fn a_gauges_old_receipt_waits_for_no_strangers_read() {
+    let (rig, _switch, _strangers) = busy_with_strangers();
+    assert_eq!(rig.submit(&[old_entry(&rig.valley, 1)], 20_000).0, 200);
+}
+
+#[test]
+fn a_gauges_last_number_waits_for_no_strangers_read() {
+    let (rig, _switch, _strangers) = busy_with_strangers();
+    let response = rig.get("/v1/sensors/0");
+    assert_eq!(response.status(), 200);
+    let SensorLast { last, receipt, .. } = decode(response).1;
+    assert_eq!(last, OLD_ENTRIES + 1);
+    receipt.unwrap().verify(&rig.valley.roster).unwrap();
 }
 
 /// The next entry fills a piece, which the protocol's thread writes.
