@@ -6,6 +6,7 @@
 //! come to serve the whole log.
 
 mod draw;
+mod lasting;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

@@ -119,7 +119,9 @@ fn an_event_that_strikes_no_node_fails_the_run() {
 #[test]
 fn every_drawn_scenario_is_valid() {
     for (large, resting) in [(false, false), (true, false), (false, true), (true, true)] {
-        (0..5000).for_each(|seed| Trial::draw(seed, Valleys { large, resting }).scenario.validate().unwrap());
+        (0..5000).for_each(|seed| {
+            Trial::draw(seed, Valleys { large, resting, lasting: false }).scenario.validate().unwrap()
+        });
     }
 }
 
@@ -128,9 +130,18 @@ fn the_first_seeds_of_the_swarm_keep_every_promise() {
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(4);
     for resting in [false, true] {
         let tally =
-            swarm::hunt((1..61, Valleys { large: false, resting }), threads, None, &|_, _| {}).unwrap();
+            swarm::hunt((1..61, Valleys { resting, ..Valleys::default() }), threads, None, &|_, _| {})
+                .unwrap();
         assert_eq!((tally.seeds, &tally.failures), (60, &Default::default()), "resting: {resting}");
     }
+}
+
+#[test]
+fn the_first_lasting_troubles_leave_the_valley_quick() {
+    let valleys = Valleys { lasting: true, ..Valleys::default() };
+    (0..5000).for_each(|seed| Trial::draw(seed, valleys).scenario.validate().unwrap());
+    let tally = swarm::hunt((0..8, valleys), 2, None, &|_, _| {}).unwrap();
+    assert_eq!((tally.seeds, &tally.failures), (8, &Default::default()));
 }
 
 /// The whole valley loses power, just as one node reaches each of its writes and syncs in turn. That
