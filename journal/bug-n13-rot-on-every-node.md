@@ -1,0 +1,36 @@
+# N13. A log was past mending, though every piece survived three times
+
+Status: partly fixed.
+
+## How it showed
+
+Each of four nodes lost its index, and had one bit rotten, each in another piece. That is beyond the fault bound. All four said `healthy`, served none of 39 pieces, and never mended one.
+
+## The cause
+
+A piece was served only with its proof. That needs the hash of the server's own rotten piece, which only its index had. So nobody could mend anybody.
+
+## The fix
+
+After two refusals, a node asks for a damaged piece with `Message::Mend`. A peer answers that with the proof if it can, and otherwise with the entries alone, which their checksum vouches for.
+The node takes such entries once f + 1 peers have sent the same, since one of those is correct. Catch-up still takes nothing without a proof.
+
+Without an index a node can find only the pieces before its rotten one. But all the others can find the lowest rotten piece of the valley. Its owner is then whole, and proves the rest.
+
+## The test
+
+`nodes_that_have_each_lost_their_index_and_a_piece_mend_each_other` does the first case with real nodes and four pieces. It failed with the fix taken out.
+In `a_piece_without_a_proof_is_taken_from_more_than_f_peers_and_no_fewer`, f liars agree on true entries in a false order. It catches the planted bug `piece-mended-on-the-word-of-f-peers`.
+
+## Attempts to break it
+
+In the first case, rerun, each node mended one piece, served all 39, and saved a new reading. 2,000 seeds of the swarm, with 563 cases of rot, passed. It has had no second reader.
+
+## What it cost
+
+A new message, in version 1 of the wire. A piece that nobody can prove is fetched f + 1 times. And f + 1 liars, which is beyond the bound, could now put false entries in a piece that has rotted. Their proofs would not verify.
+
+## What is left
+
+A piece with f or fewer copies, none of which can be proved, is not mended. One copy would do if the node checked it against its other pieces and the seal, which needs a way to find those without the index. That was not tried.
+`known_issue_a_piece_is_mended_from_its_last_copy_though_nobody_can_prove_it` shows it, and [storage.md](../docs/storage.md#damage-and-a-full-disk) says how to copy the bytes by hand.
