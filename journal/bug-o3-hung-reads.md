@@ -21,11 +21,12 @@ But the bug is real. Restart the node and ask for a recent page, and `01c2cc0` f
 ## The fix
 
 The API's thread reads only through `Reader::in_memory`, which cannot reach the disk, and tries that first. What needs the disk is refused after three quarters of `limits.idle_s`, which is 30 s. The scrub looks at the free room.
-A stop waits 5 s for reads. Once the protocol's thread has been in one turn for 5 s, the node does not serve. The words for `overloaded` now say that time may have run out.
+A stop waits 5 s for reads. Once the protocol's thread has been in one turn for 5 s, the node does not serve. One hung read still stops the scans for old receipts, and two stop all reads of old history, so a node is
+[`disk_stuck`](bug-n4-hung-disk.md) once any read has taken about 6 s, and fails `/livez` after a minute. The words for `overloaded` now say that time may have run out.
 
 ## The test
 
-`node/tests/api/hung_reads.rs`. Its three tests of the fix failed with it taken out.
+`node/tests/api/hung_reads.rs`. Its four tests of the fix failed with it taken out.
 
 ## Attempts to break it
 
@@ -41,5 +42,3 @@ The first script, unchanged, still freezes the node by way of `/proc`. To read t
 The protocol's thread still writes the log's pieces and reads them for peers. If such a call blocks, the node counts as down and ignores SIGTERM. For the first 5 s it still answers from its log,
 and a submission's first line, or its acknowledgement over CoAP, comes only when its wait is over. `known_issue_a_write_that_blocks_does_not_hold_up_the_protocols_thread` shows the cause.
 The cure is to make those calls jobs, and to keep pieces in memory until they are written. That was not tried.
-
-One hung read also stops the scans for old receipts, and two stop all reads of old history. Those requests are refused in time, but the node stays `healthy`.

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidewatch_client::api::{Outcome, Problem, Reason, SensorLast, path};
-use tidewatch_node::Limits;
+use tidewatch_node::{Condition, Limits};
 use tidewatch_proof::{Entry, Gap, Head, NodeId, Payload, SensorId, Valley};
 use tidewatch_protocol::Log;
 use tidewatch_store::{Disk, DiskFile, MemoryDisk, Store};
@@ -169,7 +169,7 @@ fn hung_reads_hold_up_nothing_that_needs_no_disk_and_not_the_stop() {
 
 #[test]
 fn a_read_that_hangs_is_refused_before_its_connection_is_closed() {
-    let (rig, switch) = restarted(Limits { idle_s: 8.try_into().unwrap(), ..Limits::default() });
+    let (rig, switch) = restarted(Limits { idle_s: 12.try_into().unwrap(), ..Limits::default() });
     switch.0.reads_hang.store(true, SeqCst);
     let (code, problem) = decode::<Problem>(rig.get("/v1/receipts/0"));
     assert!(code == 503 && problem.retry && problem.error.contains("disk"), "{problem:?}");
@@ -199,6 +199,22 @@ fn a_gauges_last_number_waits_for_no_strangers_read() {
     let SensorLast { last, receipt, .. } = decode(response).1;
     assert_eq!(last, OLD_ENTRIES + 1);
     receipt.unwrap().verify(&rig.valley.roster).unwrap();
+}
+
+/// Nobody asks: the scrub's read is the one that hangs.
+#[test]
+fn a_node_is_not_healthy_while_a_read_hangs() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_hang.store(true, SeqCst);
+    let until_it_is = |condition| {
+        until(|| {
+            thread::sleep(Duration::from_millis(100));
+            rig.status().condition == condition
+        })
+    };
+    until_it_is(Condition::DiskStuck);
+    drop(switch);
+    until_it_is(Condition::Healthy);
 }
 
 /// The next entry fills a piece, which the protocol's thread writes.
