@@ -272,6 +272,7 @@ impl Engine for Scripted {
     }
 
     fn status(&self, _: Time) -> Status {
-        self.script.lock().unwrap().status.clone()
+        let script = self.script.lock().unwrap();
+        Status { waiting: script.echoes.len(), ..script.status.clone() }
     }
 }
