@@ -85,7 +85,8 @@ fn prefixes_of_one_log_pass() {
     bench.folder("short", &bench.entries[..512]);
     bench.folder("long", &bench.entries);
     bench.folder_with("catching-up", &bench.entries, &bench.entries[..7], |_| {});
-    bench.expect("short empty long catching-up long", true, "All 5 copies are prefixes of one log");
+    bench.folder("as-long", &bench.entries);
+    bench.expect("short empty long catching-up as-long", true, "All 5 copies are prefixes of one log");
     bench.expect("long --json", true, r#""size":1300"#);
 }
 

@@ -1,4 +1,5 @@
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -48,6 +49,8 @@ impl Args {
     async fn audit(self) -> anyhow::Result<()> {
         let roster = Arc::new(Roster::load(&self.roster)?);
         let (http, seals) = (Http::new(roster.clone()), SealCache::new(roster.clone()));
+        let folders = Vec::from_iter(self.folders.iter().filter_map(|folder| folder.canonicalize().ok()));
+        ensure!(!has_repeat(&folders) && !has_repeat(&self.node), "one copy is named twice");
         let mut opened = Vec::new();
         for folder in &self.folders {
             opened.push((folder.display().to_string(), open_folder(folder, &roster)));
@@ -96,6 +99,10 @@ impl Args {
         // A key may have been given for a folder, and a node's words are not to steer the terminal.
         say(redact::without_secrets_of(name, &line).replace(char::is_control, " "))
     }
+}
+
+fn has_repeat(names: &[impl Ord]) -> bool {
+    BTreeSet::from_iter(names).len() < names.len()
 }
 
 fn open_folder(folder: &Path, roster: &Roster) -> anyhow::Result<(Source, Seal)> {
