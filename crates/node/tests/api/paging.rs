@@ -114,3 +114,16 @@ fn a_stream_that_meets_damage_ends_in_an_error() {
     assert_eq!(response.status(), 200, "the first page is sound");
     assert!(response.into_body().into_reader().read_to_end(&mut Vec::new()).is_err());
 }
+
+#[test]
+fn a_limit_may_be_as_large_as_any_other_number() {
+    let rig = Rig::serving();
+    rig.fill(3);
+    for limit in [1 << 32, u64::MAX] {
+        assert_eq!(get(&rig, &format!("/v1/log?limit={limit}"))["entries"].as_array().unwrap().len(), 3);
+        assert_eq!(
+            indices(&get(&rig, &format!("/v1/sensors/0/readings?limit={limit}"))["readings"]),
+            [0, 1, 2]
+        );
+    }
+}

@@ -1,0 +1,27 @@
+# C2. A very large `limit` was refused
+
+Status: fixed.
+
+## How it showed
+
+[The API](../docs/api.md) said that a `limit` may be as large as you like, but `limit=4294967296` got a 400.
+
+## The cause
+
+It was parsed as a number of 32 bits, where `from` and `before` have 64.
+
+## The fix
+
+It has 64 bits too, and the page says so. A longer number is still malformed, as it is in every other place.
+
+## The test
+
+`a_limit_may_be_as_large_as_any_other_number`, in `crates/node/tests/api/paging.rs`, fails without the fix.
+
+## Attempts to break it
+
+The test includes the largest number. CI's fuzzer of the OpenAPI document draws limits from the new range.
+
+## What it cost
+
+The OpenAPI document gives `limit` as `uint64`.
