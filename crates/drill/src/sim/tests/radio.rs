@@ -50,6 +50,13 @@ fn known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes() {
 }
 
 #[test]
+#[should_panic(expected = "a slow link breaks the promise")]
+fn known_issue_readings_are_saved_within_3_s_over_a_slow_and_lossy_link() {
+    let report = passed(&by_radio("delay_ms = [250, 350], loss = 0.2", ""), &Options::default());
+    assert!(report.saved_ms.p99 <= 3000, "a slow link breaks the promise: {report}");
+}
+
+#[test]
 fn gauges_get_past_a_dead_node_and_a_censor_the_same_way_on_any_number_of_threads() {
     let rest = "
         liars = [{ nodes = 1, act = ['silent'], from = 3 }]
