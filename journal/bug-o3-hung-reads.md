@@ -42,3 +42,7 @@ The first script, unchanged, still freezes the node by way of `/proc`. To read t
 The protocol's thread still writes the log's pieces and reads them for peers. If such a call blocks, the node counts as down and ignores SIGTERM. For the first 5 s it still answers from its log,
 and a submission's first line, or its acknowledgement over CoAP, comes only when its wait is over. `known_issue_a_write_that_blocks_does_not_hold_up_the_protocols_thread` shows the cause.
 The cure is to make those calls jobs, and to keep pieces in memory until they are written. That was not tried.
+
+The first line and the acknowledgement also wait for the scan for an old entry, and so for a hung read. `known_issue_a_first_line_comes_at_once_though_a_read_hangs` shows that.
+
+The outside check hung one node of four in its syncs, writes, reads and all three, under 150 gauges. It found only these late answers: 37 of about 51,000 that it timed. The eleven that it printed came within 2.1 s.

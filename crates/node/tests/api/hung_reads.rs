@@ -5,15 +5,15 @@ use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tidewatch_client::api::{Outcome, Problem, Reason, SensorLast, path};
+use tidewatch_client::api::{LINES, Outcome, Problem, Reason, SensorLast, Submitted, path};
 use tidewatch_node::{Condition, Limits};
 use tidewatch_proof::{Entry, Gap, Head, NodeId, Payload, SensorId, Valley};
 use tidewatch_protocol::Log;
 use tidewatch_store::{Disk, DiskFile, MemoryDisk, Store};
 
-use crate::rig::{PATIENCE, Rig, decode, until};
+use crate::rig::{PATIENCE, Rig, decode, lines, submission, until};
 
 /// One entry short of four pieces.
 const OLD_ENTRIES: u64 = 2047;
@@ -215,6 +215,16 @@ fn a_node_is_not_healthy_while_a_read_hangs() {
     until_it_is(Condition::DiskStuck);
     drop(switch);
     until_it_is(Condition::Healthy);
+}
+
+#[test]
+#[should_panic(expected = "the first line waited for the disk")]
+fn known_issue_a_first_line_comes_at_once_though_a_read_hangs() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_hang.store(true, SeqCst);
+    let (began, body) = (Instant::now(), submission(&[old_entry(&rig.valley, 1)]));
+    lines::<Submitted>(rig.post("?wait_ms=2000", LINES, &body)).next().unwrap();
+    assert!(began.elapsed() < Duration::from_secs(2), "the first line waited for the disk");
 }
 
 /// The next entry fills a piece, which the protocol's thread writes.
