@@ -115,3 +115,9 @@ while changing [the rules for authors](slow-authors.md) had shown none of these.
 | 2 | Seeds 167477 and 800727 kept sealing, and took over 60 s to drain a backlog | None. The first [asks more than one lane can carry](backlogs.md), and the second has since passed |
 
 The first bug was new that day, and it may also have slowed other dismissals in the runs on real nodes, which came before the mend.
+
+## Troubles that last
+
+The swarm missed four stalls, since its storms are over in seconds and its freeze allows 30 s between readings: [S1](bug-s1-recovered-node-lost-again.md), [S2](bug-s2-stale-measure-of-voting.md),
+[H1](bug-h1-paused-node-will-not-catch-up.md) and [K5](bug-k5-h6-r1-rounds-pile-up.md). `--lasting` draws their kinds of trouble, and leaves the other draws as they were. At `01c2cc0` it finds the first three.
+Of six piles, four did not finish in 40 s there. A seed costs about two seconds of a core.

@@ -1,0 +1,49 @@
+# K9: a node dropped its saved reading for a rival log's, in silence
+
+Status: partly fixed.
+
+## How it showed
+
+Two real nodes of four came back with old disks, which is one more than f. Two receipts for index 1 then verified, which no protocol can prevent. But the node that held the first reading took the other log without a word, and all four said `healthy`.
+
+## The cause
+
+There were three.
+
+- Nothing synced a seal until the next vote, so the node had forgotten its own seal in the crash.
+- A seal was taken if its round was newer, and ignored if not. It was never held against the node's own.
+- A fetched piece was checked against the seal that it was fetched for, and not against the log that it was appended to. By reading, a longer rival would have been joined to the node's own beginning.
+
+## The fix
+
+A seal that adds entries is now synced: at once in a quiet valley, and within four paces in a busy one, where the next votes usually do it.
+
+`machine/fork.rs` holds each seal against the node's own. Rounds and sizes settle some cases. For a shorter log, the node reads the root of its own log at that size, out of the budget for peers' reads, and checks that proof
+against its own seal. For a longer one, each piece's proof shows the root of all before it (`merkle::prefix_root`), which must be the log's.
+
+At a contradiction the node falls silent, journals both seals, takes a checkpoint so that `tidewatch audit` can read its log, and stops. Its message has both seals as JSON, and points to
+[what to do](../docs/operating.md#if-the-log-forks). It stops in the same way at every later start on that folder.
+
+## The test
+
+`forks.rs` of the executions has each kind of rival, a restart and a slow disk, and four planted bugs named `fork-…` fail it. `a_node_that_meets_another_log_stops_and_keeps_its_own` does it with real processes and two old disks.
+
+In the first reproduction, run again, the node kept its reading. Its seal was of the later round, so it was the other three that met a rival, and stopped. It then waited in `rejoining`, and did not itself say why.
+
+## Attempts to break it
+
+Only a seal that verifies can stop a node, and within the bound all seals are of one log. `no_seal_that_a_liar_can_show_stops_a_node` shows true seals out of order, and false ones, whose senders are banned.
+A damaged disk cannot pass for a shorter rival, since the node's own proof is checked first. The swarm and the fuzzer of liars fail on any correct node that stops, and none did.
+
+## What it cost
+
+- A quiet valley has one more sync for each round with entries, which no receipt waits for.
+- The journal has a new kind of record, which is written only at a fork.
+- Once two such seals exist, whoever holds one can stop any node that has the other log. That includes a valley that was made again with its old name and keys.
+
+## What is left
+
+A receipt does not wait for the sync of its seal. A node that loses power in that moment has only its own vote for the head, which may be a wrong guess and so proves nothing, and it follows the rival.
+To close this, every receipt would wait for one more sync, and a node with a slow disk would stop serving. `known_issue_a_node_that_lost_its_seal_in_a_power_cut_stops_at_a_rival` shows it.
+
+A node whose log was salvaged without any seal appends nothing of a rival, but has no seal of its own to name, and stays in `catching_up`.
