@@ -16,7 +16,8 @@ from tidewatch.proofs import Seal
 
 @pytest.fixture
 def answers(roster):
-    """What each node answers to anything, by id, for the test to fill in."""
+    """What each node answers to anything, by id, for the test to fill in. All count as signed."""
+    roster.verify_word = lambda *_: None
     answers = {}
 
     class Handler(BaseHTTPRequestHandler):
@@ -46,7 +47,7 @@ def saved(receipt):
 
 
 def last(receipt, voted=0):
-    return {"receipt": receipt, "round": 0, "voted": voted}
+    return {"receipt": receipt, "round": 0, "voted": voted, "signature": "01" * 64}
 
 
 def test_only_a_receipt_for_the_very_entry_is_believed(roster, vectors, answers):
@@ -113,9 +114,16 @@ def test_the_last_number_waits_for_the_seals_that_nodes_have_voted_for(roster, v
     assert Client(roster).last_number(0) == 2
 
 
+def test_a_last_number_that_is_not_signed_for_this_question_is_not_believed(roster, answers):
+    del roster.verify_word
+    answers.update({node: last(None) for node in range(10)})
+    with pytest.raises(TimeoutError, match="not signed for this question"):
+        Client(roster, timeout=0).last_number(0)
+
+
 def test_following_from_past_the_end_is_an_error(roster, vectors, answers):
     answers.update(
-        {node: {**vectors["pages"][0], "from": 99, "entries": [], "voted": 0} for node in range(10)}
+        {node: {**vectors["pages"][0], "from": 99, "entries": [], **last(None)} for node in range(10)}
     )
     with pytest.raises(IndexError, match="past the log's end"):
         next(Client(roster, patience=1).follow(99))
@@ -123,7 +131,7 @@ def test_following_from_past_the_end_is_an_error(roster, vectors, answers):
 
 def test_a_start_is_not_called_past_the_end_while_liars_may_hold_a_newer_seal(roster, vectors, answers):
     answers.update(
-        {node: {**vectors["pages"][0], "from": 99, "entries": [], "voted": 2**40} for node in range(10)}
+        {node: {**vectors["pages"][0], "from": 99, "entries": [], **last(None, 2**40)} for node in range(10)}
     )
     with pytest.raises(TimeoutError):
         next(Client(roster, patience=0.3, timeout=1).follow(99))

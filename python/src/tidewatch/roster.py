@@ -51,9 +51,10 @@ class Roster:
             self.vote_keys = [_possessed(node["vote_key"], node["possession"]) for node in nodes]
 
             node_keys = [bytes.fromhex(node[field]) for node in nodes for field in ("key", "vote_key")]
+            self.node_keys = node_keys[::2]
             keys = node_keys + self.sensor_keys
             require(len(set(keys)) == len(keys), "a key appears twice")
-            require(all(map(is_sound_key, node_keys[::2] + self.sensor_keys)), "a key is not of prime order")
+            require(all(map(is_sound_key, self.node_keys + self.sensor_keys)), "a key is not of prime order")
             counts = struct.pack("<BIII", file["lanes"], file["pace_ms"], len(nodes), len(sensors))
             self.network = hashlib.sha256(
                 b"".join([tag("tidewatch/1/network"), tag(self.name), counts, *keys])
@@ -73,6 +74,15 @@ class Roster:
         key = self.sensor_keys[entry.payload.sensor]
         require(
             ed25519_holds(key, self.message(entry.payload), entry.signature), "the entry is not its sensor's"
+        )
+
+    def verify_word(self, node: int, purpose: str, body: bytes, signature: str) -> None:
+        """Raises `Invalid` unless the node has signed this body under this tag."""
+        message = tag(purpose) + self.network + struct.pack("<I", self.epoch) + body
+        signed = bytes.fromhex(signature)
+        require(
+            len(signed) == 64 and ed25519_holds(self.node_keys[node], message, signed),
+            "the answer is not signed for this question",
         )
 
 

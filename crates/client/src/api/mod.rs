@@ -34,7 +34,7 @@ pub mod path {
     pub const RECEIPT: &str = "/v1/receipts/{index}";
     /// `GET` every sensor's newest entry, as [`Readings`](super::Readings).
     pub const LATEST: &str = "/v1/sensors";
-    /// `GET` a [`SensorLast`](super::SensorLast); 404 if the roster has no such sensor.
+    /// `GET` with a [`SensorQuery`](super::SensorQuery), for a [`SensorLast`](super::SensorLast); 404 if the roster has no such sensor.
     pub const SENSOR: &str = "/v1/sensors/{sensor}";
     /// `GET` with a [`RecentQuery`](super::RecentQuery), for [`Readings`](super::Readings), oldest first.
     pub const RECENT: &str = "/v1/sensors/{sensor}/readings";
