@@ -1,0 +1,44 @@
+# N1. A node that was paused or cut off said `healthy`, and answered from its old log, all through its catch-up
+
+Status: partly fixed.
+
+## How it showed
+
+After a pause, a node on a link of 10 Mbit/s said `healthy` for the 115 s that it took to fetch 400,000 readings. `/readyz` was 200, it gave a last number of 3 for a sensor that was at 402, and 404 for saved readings.
+
+## The cause
+
+A node that had once reached `Serving` never left it, and the first new seal that it heard of ended its stall, however far behind its log was.
+
+## The fix
+
+A node is `catching_up`, and answers clients with 503, once its log is 5 s behind a seal that it knows. That is judged by the clock, and also by the missing rounds at the valley's pace, so that a long gap shows at once.
+Missing rounds with no entries do not count. It serves again when it is within 1 s. Voting is not touched.
+
+After a pause, no seal counts as progress until a peer has answered a new probe, since old seals wait at the socket. And the status is taken after the node's step, not between its input and its step.
+
+## The test
+
+In `fetches.rs`: `a_node_that_has_fallen_far_behind_…`, `…_is_a_moment_behind_…`, `…_cannot_get_the_entries_of_a_few_rounds_…`, `…_hovers_behind_the_valley_does_not_flap` and `seals_that_waited_out_a_pause_…`.
+In the node's tests, `the_status_is_never_of_an_engine_that_has_yet_to_act_on_its_input`. Each failed with its part of the fix taken out. The first case was run again, on loopback: the node answered 503 until it was level.
+
+## Attempts to break it
+
+The first form of the fix counted only rounds, 16 to 64 of them. A second reader and the black-box check found these, which are all mended.
+
+- That is 1.3 s in a small valley, so a node that had only hiccuped refused readings. The check saw such refusals last 0.03 to 0.8 s.
+- In a quiet valley it is minutes, and a node that could not get a few rounds' entries stayed `healthy`.
+- A node that hovered at the limit would flap.
+- A node that woke took the seals at its socket for new ones, and was `healthy` on a log 10 to 18 s old: for 5 s, if it then heard nothing more.
+- In the first case, one status still said `healthy` beside a log of 2,407 entries out of 102,000. It was taken before the step.
+
+## What it cost
+
+A node that is 5 s behind sends gauges and readers elsewhere, and one that cannot get within 1 s of the valley goes on doing so.
+
+## What is left
+
+A node that has not heard of the newer seal still answers from its old log. It says `stale` within 6 s, and its last numbers come with the round that they are from.
+For the first seconds no cure is possible short of asking a quorum for every read, since a cut looks just like a rest. After them it could refuse, but a cut also looks just like an outage of the whole valley, in which
+its answers are right, and are all that readers have. So the cure is [in the clients](bug-k6-old-end-of-the-log.md), and one that asks a single node can still be told an old last number, or 404.
+`known_issue_a_node_that_hears_no_seal_gives_no_old_last_number` shows it.
