@@ -9,7 +9,12 @@ fn refusal(extra: &str) -> String {
 #[test]
 fn every_shipped_scenario_parses_and_survives_being_written_out() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    let files: Vec<_> = folder.read_dir().unwrap().map(|file| file.unwrap().path()).collect();
+    let files: Vec<_> = [folder.join("known-issues"), folder]
+        .iter()
+        .flat_map(|folder| folder.read_dir().unwrap())
+        .map(|file| file.unwrap().path())
+        .filter(|path| path.is_file())
+        .collect();
     assert!(files.len() >= 8);
     for file in files {
         let scenario = Scenario::read(&file, &Overrides::default()).unwrap();

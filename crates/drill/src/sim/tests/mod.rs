@@ -1,4 +1,5 @@
 mod breakdown;
+mod known_issues;
 mod quiet;
 mod radio;
 mod regressions;

@@ -1,0 +1,219 @@
+//! Open misses of the promises about time. Each test asserts the promise, and is expected to fail. The README's known
+//! issues lead to their causes.
+//!
+//! Any change of timing deals the seeds anew. So each test has enough seeds that one is all but sure to miss, and stops
+//! at the first that does.
+
+use std::path::Path;
+
+use super::*;
+use crate::report::Report;
+
+/// Enough seeds where most miss, where one in five does, and where one in a hundred does.
+const OFTEN: u64 = 31;
+const SOMETIMES: u64 = 127;
+const RARELY: u64 = 4095;
+
+fn shipped(name: &str) -> Scenario {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    Scenario::read(&file, &Overrides::default()).unwrap()
+}
+
+/// Whether only limits on time were missed. Any other violation is no known issue.
+fn is_late(report: &Report) -> bool {
+    assert!(report.violations.iter().all(|what| what.starts_with("timely: ")), "{report}");
+    !report.passed
+}
+
+/// Runs seeds 1 to `seeds`, in batches that double in size.
+fn assert_timely_with(scenario: &Scenario, options: &Options, seeds: u64) {
+    let report = |seed| simulate(&Scenario { seed, ..scenario.clone() }, options).report;
+    for first in (0..=seeds.ilog2()).map(|power| 1 << power) {
+        let late = (first..2 * first).into_par_iter().map(report).find_any(is_late);
+        assert!(late.is_none(), "a promise of time is missed: {}", late.unwrap());
+    }
+}
+
+fn assert_timely(name: &str, seeds: u64) {
+    assert_timely_with(&shipped(&format!("known-issues/{name}")), &Options::default(), seeds);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_jitter_that_is_yet_to_be_measured_is_no_queue() {
+    assert_timely("first-jitter", RARELY);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_quorum_that_comes_to_need_a_far_node_is_timely() {
+    assert_timely("satellite-one", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_quorum_that_always_needs_a_far_node_is_timely() {
+    assert_timely("satellite-three", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_squall_that_kills_the_authors_is_weathered_in_time() {
+    assert_timely("deadly-squall", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_quorum_that_needs_a_laggard_is_timely() {
+    assert_timely("needed-laggard", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_authors_change_in_time_on_long_round_trips() {
+    assert_timely("all-far", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_an_ambush_delays_no_reading() {
+    assert_timely("small-ambush", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_lurking_authors_delay_no_reading() {
+    assert_timely("small-lurk", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_an_attacker_with_foresight_delays_no_reading() {
+    assert_timely("small-foresight", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_sniper_delays_no_reading() {
+    assert_timely("small-sniper", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_siege_delays_no_reading() {
+    assert_timely("small-siege", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_backlog_on_thin_links_delays_no_later_reading() {
+    assert_timely("thin-backlog", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_all_gauges_at_once_are_timely_on_thin_links() {
+    assert_timely("flood-at-once", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_strikes_on_the_authors_delay_no_reading_on_thin_links() {
+    assert_timely("thin-strikes", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_starving_delays_no_reading_on_thin_links() {
+    assert_timely("thin-starve", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_false_clock_delays_no_reading_on_full_links() {
+    assert_timely("full-false-clock", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_far_node() {
+    assert_timely("far-ouster", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_five_nodes_on_radio_modems_are_timely_under_a_rising_load() {
+    assert_timely("rising-hamlet", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_node_that_loses_its_bandwidth_serves_readings_in_time() {
+    assert_timely("flapping", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_an_author_that_dies_as_a_storm_ends_is_replaced_in_time() {
+    assert_timely("end-of-a-storm", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_gauges_on_slow_radio_links_are_timely() {
+    assert_timely("slow-radio", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_radio_gauges_are_timely_soon_after_an_outage() {
+    assert_timely("radio-outage", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_bare_quorum_with_laggards_resumes_in_time() {
+    assert_timely("far-regroup", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_every_seed_of_hamlet_is_timely() {
+    let mut hamlet = shipped("hamlet");
+    hamlet.expect.sent_kb_per_s = None;
+    assert_timely_with(&hamlet, &Options::default(), RARELY);
+}
+
+/// The file itself allows 4.8 s, which is six of its syncs.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_quorum_that_needs_a_slow_disk_is_timely() {
+    let mut slow_quorum = Scenario { seconds: 15.0, ..shipped("slow-quorum") };
+    slow_quorum.expect.p99_ms = Some(3000.0);
+    assert_timely_with(&slow_quorum, &Options::default(), OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_burst_on_too_few_cores_is_timely() {
+    let sharing = Some(Sharing { machines: NonZero::<usize>::MIN, cores: 0.5 });
+    assert_timely_with(&shipped("known-issues/burst"), &Options { sharing, ..Options::default() }, OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_surge_on_slow_processors_is_timely() {
+    let options = Options { cpu_factor: 16.0, ..Options::default() };
+    assert_timely_with(&shipped("known-issues/surge"), &options, OFTEN);
+}
+
+/// The cheapest seeds come first. The first misses narrowly, and the others by far.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_the_largest_backlogs_of_the_swarm_drain_in_time() {
+    for seed in [2_025_801, 167_477, 11_029_221, 10_723_311, 2_029_930] {
+        let trial = Trial::draw(seed, Valleys::default());
+        let report = simulate(&trial.scenario, &trial.options).report;
+        assert!(!is_late(&report), "a promise of time is missed: {report}");
+    }
+}
