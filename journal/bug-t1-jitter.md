@@ -1,0 +1,47 @@
+# T1. Jitter was taken for a queue, and waits grew without end
+
+Status: partly fixed.
+
+## How it showed
+
+Four nodes had 500 readings a second, 10% loss, no fault and no cap on any link. Each datagram took up to 150 ms longer, at random. The waits grew for as long as the run lasted.
+
+| p99 over 40 s | `01c2cc0` | Now |
+|---|--:|--:|
+| 18 simulated seeds: over 3 s; median; worst | 18; 20 s; 34 s | none; 0.6 s; 1.4 s |
+| Three real runs, side by side on a busy machine | 23, 20 and 21 s | 0.6 s in each |
+| 18 simulated seeds on 1 Mbit/s, with 120 ms of jitter | 13; 4.4 s; 16 s | none; 1.1 s; 1.4 s |
+
+## The cause
+
+A probe that waited 50 ms and an eighth of a round trip counted as queued. By chance most of a survey waits that long, and by chance the second survey looks drained.
+The rate was then cut to what the node happened to be sending, and the next false cut came before it had climbed back. Vertices left late, and correct authors were dismissed.
+
+## The fix
+
+A survey sends each probe twice. The copies leave together, so the gap between their arrivals is jitter, and never this node's queue. A wait under twice the panel's median gap is no queue.
+
+That left two faults, since only surveys measured the gaps. A cut that was made on a few small gaps was never taken back. And jitter that had ended was never forgotten, so it hid true queues for good.
+So an ordinary probe now goes twice too, if the last one waited, and for 4 s after a cut. When the jitter comes to explain a cut, the node learns its rate anew.
+
+## The test
+
+`jitter_is_not_taken_for_a_queue` in the simulator, and `jitter_that_shows_only_after_a_cut_takes_it_back` and `jitter_that_has_ended_does_not_hide_a_queue_for_good` in `sync/probe.rs`.
+`mutants/timing.toml` takes out each part.
+
+## Attempts to break it
+
+The gaps come from the peers' clocks, so a new liar, `false-jitter`, feigns them to one side of the valley and hides them from the other. It ran against the first half of the fix, in six seeds each of four and seven nodes.
+On links of 1 Mbit/s it did no harm. Under the jitter above it made two seeds of four nodes miss, by 1.1 s at most, where all six missed without the fix. With the whole fix, six shorter runs of four nodes stayed under 0.8 s.
+Liars set the median only where they are most of a panel, and three of them [could hide a queue already](bug-t17-liars-on-thin-links.md).
+
+A spell of 500 ms of jitter, followed by a surge on thin links, did no worse than without the fix. That the jitter was never forgotten was found by reading.
+
+## What it cost
+
+A node with a full or jittery link sends up to twice as many probes. On `hamlet` its bytes stayed at 64 kB/s.
+
+## What is left
+
+A false cut in a node's first seconds, before it has measured the jitter, can still cost a change of author. Of 100 simulated runs of 6 s, one missed, at 3.4 s. With only the first half of the fix six did, at up to 9 s.
+The expected failure is [`first-jitter`](../scenarios/known-issues/first-jitter.toml).

@@ -1,0 +1,21 @@
+# T10. A few nodes on radio modems miss now and then when one is away
+
+Status: open.
+
+## How it showed
+
+`hamlet` has four nodes on 1 Mbit/s, one of them away at a time. At `01c2cc0`, 17 of 360 simulated seeds missed, by up to 2 s. With the fixes of T1 and T3, one of 24 did, at 3.8 s.
+[`rising-hamlet`](../scenarios/known-issues/rising-hamlet.toml) has five such nodes, bursty loss and a rising load. It misses in 2 of 18 seeds, at up to 3.9 s.
+`last-quorum` was said to miss in some seeds too, but 45 seeds of `01c2cc0` took 0.6 s at worst, so it has no test here.
+
+## The cause
+
+[The traces](hamlet.md#what-is-left) show a node that [had not caught up](bug-t4-needed-laggard.md) when the next one died, and elections in which a better ticket came late. The five nodes were not traced.
+
+## What was tried
+
+[Many cures](hamlet.md#options) were tried earlier, and two were kept, which halved the misses. None of the later fixes changed their rate beyond chance.
+
+## The test
+
+`known_issue_every_seed_of_hamlet_is_timely` and `rising-hamlet` are expected failures. Each runs seeds until one misses.

@@ -1,0 +1,45 @@
+# T3. When every link turned slow, correct authors were dismissed
+
+Status: partly fixed.
+
+## How it showed
+
+On 13 nodes the delay of every link went from about 15 to 200 ms each way, and no node failed. This is also the miss that [`squall`](squall.md#the-seeds-that-still-miss) left open.
+
+| p99 | `01c2cc0` | Now |
+|---|--:|--:|
+| 18 simulated seeds: over 3 s; median; worst | 13; 4.4 s; 8.6 s | none; 2.1 s; 2.3 s |
+| Three real runs, side by side on a busy machine | 2.3, 4.5 and 2.3 s | 2.2, 2.1 and 2.1 s |
+
+## The cause
+
+The author timeout of 250 ms ran out before the first slow reply could come. The elections then ran on the old timers, so four candidates wrote in one lane. By then the timers had grown, and that split took 5 s to end.
+
+If nodes died at the same moment, there was a second cause. The slower path looks like a queue, and the rate is cut until a second survey shows that the delay has stayed. That survey waited for most of the panel,
+in which the dead still counted. A new author so wrote at a sixth of its rate, and was dismissed.
+
+## The fix
+
+When a vertex is overdue, and no probe sent since its round began has had a quick reply, the node surveys its panel. It holds back its timeout votes until a reply comes as quickly as its timers expect, for 1 s at most.
+The second survey now allows for a third of the panel having died.
+
+## The test
+
+`authors_are_not_dismissed_because_every_link_has_turned_slow` and `peers_that_have_just_died_do_not_leave_a_slower_path_taken_for_a_queue`. `mutants/timing.toml` takes out each part.
+
+## Attempts to break it
+
+Any correct peer's quick reply ends the wait, so liars cannot prolong it. A near liar can end it early, which brings back the old behaviour. Both of these are by reading.
+`oust`, `false-trip` and `fickle` ran in five valleys, in six seeds each, with and without the first forms of the fixes for T1 to T3 and U1 to U3. The one harm found is [under T2](bug-t2-far-nodes.md).
+
+A surge on foul links that also kills the authors showed the second cause. In 12 seeds, its mend and that of T1 took the median p99 from 4.0 to 3.3 s, and the worst from 6.8 to 3.6 s.
+Two other changes gained nothing there: to cap the round trip by the newest replies alone, and to let a candidate whose rate has just been cut stand last.
+
+## What it cost
+
+A timeout vote can come up to 1 s later, if no peer answers quickly. With a dead author the survey usually ends before the timeout.
+
+## What is left
+
+[`deadly-squall`](../scenarios/known-issues/deadly-squall.toml) missed in all of six seeds, with 3.7 s in its worst window at the median, and 4.0 s at worst. With no misstep, the first seal comes 2.6 s after the deaths.
+The new authors' vertices are then small, since their links proved little while the valley was quiet. `squall` itself was not run again on 100 real nodes, where one seed of three had taken 3.7 s.

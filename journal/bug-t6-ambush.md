@@ -1,0 +1,22 @@
+# T6. Liars that hold every lane, or play for time, delay readings
+
+Status: open.
+
+## How it showed
+
+On 1,000 real nodes, `ambush` took 2.8 to 6.8 s at p99, and `lurking-authors` 3.6 s in one run of four. On 22 simulated nodes `ambush` missed in 11 seeds of 20 at `01c2cc0`, and misses in 2 of 3 now, at up to 4.7 s.
+Single readings wait 14 s. On 13 nodes with cellular delays, `lurk` misses in 3 seeds of 6, at up to 3.9 s.
+
+## The cause
+
+Five censors that all carry the same readings count as crowded, which slows the blame eightfold. Lurking authors each cost a timeout, a dismissal and the wait for an anchor, and one reading can pay for several.
+
+## What was tried
+
+A round was made to count as busy only if it logs as much as all its lanes could. That cut the misses on 22 nodes from 11 of 20 to 3, and the median from 3.0 to 2.5 s. It was not kept: censors with more readings to carry
+pass that bar too, and `backlog` on seven nodes, which has no liar, then missed in one seed of nine. [The mend of the gauges' policy](bug-u4-o6-gauges-told-of-a-stall.md) cut the longest wait from 26 to 15 s.
+Nothing new was tried against `lurk`; [the earlier attempts](slow-authors.md) stand.
+
+## The test
+
+[`small-ambush`](../scenarios/known-issues/small-ambush.toml) and [`small-lurk`](../scenarios/known-issues/small-lurk.toml) are expected failures.

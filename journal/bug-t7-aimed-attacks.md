@@ -1,0 +1,20 @@
+# T7. An attacker who strikes each new author delays every reading
+
+Status: open.
+
+## How it showed
+
+On 1,000 real nodes, `sniper` took 3.1 s at p99, `foresight` 4.8 s and `siege` 55 s. On 13 simulated nodes, in six seeds each, the medians are now 3.3, 5.6 and 3.4 s, and the worst 4.1, 6.6 and 4.0 s.
+A quorum of correct nodes is connected at every instant.
+
+## The cause
+
+The log waits for every lane in every round, and an author must show itself before it writes. An attacker who strikes within that time makes every term cost a timeout and two or three certificates. A liar that wins is never struck.
+
+## What was tried
+
+No bounded change was found. Only authors that speak once, with a fresh lottery in each round, escape such an attacker, and that is [another protocol](slots-or-lottery.md).
+
+## The test
+
+[`small-sniper`](../scenarios/known-issues/small-sniper.toml), [`small-foresight`](../scenarios/known-issues/small-foresight.toml) and [`small-siege`](../scenarios/known-issues/small-siege.toml) are expected failures.

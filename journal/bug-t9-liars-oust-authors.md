@@ -1,0 +1,21 @@
+# T9. Where the quorum needs a far node, liars can get correct authors dismissed
+
+Status: open.
+
+## How it showed
+
+The new liar `oust` votes against every correct author in every round, and casts no other vote. With one among four nodes, and a correct node 150 ms away, 6 of 18 simulated seeds miss, at up to 6.1 s.
+With the fixes of T1 to T3 switched off, 3 of 6 missed, at up to 7.6 s. On 13 nodes with even links of 30 to 70 ms and 20% loss it did no harm.
+
+## The cause
+
+This is by reading, and from the split of the waits, whose tail is dismissals and anchors. The near nodes' timers follow their own short round trip, while every certificate needs the far node, and one lost datagram makes it late for them.
+The liars' votes are always there, so two correct nodes that time out are enough. Each change of author then takes [many long round trips](bug-t5-long-round-trips.md).
+
+## What was tried
+
+Only [the part that the fix of T2 had added](bug-t2-far-nodes.md#attempts-to-break-it) is mended. Timers that followed the slowest node that a quorum needs would let late liars stretch them.
+
+## The test
+
+[`far-ouster`](../scenarios/known-issues/far-ouster.toml) is an expected failure.

@@ -1,0 +1,34 @@
+# U2, O5. A slow spell outlived itself in the timers and the sending rate
+
+Status: fixed.
+
+## How it showed
+
+The links of ten nodes had delays of 1 to 3 s for 10 s. They then returned to 40 ms and 20% loss, with exactly a quorum left. The first new reading took 9.4 s on real nodes, where 5 are promised.
+In 18 simulated seeds of `01c2cc0` it took 4.4 s at the median, and 8.7 s at worst. In 60 seeds it now takes 1.4 s, and 2.6 s at worst.
+
+## The cause
+
+1. Replies that the spell had held up arrived after those to later probes, and replaced them.
+2. The panel is probed one peer at a time, so nodes recovered seconds apart. The last of them stood late, and split the election.
+3. The spell's delays passed for queues, and cut the rate to 16 kB/s, from which it climbs slowly. The new authors could not spread their vertices, and were dismissed.
+
+## The fix
+
+An overtaken reply is not a sample. A reply that is far quicker than expected has the node probe its whole panel, twice a second at most. When the round trip falls to a quarter after 4 s or more, the node learns its rate anew,
+and drops any survey that is open.
+
+## The test
+
+`a_bare_quorum_resumes_soon_after_a_spell_of_slow_links` and `a_survey_from_a_slow_spell_cuts_no_rate_once_the_spell_has_ended`. `mutants/timing.toml` takes out the last two parts.
+
+## Attempts to break it
+
+At first the open survey was kept. In one seed of 60, a node's rate fell to 16 kB/s again after the spell, and the valley resumed in 5.9 s. With the survey dropped, the worst of those seeds takes 2.6 s.
+
+Two liars that are near a far node can make its round trip rise and fall, and so have it learn its rate anew every 4 s. The new liar `fickle` tries that every 7 s. On seven nodes with links of 0.6 Mbit/s and 0.5 to 400 ms,
+3 seeds of 12 missed with the fix and 3 without, with the same median and worst. The node then sends at twice its proved rate until the next survey, as after any start.
+
+## What it cost
+
+Up to two more surveys a second, while replies keep turning quicker.
