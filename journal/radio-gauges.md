@@ -4,7 +4,7 @@
 
 A gauge needed Linux, and spent about 2.2 kB of TCP on each reading. At 20% loss each way, one exchange over TCP had a p99 of 3.2 s on a kept connection and
 7.6 s on a new one. The aim is a p99 of 3 s and 1,200 bytes a reading on the gauge's link, with headers and retries, or 250 bytes with one receipt a minute.
-[docs/coap.md](../docs/coap.md) has what we built.
+[docs/coap.md](../docs/coap.md) has what we built. A later receipt has since [ceased to cover earlier readings](bug-k4-covered-readings.md), so the figures below for one receipt a minute no longer hold.
 
 ## The first design: repeat blindly
 

@@ -1,0 +1,52 @@
+# G17. Firmware whose spool was lost dropped its readings
+
+Status: partly fixed.
+
+## How it showed
+
+It was found by reading, and then reproduced with `gauge.c` on four real nodes. With the log at 5 and an empty spool, it said "recorded 1, taken 1", and the reading was gone.
+So it would go on until it had passed its old count. The documents advised a new key, which means a new network. An old copy of a spool lost readings in the same way.
+
+## The cause
+
+The gauge released a reading whose number was taken, and had no way to learn its last number.
+
+## The fix
+
+A reading whose number is taken is signed again, with its own time, before it is released. The same run now says "taken 1 and signed again as 6, saved 6".
+
+- The gauge first asks the new path `/l` for the receipt of the sensor's last entry, and goes on after that. A node's word would not do, since a gauge that skips too many numbers is shut out for good.
+  A liar can still name too early an entry, so a node is asked only once, and then left.
+- The spool's places go on where the numbers jump, so a ring in flash needs no holes. `queue.rs` works the jumps out from the entries' own numbers.
+- A release need not survive a power cut, so a reading could be signed again twice. `Spool::append` therefore stores how far the spool is released, in the same record as the entry.
+- If the copy cannot be stored, the reading stays, and the gauge tries again after 3 s.
+
+## The test
+
+In `crates/firmware/tests/firmware/link.rs`, each of these failed with a part of the fix taken out:
+
+- `a_gauge_whose_spool_is_lost_goes_on_from_the_logs_end_whatever_a_liar_says_of_that`;
+- `power_cuts_while_readings_are_signed_again_lose_and_double_none`;
+- `damage_where_the_numbers_jump_holds_up_no_later_reading`;
+- `a_reading_whose_number_is_taken_stays_in_a_spool_that_cannot_store_its_copy`.
+
+`crates/firmware-c/check` runs a lost spool, a lost note and an old copy against real nodes.
+
+## Attempts to break it
+
+[K4's search](bug-k4-covered-readings.md#attempts-to-break-it) signed 8,809 readings again, and lost none. In 53 of its 2,000 runs a reading was logged twice. Each of those had lost or set back its spool at least twice.
+A spool with two waiting readings, written by the `gauge.c` of `01c2cc0`, was taken up by the new one, and both were saved.
+
+## What it cost
+
+`Spool::append` has one more argument, and a spool must keep its last entry readable and one place free. Nodes must be upgraded before the firmware: one without `/l` refuses the request, and the reading waits in the spool.
+Readings that are signed again may follow newer ones, and new readings wait until the taken ones before them are settled.
+
+## What is left
+
+Two cases log a reading twice, and lose nothing. Each has a test whose name starts with `known_issue_`. No fix was tried, for these reasons.
+
+- **A copy of the spool is put back that is from before one of its readings was signed again.** Nothing in the copy says that this happened. The gauge would have to search all its later entries in the log, with a receipt for each,
+  and could still not tell its copy from a true reading that looks the same. An empty spool is safe.
+- **A gap of several numbers overlaps a saved reading, and a liar shows that gap.** The firmware's own gaps have one number, so another program must have had the key meanwhile.
+  No receipt can show that a gap is the first entry to cover a number. The Linux gauge asks many nodes for a lower index, but the firmware knows too few. Not to sign the reading again would lose it where the gap is true.

@@ -1,0 +1,64 @@
+# K4. The firmware called a reading saved that was not in the log
+
+Status: fixed.
+
+## How it showed
+
+A gauge started on an old copy of its spool, and a node handed in reading 4 of its earlier life late. The gauge had signed a new reading 4 by then.
+It reported `Saved { number: 5, covered: 1 }` and released both, while the log held the other reading 4. The documents excluded this by assuming that a spool never goes back.
+
+## The cause
+
+A receipt shows that all earlier numbers are in the log, and not which entries hold them. The gauge let it cover earlier readings unless it had a reason for doubt, and after a start it doubted only one number past the spool's last.
+A liar can keep back any number for any time. It took no `receipt_interval`: a gauge that reports often passes over receipts too.
+
+## The fix
+
+Only its own receipt settles a reading. Covering is gone, and with it all doubts. One request at a time hands in new entries and asks for the last one's receipt.
+Once a node has proved a number, it owes all earlier receipts at once, and `collector.rs` asks for those, eight at a time.
+
+A microcontroller cannot afford two pairings for each reading. But the path of the newest receipt holds the hashes of all complete subtrees before it, under a seal that has been checked.
+So an earlier reading's path need only lead to one of those. A `receipt_interval` thus still takes two pairings an interval.
+
+These were weighed, and not built:
+
+- To doubt more numbers after a start only narrows the bug, since a liar can hold any.
+- A hash of the last reading in each new one proves nothing unless the log enforces the chain, which would change every entry and the consensus.
+- One seal for all of an interval's paths saves little. Readings 2 s apart share no more of their paths than the trimming leaves out already.
+
+The first form asked for four receipts at a time, and sent each repeat once. `radio-censors` then missed its `worst_p99_ms` with seed 1, at 3,061 ms. Sending repeats twice did not mend that.
+It passed with eight at a time and [G2's longer turn](bug-g2-dawdling-node.md), which were tried together.
+
+## The test
+
+In `crates/firmware/tests/firmware/link.rs`: `an_entry_of_an_earlier_life_that_is_logged_late_gets_no_reading_called_saved`, which is the first reproduction, and `however_late_an_entry_of_an_earlier_life_is_logged_no_reading_is_lost`.
+With covering put back, these and eight more fail. `the_path_of_another_entry_does_not_pass_for_an_earlier_readings` fails if the check without pairings takes any path.
+
+## Attempts to break it
+
+A search ran 2,000 gauges of 60 readings each, at 0, 20 and 40% loss, with and without an interval. One node changed among 14 kinds of behaviour at random. The gauges met power cuts, lost spools, old copies,
+damaged and briefly unreadable entries, and entries of earlier lives that were logged late. None called a reading saved falsely, dropped one that it could still read, or was stuck.
+It ran before the last change for [G1](bug-g1-rewinding-node.md), and is not among the tests.
+
+## What it cost
+
+These are simulated, with seeds 1 to 3 unless it says one. Before is `01c2cc0`, so the figures include G2's fix.
+
+| Scenario | p99 until saved, before | After | Bytes a reading, before | After |
+|---|--:|--:|--:|--:|
+| `radio-gauges` on 24 nodes | 1.47 to 1.50 s | 1.52 to 1.53 s | 879 to 884 | 903 to 908 |
+| `radio-deaths` | 1.58 to 1.64 s | 1.64 to 1.77 s | 803 to 806 | 819 to 829 |
+| `radio-censors` | 1.72 to 1.74 s | 1.81 to 1.88 s | 913 to 917 | 940 to 943 |
+| `radio-minute` on 12 nodes, with 400 gauges for 140 s, one seed | 63.8 s | 63.9 s | **234** | **1,306** |
+
+With 1,000 simulated nodes, one run of `radio-gauges` for 40 s gave 1.87 s and 1,096 bytes. An earlier record of that has 1.72 to 1.78 s and about 1,060.
+
+With an interval, the receipts come from the nodes' disks. On four real nodes that shared three busy cores, in a build for development, 1,000 gauges at one address saved all 82,600 readings of `radio-minute`, cut to 140 s.
+But they took 2,193 bytes a reading, and the longest wait was 84 s, against the limit of 70.
+
+The library takes 107 kB of flash, where it took 101, and a gauge 3,712 bytes of RAM, where it took 2,944. Its interface changed: `covered` is gone, and `next_saved` became `next_settled`. Firmware must be built again.
+
+## What is left
+
+**The aim of 250 bytes a reading with an interval cannot be met.** A path of twelve hashes alone has 384. `radio-minute` keeps its limit, and fails it.
+`known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes`, in the simulator's tests, shows it. It would take a log that seals a hash of each sensor's own entries.

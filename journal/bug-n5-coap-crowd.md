@@ -1,0 +1,34 @@
+# N5. A stranger with no key kept CoAP gauges out
+
+Status: partly fixed.
+
+## How it showed
+
+The stranger copied old entries from a log of 1.5 million, and posted them to `/r`, within its allowance. Of 100 gauges at other addresses, 5 got a receipt with one hostile address, and none with two. With four, 62 were refused with 5.03.
+
+## The cause
+
+Each such request waited at least 1 s for the disk, in the table of open requests that all addresses share.
+
+## The fix
+
+Requests for receipts that only the disk has get at most 512 places, so they leave room for new readings. Addresses share 256 of those, and the rest are for addresses that have fewer than four.
+
+## The test
+
+`requests_for_old_receipts_leave_room_for_other_addresses` and `addresses_that_ask_for_old_receipts_one_after_the_other_leave_room_too`, in `crates/node/tests/api/coap.rs`. Both fail without the limit.
+In the first reproduction, on real nodes, all 100 gauges now get their receipts beside one, two and four hostile addresses.
+
+## Attempts to break it
+
+The first fix gave each address an equal share of 256 places among those that were there already. Four addresses that came one after the other so took 256, 128, 86 and 42, which is all 512, and no gauge got an old receipt.
+The second test fails with that fix. The path `/l` and [the checks of O1](bug-o1-n7-coap-words.md) were added since, and come under the same limits and the allowance.
+
+## What it cost
+
+Gauges behind one NAT get at most 256 old receipts at once from a node, and further ones must try another. They meet that limit if hundreds collect an interval's receipts at the same time.
+
+## What is left
+
+With 65 addresses a stranger still fills all 512 places. Gauges then get no old receipts from that node, as for a backlog after a restart, but their new readings are taken and answered.
+The node cannot tell a gauge from a stranger who copies its entries. `known_issue_a_hundred_addresses_leave_room_for_a_gauges_old_receipt` shows it.
