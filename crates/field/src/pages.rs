@@ -12,6 +12,10 @@ use tidewatch_proof::Entry;
 use tokio::time::{Instant, sleep};
 
 const PAGE_ENTRIES_MIN: u64 = 32;
+/// When so many small pages have been slow, the node may be to blame, or the round trip may have grown. The reader
+/// then starts afresh at the next node. To do so often would crowd a thin link.
+const SLOW_PAGES_MAX: u32 = 64;
+const PAGE_ENTRIES_FEW: u64 = 128;
 /// Pages grow while they take less than this. After a slower one the reader rests for twice the excess.
 const PAGE_QUICK: Duration = Duration::from_millis(100);
 const REST_MAX: Duration = Duration::from_secs(4);
@@ -26,7 +30,9 @@ pub struct Pages {
 
 struct Pace {
     entries: u64,
+    /// The least time that a page has taken.
     round_trip: Duration,
+    slow_pages: u32,
 }
 
 impl Pages {
@@ -42,32 +48,40 @@ impl Pages {
 
     /// The first of these entries: all of them, or a whole page.
     pub async fn read(&mut self, indices: Range<u64>) -> Result<Vec<Entry>, ReadError> {
-        if !self.rest.is_zero() {
-            // It may have been the node that was slow, and not the link.
-            self.reader = self.reader.clone().asking_the_next();
-            sleep(self.rest).await;
-        }
+        sleep(self.rest).await;
         let (asked, end) = (Instant::now(), indices.end.min(indices.start.saturating_add(self.size())));
-        let entries = self.reader.entries(indices.start..end).await;
+        // The link may have become too thin for such a page.
+        let entries =
+            self.reader.entries(indices.start..end).await.inspect_err(|_| self.pace = Pace::default())?;
         self.rest = self.pace.rest_after(asked.elapsed());
-        entries
+        if self.pace.is_new() {
+            self.reader = self.reader.clone().asking_the_next();
+        }
+        Ok(entries)
     }
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { entries: PAGE_ENTRIES_MIN, round_trip: Duration::MAX }
+        Self { entries: PAGE_ENTRIES_MIN, round_trip: Duration::MAX, slow_pages: 0 }
     }
 }
 
 impl Pace {
+    fn is_new(&self) -> bool {
+        self.round_trip == Duration::MAX
+    }
+
     /// Takes the time of a page, and gives the time to rest before the next.
     fn rest_after(&mut self, took: Duration) -> Duration {
-        let on_the_wire = took.saturating_sub(self.round_trip);
-        // The smallest page takes little but the round trip, which may have grown.
-        self.round_trip = if self.entries == PAGE_ENTRIES_MIN { took } else { self.round_trip.min(took) };
+        self.round_trip = self.round_trip.min(took);
+        let on_the_wire = took - self.round_trip;
+        self.slow_pages += u32::from(on_the_wire >= PAGE_QUICK && self.entries <= PAGE_ENTRIES_FEW);
         let entries = if on_the_wire < PAGE_QUICK { 2 * self.entries } else { self.entries * 3 / 4 };
         self.entries = entries.clamp(PAGE_ENTRIES_MIN, PAGE_ENTRIES_MAX.into());
+        if self.slow_pages == SLOW_PAGES_MAX {
+            *self = Self::default();
+        }
         (2 * on_the_wire.saturating_sub(PAGE_QUICK)).min(REST_MAX)
     }
 }
