@@ -42,7 +42,8 @@ pub enum Action {
 /// Why an entry has no receipt. None of these rests on a node's word.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Refused {
-    /// The log holds another payload for the number, or a gap over it, as this receipt proves.
+    /// The log holds another payload for the number, or a gap over it, as this receipt proves. A gap may also overlap
+    /// a reading that was saved before it, so pass this to [`Reader::confirm`](crate::Reader::confirm) before acting on it.
     #[error("the log holds something else for this number, at index {}", .0.index)]
     NumberTaken(Box<Receipt>),
     /// The client's own check of the signature failed.

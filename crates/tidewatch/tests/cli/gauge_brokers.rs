@@ -183,6 +183,21 @@ fn known_issue_a_twin_under_the_same_identifier_is_lost_if_the_connection_breaks
     );
 }
 
+/// To the gauge, this is just what a new message is that looks alike.
+#[test]
+#[should_panic(expected = "a message was logged twice")]
+fn known_issue_a_broker_that_goes_back_to_an_old_state_has_messages_logged_twice() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, TIP);
+    broker.confirm();
+    drop(broker);
+    let mut broker = Scripted::accept(&listener);
+    broker.deliver(1, false, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"], "a message was logged twice");
+}
+
 #[test]
 fn a_backlog_of_equal_messages_without_a_time_is_logged_once_through_stops_and_kills() {
     let site = Site::start();

@@ -41,6 +41,27 @@ fn lines_that_meet_a_full_disk_are_stored_with_their_times_once_there_is_room() 
     assert!(matches!(last.entry.payload(), Payload::Reading(reading) if reading.time_ms <= read_by));
 }
 
+#[test]
+#[should_panic(expected = "a line that was read is lost")]
+fn known_issue_lines_that_wait_in_memory_for_room_are_lost_with_the_gauge() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    store_during_an_outage(&mut site, &["2"]);
+    let (pipe, mut logger) = io::pipe().unwrap();
+    let gauge = Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().unwrap());
+    logger.write_all(b"3\n").unwrap();
+    eventually(|| "a line to be stored".into(), || (waiting(&site) == 2).then_some(()));
+    fs::rename(site.path("spool/messages"), site.path("messages")).unwrap();
+    symlink("/dev/full", site.path("spool/messages")).unwrap();
+    logger.write_all(b"4\n").unwrap();
+    eventually(|| "the pipe to be read".into(), || (ioctl_fionread(&logger) == Ok(0)).then_some(()));
+    drop((gauge, logger));
+    fs::rename(site.path("messages"), site.path("spool/messages")).unwrap();
+    restart_nodes(&mut site);
+    assert_eq!(Program::spawn_on(&mut site.command(GAUGE), pipe).exit_code(), Some(0));
+    assert_eq!(logged(&site, 3).len(), 4, "a line that was read is lost");
+}
+
 /// The copy needs room, and only what is behind the copy can be deleted.
 #[test]
 #[should_panic(expected = "the backlog was not handed in")]

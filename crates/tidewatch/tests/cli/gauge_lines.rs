@@ -5,7 +5,8 @@ use std::io::{self, PipeReader, PipeWriter, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::thread;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::io::ioctl_fionread;
 use serde_json::Value;
@@ -98,7 +99,7 @@ fn a_gauge_that_is_killed_again_and_again_on_a_pipe_logs_each_row_once() {
     let (pipe, mut logger) = io::pipe().unwrap();
     // The rows are so long that most reads end in the middle of one.
     let rows = String::from_iter((1..=2_000).map(|value| format!("{value},{}\n", "x".repeat(900))));
-    let writer = std::thread::spawn(move || write!(logger, "level,-\n{rows}").unwrap());
+    let writer = thread::spawn(move || write!(logger, "level,-\n{rows}").unwrap());
     let stored =
         || fs::metadata(site.path("spool/00000000000000000001.entries")).map_or(0, |file| file.len());
     for _ in 0..10 {
@@ -109,6 +110,62 @@ fn a_gauge_that_is_killed_again_and_again_on_a_pipe_logs_each_row_once() {
     assert_eq!(gauge.exit_code(), Some(0), "{:#?}", gauge.lines().last());
     assert_eq!(last_reading(&site, 1).number, 2_000);
     assert_eq!(logged(&site, 2_000), counted(2_000));
+}
+
+/// Logs a row, and leaves the spool as a kill does just after the row's twin was taken from the input. A third follows.
+fn logged_around_a_kill_between_twins(input: OwnedFd, mut logger: impl Write) -> Vec<String> {
+    let site = Site::start();
+    let start = || Program::spawn_on(&mut site.command(GAUGE), input.try_clone().expect("a copy"));
+    let mut gauge = start();
+    logger.write_all(b"1\n").expect("it is open");
+    gauge.wait_for("saved number 1 ");
+    // With a named pipe in this file's place, the gauge hangs when it comes to store the twin.
+    let messages = site.path("spool/messages");
+    fs::rename(&messages, site.path("messages")).expect("it is there");
+    assert!(Command::new("mkfifo").arg(&messages).status().is_ok_and(|status| status.success()));
+    let is_pending =
+        |bookmark: &String| bookmark.lines().nth(1).is_some_and(|it| it.contains(r#""pending":{"#));
+    let settled = || Some(site.read("spool/input")).filter(|it| !is_pending(it));
+    eventually(|| "the first row to be taken".into(), settled);
+    logger.write_all(b"1\n").expect("it is open");
+    eventually(|| "the twin".into(), || Some(site.read("spool/input")).filter(is_pending));
+    let bookmark = site.read("spool/input");
+    let marks = fs::read(&messages).expect("the gauge writes to it");
+    gauge.wait_for("saved number 2 ");
+    eventually(|| "the twin to be taken".into(), settled);
+    drop(gauge);
+    fs::remove_file(&messages).and_then(|()| fs::write(&messages, marks)).expect("room on the disk");
+    site.write("spool/input", &bookmark);
+    logger.write_all(b"1\n2\n").expect("it is open");
+    drop(logger);
+    assert_eq!(start().exit_code(), Some(0));
+    logged(&site, last_reading(&site, 3).number as usize)
+}
+
+#[test]
+fn a_kill_between_twins_on_a_pipe_loses_neither() {
+    let (pipe, logger) = io::pipe().unwrap();
+    assert_eq!(logged_around_a_kill_between_twins(pipe.into(), logger), ["1", "1", "1", "2"]);
+}
+
+#[test]
+#[should_panic(expected = "a true reading was taken for a repeat")]
+fn known_issue_a_kill_between_twins_on_a_socket_can_lose_the_second() {
+    let (socket, logger) = UnixStream::pair().unwrap();
+    let logged = logged_around_a_kill_between_twins(socket.into(), logger);
+    assert_eq!(logged, ["1", "1", "1", "2"], "a true reading was taken for a repeat");
+}
+
+#[test]
+#[should_panic(expected = "it has the time at which it was read")]
+fn known_issue_a_row_without_a_time_that_waits_while_no_gauge_runs_is_dated_late() {
+    let site = Site::start();
+    let (pipe, mut logger) = io::pipe().unwrap();
+    logger.write_all(b"1\n").unwrap();
+    let written_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    thread::sleep(Duration::from_millis(10));
+    let _gauge = gauge_on(&site, &pipe);
+    assert!(last_reading(&site, 1).time_ms <= written_by, "it has the time at which it was read");
 }
 
 #[test]

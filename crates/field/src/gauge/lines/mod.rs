@@ -29,7 +29,7 @@ const STORE_PATIENCE: Duration = Duration::from_secs(5);
 
 struct Lines {
     stream: Stream,
-    path: PathBuf,
+    spool: PathBuf,
     bookmark: Bookmark,
     gauge: mpsc::Sender<Delivery>,
     /// The weight of the messages that are not stored yet, and where the gauge reports those that are.
@@ -75,10 +75,14 @@ pub(super) fn spawn(
     gauge: mpsc::Sender<Delivery>,
     stop: watch::Receiver<bool>,
 ) -> io::Result<()> {
-    let (mut stream, path) = (Stream::new(input)?, spool.join(FILE));
-    let bookmark =
-        Bookmark::resume(records::read_or_forget(&path)?.into_iter().next(), &mut stream, columns)?;
-    let mut lines = Lines { stream, path, bookmark, gauge, ahead: 0, stored: std::sync::mpsc::channel() };
+    let mut stream = Stream::new(input, spool)?;
+    let bookmark = Bookmark::resume(
+        records::read_or_forget(&spool.join(FILE))?.into_iter().next(),
+        &mut stream,
+        columns,
+    )?;
+    let mut lines =
+        Lines { stream, spool: spool.into(), bookmark, gauge, ahead: 0, stored: std::sync::mpsc::channel() };
     thread::spawn(move || {
         if let Err(error) = lines.run(&stop) {
             lines.gauge.blocking_send(Delivery::Failed(error.to_string())).ok();
@@ -114,7 +118,7 @@ impl Lines {
             self.deliver(&bytes, origin)?;
             if bytes.is_empty() {
                 // Whatever is written to a named pipe next is a new input.
-                fs::remove_file(&self.path).ok();
+                fs::remove_file(self.spool.join(FILE)).ok();
                 return Ok(());
             }
             left = left.map(|left: usize| left.saturating_sub(bytes.len()));
@@ -129,6 +133,7 @@ impl Lines {
             after.position += bytes.len() as u64;
         }
         let has_header = !after.columns.are_like(&self.bookmark.place.columns);
+        self.stream.begin_read(&self.spool);
         self.bookmark.pending = Some(Pending { origin, length: bytes.len(), after: after.clone() });
         self.write_bookmark(false);
 
@@ -169,15 +174,16 @@ impl Lines {
     /// It is written in place, which a full disk allows. If even that fails, an old one must not be believed.
     fn write_bookmark(&self, sync: bool) {
         let write = || {
-            let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+            let file =
+                File::options().write(true).create(true).truncate(false).open(self.spool.join(FILE))?;
             file.write_all_at(&records::encode([&self.bookmark])?, 0)?;
             if sync {
                 file.sync_data()?;
-                File::open(self.path.parent().unwrap_or(Path::new(".")))?.sync_all()?;
+                File::open(&self.spool)?.sync_all()?;
             }
             io::Result::Ok(())
         };
-        write().or_else(|_| fs::remove_file(&self.path)).ok();
+        write().or_else(|_| fs::remove_file(self.spool.join(FILE))).ok();
     }
 }
 
@@ -194,9 +200,13 @@ impl Bookmark {
                 0 => next.is_empty(),
                 length => next.get(..length).is_some_and(|next| digest(&[next]) == pending.origin.digest),
             };
-            if position == last.place.position && next.is_some_and(is_same) {
+            let taken = stream.taken_bytes();
+            if taken == 0 && position == last.place.position && next.is_some_and(is_same) {
                 last.pending = Some(pending);
             } else {
+                if taken > 0 && taken < pending.length && stream.is_unbroken {
+                    stream.consume(pending.length - taken)?;
+                }
                 last.place = pending.after;
             }
         }

@@ -4,19 +4,25 @@ use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read, Seek};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
-use rustix::pipe::{SpliceFlags, tee};
+use rustix::pipe::{SpliceFlags, splice, tee};
+use rustix::termios::tcgetsid;
 
 /// The most that is looked at at once. Any pipe has room for it.
 const PEEK_BYTES_MAX: usize = 4096;
+/// The file in the spool that a pipe's bytes are moved into when they are taken. The kernel does that in one step,
+/// so after a kill its length shows whether they were, even if the next bytes in the pipe look alike.
+const TAKEN_FILE: &str = "input-taken";
 
 pub(super) struct Stream {
     input: File,
     kind: Kind,
+    taken: Option<File>,
     /// What tells this input from any other.
     pub(super) name: String,
     /// Whether it surely keeps what is written while no gauge runs. A port does not, and a named pipe may not.
@@ -33,7 +39,7 @@ enum Kind {
 }
 
 impl Stream {
-    pub(super) fn new(input: File) -> io::Result<Self> {
+    pub(super) fn new(input: File, spool: &Path) -> io::Result<Self> {
         let kind = match input.metadata()?.file_type() {
             kind if kind.is_file() => Kind::File,
             kind if kind.is_fifo() => io::pipe().map(|(reader, writer)| Kind::Pipe(reader, writer))?,
@@ -44,6 +50,8 @@ impl Stream {
         // A name such as `pipe:[1234]` may be given to another after the next boot.
         let boot = || fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
         let (name, is_unbroken) = match path {
+            // Somebody is typing, and expects each run to begin afresh.
+            Some(path) if path.starts_with("/dev/pts") && tcgetsid(&input).is_ok() => (None, false),
             Some(path) if path.is_absolute() => {
                 (Some(path.display().to_string()), matches!(kind, Kind::File))
             }
@@ -51,7 +59,10 @@ impl Stream {
             None => (None, false),
         };
         let name = name.unwrap_or_else(|| rand::random::<u64>().to_string());
-        Ok(Self { input, kind, name, is_unbroken })
+        let open =
+            || File::options().write(true).create(true).truncate(false).open(spool.join(TAKEN_FILE)).ok();
+        let taken = matches!(kind, Kind::Pipe(..)).then(open).flatten();
+        Ok(Self { input, kind, taken, name, is_unbroken })
     }
 
     pub(super) fn is_file(&self) -> bool {
@@ -84,7 +95,21 @@ impl Stream {
 
     /// Takes bytes that have been looked at.
     pub(super) fn consume(&mut self, length: usize) -> io::Result<()> {
-        if self.can_peek() { self.input.read_exact(&mut vec![0; length]) } else { Ok(()) }
+        let keep = |file| splice(&self.input, None, file, Some(&mut 0), length, SpliceFlags::NONBLOCK).ok();
+        let rest = length - self.taken.as_ref().and_then(keep).unwrap_or(0);
+        if self.can_peek() { self.input.read_exact(&mut vec![0; rest]) } else { Ok(()) }
+    }
+
+    /// How many bytes are known to have been taken from a pipe since [`Stream::begin_read`].
+    pub(super) fn taken_bytes(&self) -> usize {
+        self.taken.as_ref().and_then(|file| file.metadata().ok()).map_or(0, |file| file.len() as usize)
+    }
+
+    /// A file that cannot be emptied is done without, since its length would mislead the next start.
+    pub(super) fn begin_read(&mut self, spool: &Path) {
+        if self.taken.take_if(|file| file.set_len(0).is_err()).is_some() {
+            fs::remove_file(spool.join(TAKEN_FILE)).ok();
+        }
     }
 
     fn look(&mut self, wait: Duration) -> io::Result<Option<Vec<u8>>> {
