@@ -21,6 +21,9 @@ No spool can know that it is an old copy. So a gauge asks the valley for its las
 the answer. If it signs without one and finds a number taken, it signs that reading again at the end of the queue. We chose
 a late reading over a dropped one.
 
+Later, the spool gained four small files beside the slots: the marks of [messages that may come again](bug-g6-k2-mqtt-twice.md), [the place in the input](bug-g5-half-a-line.md),
+[rows that have no number yet](bug-g11-clean-stop.md), and [the broker's topic](bug-g19-earlier-topic.md). None of them holds the count.
+
 ## What the broker's test found
 
 We guessed that the MQTT library's option to resume a session from the broker's side alone was all that a subscriber needs.

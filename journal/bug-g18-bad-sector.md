@@ -1,0 +1,36 @@
+# G18. One bad sector stopped the gauge at every start, and waiting rows were dated late
+
+Status: partly fixed.
+
+## How it showed
+
+Both were found by reading. With EIO injected into the reads of a segment, `01c2cc0` ends with that error and hands in nothing. Rows without a time that waited in the pipe behind 256 others got the time at which they were read.
+
+## The cause
+
+Any failed read ended the gauge, though a slot that reads back wrong only costs a gap. And it read no more than 256 rows ahead of a spool that took none.
+
+## The fix
+
+A slot that cannot be read is tried again for 5 s, while new readings are stored. It then counts as damaged, but only if the disk still takes a write: a gap cannot be taken back, and a disk that has failed as a whole may return.
+An append that fails with EIO goes into a new segment. A note, marks or a place in the input that cannot be read count as none.
+
+A new spool [puts rows aside](bug-g11-clean-stop.md) as they come. If the gauge cannot store for 5 s, it reads on into memory, up to 65,536 rows.
+
+## The test
+
+`a_bad_sector_costs_only_its_own_reading`, with real processes, fails with `01c2cc0`. `a_bad_sector_is_given_up_only_while_the_disk_works` and `a_note_in_a_bad_sector_counts_as_none` fail without their parts of the fix.
+They get a true EIO from `/proc/self/mem`. The times are checked in `lines_that_come_before_a_new_spool_has_its_number_are_kept_with_their_times` and `lines_that_meet_a_full_disk_are_stored_with_their_times_once_there_is_room`.
+
+## Attempts to break it
+
+With three reads failed by `strace`, all ten readings were saved. With every read of their segment failed, a gap was signed for the ten, and the next reading was saved. No real bad disk was tried. The new code has had no second reader yet.
+
+## What it cost
+
+Each bad stretch holds up the backlog for 5 s. A sector that fails for longer and then recovers has lost its readings to a gap.
+
+## What is left
+
+A row without a time is dated when it is read. That is up to 5 s late while the gauge waits to store another, and later still if it waited while no gauge ran, or behind 65,536 others. Neither a pipe nor MQTT says when
+it came, and to refuse it would lose it. The test is `known_issue_a_row_without_a_time_that_waits_while_no_gauge_runs_is_dated_late`.

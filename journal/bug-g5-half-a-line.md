@@ -1,0 +1,51 @@
+# G5. Half a line was signed as a value
+
+Status: partly fixed.
+
+## How it showed
+
+A gauge that was killed and started again on a pipe with over 8 kB waiting began in the middle of a row. `1.250` was logged as 250 m, and 1,109 rows that had
+been read ahead were lost. And a logger that died in the middle of `12.52` had `1` signed, with exit code 0.
+
+## The cause
+
+The gauge read ahead into a buffer and a channel, which died with it. It also took the end of the input for the end of a row.
+
+## The fix
+
+The gauge looks at up to 4 KiB of its input without taking it (`tee` on a pipe), stores the rows, and only then takes the bytes (`gauge/lines`). The spool's file
+`input` holds the header and the unfinished row, both before and after that read. At the next start on the same input, the input shows which holds: a file by its
+position, a pipe by the file `input-taken`, into which the kernel moves the bytes in one step, and a socket by its next bytes. A read that was not taken comes
+again, and [its mark](bug-g6-k2-mqtt-twice.md) shows which of its rows are stored.
+
+A serial port or a named pipe may lose bytes while no gauge has it open, so there a row that was begun before the restart is skipped, with the reason.
+A last row with no newline is refused on a pipe, with exit code 1, and signed in a regular file.
+
+## The test
+
+`a_gauge_that_is_restarted_on_a_pipe_does_not_begin_in_the_middle_of_a_row` and `a_row_that_is_cut_short_by_its_loggers_death_is_not_signed` fail with `01c2cc0`.
+These, in `cli/gauge_lines.rs`, fail with the first fix too: `a_regular_files_last_line_needs_no_newline`, `a_gauge_that_is_killed_again_and_again_on_a_pipe_logs_each_row_once`,
+`a_gauge_that_is_killed_in_the_middle_of_a_row_goes_on_with_that_row_under_its_header` and `a_row_whose_beginning_was_read_from_a_named_pipe_before_a_restart_is_refused`.
+
+## Attempts to break it
+
+The first fix read one byte at a time and refused every last row without a newline. It did not survive: it refused the last row of an ordinary CSV file, a kill
+between two writes of one row still had the second half signed, and a kill lost up to 256 rows that had been read.
+
+The present fix was fed 20,000 rows under a header, in pieces of 1 to 30 bytes, while the gauge was killed or stopped at random: 134 times with rows that all differ, and
+203 times with rows that are all alike. Each time the log held each row once, in order. On a raw pseudo-terminal, a kill in mid-row cost that row, with its reason.
+
+Its first form went by a pipe's next bytes alone. By reading, a kill just after a read was taken then lost the next one, if it was the same. `a_kill_between_twins_on_a_pipe_loses_neither`
+showed that, and `input-taken` mends it. The new code has had no second reader yet.
+
+## What it cost
+
+`printf 1.25 | tidewatch gauge` is refused, since it cannot be told from a logger's death. Each read costs a few small writes that are not synced. In one run each, 30,000 rows
+took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` takes a file and the spool's folder.
+
+## What is left
+
+- If the beginning of a row never reaches any gauge, as when a serial port is opened in mid-row, the rest is signed if it fits the columns. `250` is a good row, so no rule can refuse it,
+  and dropping each first row would lose a true reading at nearly every start. So it is if a second logger goes on after a dead one's half row, on a pipe that stays open.
+  The test is `known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed`.
+- A socket's bytes cannot be moved to a file in one step, so the kill between twins remains there: `known_issue_a_kill_between_twins_on_a_socket_can_lose_the_second`.

@@ -1,0 +1,51 @@
+# G6 and K2. MQTT messages were logged twice, by the hundred
+
+Status: partly fixed.
+
+## How it showed
+
+The documents admitted one message, after a crash. But a clean stop did it too, as did a broker's restart or any lost connection, since Mosquitto 2.0.11 sends a backlog far ahead of
+the limit of 32. Six clean stops turned 900 messages into 2,310 to 4,097 readings. Ten turned 3,000 mm of rain into 3,693 mm, and ten kills into 4,113 mm.
+
+## The cause
+
+Nothing recognised a message that came again, and a stop did not wait for its acknowledgements to leave.
+
+## The fix
+
+Before a message's entries are stored, the spool's file `messages` gets a mark: the packet identifier, a digest of topic and payload, and the number and checksum of each entry
+(`spool/marks.rs`). A message is a repeat only if it has the DUP flag and a mark's identifier and digest. After a crash the slots show which of its rows were stored, and only the others are stored.
+
+A broker may give an identifier to a new message once it has the acknowledgement, so the mark must go then. MQTT confirms no acknowledgement, so the gauge follows them with a request to
+leave a topic that it never asked for, and takes the answer as proof. Marks also go when the broker has no session, and when 32 new messages have come on a connection without their repeat.
+A clean stop takes no more messages, stores those in hand, and waits up to 5 s for that answer.
+
+## The test
+
+`a_gauge_that_is_stopped_or_killed_logs_no_message_twice` and `a_message_that_waits_for_the_disk_while_the_broker_restarts_is_logged_once` fail with `01c2cc0`. `cli/gauge_brokers.rs` has a
+scripted broker, and these fail with the first fix too: `a_message_without_a_time_that_comes_again_is_logged_once`, `true_readings_that_look_alike_are_all_logged`,
+`a_gauge_that_is_stopped_waits_until_the_broker_has_its_acknowledgements`, `the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once`, and, with Mosquitto,
+`a_backlog_of_equal_messages_without_a_time_is_logged_once_through_stops_and_kills`. The first reproduction now gives 3,000 mm of 3,000, with stops and with kills.
+
+## Attempts to break it
+
+The first fix dropped a dated sample with the DUP flag if the newest 4,096 slots held an equal one. It was undone: it logged two of five true tips of a rain bucket, and still doubled
+every message without a time.
+
+The present fix got 70,000 messages without a time from Mosquitto, so that its identifiers wrapped, through a proxy. Meanwhile there were 140 faults: kills, clean stops, cut connections and clean
+restarts of the broker. That was run once with values that all differ and once with values that are all alike, and both logs held each message once, in order. No other broker was tried, and no real power was cut. The new code has had no second reader yet.
+
+## What it cost
+
+Each batch of messages takes a second sync, and each batch of acknowledgements one more exchange with the broker. The spool has a new file, which was 117 kB after that run.
+A stop can take 5 s if the broker is silent.
+
+## What is left
+
+At QoS 1, two pairs of histories look the same to a subscriber, so no rule is right for both.
+
+- The broker gets an acknowledgement, gives the identifier to a message with the same bytes, and the connection breaks before the gauge has that message or the confirmation. It comes
+  with the DUP flag and is dropped. Mosquitto counts through all 65,535 identifiers, so it takes a broker that does not.
+  The test is `known_issue_a_twin_under_the_same_identifier_is_lost_if_the_connection_breaks_between_them`.
+- A broker that crashes back to an old state sends again what was acknowledged, and a publisher may send a message twice. Both look like a new message with the same values, and are logged again.
+  The test is `known_issue_a_broker_that_goes_back_to_an_old_state_has_messages_logged_twice`.

@@ -1,0 +1,27 @@
+# G9. After some oversize messages the gauge heard nothing more
+
+Status: fixed.
+
+## How it showed
+
+After 40 MQTT messages of over 128 KiB, good messages never came, and the gauge said nothing. The broker dropped what exceeded its queue.
+
+## The cause
+
+The gauge told the broker that it takes 128 KiB at most. Mosquitto 2.0.11 drops a larger message without a word, and seems not to give back its place among the 32 that may be unacknowledged.
+
+## The fix
+
+The gauge names no limit. It cuts a long message down to just over 64 KiB as it comes from the socket, before the MQTT library holds it (`mqtt/trim.rs`). So it is skipped with its reason, and acknowledged.
+
+## The test
+
+`messages_that_are_far_too_long_are_named_and_stop_no_others` is the first reproduction, and fails with `01c2cc0`. `a_message_of_any_size_is_named_and_not_held_in_memory` sends 70 MiB, and fails with the first fix too.
+
+## Attempts to break it
+
+The first fix raised the limit to 16 MiB. That let any publisher make the gauge hold so much, and a larger message was still dropped in silence. It was undone. The new code has had no second reader yet.
+
+## What it cost
+
+An oversize message now crosses the link to the gauge. Every packet is copied once more.
