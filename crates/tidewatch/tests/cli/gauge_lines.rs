@@ -1,7 +1,7 @@
 //! `tidewatch gauge` on files and on pipes that outlast it, and with nobody to read what it prints.
 
 use std::fs::{self, File};
-use std::io::{self, PipeReader, PipeWriter, Write};
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
@@ -130,8 +130,11 @@ fn logged_around_a_kill_between_twins(input: OwnedFd, mut logger: impl Write) ->
     logger.write_all(b"1\n").expect("it is open");
     eventually(|| "the twin".into(), || Some(site.read("spool/input")).filter(is_pending));
     let bookmark = site.read("spool/input");
-    let marks = fs::read(&messages).expect("the gauge writes to it");
+    // It stays open, since the gauge may write to it more than once.
+    let mut fifo = File::options().read(true).write(true).open(&messages).expect("it is there");
     gauge.wait_for("saved number 2 ");
+    let mut marks = vec![0; ioctl_fionread(&fifo).expect("a pipe") as usize];
+    fifo.read_exact(&mut marks).expect("they are in it");
     eventually(|| "the twin to be taken".into(), settled);
     drop(gauge);
     fs::remove_file(&messages).and_then(|()| fs::write(&messages, marks)).expect("room on the disk");
