@@ -4,7 +4,7 @@ Status: open.
 
 ## How it showed
 
-`hamlet` has four nodes on 1 Mbit/s, one of them away at a time. At `01c2cc0`, 17 of 360 simulated seeds missed, by up to 2 s. With the fixes of T1 and T3, one of 24 did, at 3.8 s.
+`hamlet` has four nodes on 1 Mbit/s, one of them away at a time. At `01c2cc0`, 17 of 360 simulated seeds missed, by up to 2 s. Of 48 seeds now, two do, at up to 3.6 s, and none of those did before. So few cannot tell the two rates apart.
 [`rising-hamlet`](../scenarios/known-issues/rising-hamlet.toml) has five such nodes, bursty loss and a rising load. It misses in 2 of 18 seeds, at up to 3.9 s.
 `last-quorum` was said to miss in some seeds too, but 45 seeds of `01c2cc0` took 0.6 s at worst, so it has no test here.
 
@@ -14,7 +14,7 @@ Status: open.
 
 ## What was tried
 
-[Many cures](hamlet.md#options) were tried earlier, and two were kept, which halved the misses. None of the later fixes changed their rate beyond chance.
+[Many cures](hamlet.md#options) were tried earlier, and two were kept, which halved the misses. [Keeping more rounds](bug-t2-far-nodes.md#what-is-left) made the five nodes no better.
 
 ## The test
 

@@ -59,5 +59,7 @@ The reply to a probe has two more bytes, in version 1 of the wire. Far nodes are
 The last two rows of the first table, which are [`satellite-one`](../scenarios/known-issues/satellite-one.toml) and [`satellite-three`](../scenarios/known-issues/satellite-three.toml). In 2 of 18 seeds with two far nodes, readings were saved in time but seen late, in up to 4.4 s.
 
 Peers keep 16 rounds, which at the pace of a small valley last less than the far node's round trip, so it is often fetching when it is needed. Keeping 64 cut the misses with one far node of four from 5 of 12 to 1.
-That was not kept, since liars could then make a node hold four times as many old vertices. To keep more rounds only while they are small is the next thing to try.
+That was not kept, since liars could then make a node hold four times as many old vertices.
+We then kept the further rounds only while their vertices took under 256 kB. That cut the misses from 10 of 18 to 2. But a node that returns also goes by those rounds when it chooses between repair and a fetch,
+and [five nodes on radio modems](bug-t10-radio-modems.md) then missed in all of 18 seeds. With only far nodes choosing so, the misses were 5 of 18, and 8 of 36 on the modems, against 4 with no change. Neither form was kept.
 Where every quorum needs a far node, [a change of author takes too many round trips](bug-t5-long-round-trips.md).

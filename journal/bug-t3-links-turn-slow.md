@@ -38,6 +38,7 @@ Two other changes gained nothing there: to cap the round trip by the newest repl
 ## What it cost
 
 A timeout vote can come up to 1 s later, if no peer answers quickly. With a dead author the survey usually ends before the timeout.
+In `last-quorum`, whose links turn foul as f nodes die, the median p99 of six seeds rose from 0.5 to 0.7 s, probably for that reason.
 
 ## What is left
 

@@ -6,6 +6,7 @@ Status: fixed.
 
 f nodes came back from a cut, and f others were cut off 20 to 200 ms later. A quorum of correct nodes was connected throughout, but no seal came for 4.0 s. It was seen once on 49 real nodes, and in 19 of 216 simulated runs of 13.
 Of 18 seeds of that scenario, two missed at `01c2cc0`, with a stall of 4.1 s. None does now, and the longest stall is 0.8 s.
+Three real runs of each program did not meet the stall: the longest were 0.8 s before and 1.1 s now, on a busy machine.
 
 ## The cause
 

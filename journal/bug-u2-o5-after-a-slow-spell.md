@@ -6,6 +6,7 @@ Status: fixed.
 
 The links of ten nodes had delays of 1 to 3 s for 10 s. They then returned to 40 ms and 20% loss, with exactly a quorum left. The first new reading took 9.4 s on real nodes, where 5 are promised.
 In 18 simulated seeds of `01c2cc0` it took 4.4 s at the median, and 8.7 s at worst. In 60 seeds it now takes 1.4 s, and 2.6 s at worst.
+In three real runs, side by side on a busy machine, it took 4.6, 5.9 and 3.0 s before, and 1.8, 2.8 and 1.3 s now.
 
 ## The cause
 

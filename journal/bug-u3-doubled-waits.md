@@ -6,6 +6,7 @@ Status: partly fixed.
 
 For a minute each new author of a valley with one lane was frozen, which brought the waits to 16 times their length. Three seconds later the author and one more node died.
 At `01c2cc0`, 16 of 18 simulated seeds missed, with a median p99 of 5.2 s and a worst of 7.9 s. None does now: the median is 0.3 s, and the worst 0.5 s.
+Three real runs of each program took 0.4 s at most, so the bug has been seen only in the simulator.
 
 ## The cause
 

@@ -116,4 +116,4 @@ have proved only 400 kB/s while quiet, and their vertices stay small until the r
 
 Of 36 further simulated seeds at 100 nodes, cut to 72 s, 32 had a p99 under 2.5 s, and one was just over 3 s. We looked at the three worst and at a usual one. In each of the three, one or two correct authors were dismissed
 in the first second of the storm, when the round trip had grown eightfold and the timeouts had not. The log then stood still for about 2.5 s. The usual seed lost no author.
-The real run that missed probably did the same, but we have no trace of it. This is not mended.
+The real run that missed probably did the same, but we have no trace of it. It has since been [mended in small valleys](bug-t3-links-turn-slow.md).

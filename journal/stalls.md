@@ -71,5 +71,5 @@ that the storm had doubled to matter. After it, 5% of 2,918 seeds had a node at 
 
 - A restarted quorum spends 2 s behind its fences, and longer asking if links lose packets in bursts.
 - Started at eight times their timers, 469 seeds stalled for up to 22 s. Doubling is undone by one step in 10 s, so a storm much longer
-  than the swarm's can leave a valley slow to get over its next fault.
+  than the swarm's can leave a valley slow to get over its next fault. That is now [partly mended](bug-u3-doubled-waits.md).
 - Above 128 nodes there is neither haste nor a poll. Of 256 seeds with `--large` at `d13a9af`, 20 stalled for 5 s or more, and the worst for 9.4 s.
