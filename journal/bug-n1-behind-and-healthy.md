@@ -13,13 +13,14 @@ A node that had once reached `Serving` never left it, and the first new seal tha
 ## The fix
 
 A node is `catching_up`, and answers clients with 503, once its log is 5 s behind a seal that it knows. That is judged by the clock, and also by the missing rounds at the valley's pace, so that a long gap shows at once.
+The time of a pause counts too, and that of a stall which the valley turns out not to have shared.
 Missing rounds with no entries do not count. It serves again when it is within 1 s. Voting is not touched.
 
 After a pause, no seal counts as progress until a peer has answered a new probe, since old seals wait at the socket. And the status is taken after the node's step, not between its input and its step.
 
 ## The test
 
-In `fetches.rs`: `a_node_that_has_fallen_far_behind_…`, `…_is_a_moment_behind_…`, `…_cannot_get_the_entries_of_a_few_rounds_…`, `…_hovers_behind_the_valley_does_not_flap` and `seals_that_waited_out_a_pause_…`.
+In `fetches.rs`: `a_node_that_has_fallen_far_behind_…`, `…_is_a_moment_behind_…`, `…_cannot_get_the_entries_of_a_few_rounds_…`, `…_hovers_behind_the_valley_does_not_flap` `…_comes_back_from_a_pause_or_a_cut_…` and `seals_that_waited_out_a_pause_…`.
 In the node's tests, `the_status_is_never_of_an_engine_that_has_yet_to_act_on_its_input`. Each failed with its part of the fix taken out. The first case was run again, on loopback: the node answered 503 until it was level.
 
 ## Attempts to break it
@@ -31,10 +32,13 @@ The first form of the fix counted only rounds, 16 to 64 of them. A second reader
 - A node that hovered at the limit would flap.
 - A node that woke took the seals at its socket for new ones, and was `healthy` on a log 10 to 18 s old: for 5 s, if it then heard nothing more.
 - In the first case, one status still said `healthy` beside a log of 2,407 entries out of 102,000. It was taken before the step.
+- With all that mended, the check still saw one 200 on a log 18 s old. By reading, a step that reached an old seal did not look at the gap to the newest. And rounds that are slower than the pace made a long absence look short.
+
+The check's plan of pauses, cuts and thin links then passed, once on four nodes and once on seven.
 
 ## What it cost
 
-A node that is 5 s behind sends gauges and readers elsewhere, and one that cannot get within 1 s of the valley goes on doing so.
+A node that is 5 s behind sends gauges and readers elsewhere, and one that cannot get within 1 s of the valley goes on doing so. One that was paused during a rest may do so for a moment at the next seal.
 
 ## What is left
 
