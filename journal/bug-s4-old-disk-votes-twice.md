@@ -22,10 +22,13 @@ A first fix counted seals too, and went on looking in unsealed rounds while the 
 
 Now any certificate that the node can check against its journal counts, until a seal reaches the round where its fence first stood. A head counts as remembered only if it is the same head, and may have left the node.
 
+The fence also lifted with no stall at all. Its 2 s count from the start, so a node that had been asking for that long, in a valley that only rested, voted at once. If the answers show no open round, it now
+leaves at least half a second for the round that it calls. On slower links that is too short, and the fence lifts as before.
+
 ## The test
 
-`a_node_that_is_shown_a_seal_with_a_forgotten_vote_gives_up_its_journal` and the five tests named `a_forgotten_…` in `restarts.rs` of the executions. The three for the new proofs failed before the second fix, and four planted
-bugs named `recovery-…` take the parts out again. The 60 seeds were not run again.
+`a_node_that_is_shown_a_seal_with_a_forgotten_vote_gives_up_its_journal` and the five tests named `a_forgotten_…` in `restarts.rs` of the executions. The three for the new proofs failed before the second fix, as did
+`a_node_that_was_long_in_asking_keeps_its_fence_for_a_resting_valley`, and five planted bugs named `recovery-…` take the parts out again. The 60 seeds were not run again.
 
 ## Attempts to break it
 
@@ -34,7 +37,7 @@ signed in a hundred rounds, before and after its fence lifts. By reading, a vote
 
 ## What it cost
 
-A node that sees its rollback is lost, so a bare quorum that needs it waits for one more node, where it used to go on.
+A node that sees its rollback is lost, so a bare quorum that needs it waits for one more node, where it used to go on. A resting valley whose quorum was long in meeting resumes up to half a second later.
 
 ## What is left
 
@@ -47,7 +50,3 @@ X starts on the same disk in both, and the others can send it the same messages,
 needs X's vote in that round or a later one. The slot can close only with X's vote, and its author may now show vertex B, or be dead. So X votes for B or for nil, and in the second run that is a second vote.
 To skip the slot's round altogether would not help: X cannot know how many rounds its disk has forgotten, and the next ones need this one closed. Only a counter outside the disk could tell the runs apart.
 `known_issue_a_node_with_an_old_disk_does_not_vote_twice` is the second run.
-
-**The fence can lift sooner than it need.** The 2 s count from the start, so that a blackout ends quickly. A node that was asking for that long, in a valley that only rests, lifts its fence at once.
-A grace after the answers would narrow this and add to every such resume, and an attacker can bring about a true stall anyway. It was not tried.
-`known_issue_a_node_that_was_long_in_asking_keeps_its_fence_for_a_resting_valley` shows it.
