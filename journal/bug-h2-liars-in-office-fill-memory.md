@@ -39,7 +39,7 @@ The first fix's change to repair had no test, and now has `repair_from_a_vertex_
 ## Attempts to break it
 
 The table's last four rows were such attempts. Three tests guard the other side: correct authors are not dismissed for their size, an echoed vertex stays while its slot may be certified elsewhere, and the winner of a crowded election
-is echoed and outlives a power cut.
+is echoed and outlives a power cut. The swarm also ran with one full round, and with vertices freed as early as can be, and 4,621 seeds passed. So did 360 seeds of the fuzzer of liars.
 
 Four real processes, with 40 stolen keys, a liar that signs no seal and a node away for 12 s, held 85 MB at most before the last two points, against 92 MB at `01c2cc0`. No liar of the drills writes decoys or the most parity, so those attacks
 were not run on real processes. The second and later fixes have had no reader but their author.

@@ -26,11 +26,12 @@ A review found two holes, and both are mended:
 ## The test
 
 `piles.rs` of the executions has one test for each rule. `rounds_do_not_pile_up_while_a_liar_stands_in_for_a_dead_node`, `readies_are_not_repeated_all_through_a_pile_that_anchors_have_decided` and
-`a_valley_resumes_after_a_liar_has_let_rounds_pile_up` run whole valleys. Four planted bugs named `pile-…` take parts out. The first reproduction, simulated, resumes in 2.0 s at 47 kB/s.
+`a_valley_resumes_after_a_liar_has_let_rounds_pile_up` run whole valleys. Four planted bugs named `pile-…` take parts out. The first reproduction, simulated, resumes in 2.0 s at 47 kB/s. On real processes, before the second mend, it resumed in 2.2 s, at 46 kB/s and 27 MB.
 
 ## Attempts to break it
 
 Before the review, the swarm ran 6,000 seeds with a limit of four rounds and no doubling pause, and all passed. The review read each way to a nil vote or a spent head against the limit, and found the two holes above.
+With both mends it was run so again, with readies in only one oldest round, and 1,621 usual and 3,000 resting seeds passed.
 `sim --swarm --lasting` now draws such outages of up to two minutes, and its first 400 seeds pass. Nothing was run on 1,000 nodes, and the two mends have had no reader but their author.
 
 ## What it cost
