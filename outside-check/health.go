@@ -1,0 +1,58 @@
+package main
+
+// Whether a node that calls itself healthy is so, and whether one that says it is catching up is behind.
+
+import (
+	"math"
+	"slices"
+)
+
+// How long a node may take to notice that it gets no seals, in ms.
+const unwellMs, quietUnwellMs = 6000, 26000
+
+// Peers keep this many rounds behind their seal at most. A node that is further behind must fetch the log.
+const roundsKept = 16
+
+// unready says whether a node may say that it is starting, catching up or mending. One that has served since its start, on a sound log,
+// must have been far behind at some instant of the request. Each node is followed, so the record has its seals as they came.
+func (j *Judge) unready(e *Event) bool {
+	behind := func(at float64) bool { return newest(j.rounds[-1], at)-newest(j.rounds[e.Proc], at) >= roundsKept }
+	return !j.wasServing(e) || j.rotten(e) || behind(e.From) || behind(e.At) ||
+		slices.ContainsFunc(j.rounds[e.Proc], func(s Shown) bool { return s.at > e.From && s.at < e.At && behind(s.at) })
+}
+
+// delayed is the longest that the wire was holding a datagram back, in the 20 s before some time.
+func (j *Judge) delayed(at float64) (ms float64) {
+	for i, w := range j.weathers {
+		if w.At <= at && (i+1 == len(j.weathers) || j.weathers[i+1].At > at-20000) {
+			ms = math.Max(ms, float64(w.Code))
+		}
+	}
+	return
+}
+
+// health holds each `healthy`, and each 200 at /readyz, against the outages, and against the next seal that the node shows.
+// A log only grows, so that seal covers at least what the node had when it spoke.
+func (j *Judge) health() {
+	limit, stage, claims := map[bool]float64{false: unwellMs, true: quietUnwellMs}[resting]+slack, theEnd, map[int][]*Event{}
+	for i := range j.events {
+		e, a := &j.events[i], j.events[i].Answer
+		switch {
+		case e.Kind == "stage":
+			stage = e
+		case e.Kind == "start":
+			claims[e.Proc] = nil
+		case !j.correct(e):
+		case e.Kind == "ready" && e.Code == 200 || e.Kind == "status" && a != nil && a.Condition == "healthy":
+			claims[e.Proc] = append(claims[e.Proc], e)
+			j.need(stage.Code != outage || e.From < stage.At+limit, "says-unwell", e, "healthy %.0f ms into an outage", e.From-stage.At)
+			j.need(a == nil || a.Protocol == nil || !a.Protocol.JournalLost, "says-unwell", e, "healthy with a lost journal")
+		case a != nil && a.Seal != nil && e.Kind != "stream":
+			for ; len(claims[e.Proc]) > 0 && claims[e.Proc][0].At <= e.From; claims[e.Proc] = claims[e.Proc][1:] {
+				claim := claims[e.Proc][0]
+				age := claim.From - j.seenAt(a.Seal.Head.Size)
+				j.need(age < limit+j.delayed(claim.From), "says-unwell", claim, "healthy without an entry that was saved %.0f ms before", age)
+			}
+		}
+	}
+}
