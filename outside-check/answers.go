@@ -180,7 +180,7 @@ func (j *Judge) outcomes(e *Event, crowded func(int) bool) {
 			case "not_ready":
 				ok = j.unready(e)
 			case "overloaded": // a wait may have been halved
-				ok = crowded(sensor) || took >= e.Wait/2-1
+				ok = crowded(sensor) || took >= e.Wait/2-1 && !strings.Contains(o.Message, "too many")
 			}
 			j.need(ok, "true-refusals", e, "%s for entry %d of %d, numbers %d to %d of sensor %d, whose last was %d", o.Reason, k+1, len(e.Sent), from, to, sensor, last)
 		}
@@ -261,7 +261,7 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	if path == "w" && request.kind == 0 {
 		j.inTime(e, min(at[0], e.At), 0, "coap-in-time", "acknowledged")
 	}
-	j.inTime(e, e.At, map[string]float64{"r": 1500, "w": 1500}[path], "coap-in-time", "answered")
+	j.inTime(e, e.At, map[string]float64{"r": 1500, "w": 1500, "l": 1500}[path], "coap-in-time", "answered")
 	for i, raw := range x.Replies {
 		m, ok := decode(raw)
 		if m.code == 0 {
@@ -298,8 +298,15 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 				j.need(false, map[bool]string{true: "coap-403", false: "no-forgery"}[logged], e, "2.04 for a forgery, entry %d of %d", k+1, len(e.Sent))
 			}
 		}
-		j.need(slices.Contains(map[string][]int{"": {-1, 4}, "e": {0, 1}, "r": {0, 1, 2, 3}, "w": {0, 1, 2, 3}}[path], word), "coap-form", e, "first byte %d", word)
-		if word == 0 {
+		j.need(slices.Contains(map[string][]int{"": {-1, 4}, "e": {0, 1}, "r": {0, 1, 2, 3}, "w": {0, 1, 2, 3}, "l": {0, 2, 3}}[path], word), "coap-form", e, "first byte %d", word)
+		if path == "l" {
+			var said uint64
+			if e.Answer != nil {
+				owner, _, number, _ := parse(e.Answer.Entry)
+				said = map[bool]uint64{true: number}[owner == sensor]
+			}
+			j.need(said >= last, "coap-stale", e, "the last entry is said to be number %d, where its log had %d", said, last)
+		} else if word == 0 {
 			j.need(to > last, "not-stale", e, "number %d is waiting, where its log had %d", to, last)
 			j.need(path == "e" || e.At-e.From >= 1495, "not-early", e, "waiting after %.0f ms", e.At-e.From)
 		} else if word == 1 {
@@ -313,7 +320,8 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 		j.need(forged, "true-refusals", e, "4.03 for true entries")
 	case 503:
 		behind := strings.Contains(string(reply.payload), "catching up") && j.unready(e)
-		j.need(!j.wasServing(e) || j.rotten(e) || crowded(sensor) || reach < to || behind, "true-refusals", e, "5.03 %q for numbers %d to %d, where the last was %d", reply.payload, first, to, last)
+		late := strings.Contains(string(reply.payload), "time") && e.At-e.From >= 995
+		j.need(!j.wasServing(e) || j.rotten(e) || crowded(sensor) || reach < to || behind || late, "true-refusals", e, "5.03 %q for numbers %d to %d, where the last was %d", reply.payload, first, to, last)
 	case 412: // it must be understood if the sensor's latest reading is near, and was signed since the last fault
 		calm := j.history[e.Proc][0].At
 		for _, h := range j.history[e.Proc] {

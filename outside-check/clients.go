@@ -152,6 +152,7 @@ func startClients() {
 		go each(n, balance)
 	}
 	go forger()
+	go askLast()
 	go each(2*n, poll)
 	go each(n, follow)
 	if !resting || dry {
@@ -498,7 +499,7 @@ func poll(p int) {
 				[2]string{"receipt", fmt.Sprint("/v1/receipts/", pick(r, size-1, r.Int64N(size)))})
 		}
 		if !resting { // a challenge calls a round, and so does a status
-			qs = append(qs, [2]string{"status", "/v1/status"}, [2]string{"fresh", fmt.Sprintf("/v1/fresh?nonce=%x", pack(r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()))})
+			qs = append(qs, [2]string{"status", "/v1/status"}, [2]string{"fresh", fmt.Sprintf("/v%d/fresh?nonce=%x", 1+requests.Load()%2, pack(r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()))})
 		}
 		q := pick(r, qs...)
 		if a, code := ask(c, p, q[0], q[1]); code == 200 && q[0] != "status" {
@@ -538,4 +539,13 @@ func recovered(p int) {
 	}
 	stuck.Store(true)
 	record(Event{Kind: "stuck", Proc: p, Text: "its journal stays lost"})
+}
+
+// askLast asks over CoAP for a gauge's last entry, as firmware does that has lost count.
+func askLast() {
+	for r, radio := random(9006), newRadio(9006); loading.Load(); sleep(100) {
+		if old := pick(r, gauges...).old(r, 1); old != nil {
+			go radio.send(anyProcess(r), "latest", Request{path: "l", confirmable: r.IntN(2) == 0}, old...)
+		}
+	}
 }

@@ -7,16 +7,19 @@ import (
 	"slices"
 )
 
-// How long a node may take to notice that it gets no seals, in ms.
-const unwellMs, quietUnwellMs = 6000, 26000
+// How long a node may take to notice that it gets no seals, in ms. That holds in a resting valley too.
+const unwellMs = 6000
 
 // Peers keep this many rounds behind their seal at most. A node that is further behind must fetch the log.
-const roundsKept = 16
+// One that has lacked a saved entry for lateMs is far behind too, however few rounds that is.
+const roundsKept, lateMs = 16, 5000
 
 // unready says whether a node may say that it is starting, catching up or mending. One that has served since its start, on a sound log,
 // must have been far behind at some instant of the request. Each node is followed, so the record has its seals as they came.
 func (j *Judge) unready(e *Event) bool {
-	behind := func(at float64) bool { return newest(j.rounds[-1], at)-newest(j.rounds[e.Proc], at) >= roundsKept }
+	behind := func(at float64) bool {
+		return newest(j.rounds[-1], at)-newest(j.rounds[e.Proc], at) >= roundsKept || j.seenAt(j.shownBy(e.Proc, at)) < at-lateMs+slack
+	}
 	return !j.wasServing(e) || j.rotten(e) || behind(e.From) || behind(e.At) ||
 		slices.ContainsFunc(j.rounds[e.Proc], func(s Shown) bool { return s.at > e.From && s.at < e.At && behind(s.at) })
 }
@@ -34,7 +37,7 @@ func (j *Judge) delayed(at float64) (ms float64) {
 // health holds each `healthy`, and each 200 at /readyz, against the outages, and against the next seal that the node shows.
 // A log only grows, so that seal covers at least what the node had when it spoke.
 func (j *Judge) health() {
-	limit, stage, claims := map[bool]float64{false: unwellMs, true: quietUnwellMs}[resting]+slack, theEnd, map[int][]*Event{}
+	limit, stage, claims := float64(unwellMs+slack), theEnd, map[int][]*Event{}
 	for i := range j.events {
 		e, a := &j.events[i], j.events[i].Answer
 		switch {

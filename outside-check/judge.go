@@ -268,7 +268,11 @@ func (j *Judge) proofs(e *Event) {
 		fmt.Sscanf(e.Text, "/v1/consistency?from=%d&to=%d", &x, &y)
 		j.need(a.From == x && a.To == y && tlog.CheckTree(hashes(a.Proof), y, j.root(y), x, j.root(x)) == nil, "true-reads", e, "a false consistency proof")
 	case "fresh":
-		message := pack(tag("tidewatch/1/fresh"), roster.network, roster.Epoch, must(hex.DecodeString(e.Text[len(e.Text)-64:])), a.Seal.message(), a.Voted)
+		version := e.Text[2:3]
+		message := pack(tag("tidewatch/"+version+"/fresh"), roster.network, roster.Epoch, must(hex.DecodeString(e.Text[len(e.Text)-64:])), a.Seal.message())
+		if version == "2" {
+			message = pack(message, a.Voted)
+		}
 		j.need(ed25519consensus.Verify([]byte(roster.Node[e.Proc%n].Key), message, a.Signature), "true-reads", e, "a false witness")
 	case "receipt":
 		j.need(e.Text == fmt.Sprint("/v1/receipts/", a.Index) && a.Entry != nil, "true-reads", e, "the receipt of another index")

@@ -521,7 +521,7 @@ func relapsePlan() {
 	v := some(n-quorum+1, nodes)
 	kill(v...)
 	stage("a quiet outage", outage, 0, func() {
-		for end := now() + quietUnwellMs + 3000; now() < end; sleep(250) {
+		for end := now() + 29000; now() < end; sleep(250) {
 			ready(watcher, without(nodes, v...)[0])
 		}
 	})
