@@ -120,7 +120,7 @@ var lies = []Lie{
 	{"no-false-ban", 1, answer("status", ""), func(e *Event) { e.Answer.Protocol.Banned = []int{1} }},
 	{"coap-403", 1, aired("forgery", 412, -1, nil), reply(func(m *Message) { m.code, m.payload = 204, []byte{1, 9, 0} })},
 	{"says-unwell", 1, answer("status", ""), func(e *Event) { e.Answer.Condition, e.Answer.Protocol.JournalLost = "healthy", true }},
-	{"says-unwell", 99, kind("ready"), func(e *Event) { e.Code, e.From = 200, e.From+60000 }},
+	{"says-unwell", all, kind("ready"), func(e *Event) { e.From += unwellMs + slack + 1000 }},
 	{"follows-all", 1, kind("follower"), func(e *Event) { e.Answer.Index++ }},
 	{"gauge-keeps", 1, kind("fed"), func(e *Event) { e.Code++ }},
 	{"gate-safe", all, kind("gate"), func(e *Event) { e.Code = 0 }},
