@@ -261,7 +261,7 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	if path == "w" && request.kind == 0 {
 		j.inTime(e, min(at[0], e.At), 0, "coap-in-time", "acknowledged")
 	}
-	j.inTime(e, e.At, map[string]float64{"r": 1500, "w": 1500, "l": 1500}[path], "coap-in-time", "answered")
+	j.inTime(e, e.At, map[string]float64{"r": 1500, "w": 1500}[path], "coap-in-time", "answered")
 	for i, raw := range x.Replies {
 		m, ok := decode(raw)
 		if m.code == 0 {
