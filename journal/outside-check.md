@@ -1,0 +1,78 @@
+# Every run of the outside check
+
+[`outside-check`](../outside-check/README.md) was written, and is run, by people who have not read the node's source. So each cause below is inferred from the record,
+unless a bug's own file confirms it. [The list of promises](../docs/promise-list.md) has the verdicts.
+
+Before it came into the project it ran 40 times at `01c2cc0`, on 4 to 130 nodes, and found O1 to O6. No run lost a saved reading, forked a log or logged a forgery.
+Two misses from those runs are still unexplained, both on full cores: 13 s without a seal on 130 resting nodes, and a p99 of 4.4 and 8.7 s on 49 nodes with twins.
+
+## Was a serving node that said `not_ready` really behind?
+
+Since N1's fix, a node that falls far behind refuses until it has caught up. `true-refusals` allowed `not_ready` only between a start and the first answer, so it failed.
+In runs 2, 5 and 7 each spell of such refusals was held against the newest seal that the node had shown, and the newest that anyone had.
+**Every one was true.** The node was 68 to 412 rounds and 370 to 8,117 entries behind, and it showed a seal again within 0.9 s. So the check was wrong: the API's page allows `not_ready` of a node that is catching up.
+
+## Checks that were changed
+
+No limit on time, load or seed of an older plan was loosened. The first three need a second reader.
+
+| Check | It was | It is |
+|---|---|---|
+| `true-refusals`, for `not_ready` and the like 5.03 | True only before a node's first answer since its start, or on a rotten log | Also true if, at some instant of the request, the record shows that node 16 rounds behind another, or without an entry that was saved 4.5 s before. A planted refusal by a level node is still caught. The 503s of reads, which were not judged, now are |
+| `true-refusals`, for running out of time | Over HTTP, true after half of `wait_ms`, whatever the message. Over CoAP, never | Over HTTP the message must not blame waiting readings. Over CoAP it is true if the message names time and a second has passed, as [the documents](../docs/coap.md#answers) now allow |
+| The plan `hung` | Every `pread` hung, also that of `/proc/self/statm` | `/proc` is spared, since it is on no disk |
+| `true-reads` | The signature of `/v1/fresh` | That of `/v2/fresh` too. Runs 1 to 18 wanted the form that `/v1/fresh` had at `558aba0`, which `01c2cc0` fails |
+| `says-unwell` | There was none | `healthy` and `/readyz` 200 are false 6.5 s into an outage, with a lost journal, or without an entry that was saved 6.5 s before. Runs 1 to 18 allowed 26.5 s at rest |
+| The doctor | One lie each for `one-payload` and `coap-trimmed` | Nine each, since a single one can fall where it is no lie |
+
+Every plan now also asks `/l` over CoAP, and every plan under load asks `/readyz`.
+
+## The runs
+
+Each was made once, on a release build. Two or more at a time shared seven cores of a machine whose 32 were busy with builds and tests, at a load of 10 to 105. That excuses no miss, but it does cause some.
+A run at `01c2cc0` is a control: it shows that a new plan catches the bugs that it was made for.
+
+| | Commit | `-plan` | Nodes | Seed | Verdict | Cause |
+|--:|---|---|--:|--:|---|---|
+| 1 | `558aba0` | `dry -wire` | 4 | 103 | broke coap-403 | A forgery of a logged number got 2.04: the rest of O1, mended in `5d51c2f`. "O1" below means the same |
+| 2 | `558aba0` | `known` | 7 | 101 | broke coap-403, coap-in-time, in-time, true-refusals | O1. Late answers as the backlog came in, with the cores 2 to 19% idle and the checker 0.14 s late. The refusals were true: see above |
+| 3 | `01c2cc0` | `relapse` | 4 | 1 | broke coap-403, coap-form, coap-word, drains, durable, no-forgery, one-order, recovers, resumes, stays-up, timely, true-lists, true-reads, true-tools | A control. **S1** in the first blackout, and then **S3**: four journals were lost, so there was no final log, and every check that needs one failed. O1 |
+| 4 | `01c2cc0` | `field -gauges 40 -doctor` | 4 | 1 | broke coap-403, coap-stale, gate-true, says-unwell, true-alerts, true-reads | A control. **A7, A8** and **N1** were caught, but not G6, so the stops were then aimed at the backlog. O1, O2, and the newer witness's format |
+| 5 | `558aba0` | `twins` | 13 | 102 | broke coap-403, coap-in-time, in-time, true-refusals | O1. Late answers on full cores. Three times a paused node said "too many readings are waiting" when time had run out: mended in `26a5fea`. The other refusals were true |
+| 6 | `01c2cc0` | `behind` | 4 | 1 | broke coap-403, coap-stale, says-unwell, true-reads | A control. **N1** was caught 77 times. O1, O2, and the newer format |
+| 7 | `558aba0` | `chaos -gauges 100` | 7 | 104 | broke coap-403, true-refusals | O1. The refusals were true |
+| 8 | `558aba0` | `hung -gauges 150` | 4 | 106 | broke coap-403, coap-in-time, in-time, says-unwell | O1. **O3**, with hung writes and reads. After the hung writes it said `healthy` with a log 9.5 s old |
+| 9 | `558aba0` | `field -gauges 40 -doctor` | 4 | 1 | broke coap-403, coap-short, gate-true, mqtt-once, true-alerts | O1. **A8**, on the rise. **G6**: 7,349 messages without a time gave 1,263 readings too many. `coap-short` was the checker's fault: it took a logger's old sample for a recent one |
+| 10 | `558aba0` | `short -doctor` | 4 | 1 | broke coap-403 | O1. 60 of 60 lies were caught |
+| 11 | `558aba0` | `rest` | 7 | 105 | broke coap-403, coap-in-time, in-time | O1. Answers up to 0.6 s later than promised while 4,000 gauges reported at once, on full cores, with the checker up to 0.4 s late |
+| 12 | `558aba0` | `relapse` | 4 | 1 | broke coap-403 | O1 |
+| 13 | `558aba0` | `behind` | 4 | 1 | broke coap-403, says-unwell | O1. **The rest of N1:** after a pause, seals that had waited at the socket made it `healthy` for up to 5 s, with a log 10 to 18 s old. Mended in `962d72e`, but see run 21 |
+| 14 | `01c2cc0` | `field -gauges 40` | 4 | 2 | broke coap-403, gate-true, mqtt-once, true-alerts, true-reads | A control. **G6** and **A8** were caught. O1, and the newer format |
+| 15 | `558aba0` | `far -gauges 100` | 7 | 1 | broke coap-403, timely | O1. **The rest of T2:** 3.0 to 3.3 s with three far nodes of seven. With two it held |
+| 16 | `558aba0` | `jitter` | 4 | 1 | broke coap-403, timely | O1. 3.1 s when every link turned to 300 ms (**T3, T5**), on full cores. The jitter did no harm |
+| 17 | `01c2cc0` | `far -gauges 100` | 7 | 1 | broke coap-403, coap-stale, timely, true-reads | A control. **T2** was caught, at 7.8 s. O1, O2, and the newer format |
+| 18 | `01c2cc0` | `jitter` | 4 | 1 | broke coap-403, coap-stale, coap-word, in-time, timely, true-reads | A control. **T1** was caught, at 44 s. O1, O2, the newer format, and late answers on full cores |
+| 19 | `26a5fea` | `short -doctor` | 4 | 2 | the judge missed a planted breach of says-unwell (54) | The checker's fault: it planted one lie after the log had stopped growing, where it was no lie. No check failed |
+| 20 | `26a5fea` | `field -gauges 40 -doctor` | 4 | 2 | passed |  |
+| 21 | `26a5fea` | `behind` | 4 | 2 | broke says-unwell | **The rest of N1:** two requests that had waited through a pause of 20 s were answered `healthy` at the waking |
+| 22 | `26a5fea` | `hung -gauges 150` | 4 | 2 | broke coap-in-time, in-time, says-unwell | **The rest of O3:** late first lines and CoAP answers in the first 5 s of hung writes, and `healthy` at their end with a log 9.4 s old. With hung reads, one answer sat on its receipts |
+| 23 | `26a5fea` | `relapse` | 4 | 2 | passed |  |
+| 24 | `26a5fea` | `known` | 7 | 2 | passed |  |
+| 25 | `26a5fea` | `dry -wire` | 4 | 2 | passed |  |
+| 26 | `26a5fea` | `chaos -gauges 100` | 7 | 2 | passed |  |
+| 27 | `26a5fea` | `lull` | 7 | 2 | passed |  |
+| 28 | `26a5fea` | `disks -gauges 100` | 7 | 2 | passed |  |
+| 29 | `26a5fea` | `wayout -gauges 60` | 7 | 2 | passed |  |
+| 30 | `26a5fea` | `control` | 13 | 2 | passed |  |
+| 31 | `26a5fea` | `twins -gauges 150` | 13 | 2 | passed |  |
+
+| `audit/run` | Verdict |
+|---|---|
+| Plain, at `558aba0` | 26 of 26 passed. The worst p99 was 1.7 s, and the slowest resumption 3.3 s |
+
+## What it still lacks
+
+- Liars other than twins: so no seal that is withheld from a follower (A1), no pile of rounds (K5, R2), and no liar before a gauge (G1, G2, G8).
+- The firmware and Python as clients; CSV headers, SenML and full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks.
+- Slow disks (S2), upgrades (K8), hostile crowds (N5, N9 to N11), and a reader that is cut off with a third of the nodes (K6).
+- A backlog large enough for T4 and T8: the last stage of `behind` holds at `01c2cc0` too. And the loggers' histories did not hit on A3's three patterns there.
