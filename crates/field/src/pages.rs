@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewatch_client::api::PAGE_ENTRIES_MAX;
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::Entry;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const PAGE_ENTRIES_MIN: u64 = 32;
 /// When so many small pages have been slow, the node may be to blame, or the round trip may have grown. The reader
@@ -18,6 +18,8 @@ const SLOW_PAGES_MAX: u32 = 64;
 const PAGE_ENTRIES_FEW: u64 = 128;
 /// Pages grow while they take less than this. After a slower one the reader rests for twice the excess.
 const PAGE_QUICK: Duration = Duration::from_millis(100);
+/// For this long a page is asked of one node alone. A lost packet or two must not bring copies from the others.
+const ONE_NODE_FOR: Duration = Duration::from_secs(3);
 const REST_MAX: Duration = Duration::from_secs(4);
 
 /// A reader of page after page.
@@ -46,13 +48,21 @@ impl Pages {
         self.pace.entries
     }
 
+    /// Whether pages have had to stay small, as they do on a thin link.
+    pub(crate) fn is_slow(&self) -> bool {
+        self.pace.slow_pages > 0 && self.size() <= PAGE_ENTRIES_FEW
+    }
+
     /// The first of these entries: all of them, or a whole page.
     pub async fn read(&mut self, indices: Range<u64>) -> Result<Vec<Entry>, ReadError> {
         sleep(self.rest).await;
         let (asked, end) = (Instant::now(), indices.end.min(indices.start.saturating_add(self.size())));
-        // The link may have become too thin for such a page.
-        let entries =
-            self.reader.entries(indices.start..end).await.inspect_err(|_| self.pace = Pace::default())?;
+        let alone = timeout(ONE_NODE_FOR, self.reader.asking_only_one().entries(indices.start..end)).await;
+        let Ok(Ok(entries)) = alone else {
+            // The node has failed, or the link has become too thin for such a page.
+            (self.reader, self.pace) = (self.reader.clone().asking_the_next(), Pace::default());
+            return self.reader.entries(indices.start..end).await;
+        };
         self.rest = self.pace.rest_after(asked.elapsed());
         if self.pace.is_new() {
             self.reader = self.reader.clone().asking_the_next();
@@ -100,4 +110,16 @@ fn pages_stay_small_on_a_thin_link_and_grow_again_on_one_whose_round_trip_has_gr
     // An entry takes about 6 ms at 256 kbit/s.
     assert!(largest(|entries| 20 + 6 * entries) <= Some(128));
     assert_eq!(largest(|entries| 400 + entries / 50), Some(2_048));
+}
+
+/// The log and the witnesses take about half of 256 kbit/s at 20 readings a second.
+#[test]
+#[should_panic(expected = "pages take over half of the link")]
+fn known_issue_pages_leave_half_of_a_thin_link_to_the_log() {
+    let (mut pace, mut busy, mut idle) = (Pace::default(), Duration::ZERO, Duration::ZERO);
+    for _ in 0..100 {
+        let on_the_wire = Duration::from_millis(6 * pace.entries);
+        (busy, idle) = (busy + on_the_wire, idle + pace.rest_after(on_the_wire));
+    }
+    assert!(busy <= idle, "pages take over half of the link");
 }
