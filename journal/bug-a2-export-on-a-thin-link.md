@@ -1,0 +1,55 @@
+# A2. An export that catches up chokes a thin link
+
+Status: partly fixed.
+
+The export catches up and the gate is no longer held at `unknown`. It can still say so for some seconds meanwhile.
+
+## How it showed
+
+At `01c2cc0`, with a link of 256 kbit/s and 20 readings a second, the broker was away for 140 s. Six seconds after it came back the gate went to `unknown`, and stayed so,
+through a restart. The export never got past entry 500 of 6,761. No attacker is needed.
+
+## The cause
+
+The exporter read what it had missed in pages of 2,048 entries. A page that is late is asked of twice as many nodes every 0.5 s, so all of them timed out at 10 s, and it started again.
+`verify --rules` and `tail --sensor` asked for the same pages.
+
+## The fix
+
+All three read through `field/src/pages.rs`. Pages start at 32 entries, grow while they take under 0.1 s more than the round trip, and shrink otherwise. After a slow one the reader rests for twice the excess.
+A page is asked of one node alone for 3 s. While pages are small and slow, an export waits before each, for up to 10 s, until the follower's view has half of its life left.
+
+## The test
+
+`an_export_that_catches_up_on_a_thin_link_gets_there_and_leaves_the_view_fresh` in `cli/thin_links.rs` fails with the program of `01c2cc0`.
+`an_all_clear_is_verified_and_a_sensor_is_searched_for_over_a_thin_link` fails with a program that paces only the export. `pages.rs` has a unit test of the sizes.
+
+The first case was run again through `tc tbf` at 256 kbit/s, with the broker away for 140 s, and a gate that asked once a second for 150 s after it came back:
+
+| Program | Answers of 150 that were `unknown`, in each run | The export |
+|---|---|---|
+| `01c2cc0` | 146 | Stayed at entry 32 |
+| Paced pages only | 0, 0, 6, 0 | Caught up in three runs, and was 700 behind in one |
+| The round trip learned again from each smallest page, in two forms | 8, 23, 5, 4, 13 | Caught up in four |
+| Learned again only seldom | 1, 3, 12, 45 | Caught up in three |
+| That, with one node at a time, and giving way to the view | 0, 0, 0, 8, 0, 0 | Caught up in all |
+
+Up to six runs shared three cores of a busy machine, so the middle rows cannot be ranked.
+
+## Attempts to break it
+
+A second reader found, by reading, that the first form kept the least round trip for ever, and always asked the same node. If the round trip grew by 0.1 s, or that node lied by
+answering late, pages stayed at 32 entries with a rest after each, which is slower than a busy log. The reader now starts afresh at the next node after 64 small pages that were slow, and after any failure.
+Only the sizes have a unit test; no liar was run against it.
+
+The first mend of that learned the round trip again from every smallest page. On the thin link it seemed to do harm, and it was undone. The runs also showed that paced pages alone did not always keep
+the view fresh, so the single node and the giving way were added. Those two have no test of their own, only the runs above.
+
+## What it cost
+
+An export catches up more slowly on a slow link, and reading a long stretch starts with six small pages.
+
+## What is left
+
+In one run of six the gate said `unknown` for 8 s while the export caught up, and the link dropped ten times as many packets as in most of the others. That was not traced. One likely cause is that the smallest page's own time
+counts as round trip, so pages can take more of the link than the log leaves. `known_issue_pages_leave_half_of_a_thin_link_to_the_log` in `pages.rs` shows that much.
