@@ -24,11 +24,22 @@ In `a_piece_without_a_proof_is_taken_from_more_than_f_peers_and_no_fewer`, f lia
 
 ## Attempts to break it
 
-In the first case, rerun, each node mended one piece, served all 39, and saved a new reading. 2,000 seeds of the swarm, with 563 cases of rot, passed. It has had no second reader.
+In the first case, rerun, each node mended one piece, served all 39, and saved a new reading. 2,000 seeds of the swarm, with 563 cases of rot, passed.
+
+A second reader broke it in two ways, both beyond the fault bound, and both are mended:
+
+- **f + 1 liars could mend a piece falsely though the node's index was intact,** and so overwrite the root that it had noted. That root now outweighs any copies without a proof.
+  `a_node_that_has_its_index_takes_no_false_piece_from_any_number_of_peers` failed without that.
+- **Copies that were broken off never counted.** If a peer sent a part and declined the rest, another finished it, and the mixture was thrown away. A peer that has begun a copy now keeps its turn until that expires.
+  In `a_piece_without_a_proof_is_mended_though_each_copy_is_broken_off` the piece was still damaged after ten minutes without that.
+
+Within the bound it held. In 300 seeds, f liars sent false copies, false parts, true parts, refusals or nothing. No false piece was stored, no correct peer was blamed, and the piece was always mended.
+Sixty of them stay as `liars_neither_spoil_nor_stop_the_mending_of_a_piece`. Four real nodes, each without its index and with two rotten pieces, were whole after 7 s under load and 20% loss.
+By reading, `Mend` is served from the same allowance as `Fetch`, so it gives a liar no more of a link.
 
 ## What it cost
 
-A new message, in version 1 of the wire. A piece that nobody can prove is fetched f + 1 times. And f + 1 liars, which is beyond the bound, could now put false entries in a piece that has rotted. Their proofs would not verify.
+A new message, in version 1 of the wire. A piece that nobody can prove is fetched f + 1 times. And f + 1 liars, which is beyond the bound, could now put false entries in a piece that has rotted, on a node that has lost its index too. Their proofs would not verify.
 
 ## What is left
 

@@ -26,6 +26,8 @@ pub struct Disk {
     pub is_preparing: bool,
     /// The numbers of the pieces that are known to be damaged.
     pub damaged: BTreeSet<u64>,
+    /// Whether their roots are still known.
+    pub has_index: bool,
 }
 
 #[derive(Clone, Default)]
@@ -159,6 +161,11 @@ impl Log for Mounted {
         let mut starts = Vec::from_iter(lock(&self.disk).damaged.iter().map(|piece| piece * PIECE_ENTRIES));
         starts.retain(|&start| start >= from);
         starts.first().map(|&start| start..start + PIECE_ENTRIES)
+    }
+
+    fn rules_out(&self, start: u64, leaves: &[Hash]) -> bool {
+        let piece = &self.log.entries[start as usize..][..PIECE_ENTRIES as usize];
+        lock(&self.disk).has_index && root(piece) != merkle::root(leaves)
     }
 
     fn mend(&mut self, start: u64, entries: &[Entry]) -> io::Result<()> {

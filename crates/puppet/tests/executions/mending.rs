@@ -98,6 +98,19 @@ fn a_piece_without_a_proof_is_taken_from_more_than_f_peers_and_no_fewer() {
     }
 }
 
+/// That is beyond the bound, but a node that takes nothing without a proof would withstand it.
+#[test]
+fn a_node_that_has_its_index_takes_no_false_piece_from_any_number_of_peers() {
+    let log = log();
+    let mut node = damaged(&log, &[0]);
+    node.disk().has_index = true;
+    let lie = Vec::from_iter(log[..PIECE_ENTRIES as usize].iter().rev().cloned());
+    serve(&mut node, |_, _, _| Some((lie.clone(), Vec::new())));
+    assert_eq!(node.disk().damaged, [0].into());
+    serve(&mut node, |_, span, _| proved(&log, span));
+    assert_eq!(node.disk().damaged, [].into());
+}
+
 /// Its one copy would do if the node checked it against its other pieces and the seal.
 #[test]
 #[should_panic(expected = "the last copy was not taken")]
@@ -109,4 +122,71 @@ fn known_issue_a_piece_is_mended_from_its_last_copy_though_nobody_can_prove_it()
         (peer == holder && takes_unproved).then(|| (truth.clone(), Vec::new()))
     });
     assert!(node.disk().damaged.is_empty(), "the last copy was not taken");
+}
+
+/// Each peer loses a part of its copy on the way, and at first declines to send that. Parts from several are no copy.
+#[test]
+fn a_piece_without_a_proof_is_mended_though_each_copy_is_broken_off() {
+    let log = log();
+    let mut node = damaged(&log, &[0]);
+    let bytes = borsh::to_vec(&(&log[..PIECE_ENTRIES as usize], Vec::<Hash>::new())).unwrap();
+    let count = bytes.len().div_ceil(1000) as u8;
+    for _ in 0..6000 {
+        node.wait_ms(100);
+        for (peer, message) in std::mem::take(&mut node.said) {
+            let (Message::Fetch(span, wanted) | Message::Mend(span, wanted)) = message else { continue };
+            let parts = (0..).zip(bytes.chunks(1000)).filter(|(index, _)| wanted >> index & 1 == 1);
+            let parts = parts.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
+            let allowed = if matches!(message, Message::Mend(..)) { 20 } else { 0 };
+            let refusal = Fragment { span, index: 0, count: 0, bytes: Vec::new() };
+            for fragment in parts.take(allowed).chain([refusal]) {
+                assert_eq!(node.hear(peer, &Message::Fragment(fragment)), Ok(()));
+            }
+        }
+    }
+    assert!(node.disk().damaged.is_empty(), "the copies never came whole");
+}
+
+/// Each liar draws its tricks at random: a false copy, a part of one, a true part, a refusal, or silence. The disk
+/// panics if it is given false entries, and the node must blame no correct peer.
+#[test]
+fn liars_neither_spoil_nor_stop_the_mending_of_a_piece() {
+    let (log, f) = (log(), PARAMS.faults());
+    let truth = log[..PIECE_ENTRIES as usize].to_vec();
+    let lie = Vec::from_iter(truth.iter().rev().cloned());
+    let [truth, lie] = [truth, lie].map(|entries| borsh::to_vec(&(entries, Vec::<Hash>::new())).unwrap());
+    let count = truth.len().div_ceil(1000) as u8;
+    for seed in 0..60u64 {
+        let (mut node, mut dice) = (damaged(&log, &[0]), seed);
+        let peers = node.peers();
+        for _ in 0..6000 {
+            node.wait_ms(100);
+            for (peer, message) in std::mem::take(&mut node.said) {
+                let (Message::Fetch(span, wanted) | Message::Mend(span, wanted)) = message else { continue };
+                dice = dice.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+                let is_liar =
+                    (peers.iter().position(|&other| other == peer).unwrap() + seed as usize) % 6 < f;
+                let (bytes, parts, refuses) =
+                    match (is_liar, if seed < 30 { seed / 6 } else { (dice >> 40) % 5 }) {
+                        (false, _) if matches!(message, Message::Mend(..)) => (&truth, 128, false),
+                        (true, 0) => (&lie, 128, false),
+                        (true, 1) => (&lie, 1, true),
+                        (true, 2) => (&truth, 1, false),
+                        (true, 3) => (&lie, 0, false),
+                        _ => (&truth, 0, true),
+                    };
+                let asked = (0..).zip(bytes.chunks(1000)).filter(|(index, _)| wanted >> index & 1 == 1);
+                let asked =
+                    asked.map(|(index, bytes)| Fragment { span, index, count, bytes: bytes.to_vec() });
+                let refusal = refuses.then(|| Fragment { span, index: 0, count: 0, bytes: Vec::new() });
+                for fragment in asked.take(parts).chain(refusal) {
+                    assert!(node.hear(peer, &Message::Fragment(fragment)).is_ok() || is_liar, "seed {seed}");
+                }
+            }
+            if node.disk().damaged.is_empty() {
+                break;
+            }
+        }
+        assert_eq!(node.disk().damaged, [].into(), "seed {seed}");
+    }
 }
