@@ -1,35 +1,49 @@
-# N14. Rot in the journal's last batch can go unseen after a power cut
+# N14. Rot in the journal's last batch could go unseen after a power cut
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-storage.md has always admitted it. A node syncs a batch of votes and sends them, the power fails, and a bit of that batch rots before the next start. The node then calls its journal sound, without those votes.
-It may cast them again otherwise, so it counts toward f, and nobody is told unless a certificate shows it up.
+storage.md had always admitted it. A node syncs a batch of votes and sends them, the power fails, and a bit of that batch rots before the next start. The node then called its journal sound, without those votes.
+It might cast them again otherwise, so it counted toward f, and nobody was told unless a certificate showed it up.
 
 ## The cause
 
-A bad last batch is either torn, and was never acted on, or rotten. Only the mark tells which, and the mark is written after the sync and not synced itself. A power cut can set it back.
+A bad last batch is either torn, and was never acted on, or rotten. Only the mark told which, and the mark is written after the sync and not synced itself. A power cut can set it back.
 
-## What was tried
+## The fix
 
-Nothing was built. To call every bad last batch a loss would let one blackout lose all journals, and stop the valley. Two ways would work:
+Each batch is written twice under its one sync. Its *twin* lies at least 64 KiB further on in the same segment, clear of the twin before, where later batches will write over it.
+A last batch that would have been dropped as torn is put back if its twin is whole. That is right whether it was torn or rotten. A start syncs the mark before it wipes a torn tail, since the last twin may lie in that.
 
-- Sync the mark before a vote is signed. Every vote then waits for two syncs in a row, which the 3 s promise would feel on slow disks.
-- Write each batch twice, far apart, under one sync. That doubles the journal's bytes and changes its format.
+Two other ways were not built. To call every bad last batch a loss would let one blackout lose all journals. To sync the mark before each vote would double every vote's wait for the disk.
 
 ## The test
 
-`known_issue_rot_in_the_last_batch_is_seen_after_a_power_cut`, in `store/src/tests/bad_days.rs`, is expected to fail.
+These are in `store/src/tests/bad_days.rs`.
+
+| Test | Fails without |
+|---|---|
+| `rot_in_the_last_batch_is_seen_after_a_power_cut`, which was the expected failure | the twin |
+| `no_synced_batch_vanishes_through_power_cuts_and_one_rotten_sector` | the twin; the sync of the mark at a start; keeping clear of the twin before |
+| `the_end_of_a_torn_twin_is_not_taken_for_a_batch` | the salt that marks a twin's first sector |
+
+One existing test demanded the bug: in its last line, a rotten last batch with a torn mark had to vanish from a sound journal. It now demands that batch back, and is called
+`the_last_batch_needs_the_mark_or_its_twin_as_its_witness_and_earlier_ones_do_not`.
 
 ## Attempts to break it
 
-There is no fix to break.
+These were run by the fix's author, and it has had no second reader. The store's tests of a power cut at every write and sync pass unchanged, and so did 3,000 seeds of the swarm, with 13,462 power cuts and 840 cases of rot.
+Four real nodes were killed in `01c2cc0` and started in the new program, then in the old, then in the new, and lost no journal.
 
 ## What it cost
 
-Nothing yet.
+The journal's bytes double, and no vote waits for a further sync. For each byte logged the store now writes 3.24, where it wrote 2.18. In a run of a million entries 4.67 left the kernel, where 2.38 was recorded before.
+A segment's file is a little longer, and a start takes one more sync.
+
+The format's number is the same. A twin's checksums have their own salt, so `01c2cc0` takes it for a torn tail, and a journal without twins opens as before.
 
 ## What is left
 
-All of it.
+As with the two copies of the head, the protection ends where both are harmed. That takes rot in the batch and in its twin. Or it takes rot in the batch, and a next batch of over 64 KiB
+that the power cut tears so that it spoils the twin, and leaves not one whole sector of itself or of its own twin.

@@ -35,7 +35,7 @@ not be, or the node may vote twice. They can look the same.
   SD card model that breaks the rule would turn a blackout into lost journals everywhere. Rejected.
 - **A synced marker** is exact, and is the last row above. Rejected.
 - **An unsynced mark in a file of its own** costs one write to the page cache. It is exact after a kill or a clean stop.
-  After a power cut it may lag, and then only the last batch lacks a witness. Chosen.
+  After a power cut it may lag, and then only the last batch lacks a witness. Chosen. That batch has since been given [a twin](bug-n14-rot-in-the-last-batch.md).
 
 Each sector names its batch, at a cost of 3%. With plain framing, recovery would have to search past a bad batch for a
 later header, and a liar could put a false header inside a vertex to make every journal look damaged.

@@ -3,6 +3,9 @@
 //! Every sector names its batch and has its own checksum. So recovery can see batches that lie
 //! beyond a damaged one, an old sector in a recycled segment cannot pass for a new one, and no
 //! record, whatever a peer put in it, can pass for a batch.
+//!
+//! Each batch is written a second time further on, as its *twin*, where later batches will write over it. A twin's
+//! checksums have a salt of their own, so a program from before twins takes them for a torn tail.
 
 use borsh::BorshDeserialize;
 use tidewatch_proof::Round;
@@ -25,10 +28,20 @@ pub(super) struct Batch {
     pub(super) highest_round: Round,
 }
 
+/// Which of a batch's two copies a sector belongs to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Original,
+    Twin,
+}
+
 /// An intact sector.
 #[derive(Debug)]
 pub(super) struct Sector<'a> {
     pub(super) batch: BatchNumber,
+    role: Role,
+    /// Nothing else shows where a twin begins, and its second half must not pass for a batch.
+    begins_twin: bool,
     following: u32,
     payload: &'a [u8],
 }
@@ -44,7 +57,7 @@ impl Batch {
     }
 
     /// The sectors to write at `offset` of a segment.
-    pub(super) fn encode(&self, number: BatchNumber, offset: u64) -> Vec<u8> {
+    pub(super) fn encode(&self, number: BatchNumber, role: Role, offset: u64) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.encoded_bytes() as usize);
         let mut chunks = self.payload.chunks(PAYLOAD_BYTES);
         while let Some(chunk) = chunks.next() {
@@ -52,7 +65,8 @@ impl Batch {
             body[..8].copy_from_slice(&number.to_le_bytes());
             body[8..HEADER_BYTES].copy_from_slice(&(chunks.len() as u32).to_le_bytes());
             body[HEADER_BYTES..][..chunk.len()].copy_from_slice(chunk);
-            salt(offset + bytes.len() as u64).wrap(&body, &mut bytes);
+            let begins_twin = role == Role::Twin && bytes.is_empty();
+            salt(role, begins_twin, offset + bytes.len() as u64).wrap(&body, &mut bytes);
         }
         bytes
     }
@@ -61,19 +75,32 @@ impl Batch {
 /// Each sector of a segment, or `None` where it is blank, torn or damaged.
 pub(super) fn sectors(segment: &[u8]) -> Vec<Option<Sector<'_>>> {
     let parse = |(position, sector): (usize, _)| {
-        let mut payload = salt((position * SECTOR_BYTES) as u64).check(sector)?;
+        let check = |(role, begins_twin)| {
+            Some((
+                role,
+                begins_twin,
+                salt(role, begins_twin, (position * SECTOR_BYTES) as u64).check(sector)?,
+            ))
+        };
+        let kinds = [(Role::Original, false), (Role::Twin, false), (Role::Twin, true)];
+        let (role, begins_twin, mut payload) = kinds.into_iter().find_map(check)?;
         let (batch, following) = BorshDeserialize::deserialize(&mut payload).ok()?;
-        Some(Sector { batch, following, payload })
+        Some(Sector { batch, role, begins_twin, following, payload })
     };
     segment.chunks_exact(SECTOR_BYTES).enumerate().map(parse).collect()
 }
 
 /// Takes batch `number` off the front of `sectors`, if all of it is there, and gives its records.
-pub(super) fn take(sectors: &mut &[Option<Sector>], number: BatchNumber) -> Option<Vec<(Round, Vec<u8>)>> {
+pub(super) fn take(
+    sectors: &mut &[Option<Sector>],
+    number: BatchNumber,
+    role: Role,
+) -> Option<Vec<(Round, Vec<u8>)>> {
     let (own, rest) = sectors.split_at_checked(sectors.first()?.as_ref()?.following as usize + 1)?;
     let mut payload = Vec::new();
     for sector in own {
-        payload.extend_from_slice(sector.as_ref().filter(|sector| sector.batch == number)?.payload);
+        let sector = sector.as_ref().filter(|sector| sector.batch == number && sector.role == role)?;
+        payload.extend_from_slice(sector.payload);
     }
     // The records may have filled the last sector exactly.
     payload.push(0);
@@ -86,6 +113,20 @@ pub(super) fn take(sectors: &mut &[Option<Sector>], number: BatchNumber) -> Opti
     Some(records)
 }
 
-fn salt(offset: u64) -> Salt {
-    Salt::new(b"journal").at(offset)
+/// Batch `number`, if its twin lies whole among these sectors.
+pub(super) fn from_twin(sectors: &[Option<Sector>], number: BatchNumber) -> Option<Batch> {
+    let is_first =
+        |sector: &Option<Sector>| sector.as_ref().is_some_and(|it| it.begins_twin && it.batch == number);
+    let mut batch = Batch::default();
+    for (round, record) in take(&mut &sectors[sectors.iter().position(is_first)?..], number, Role::Twin)? {
+        batch.push(round, &record).ok()?;
+    }
+    Some(batch)
+}
+
+fn salt(role: Role, begins_twin: bool, offset: u64) -> Salt {
+    match role {
+        Role::Original => Salt::new(b"journal").at(offset),
+        Role::Twin => Salt::new(b"journal twin").at(begins_twin.into()).at(offset),
+    }
 }
