@@ -111,10 +111,14 @@ impl Puppet {
         self.step();
     }
 
-    /// Asks the node to stop cleanly. Returns whether it has, and is not waiting for its disk.
+    /// Asks the node to stop cleanly. Returns whether it has, and is neither waiting for its disk nor has failed.
     pub fn close(&mut self) -> bool {
         let node = self.node.as_mut().expect("the node has power");
-        (0..8).any(|_| node.close().expect("the disk works"))
+        let outcome = (0..8).map(|_| node.close()).find(|outcome| !matches!(outcome, Ok(false)));
+        outcome.unwrap_or(Ok(false)).unwrap_or_else(|error| {
+            (self.node, self.fork) = (None, error.downcast().ok());
+            false
+        })
     }
 
     /// What would survive a power cut.

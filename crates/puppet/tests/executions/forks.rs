@@ -127,3 +127,21 @@ fn known_issue_a_node_that_lost_its_seal_in_a_power_cut_stops_at_a_rival() {
     node.certify(Statement::Seal(rival));
     assert_stops_at(&mut node, rival);
 }
+
+/// The order to stop may come at any step on the way to the halt.
+#[test]
+fn a_clean_stop_neither_forgets_a_fork_nor_hides_it() {
+    for (syncs_left, checkpoints_left) in [(Some(0), None), (None, Some(0))] {
+        let (mut node, rival) = (holding(OWN), head(OWN, &readings(1, 3)));
+        let allow = |node: &Puppet, syncs, checkpoints| {
+            let mut disk = node.disk();
+            (disk.syncs_left, disk.checkpoints_left) = (syncs, checkpoints);
+        };
+        allow(&node, syncs_left, checkpoints_left);
+        node.certify(Statement::Seal(rival));
+        assert!(!node.close() && node.is_running());
+        allow(&node, None, None);
+        assert!(!node.close(), "it stopped as if nothing were wrong");
+        assert_stops_at(&mut node, rival);
+    }
+}
