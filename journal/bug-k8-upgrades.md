@@ -41,6 +41,13 @@ These were run by the fix's author, with the real old programs and four nodes.
 | The new program on a folder of `69403ed` | It refused with the new advice, and changed no byte. The old program then started again |
 | The documented steps from `69403ed` | All five readings were kept, and a sixth was saved |
 
+A second reader ran four real nodes, and found nothing:
+
+- A node on an emptied folder was stopped 14 times, twice in the middle of its fetch with its journal still lost, and another 6 times under load. Each stop took under 0.1 s, and each sealed folder held all that its node had reported.
+- With its syncs failing for want of room, a node's stop ended in the error, and it started again with a sound journal. With syncs of 10 s, the stop ended in its error after 39 s.
+- A valley of `01c2cc0` was killed and started in the new program, then in the old, then in the new. It lost no journal and no entry.
+- `a_clean_stop_neither_forgets_a_fork_nor_hides_it` orders a stop while the fork's record, or the halt's checkpoint, is on its way to the disk. It passed as written.
+
 ## What it cost
 
 The wire changed, with no more bytes. An upgrade across it stops the valley until a quorum has been restarted. A stop takes one checkpoint longer.

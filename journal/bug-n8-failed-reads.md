@@ -26,9 +26,11 @@ In `store/src/tests/bad_days.rs`: `one_failed_read_does_not_destroy_a_sound_jour
 ## Attempts to break it
 
 The first fix covered only the segments and the mark. A second reader found three ways round it, each of which still wiped the journal: failed reads of both heads, of both checkpoints, and of the newer checkpoint when a power cut
-had left the other one behind. Its message also gave no way out of a sector that stays unreadable. The rule for copies and the advice come from that review, and have had no second reader.
+had left the other one behind. Its message also gave no way out of a sector that stays unreadable. The rule for copies and the advice come from that review.
 
 On a real node, `strace` then failed the first read, and all reads, of the mark, a segment, both heads, both checkpoints and one checkpoint. The node either started or refused with the advice, and its journal was sound at the next start in all ten cases.
+
+A second reader went through the rule for copies by reading alone, and found no way to lose a sound journal.
 
 ## What it cost
 
