@@ -72,6 +72,21 @@ impl<S: Spool> Queue<S> {
         has_ended
     }
 
+    /// Finds the runs afresh if the oldest entry was counted to the wrong one while it could not be read. Returns whether it was.
+    pub(crate) fn realign(&mut self) -> bool {
+        let is_astray = self.offset_at(self.spool.released() + 1).is_some_and(|own| own != self.offset);
+        if is_astray {
+            self.find_run();
+        }
+        is_astray
+    }
+
+    /// Whether the log may lack this number though the oldest run has passed it. An entry that could not be read may have
+    /// been given up under a wrong number, and the log then waits for its true one. That takes a jump.
+    pub(crate) fn may_have_skipped(&self, number: u64) -> bool {
+        self.offset > 0 && number <= self.released()
+    }
+
     /// Whether the log's end was learned after the oldest entry was signed. If not, a copy's number may be taken too.
     pub(crate) fn knows_logs_end(&self) -> bool {
         self.spool.released() < self.checked
