@@ -6,7 +6,7 @@ use core::time::Duration;
 
 use crate::retry::{SEAL_WAIT, TRIES_TRUSTED};
 
-/// The requests that are under way at once. More would crowd a radio link.
+/// The most requests that are under way at once. More would crowd a radio link.
 const ASKS_MAX: usize = 8;
 /// A node is left once it has needed this many more repeats than it has given receipts. Otherwise it could give each at
 /// the last moment, and so fewer than the gauge needs. At 20% loss each way, a receipt takes 0.56 repeats.
@@ -15,6 +15,8 @@ const ARREARS_MAX: u32 = 64;
 #[derive(Default)]
 pub(crate) struct Collector {
     asks: [Option<Ask>; ASKS_MAX],
+    /// How many fewer than the most may be under way, since answers have queued on the link.
+    cut: usize,
     arrears: u32,
     /// A repeat that is to be sent once more. Readings are settled in order, so all later ones wait for this receipt.
     double: Option<Ask>,
@@ -38,6 +40,8 @@ pub(crate) struct Ask {
     pub(crate) question: Question,
     /// Its message ID, which a repeat keeps.
     pub(crate) id: u16,
+    /// When its answer is due, unless it has been repeated.
+    due: Option<Duration>,
     repeat_at: Duration,
     leave_at: Duration,
 }
@@ -46,12 +50,11 @@ pub(crate) struct Ask {
 pub(crate) struct Overdue;
 
 impl Collector {
-    pub(crate) fn new(overdue: u64) -> Self {
-        Self { overdue, ..Self::default() }
-    }
-
-    pub(crate) fn overdue(&self) -> u64 {
-        self.overdue
+    /// The next node's, after one that had proved this number. If that one was asked in vain, the link may be too full.
+    pub(crate) fn next(&self, proved: u64) -> Self {
+        let is_waiting = self.asks.iter().any(Option::is_some);
+        let cut = if is_waiting { (self.cut + ASKS_MAX) / 2 } else { self.cut };
+        Self { overdue: self.overdue.max(proved), cut, ..Self::default() }
     }
 
     pub(crate) fn has_asked(&self, number: u64) -> bool {
@@ -64,7 +67,7 @@ impl Collector {
 
     /// From when on one more request may be made.
     pub(crate) fn room_at(&self) -> Option<Duration> {
-        self.asks.iter().any(Option::is_none).then_some(self.rests_until)
+        (self.asks.iter().flatten().count() + self.cut < ASKS_MAX).then_some(self.rests_until)
     }
 
     /// When the next repeat is due.
@@ -82,7 +85,8 @@ impl Collector {
     ) -> Option<Ask> {
         let grace = if number <= self.overdue { SEAL_WAIT } else { Duration::ZERO };
         let leave_at = now + answer_wait * TRIES_TRUSTED + grace;
-        let ask = Ask { number, question, id, repeat_at: now + answer_wait, leave_at };
+        let repeat_at = now + answer_wait;
+        let ask = Ask { number, question, id, due: Some(repeat_at), repeat_at, leave_at };
         Some(*self.asks.iter_mut().find(|ask| ask.is_none())?.insert(ask))
     }
 
@@ -98,9 +102,9 @@ impl Collector {
         if now >= ask.leave_at || self.arrears > ARREARS_MAX {
             return Err(Overdue);
         }
-        ask.repeat_at = ask.leave_at.min(now + answer_wait);
-        self.double = Some(*ask);
-        Ok(self.double)
+        (ask.due, ask.repeat_at) = (None, ask.leave_at.min(now + answer_wait));
+        self.double = Some(*ask).filter(|_| self.cut == 0);
+        Ok(Some(*ask))
     }
 
     /// On a thin link the answers to later requests queue behind this one, so they are not repeated at once.
@@ -110,9 +114,20 @@ impl Collector {
             return;
         };
         self.arrears = self.arrears.saturating_sub(1);
-        for later in self.asks.iter_mut().flatten().filter(|ask| ask.repeat_at >= done.repeat_at) {
-            later.repeat_at = later.repeat_at.max(now + answer_wait / 2).min(later.leave_at);
+        match done.due {
+            Some(due) if now > due => self.cut = (self.cut + 1).min(ASKS_MAX - 1),
+            Some(_) => self.cut = self.cut.saturating_sub(1),
+            None => {}
         }
+        let pause = if self.cut == 0 { answer_wait / 2 } else { answer_wait };
+        for later in self.asks.iter_mut().flatten().filter(|ask| ask.repeat_at >= done.repeat_at) {
+            later.repeat_at = later.repeat_at.max(now + pause).min(later.leave_at);
+        }
+    }
+
+    /// The node is still at work on a request, so it is not the link that holds the answers up.
+    pub(crate) fn acknowledge(&mut self) {
+        self.cut = self.cut.saturating_sub(1);
     }
 
     pub(crate) fn rest(&mut self, until: Duration) {
