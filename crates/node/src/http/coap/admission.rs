@@ -30,6 +30,8 @@ pub(super) type Echo = [u8; 8];
 pub(super) struct Sender {
     pub(super) peer: SocketAddr,
     pub(super) is_proved: bool,
+    /// Whether the last new entry of the request's sensor came from its address and port.
+    pub(super) is_known: bool,
     /// Whether its Echo value is in its last period.
     pub(super) needs_fresh_echo: bool,
 }
@@ -57,7 +59,7 @@ impl Admission {
         };
         let is_fresh = is_of(period(now));
         let needs_fresh_echo = !is_fresh && is_of(period(now) - 1);
-        Sender { peer, is_proved: is_fresh || needs_fresh_echo, needs_fresh_echo }
+        Sender { peer, is_proved: is_fresh || needs_fresh_echo, is_known: false, needs_fresh_echo }
     }
 
     /// Whether the sender's allowance has room, which these entries then take.
@@ -92,7 +94,9 @@ impl Admission {
         if !sender.is_proved {
             return (&mut self.unproved, UNPROVED_PER_S);
         }
-        let hash = u64::from_le_bytes(self.hash(u64::MAX, (address_of(sender.peer.ip()), 0).into()));
+        // An address's known gauges have one of their own, which a stranger behind the same NAT cannot spend.
+        let owner = (address_of(sender.peer.ip()), u16::from(sender.is_known));
+        let hash = u64::from_le_bytes(self.hash(u64::MAX, owner.into()));
         (&mut self.proved[hash as usize % ALLOWANCES], PROVED_PER_S)
     }
 
@@ -141,8 +145,12 @@ mod tests {
         // How many get in during 10 s, of 10,000 a second from ever new ports.
         let mut flood = |host: fn(u32) -> u8, is_proved, is_forged| {
             let is_admitted = |&turn: &u32| {
-                let sender =
-                    Sender { peer: peer(host(turn), turn as u16), is_proved, needs_fresh_echo: false };
+                let sender = Sender {
+                    peer: peer(host(turn), turn as u16),
+                    is_proved,
+                    is_known: false,
+                    needs_fresh_echo: false,
+                };
                 let now = Duration::from_micros(100) * turn;
                 let is_admitted = admission.admit(now, sender, 1);
                 if is_admitted && is_forged {
