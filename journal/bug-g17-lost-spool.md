@@ -37,6 +37,16 @@ In `crates/firmware/tests/firmware/link.rs`, each of these failed with a part of
 [K4's search](bug-k4-covered-readings.md#attempts-to-break-it) signed 8,809 readings again, and lost none. In 53 of its 2,000 runs a reading was logged twice. Each of those had lost or set back its spool at least twice.
 A spool with two waiting readings, written by the `gauge.c` of `01c2cc0`, was taken up by the new one, and both were saved.
 
+A second reader searched with gauges that start on a lost spool and restart every second or so, with torn slots, a liar, and any set of slots unreadable at a start or for a while. Of 800 runs, 42 dropped a reading and 2 were stuck for good.
+
+- **A reading was dropped that could be read again.** An entry that is unreadable at a start is counted to the run after it. Under that wrong number it passed for damaged, and was reported lost.
+  The gauge now finds the runs afresh before it gives such an entry up. The test is `a_reading_after_a_jump_that_cannot_be_read_at_the_start_is_not_dropped`.
+- **The log waited for a number that no entry had,** when an entry was given up or a new one numbered in such a wrong run. Once the numbers have jumped and a node has failed it, the gauge now signs a gap for a number before its oldest
+  if the next node says that the log waits for that. A liar gains a gap for a number that is taken. The test is `a_number_that_was_passed_over_while_entries_could_not_be_read_holds_up_no_reading`.
+
+Both tests fail without these mends. With them, 4,000 runs of that search called none saved falsely, dropped none that could be read, doubled none, and were never stuck.
+K4's search was run again too, and doubled readings only in runs that set the spool back at least twice.
+
 ## What it cost
 
 `Spool::append` has one more argument, and a spool must keep its last entry readable and one place free. Nodes must be upgraded before the firmware: one without `/l` refuses the request, and the reading waits in the spool.
@@ -44,9 +54,12 @@ Readings that are signed again may follow newer ones, and new readings wait unti
 
 ## What is left
 
-Two cases log a reading twice, and lose nothing. Each has a test whose name starts with `known_issue_`. No fix was tried, for these reasons.
+Two cases log a reading twice, and lose nothing. Each has a test whose name starts with `known_issue_`.
 
-- **A copy of the spool is put back that is from before one of its readings was signed again.** Nothing in the copy says that this happened. The gauge would have to search all its later entries in the log, with a receipt for each,
-  and could still not tell its copy from a true reading that looks the same. An empty spool is safe.
-- **A gap of several numbers overlaps a saved reading, and a liar shows that gap.** The firmware's own gaps have one number, so another program must have had the key meanwhile.
-  No receipt can show that a gap is the first entry to cover a number. The Linux gauge asks many nodes for a lower index, but the firmware knows too few. Not to sign the reading again would lose it where the gap is true.
+- **A copy of the spool is put back that is from before one of its readings was signed again.** A spool that loses both the new copy's slot and its note of what is released is the same. An empty spool is safe.
+  No gauge can mend this. Nothing in the copy says that the reading was signed again, and a search of the log need not find it: a liar may hold the first copy back, under a number that the log has not reached.
+  The gauge then sees just what it would see if there were no first copy, when it must sign one or lose the reading. The liar hands in the first when its number comes up.
+  A search would help where no node lies, but takes a receipt for each later entry of the sensor's, which after a lost spool is its whole history. It was not built.
+- **A gap of several numbers overlaps a saved reading, a liar shows that gap, and no honest node answers.** The firmware's own gaps have one number, so another program must have had the key meanwhile.
+  No receipt can show that a gap is the first entry to cover a number. One liar used to be enough. The gauge now tries each of its nodes once before it believes such a gap, and any of them can show the reading instead.
+  `a_liar_cannot_use_a_gap_over_a_saved_reading_to_have_it_signed_again` has three liars among four. To wait until most nodes had shown the gap would stop a gauge for good whose other nodes are gone.

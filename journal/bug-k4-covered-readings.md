@@ -40,6 +40,26 @@ A search ran 2,000 gauges of 60 readings each, at 0, 20 and 40% loss, with and w
 damaged and briefly unreadable entries, and entries of earlier lives that were logged late. None called a reading saved falsely, dropped one that it could still read, or was stuck.
 It ran before the last change for [G1](bug-g1-rewinding-node.md), and is not among the tests.
 
+A second reader tried these:
+
+- **The check without pairings held.** It was given 2.8 million proofs with false indices, cut paths and other entries, for every pair of kept receipts in a log of 19. It took only true ones.
+- **Eight requests at once choked a thin link.** At 2,400 bytes a second, with an interval and no loss, they and their double repeats filled the link with copies. After five minutes, 673 receipts had settled 64 readings of 150,
+  and the gauge fell ever further behind. The gauge now asks for one fewer at a time whenever an answer comes late without a repeat, for half as many after a node that it waited for in vain, and for one more after each answer in time.
+  It doubles repeats only at the full eight. `on_a_thin_link_the_receipts_of_an_interval_do_not_crowd_each_other_out` fails without that.
+  The first form took a slow disk for a thin link, and needed over three times as long for a backlog there. A node's acknowledgement now widens it again.
+  At 600 bytes a second and 20% loss, the gauge still fell behind when its `answer_wait` was too short for a full datagram, and kept up when it was not.
+- **Scripted nodes that all took a second for every old receipt settled nothing** without loss. With 0.7 s, a backlog of 100 took 19 s. A node has about 0.9 s. Nothing was changed, since the gauge asks for the same entries again, which a real system should then have in its cache.
+- **The wait of 84 s below came from this fix and [O1's](bug-o1-n7-coap-words.md) together,** and is mended there. In that drill, with builds for release, the longest wait was 65.0 s at `01c2cc0`, 81.5 s with both fixes, and 65.9 s now.
+  A reading now takes 1,340 bytes in it.
+
+The second reader also checked the tests that the fix changed:
+
+- The six in `link.rs` that expected `covered` or a bare `Taken` keep their workloads and waits, and compare the whole list of what is settled, so they are as strict.
+  One of them now expects 63 receipts where it had 3. That is the fix's cost, and it holds the pairings to 3 instead.
+- This bug's own test had been given 140 s in place of 70, which was laxer for the first five readings. It has its 70 s again, and then waits for the new copy alone.
+- `crates/firmware-c/check` had been given 30 s in place of 10 for the log. Nothing in the fix needs that, so it has 10 again.
+- The simulator's test of bytes with an interval was not wrong. The system no longer meets it, and its limit of 350 stands unchanged as an expected failure, with the same workload. The rest of that test is as it was.
+
 ## What it cost
 
 These are simulated, with seeds 1 to 3 unless it says one. Before is `01c2cc0`, so the figures include G2's fix.
@@ -54,9 +74,9 @@ These are simulated, with seeds 1 to 3 unless it says one. Before is `01c2cc0`, 
 With 1,000 simulated nodes, one run of `radio-gauges` for 40 s gave 1.87 s and 1,096 bytes. An earlier record of that has 1.72 to 1.78 s and about 1,060.
 
 With an interval, the receipts come from the nodes' disks. On four real nodes that shared three busy cores, in a build for development, 1,000 gauges at one address saved all 82,600 readings of `radio-minute`, cut to 140 s.
-But they took 2,193 bytes a reading, and the longest wait was 84 s, against the limit of 70.
+But they took 2,193 bytes a reading, and the longest wait was 84 s, against the limit of 70, until the mend above.
 
-The library takes 107 kB of flash, where it took 101, and a gauge 3,712 bytes of RAM, where it took 2,944. Its interface changed: `covered` is gone, and `next_saved` became `next_settled`. Firmware must be built again.
+The library takes 109 kB of flash, where it took 101, and a gauge 3,864 bytes of RAM, where it took 2,944. Its deepest stack is still 27 kB. Its interface changed: `covered` is gone, and `next_saved` became `next_settled`. Firmware must be built again.
 
 ## What is left
 

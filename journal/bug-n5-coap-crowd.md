@@ -24,6 +24,8 @@ In the first reproduction, on real nodes, all 100 gauges now get their receipts 
 The first fix gave each address an equal share of 256 places among those that were there already. Four addresses that came one after the other so took 256, 128, 86 and 42, which is all 512, and no gauge got an old receipt.
 The second test fails with that fix. The path `/l` and [the checks of O1](bug-o1-n7-coap-words.md) were added since, and come under the same limits and the allowance.
 
+A second reader found that a flood at `/l` gets no more answers than one at `/w`. The first test was moved to a shared bench, where each request has its own port. Its 3,000 requests and its assertions are the same, so it is as strict.
+
 ## What it cost
 
 Gauges behind one NAT get at most 256 old receipts at once from a node, and further ones must try another. They meet that limit if hundreds collect an interval's receipts at the same time.

@@ -27,6 +27,13 @@ The first fix checked only requests with a short form, so the forgery in full fo
 Checks also give strangers a new way to cost a node time, since a true old entry is not charged as a forgery. An address could have had 4,000 signatures checked a second, where forgeries get it about 1,000.
 So such an entry now counts as four. `copies_of_old_entries_get_an_address_no_more_signatures_checked_than_forgeries` fails without that.
 
+A second reader found that this charge fell on honest gauges, which since [K4's fix](bug-k4-covered-readings.md) ask for an old receipt for each reading of an interval. A thousand of them at one address waited up to 81 s, where 70 is the limit.
+An entry whose own receipt is wanted needs no such check, since it is compared with that receipt, and checked if it differs. It is now left out, and the longest wait is 66 s.
+`an_old_entry_that_is_compared_with_its_receipt_is_not_checked_or_charged_for_it` holds that.
+
+The second reader also flooded a node from one proved address for 3 s with each of seven kinds of request, at `/e`, `/w` and `/l`. With the saved second, it got 320 single forgeries checked, or 263 requests of twelve, or 16,000 receipts.
+The rest were refused, and no kind took over 0.55 s of CPU a second. Whoever holds a truly signed rival of a logged number can have it checked 4,000 times a second at `/w`, as before the fix.
+
 ## What it cost
 
-One signature's check for each old entry that is sent again. One address can send 1,000 of those a second, and not 4,000.
+One signature's check for each old entry that is sent again, unless its own receipt is wanted. One address can send 1,000 of those a second, and not 4,000.
