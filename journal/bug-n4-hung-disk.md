@@ -30,13 +30,22 @@ The node stops serving first, waits at most 10 s for each thread, and shrinks th
 ## Attempts to break it
 
 The first fix relied on the 64 MiB, which another fix then kept from ever being reached, so the five minutes were added. A second reader found that this still left a node `healthy` for those five minutes,
-and never noticed a hung checkpoint or a hung new segment. Either lets the journal grow until the disk is full. The table above comes from that review, and has had no second reader.
+and never noticed a hung checkpoint or a hung new segment. Either lets the journal grow until the disk is full. The table above comes from that review.
 
 | Run, with four real nodes | Result |
 |---|---|
 | The first case, 1,080,000 readings in 159 s | `disk_stuck` throughout, its log level with the valley's, 62 MB at most |
 | A quiet valley, the journal's syncs hung | `/readyz` failed after 6 s and `/livez` after 60 s. It exited with its message after 311 s |
 | The same, the checkpoints' syncs hung | Both failed after 60 s. It exited after 311 s |
+
+Another reader then tried the limits on honest nodes, in four real valleys at once on four cores of an overfull machine. No node gave its disk up or failed `/livez`.
+
+| Run, under load | Result |
+|---|---|
+| One node, and then all four, stopped for 330 s while their syncs took 0.7 s | All were `healthy` about 2 s after waking, and none said `disk_stuck` |
+| Syncs of 3 s, for 100 s | `healthy` throughout |
+| Syncs of 10 s, for 330 s | `disk_stuck` half of the time, and `healthy` in the first 5 s of each sync |
+| A node left without peers for 330 s | `stale`, with no wait for its disk |
 
 ## What it cost
 

@@ -31,7 +31,8 @@ A stop waits 5 s for reads. Once the protocol's thread has been in one turn for 
 ## Attempts to break it
 
 With `/proc` spared and the node restarted, a recent page hangs. Beside it the oldest entry is refused after its 1.0 s, and the newest entry and `/openapi.json` are answered in under 3 ms.
-The first script, unchanged, still freezes the node by way of `/proc`. To read that file with another call would only have hidden it from the script. The fix has had no second reader.
+The first script, unchanged, still freezes the node by way of `/proc`. To read that file with another call would only have hidden it from the script.
+A second reader tried only its limits, on [paused nodes and slow disks](bug-n4-hung-disk.md#attempts-to-break-it), and found no false alarm.
 
 ## What it cost
 
