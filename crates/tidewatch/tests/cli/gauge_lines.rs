@@ -9,10 +9,11 @@ use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::io::ioctl_fionread;
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use serde_json::Value;
 use tidewatch_proof::{Payload, Receipt};
 
-use crate::gauges::{GAUGE, counted, logged, waiting};
+use crate::gauges::{GAUGE, counted, logged, restart_nodes, waiting};
 use crate::harness::{Program, Site, eventually};
 
 fn gauge_on(site: &Site, pipe: &PipeReader) -> Program {
@@ -82,6 +83,49 @@ fn a_row_whose_beginning_was_read_from_a_named_pipe_before_a_restart_is_refused(
     feed(&mut logger, "250\n1.251\n");
     gauge.wait_for("restarted in the middle of it");
     assert_eq!(logged(&site, 1), ["1.251"]);
+}
+
+#[test]
+fn a_port_that_hangs_up_keeps_its_header() {
+    let site = Site::start();
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let mut logger = File::from(openpt(flags).unwrap());
+    unlockpt(&logger).unwrap();
+    let port = ioctl_tiocgptpeer(&logger, flags).unwrap();
+    // The last byte makes a read give nothing, as it does when an adapter is unplugged.
+    for rows in ["rain\n1\n\x04", "2\n\x04"] {
+        logger.write_all(rows.as_bytes()).unwrap();
+        let mut gauge = Program::spawn_on(&mut site.command(GAUGE), port.try_clone().unwrap());
+        assert_eq!(gauge.exit_code(), Some(0));
+    }
+    assert_eq!(last_reading(&site, 2).measurements[0].to_string(), "rain=2");
+}
+
+#[test]
+fn a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    site.nodes.fill_with(|| None);
+    let rows = String::from_iter((1..=500).map(|value| format!("{value},{}\n", "x".repeat(900))));
+    site.write("rows.csv", &format!("level,-\n{}", rows.trim_end()));
+    let start =
+        |site: &Site| Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
+    let gauge = start(&site);
+    eventually(|| "some rows".into(), || (waiting(&site) > 10).then_some(()));
+    drop(gauge);
+    restart_nodes(&mut site);
+    assert_eq!(start(&site).exit_code(), Some(0));
+    assert_eq!(last_reading(&site, 500).number, 500);
+    assert_eq!(logged(&site, 500), counted(500));
+
+    // Once all is saved, the same file is a new input.
+    site.nodes.fill_with(|| None);
+    let mut gauge = start(&site);
+    eventually(|| "every row".into(), || (waiting(&site) == 500).then_some(()));
+    gauge.stop();
+    restart_nodes(&mut site);
+    assert_eq!(start(&site).exit_code(), Some(0));
+    assert_eq!(last_reading(&site, 1_000).number, 1_000);
 }
 
 /// So it is if a serial port is opened in the middle of a row. Nothing shows that `250` had a beginning.

@@ -20,7 +20,7 @@ use super::source::{AHEAD_MAX, Delivery, INPUT_BYTES_MAX, Key, Message, Origin, 
 use super::spool::records;
 use super::{BadInput, Columns};
 
-const FILE: &str = "input";
+pub(super) const FILE: &str = "input";
 /// How often a reader that waits sees whether it should stop.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// How long lines are left in the input while the gauge does not store them. After that it is read on into
@@ -40,6 +40,8 @@ struct Lines {
 #[derive(Serialize, Deserialize)]
 struct Bookmark {
     stream: String,
+    /// Of a regular file, when the gauge began to read it.
+    version: Option<String>,
     /// The columns that the gauge was started with.
     given: Columns,
     place: Place,
@@ -117,8 +119,11 @@ impl Lines {
             };
             self.deliver(&bytes, origin)?;
             if bytes.is_empty() {
-                // Whatever is written to a named pipe next is a new input.
-                fs::remove_file(self.spool.join(FILE)).ok();
+                // Whatever is written to a named pipe next is a new input. But the logger on a port that was
+                // unplugged goes on under its header, and a file's place is needed until its rows are saved.
+                if self.stream.can_peek() && !self.stream.is_file() {
+                    fs::remove_file(self.spool.join(FILE)).ok();
+                }
                 return Ok(());
             }
             left = left.map(|left: usize| left.saturating_sub(bytes.len()));
@@ -190,10 +195,16 @@ impl Lines {
 impl Bookmark {
     /// Where to begin: at the last gauge's place if it read this very input, and else afresh.
     fn resume(last: Option<Self>, stream: &mut Stream, given: Columns) -> io::Result<Self> {
-        let position = stream.position()?;
+        let mut position = stream.position()?;
         let place = Place { columns: given.clone(), position, ..Place::default() };
-        let fresh = Self { stream: stream.name.clone(), given, place, pending: None };
+        let fresh =
+            Self { stream: stream.name.clone(), version: stream.version(), given, place, pending: None };
         let Some(mut last) = last.filter(|last| last.stream == fresh.stream) else { return Ok(fresh) };
+        // A shell opens a file at its beginning for each start.
+        let is_same_file = fresh.version.is_some() && last.version == fresh.version;
+        if is_same_file && last.given == fresh.given && position < last.place.position {
+            position = stream.seek(last.place.position)?;
+        }
         if let Some(pending) = last.pending.take() {
             let next = if stream.can_peek() { stream.peek(Duration::ZERO)? } else { None };
             let is_same = |next: Vec<u8>| match pending.length {

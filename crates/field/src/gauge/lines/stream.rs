@@ -1,9 +1,9 @@
 //! Input that can be looked at before it is taken, so that a kill in between leaves it for the next start.
 
 use std::fs::{self, File};
-use std::io::{self, PipeReader, PipeWriter, Read, Seek};
+use std::io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -76,6 +76,16 @@ impl Stream {
     /// How far a regular file has been read. For any other input it is 0.
     pub(super) fn position(&self) -> io::Result<u64> {
         if self.is_file() { (&self.input).stream_position() } else { Ok(0) }
+    }
+
+    pub(super) fn seek(&self, position: u64) -> io::Result<u64> {
+        (&self.input).seek(SeekFrom::Start(position))
+    }
+
+    /// What changes whenever a regular file does. Any other input has none.
+    pub(super) fn version(&self) -> Option<String> {
+        let file = self.input.metadata().ok().filter(|_| self.is_file())?;
+        Some(format!("{} {} {}.{}", file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
     }
 
     /// The bytes that have come, and might be lost if they were left.
