@@ -6,7 +6,7 @@ use std::os::unix::fs::symlink;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::io::ioctl_fionread;
-use tidewatch_proof::{Payload, Receipt};
+use tidewatch_proof::{Entry, Payload, Receipt};
 
 use crate::gauges::{GAUGE, counted, logged, restart_nodes, store_during_an_outage, waiting};
 use crate::harness::{Program, Site, eventually};
@@ -88,6 +88,33 @@ fn a_bad_sector_costs_only_its_own_reading() {
     symlink("/proc/self/mem", site.path(FIRST_SEGMENT)).unwrap();
     site.run(GAUGE, "4\n");
     assert_eq!(logged(&site, 4), ["gap 1-1", "2", "3", "4"]);
+}
+
+#[test]
+fn readings_in_a_bad_sector_are_logged_once_if_it_recovers() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    store_during_an_outage(&mut site, &["1", "2", "3"]);
+    restart_nodes(&mut site);
+    // The first got through before its sector failed.
+    let slots = fs::read(site.path(FIRST_SEGMENT)).unwrap();
+    site.run(
+        &format!("submit --entry {}", hex::encode(Entry::parse_first(&slots[8..]).unwrap().0.bytes())),
+        "",
+    );
+    fs::write(site.path("spool/00000000000000000004.entries"), []).unwrap();
+    // A link's own length is that of its target's name, which is made as long as three slots.
+    let bad = format!("{:/>1$}", "/proc/self/mem", slots.len());
+    fs::remove_file(site.path(FIRST_SEGMENT)).and_then(|()| symlink(bad, site.path(FIRST_SEGMENT))).unwrap();
+    site.run(GAUGE, "4\n");
+    assert_eq!(logged(&site, 3), ["1", "gap 2-3", "4"]);
+
+    fs::remove_file(site.path(FIRST_SEGMENT)).expect("the segment is kept");
+    fs::write(site.path(FIRST_SEGMENT), slots).unwrap();
+    site.run(GAUGE, "");
+    site.run(GAUGE, "5\n");
+    assert_eq!(logged(&site, 6), ["1", "gap 2-3", "4", "2", "3", "5"]);
+    assert!(!site.path(FIRST_SEGMENT).exists());
 }
 
 /// `fixtures/record-spool` made it.

@@ -28,7 +28,7 @@ impl Backlog {
         if noted.is_none() && segments.end().is_none() && unnumbered == 0 {
             return Err(io::Error::other("no gauge has kept anything there"));
         }
-        let settled = settled(noted, &segments);
+        let settled = settled(noted.as_ref(), &segments);
         let reading = |number| match segments.read(number).ok()??.payload() {
             Payload::Reading(reading) => Some(reading),
             Payload::Gap(_) => None,
