@@ -170,6 +170,19 @@ fn a_note_in_a_bad_sector_counts_as_none() {
 }
 
 #[test]
+fn a_mark_is_forgotten_through_a_power_cut_too() {
+    let folder = tempdir().unwrap();
+    let (mut spool, mut marked, mut forgotten) = (open(&folder), Changes::default(), Changes::default());
+    marked.mark(Origin { key: Key::Packet(1), digest: 0, is_repeat: false }, &[0], &entries(1..=1));
+    spool.append_marked(&entries(1..=1), marked, true).unwrap();
+    // This file takes any write and refuses a sync, which shows that one was asked for.
+    let marks = folder.path().join(MARKS);
+    fs::remove_file(&marks).and_then(|()| symlink("/dev/null", &marks)).unwrap();
+    spool.forget(&mut forgotten, |_| true);
+    assert_eq!(spool.append_marked(&[], forgotten, true).unwrap_err().kind(), io::ErrorKind::InvalidInput);
+}
+
+#[test]
 fn a_twin_is_not_taken_for_the_copy_of_a_reading_whose_move_was_cut_short() {
     let folder = tempdir().unwrap();
     let mut spool = open(&folder);
