@@ -34,6 +34,8 @@ pub enum Notice {
         /// What the client last ran into.
         trouble: Option<Trouble>,
     },
+    /// The disk is full, and rows that have been taken from the input wait in memory.
+    NoRoom,
     /// The spool has lost these numbers, so a gap goes in their place.
     Lost {
         /// The first.
@@ -68,6 +70,9 @@ impl fmt::Display for Notice {
                 let unread = if *full { ", and input is left unread" } else { "" };
                 write!(f, "{waiting} waiting on disk{unread}")?;
                 trouble.map_or(Ok(()), |trouble| write!(f, ": {trouble}"))
+            }
+            Self::NoRoom => {
+                write!(f, "the disk is full, and rows wait in memory: make room before stopping the gauge")
             }
             Self::Lost { from, to } => {
                 write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")

@@ -42,6 +42,27 @@ fn lines_that_meet_a_full_disk_are_stored_with_their_times_once_there_is_room() 
 }
 
 #[test]
+fn a_gauge_with_rows_in_memory_does_not_give_up_on_a_full_disk() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    site.nodes.fill_with(|| None);
+    let (pipe, mut logger) = io::pipe().unwrap();
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), pipe);
+    logger.write_all(b"2\n").unwrap();
+    eventually(|| "a line to be stored".into(), || (waiting(&site) == 1).then_some(()));
+    fs::rename(site.path("spool/messages"), site.path("messages")).unwrap();
+    symlink("/dev/full", site.path("spool/messages")).unwrap();
+    logger.write_all(b"3\n").unwrap();
+    eventually(|| "the pipe to be read".into(), || (ioctl_fionread(&logger) == Ok(0)).then_some(()));
+    // Something else has filled the disk, so handing in the backlog does not help.
+    restart_nodes(&mut site);
+    gauge.wait_for("saved number 2 ");
+    gauge.wait_for("rows wait in memory");
+    fs::rename(site.path("messages"), site.path("spool/messages")).unwrap();
+    gauge.wait_for("saved number 3 ");
+}
+
+#[test]
 #[should_panic(expected = "a line that was read is lost")]
 fn known_issue_lines_that_wait_in_memory_for_room_are_lost_with_the_gauge() {
     let mut site = Site::start();
@@ -115,6 +136,15 @@ fn readings_in_a_bad_sector_are_logged_once_if_it_recovers() {
     site.run(GAUGE, "5\n");
     assert_eq!(logged(&site, 6), ["1", "gap 2-3", "4", "2", "3", "5"]);
     assert!(!site.path(FIRST_SEGMENT).exists());
+}
+
+#[test]
+#[should_panic(expected = "a bad sector stopped the gauge")]
+fn known_issue_a_bad_sector_among_the_rows_that_wait_for_a_first_number_stops_the_gauge() {
+    let site = Site::start();
+    fs::create_dir(site.path("spool")).unwrap();
+    symlink("/proc/self/mem", site.path("spool/unnumbered")).unwrap();
+    assert!(site.output(GAUGE, "").status.success(), "a bad sector stopped the gauge");
 }
 
 /// `fixtures/record-spool` made it.

@@ -9,6 +9,8 @@ mod stream;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -35,6 +37,7 @@ struct Lines {
     /// The weight of the messages that are not stored yet, and where the gauge reports those that are.
     ahead: usize,
     stored: (std::sync::mpsc::Sender<usize>, std::sync::mpsc::Receiver<usize>),
+    has_let_go: Arc<AtomicBool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,21 +79,29 @@ pub(super) fn spawn(
     spool: &Path,
     gauge: mpsc::Sender<Delivery>,
     stop: watch::Receiver<bool>,
-) -> io::Result<()> {
+) -> io::Result<Arc<AtomicBool>> {
     let mut stream = Stream::new(input, spool)?;
     let bookmark = Bookmark::resume(
         records::read_or_forget(&spool.join(FILE))?.into_iter().next(),
         &mut stream,
         columns,
     )?;
-    let mut lines =
-        Lines { stream, spool: spool.into(), bookmark, gauge, ahead: 0, stored: std::sync::mpsc::channel() };
+    let (has_let_go, stored) = (Arc::<AtomicBool>::default(), std::sync::mpsc::channel());
+    let mut lines = Lines {
+        stream,
+        spool: spool.into(),
+        bookmark,
+        gauge,
+        ahead: 0,
+        stored,
+        has_let_go: has_let_go.clone(),
+    };
     thread::spawn(move || {
         if let Err(error) = lines.run(&stop) {
             lines.gauge.blocking_send(Delivery::Failed(error.to_string())).ok();
         }
     });
-    Ok(())
+    Ok(has_let_go)
 }
 
 impl Lines {
@@ -164,6 +175,7 @@ impl Lines {
         self.ahead += weight;
         self.ahead -= self.stored.1.try_iter().sum::<usize>();
         let may_leave = self.stream.can_peek() && self.ahead == weight;
+        self.has_let_go.store(!may_leave, Ordering::Relaxed);
         let until = Instant::now() + if may_leave { STORE_PATIENCE } else { Duration::ZERO };
         while self.ahead > 0 && (self.stream.is_file() || self.ahead >= AHEAD_MAX || Instant::now() < until) {
             let is_gone = self.gauge.is_closed();
@@ -173,6 +185,7 @@ impl Lines {
                 Err(_) => {}
             }
         }
+        self.has_let_go.store(self.ahead > 0, Ordering::Relaxed);
         Ok(())
     }
 
