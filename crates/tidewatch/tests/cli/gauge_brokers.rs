@@ -230,7 +230,7 @@ fn a_message_of_any_size_is_named_and_not_held_in_memory() {
     broker.publish("weir", "1", &[]);
     gauge.wait_for("saved number 1 ");
     assert!(gauge.peak_bytes() < 64_000_000, "it held {} bytes", gauge.peak_bytes());
-    gauge.stop();
+    gauge.stop_after_a_skip();
     assert!(gauge.has_said("longer than 64 KiB"), "{:#?}", gauge.lines());
 }
 

@@ -274,6 +274,12 @@ impl Program {
         assert_eq!(self.exit_code(), Some(0), "{:#?}", self.lines());
     }
 
+    /// The same for a gauge that has skipped a row, which its exit code must show.
+    pub(crate) fn stop_after_a_skip(&mut self) {
+        self.signal(Signal::TERM);
+        assert!(self.exit_code() == Some(1) && self.has_said("skipped 1 of"), "{:#?}", self.lines());
+    }
+
     /// Waits for the process to end, and for the last of its lines.
     pub(crate) fn exit_code(&mut self) -> Option<i32> {
         let status = eventually(|| "a process to end".into(), || self.child.try_wait().expect("it is ours"));
