@@ -85,13 +85,41 @@ fn a_row_whose_beginning_was_read_from_a_named_pipe_before_a_restart_is_refused(
     assert_eq!(logged(&site, 1), ["1.251"]);
 }
 
+/// The gauge's end of a pseudo-terminal, and the logger's.
+fn serial_port() -> (OwnedFd, File) {
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let logger = File::from(openpt(flags).expect("a terminal"));
+    let port = unlockpt(&logger).and_then(|()| ioctl_tiocgptpeer(&logger, flags));
+    (port.expect("its other end"), logger)
+}
+
+#[test]
+#[should_panic(expected = "a row that was read is lost")]
+fn known_issue_a_kill_loses_a_row_that_was_just_read_from_a_serial_port() {
+    let (site, (port, mut logger)) = (Site::start(), serial_port());
+    let start = || Program::spawn_on(&mut site.command(GAUGE), port.try_clone().unwrap());
+    let mut gauge = start();
+    logger.write_all(b"1\n").unwrap();
+    gauge.wait_for("saved number 1 ");
+    // With a named pipe in this file's place, the gauge hangs when it comes to store.
+    let messages = site.path("spool/messages");
+    fs::remove_file(&messages).unwrap();
+    assert!(Command::new("mkfifo").arg(&messages).status().unwrap().success());
+    logger.write_all(b"2\n").unwrap();
+    eventually(
+        || "the row to be read".into(),
+        || site.read("spool/input").contains(r#""lines":2"#).then_some(()),
+    );
+    drop(gauge);
+    fs::remove_file(messages).unwrap();
+    logger.write_all(b"3\n\x04").unwrap();
+    assert_eq!(start().exit_code(), Some(0));
+    assert_eq!(logged(&site, 2)[1], "2", "a row that was read is lost");
+}
+
 #[test]
 fn a_port_that_hangs_up_keeps_its_header() {
-    let site = Site::start();
-    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-    let mut logger = File::from(openpt(flags).unwrap());
-    unlockpt(&logger).unwrap();
-    let port = ioctl_tiocgptpeer(&logger, flags).unwrap();
+    let (site, (port, mut logger)) = (Site::start(), serial_port());
     // The last byte makes a read give nothing, as it does when an adapter is unplugged.
     for rows in ["rain\n1\n\x04", "2\n\x04"] {
         logger.write_all(rows.as_bytes()).unwrap();
