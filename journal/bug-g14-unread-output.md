@@ -22,7 +22,7 @@ With 300 lines into an unread pipe, `01c2cc0` was still running 10 s after SIGTE
 
 ## Attempts to break it
 
-The new code has had no second reader yet.
+A second reader read the printer, found nothing, and ran only the tests above.
 
 ## What it cost
 

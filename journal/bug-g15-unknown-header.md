@@ -23,13 +23,20 @@ names, such as `Stamp,Stage`, unless one names another kind. The header is [kept
 
 ## Attempts to break it
 
-Two simpler rules were weighed on paper. To take every word for a header lets one `ERR` cost all later rows. To let any unknown header undo `--columns` leaves no way to read a logger with names of its own. The new code has had no second reader yet.
+Two simpler rules were weighed on paper. To take every word for a header lets one `ERR` cost all later rows. To let any unknown header undo `--columns` leaves no way to read a logger with names of its own.
+
+A second reader broke it. Of 39 inputs, 30 lost rows that `01c2cc0` logged, one of them rightly, since it was in centimetres. They were under banners such as `Ready`, under `Water level` and `Level (m)`, under a row of units, after messages such as `Battery low, sleeping`,
+`BATTERY_LOW` and `Temperature:21.5`, some even with `--columns`, and in a Campbell table with a column `RainGauge_Batt`. A line is now no header if it reads like a message, or says no more than the columns' own kinds
+and units. `a_loggers_banners_units_and_messages_cost_no_row` fails without that, and `a_name_with_another_unit_or_a_word_of_a_message_is_still_a_header` guards the other side. That mend has had no reader but its author.
 
 ## What it cost
 
-A logger that begins with a banner and has one column now needs `--columns level`, or its rows are skipped. A message with as many cells as the header, in different words, is taken for a header.
+Some banners and messages are taken for headers, as told below.
 
 ## What is left
 
 One unknown word between rows of one column may be a header or a bad value, and only its meaning tells. It is taken for a bad value, so `1.25`, `precipitation`, `12` logs 12 as a level, and exits with 1.
 The test is `known_issue_an_unknown_header_of_one_word_between_rows_is_taken_for_a_bad_value`.
+
+The rule goes by lists of English words. So a banner or message that is not among them is still taken for a header, and its rows are skipped with the reason:
+`known_issue_a_banner_or_message_that_reads_like_a_header_costs_the_rows_under_it`. And a header that ends as a message does, such as `depth_low`, is taken for a bad value.

@@ -24,13 +24,21 @@ They get a true EIO from `/proc/self/mem`. The times are checked in `lines_that_
 
 ## Attempts to break it
 
-With three reads failed by `strace`, all ten readings were saved. With every read of their segment failed, a gap was signed for the ten, and the next reading was saved. No real bad disk was tried. The new code has had no second reader yet.
+With three reads failed by `strace`, all ten readings were saved. With every read of their segment failed, a gap was signed for the ten, and the next reading was saved. No real bad disk was tried.
+
+A second reader found that a sector which failed for over 5 s and then recovered had lost its readings for good, where `01c2cc0` had stopped and kept them. The note now names the numbers that could not be read,
+and their segments are not deleted. They are read again at each start, and once a minute when nothing is in flight, and handed in. So each is found to be saved already, or is signed again under a new number with its own time.
+`readings_in_a_bad_sector_are_logged_once_if_it_recovers` fails without that. That mend has had no reader but its author.
 
 ## What it cost
 
-Each bad stretch holds up the backlog for 5 s. A sector that fails for longer and then recovers has lost its readings to a gap.
+Each bad stretch holds up the backlog for 5 s. One that never recovers keeps its segment of 768 KiB, and can hold the gauge up for a second, or one read, each minute.
+The note has a new field, which may be absent.
 
 ## What is left
 
 A row without a time is dated when it is read. That is up to 5 s late while the gauge waits to store another, and later still if it waited while no gauge ran, or behind 65,536 others. Neither a pipe nor MQTT says when
 it came, and to refuse it would lose it. The test is `known_issue_a_row_without_a_time_that_waits_while_no_gauge_runs_is_dated_late`.
+
+A bad sector in the file `unnumbered` still stops the gauge at every start, and loses nothing: `known_issue_a_bad_sector_among_the_rows_that_wait_for_a_first_number_stops_the_gauge`.
+To set that file aside and try it again, as is done for segments, was not tried.

@@ -20,7 +20,7 @@ The spool's file `topic` names the subscription. If the gauge has another, it le
 
 ## Attempts to break it
 
-The new code has had no second reader yet.
+A second reader read it, and ran only the test above. By that reading, a lost file `topic` leaves the earlier subscription in place, as one made by `01c2cc0` does.
 
 ## What it cost
 

@@ -36,7 +36,15 @@ The present fix was fed 20,000 rows under a header, in pieces of 1 to 30 bytes, 
 203 times with rows that are all alike. Each time the log held each row once, in order. On a raw pseudo-terminal, a kill in mid-row cost that row, with its reason.
 
 Its first form went by a pipe's next bytes alone. By reading, a kill just after a read was taken then lost the next one, if it was the same. `a_kill_between_twins_on_a_pipe_loses_neither`
-showed that, and `input-taken` mends it. The new code has had no second reader yet.
+showed that, and `input-taken` mends it.
+
+A second reader fed 2,500 rows under a header in pieces of 1 to 12 bytes, with 70 to 83 kills and stops in each run. On a pipe each row was logged once, also when `input-taken` or `progress`
+was deleted at every stop. With `messages` deleted at every stop, 22 were doubled and none lost. With `input` deleted, the header was forgotten and the rain was signed as levels, so the guide now says to give `--columns`.
+On a named pipe 63 rows were lost, each with its reason. On a pseudo-terminal, in two runs, 141 were lost, of which 9 without a word. Neither had a row changed or doubled. No real power was cut.
+
+That reader also found two holes, and mended them. A file that was opened anew after a kill, as `< rows.csv` does, was read from its beginning and logged twice. The gauge now goes back to its place if the file's
+inode, length and time of change are the same, and keeps that place until all is saved (`a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once`). And a port that hung up lost its header, so that rain was then
+signed as a level (`a_port_that_hangs_up_keeps_its_header`). These mends have had no reader but their author.
 
 ## What it cost
 
@@ -49,3 +57,6 @@ took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` 
   and dropping each first row would lose a true reading at nearly every start. So it is if a second logger goes on after a dead one's half row, on a pipe that stays open.
   The test is `known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed`.
 - A socket's bytes cannot be moved to a file in one step, so the kill between twins remains there: `known_issue_a_kill_between_twins_on_a_socket_can_lose_the_second`.
+  The socket option `SO_PEEK_OFF` might show whether a read was taken. It was not tried.
+- A serial port cannot be looked at without taking its bytes, so a kill loses the rows that are not stored yet: `known_issue_a_kill_loses_a_row_that_was_just_read_from_a_serial_port`.
+  To keep those bytes in `input` would narrow that, and was not tried. They must not be used after a power cut, when their marks may be lost.

@@ -33,12 +33,23 @@ The first fix dropped a dated sample with the DUP flag if the newest 4,096 slots
 every message without a time.
 
 The present fix got 70,000 messages without a time from Mosquitto, so that its identifiers wrapped, through a proxy. Meanwhile there were 140 faults: kills, clean stops, cut connections and clean
-restarts of the broker. That was run once with values that all differ and once with values that are all alike, and both logs held each message once, in order. No other broker was tried, and no real power was cut. The new code has had no second reader yet.
+restarts of the broker. That was run once with values that all differ and once with values that are all alike, and both logs held each message once, in order. No real power was cut.
+
+A second reader sent 2,001 messages in each run, with no fault, with eight stops, and with eight kills. Mosquitto logged each once with an access list that allows only the topic, and with its dynamic security
+set to refuse every request to leave a topic. So did rmqtt 0.24. rumqttd 0.20 lost none, and doubled none at stops, but doubled 260 and 315 at kills.
+Its source never sets the DUP flag on a repeat, so that is the second case below.
+
+After the changes below, the run of 70,000 equal messages was repeated, with the same result.
+
+That reader changed two things. The forgetting of a mark was not synced, so a power cut could bring it back and widen the first case below to half a minute (`a_mark_is_forgotten_through_a_power_cut_too`).
+And a gauge that had skipped a broker's row ended with 0, though refused input must give a failing exit code. It now ends with 1, as on a pipe. So `no_message_is_lost_while_the_gauge_or_the_broker_is_away`
+and `a_message_of_any_size_is_named_and_not_held_in_memory` now demand 1 and the count, where they demanded 0. The port of `the_connection_is_served_while_messages_wait_for_the_disk` has its old assertions.
 
 ## What it cost
 
 Each batch of messages takes a second sync, and each batch of acknowledgements one more exchange with the broker. The spool has a new file, which was 117 kB after that run.
 A stop can take 5 s if the broker is silent.
+Each confirmation takes a sync too.
 
 ## What is left
 

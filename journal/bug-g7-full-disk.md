@@ -13,7 +13,7 @@ Segments were deleted only after the note of progress was written, and the note 
 ## The fix
 
 If the note finds no room, saved segments are deleted first and it is written then. An append that fails is undone, so the spool is as it was. The gauge holds those rows, hands in its backlog,
-and tries again each second. It stops with the error only if the backlog is gone and there is still no room.
+and tries again each second. It stops with the error only if the backlog is gone and there is still no room, and its input still has those rows.
 
 ## The test
 
@@ -25,7 +25,10 @@ The first reproduction now ends with 0 waiting. On a real file system of 2 MB, w
 
 A second reader found, by reading, that the first fix lost the rows of the failed append and took no more input. It also went on with a spool that held a part of that append, and
 deleted segments without a note, so that the next start could call saved readings damaged. And it let a reading be signed again without the note that [G12](bug-g12-signed-again-twice.md) relies on.
-All four are mended. The new code has had no second reader yet.
+All four are mended.
+
+Another reader found that the gauge threw away the rows in its memory by itself: if something else had filled the disk, it stopped as soon as its backlog was saved. It now waits for room, and says so, while it holds
+rows that it has taken from its input (`a_gauge_with_rows_in_memory_does_not_give_up_on_a_full_disk`). That mend has had no reader but its author.
 
 ## What it cost
 

@@ -20,7 +20,9 @@ The gauge names no limit. It cuts a long message down to just over 64 KiB as it 
 
 ## Attempts to break it
 
-The first fix raised the limit to 16 MiB. That let any publisher make the gauge hold so much, and a larger message was still dropped in silence. It was undone. The new code has had no second reader yet.
+The first fix raised the limit to 16 MiB. That let any publisher make the gauge hold so much, and a larger message was still dropped in silence. It was undone.
+
+A second reader read the trimming, found nothing, and ran only the tests above.
 
 ## What it cost
 
