@@ -25,6 +25,8 @@ pub(super) struct Marks {
     marks: BTreeMap<Key, Mark>,
     /// The size at which the file is next written anew.
     bytes_max: u64,
+    /// Whether the file may still need the slots of stored samples, to show that they are stored.
+    needs_slots: bool,
 }
 
 /// Changes to the marks, which hold once their entries are stored. `None` forgets a mark.
@@ -53,7 +55,7 @@ impl Marks {
                 }
             }
         }
-        Ok(Self { path, marks, bytes_max: SLACK_BYTES })
+        Ok(Self { path, marks, bytes_max: SLACK_BYTES, needs_slots: true })
     }
 
     /// The places of those of a message's `count` samples that are not stored, and not among `changes`.
@@ -87,6 +89,7 @@ impl Marks {
             durable::replace(&self.path, &bytes)?;
             self.bytes_max = 2 * bytes.len() as u64 + SLACK_BYTES;
         }
+        self.needs_slots = true;
         let bytes = records::encode(&changes.0)?;
         match records::append(&self.path, &bytes, sync) {
             Err(error) if is_unreadable(&error) => {
@@ -94,6 +97,15 @@ impl Marks {
             }
             result => result,
         }
+    }
+
+    /// Writes down which samples are stored, so that their slots can be blanked.
+    pub(super) fn release_slots(&mut self) -> io::Result<()> {
+        if self.needs_slots && !self.marks.is_empty() {
+            records::append(&self.path, &records::encode(&self.marks)?, true)?;
+        }
+        self.needs_slots = false;
+        Ok(())
     }
 
     /// Takes the changes, now that their entries are stored.

@@ -183,6 +183,18 @@ fn a_mark_is_forgotten_through_a_power_cut_too() {
 }
 
 #[test]
+fn a_message_is_still_known_after_its_reading_was_signed_again() {
+    let folder = tempdir().unwrap();
+    let (mut spool, mut marked) = (open(&folder), Changes::default());
+    let origin = Origin { key: Key::Packet(1), digest: 0, is_repeat: true };
+    marked.mark(origin, &[0], &entries(1..=1));
+    spool.append_marked(&entries(1..=1), marked, true).unwrap();
+    spool.append(&entries(2..=2)).and_then(|()| spool.end_move(1)).unwrap();
+    drop(spool);
+    assert!(open(&folder).missing(&Changes::default(), Some(origin), 1).is_empty());
+}
+
+#[test]
 fn a_twin_is_not_taken_for_the_copy_of_a_reading_whose_move_was_cut_short() {
     let folder = tempdir().unwrap();
     let mut spool = open(&folder);
