@@ -29,7 +29,7 @@ Every plan now also asks `/l` over CoAP, and every plan under load asks `/readyz
 
 ## The runs
 
-Each was made once, on a release build. Two or more at a time shared seven cores of a machine whose 32 were busy with builds and tests, at a load of 10 to 105. That excuses no miss, but it does cause some.
+Each was made once, on a release build, but for the last paragraph's. Two or more at a time shared seven cores of a machine whose 32 were busy with builds and tests, at a load of 10 to 134. That excuses no miss, but it does cause some.
 A run at `01c2cc0` is a control: it shows that a new plan catches the bugs that it was made for.
 
 | | Commit | `-plan` | Nodes | Seed | Verdict | Cause |
@@ -65,14 +65,34 @@ A run at `01c2cc0` is a control: it shows that a new plan catches the bugs that 
 | 29 | `26a5fea` | `wayout -gauges 60` | 7 | 2 | passed |  |
 | 30 | `26a5fea` | `control` | 13 | 2 | passed |  |
 | 31 | `26a5fea` | `twins -gauges 150` | 13 | 2 | passed |  |
+| 32 | `26a5fea` | `handover -gauges 100` | 13 | 2 | passed |  |
+| 33 | `26a5fea` | `behind -gauges 1300` | 4 | 2 | broke coap-in-time, in-time, timely | **T4:** 5.9 s when the quorum needed a node with 50,000 readings to fetch on 10 Mbit/s. Late answers on full cores, with the checker 0.5 s late |
+| 34 | `8c400b7` | `behind` | 4 | 3 | passed |  |
+| 35 | `8c400b7` | `hung -gauges 150` | 4 | 3 | broke coap-in-time, in-time | **The rest of O3:** late first lines and CoAP answers, with hung writes and reads |
+| 36 | `8c400b7` | `field -gauges 40 -doctor` | 4 | 3 | passed |  |
+| 37 | `8c400b7` | `known` | 7 | 3 | broke coap-in-time, in-time | Answers up to 0.85 s later than promised as the backlog of 22,000 came in, with the cores 1 to 4% idle. Run 2 missed at the same moment, and run 24 did not |
+| 38 | `8c400b7` | `relapse` | 4 | 3 | passed |  |
+| 39 | `8c400b7` | `short -doctor` | 4 | 3 | passed |  |
+| 40 | `8c400b7` | `far -gauges 100` | 7 | 3 | broke timely | **T2:** 3.2 to 3.5 s with three far nodes, and **4.2 and 4.6 s with two**, which held in run 15 |
+| 41 | `8c400b7` | `twins -gauges 150` | 13 | 3 | passed |  |
+| 42 | `8c400b7` | `jitter` | 4 | 3 | passed |  |
+| 43 | `558aba0` | `far -gauges 100` | 7 | 3 | broke coap-403, coap-form, never-back, timely, true-reads | To compare with run 40. **T2:** 3.4 and 3.9 s with two far nodes, so that miss is older than the later fixes. O1. The rest is `/l` and the newer witnesses, which that commit lacks |
+| 44 | `8c400b7` | `far -gauges 100` | 7 | 1 | broke timely | To compare with run 15. **T2:** 4.3 s with two far nodes, and from 3.2 s with three. So five stages of nine missed at both seeds, against three and two at `558aba0`. Four runs cannot tell whether it has become worse |
+| 45 | `8c400b7` | `dry -wire` | 4 | 3 | passed |  |
+| 46 | `8c400b7` | `chaos -gauges 100 -wire` | 7 | 3 | passed |  |
+| 47 | `8c400b7` | `control` | 13 | 3 | passed |  |
+| 48 | `8c400b7` | `disks -gauges 100` | 7 | 3 | passed |  |
 
 | `audit/run` | Verdict |
 |---|---|
 | Plain, at `558aba0` | 26 of 26 passed. The worst p99 was 1.7 s, and the slowest resumption 3.3 s |
+
+CI's step, `short -gauges 100 -untimed -doctor` on four nodes, ran 13 times on debug builds of `d6e8c6c`, `aedc160` and `5917780`, up to four at a time and once without root. It passed every time, with 29 of 29 lies caught.
 
 ## What it still lacks
 
 - Liars other than twins: so no seal that is withheld from a follower (A1), no pile of rounds (K5, R2), and no liar before a gauge (G1, G2, G8).
 - The firmware and Python as clients; CSV headers, SenML and full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks.
 - Slow disks (S2), upgrades (K8), hostile crowds (N5, N9 to N11), and a reader that is cut off with a third of the nodes (K6).
-- A backlog large enough for T4 and T8: the last stage of `behind` holds at `01c2cc0` too. And the loggers' histories did not hit on A3's three patterns there.
+- A backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`. The loggers' histories did not hit on A3's three patterns at `01c2cc0`.
+- Any run above 13 nodes, or of `audit/run -power` or `-quiet`, since the fixes began.
