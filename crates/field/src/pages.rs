@@ -15,6 +15,8 @@ const PAGE_ENTRIES_MIN: u64 = 32;
 /// When so many small pages have been slow, the node may be to blame, or the round trip may have grown. The reader
 /// then starts afresh at the next node. To do so often would crowd a thin link.
 const SLOW_PAGES_MAX: u32 = 64;
+/// It also does so once one node's pages and rests have taken this long, since a liar can answer each just in time.
+const TURN_MAX: Duration = Duration::from_secs(60);
 const PAGE_ENTRIES_FEW: u64 = 128;
 /// Pages grow while they take less than this. After a slower one the reader rests for twice the excess.
 const PAGE_QUICK: Duration = Duration::from_millis(100);
@@ -35,6 +37,8 @@ struct Pace {
     /// The least time that a page has taken.
     round_trip: Duration,
     slow_pages: u32,
+    /// What its pages and rests have taken.
+    spent: Duration,
 }
 
 impl Pages {
@@ -73,7 +77,7 @@ impl Pages {
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { entries: PAGE_ENTRIES_MIN, round_trip: Duration::MAX, slow_pages: 0 }
+        Self { entries: PAGE_ENTRIES_MIN, round_trip: Duration::MAX, slow_pages: 0, spent: Duration::ZERO }
     }
 }
 
@@ -89,10 +93,12 @@ impl Pace {
         self.slow_pages += u32::from(on_the_wire >= PAGE_QUICK && self.entries <= PAGE_ENTRIES_FEW);
         let entries = if on_the_wire < PAGE_QUICK { 2 * self.entries } else { self.entries * 3 / 4 };
         self.entries = entries.clamp(PAGE_ENTRIES_MIN, PAGE_ENTRIES_MAX.into());
-        if self.slow_pages == SLOW_PAGES_MAX {
+        let rest = (2 * on_the_wire.saturating_sub(PAGE_QUICK)).min(REST_MAX);
+        self.spent += took + rest;
+        if self.slow_pages == SLOW_PAGES_MAX || self.spent >= TURN_MAX {
             *self = Self::default();
         }
-        (2 * on_the_wire.saturating_sub(PAGE_QUICK)).min(REST_MAX)
+        rest
     }
 }
 
@@ -110,6 +116,21 @@ fn pages_stay_small_on_a_thin_link_and_grow_again_on_one_whose_round_trip_has_gr
     // An entry takes about 6 ms at 256 kbit/s.
     assert!(largest(|entries| 20 + 6 * entries) <= Some(128));
     assert_eq!(largest(|entries| 400 + entries / 50), Some(2_048));
+}
+
+#[test]
+fn a_node_that_answers_just_in_time_holds_a_reader_for_little_over_a_minute() {
+    let (quick, late) = (Duration::from_millis(1), ONE_NODE_FOR - PAGE_QUICK);
+    // It is always late, or late from the second page on, or quick just often enough that pages never get small.
+    let liars: [fn(&Pace) -> bool; 3] = [|_| true, |pace| !pace.is_new(), |pace| pace.entries > 200];
+    for is_late in liars {
+        let (mut pace, mut held) = (Pace::default(), Duration::ZERO);
+        while held.is_zero() || !pace.is_new() {
+            let took = if is_late(&pace) { late } else { quick };
+            held += took + pace.rest_after(took);
+            assert!(held < Duration::from_secs(70), "it is never left");
+        }
+    }
 }
 
 /// The log and the witnesses take about half of 256 kbit/s at 20 readings a second.
