@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-No history gives `clear` or a new all-clear in a flood any more, as far as a search can tell. What is left is the price of that: a flood that was dated ahead gets its all-clear late.
+No history gives `clear` or a new all-clear in a flood any more, as far as a search can tell, unless the gauge's or the follower's clock is also wrong by over `silent_after`, or a timestamp is wild. What is left is the price of that: a flood that was dated ahead gets its all-clear late.
 
 ## How it showed
 
@@ -54,10 +54,29 @@ The first form refused only readings from up to a year before the one that *rais
 By reading, so did a history of over a year, and one that had itself raised the alert. The second form was then searched with 60,000 disordered logs. It gave `clear` in 3, and an all-clear in 780, since a window that was filled from
 part of a history counted as whole. With that mended, a further search of 30,000 found 1,710 in which the rule began to hold and the answer was only `unknown`, since the true window had been thrown away. Keeping it left 17.
 
+A second reader then ran these rules and those of `01c2cc0` side by side on 270,000 logs of one gauge, against the same river under a true clock. The clocks were set back, set right, coarse or wild, and history was sent again.
+Logs in order, with no timestamp twice, gave the very same alerts and states. The search and a reading of the code found four faults. Each is mended, and has a test in `rules.rs` that fails without the mend.
+
+| How | What it gave | The mend |
+|---|---|---|
+| The clock is set back by a few minutes during a rise | An all-clear and `clear`, where `01c2cc0` stayed at `alert` | After a late reading, a whole window must pass from the next one in order |
+| It is set back by more than the window, but by less than `silent_after` | No alert for a rise or rain until it was back at its newest time | Such a jump starts the window afresh too |
+| The window with the lower figure was the true one | No alert for rain that it would have had later | Both are kept for a window's length |
+| A gauge whose clock is still ahead sends history that bears the present time | `clear` in a flood, as at `01c2cc0` | The follower's clock ends an alert only `hold` and `silent_after` after the flood's last reading arrived |
+
+The first form of the third mend lost a gap in the log when the windows changed places, which `a_gap_soon_after_a_history_counts_in_both_windows` shows. For the fourth, the two tests of a flood that was dated ahead now wait ten minutes longer for `clear`,
+and the first demands `alert` until then.
+
+After the mends the search has no `clear` and no all-clear in a flood for clocks that are set back, set right, coarse or ahead, or for history. Of 30,000 logs in which one timestamp in twenty is wild by up to five hours, 5 answers are `clear` where
+`01c2cc0` rightly said `alert` (41 before), and 25 more are wrongly `clear` where `01c2cc0` did not say `alert` either. In those that were read, a reading with a wild time fell out of its true window, or looked like a copy. Logs with readings that were merely held back were
+left out of the second count, since the true river there knows readings that have not arrived.
+
+The change to `a_logger_that_sends_part_of_its_history_again_hides_no_flood` was checked: it demands one exact answer of each rule, as before, and never `clear`. The memory bound of 16,600 is stricter than the 18,000 of `01c2cc0`. It covers logs in order only.
+
 ## What it cost
 
 The bookmark has a second format. The first is still read: `a_bookmark_of_the_first_format_opens_with_nothing_lost` opens one that the program of `01c2cc0` wrote, with documents and entries waiting. An older program refuses the second.
-A gauge that has jumped back holds two windows. After history, an alert on a rise or a sum ends a window later. Where a log has readings out of order, `verify` may not derive the documents that an older follower wrote.
+A gauge that has jumped back holds two windows. After history or a late reading, an alert on a rise or a sum ends a window later, and a low gauge is `unknown` for that long. In 6,000 logs with history, a sum over 10 minutes raised 204 false alerts where it had raised 129. Where a log has readings out of order, `verify` may not derive the documents that an older follower wrote.
 
 `memory_and_evidence_are_bounded` once allowed 12,000 bytes, before buckets held the readings at their two ends, and then 18,000. The rules take 16,500, so 12,000 cannot come back with this design. The test now allows 16,600,
 and demands that the size stays the same to the byte when the gauges go on ten times as fast.

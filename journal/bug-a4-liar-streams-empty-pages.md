@@ -26,6 +26,8 @@ The first form only yielded. A second reader held that the liar could then still
 A limit of 16 also caught a slower liar, of 20 a second, that an older test expects to be left for lagging. The limit was raised, and that test is unchanged.
 By reading: pages with entries are bounded by the log, and pages with newer seals by the valley's rounds. A follower that asks page by page gets one page for each request, so those are not counted.
 
+A second reader checked, by reading, that an honest node cannot be left so. Its stream waits for a newer round, and it announces a round only once its log holds that seal, so no page repeats one. The count starts afresh with each node.
+
 ## What it cost
 
 Nothing that was noticed. A liar can still send 32 empty pages a second.

@@ -30,6 +30,10 @@ the shortest of these have two readings that are each doubled at once. A rise di
 
 Doubting every repeat was weighed and not taken. At 30 mm an hour, a bucket of 0.2 mm with timestamps in minutes would never have an alert.
 
+A second reader looked for a `clear` that the doubt brings in, in 30,000 logs with readings that share a timestamp, and found none: from the doubted tip on the gate says `unknown`, until the rain has drained to the clearing level.
+`rain_that_is_too_much_only_with_tips_that_look_alike_is_not_clear_until_it_has_drained` now holds that. The same search did find false all-clears where a late reading took "its own place" after a clock was set back. They are mended, and told under
+[A3](bug-a3-a7-k3-history-sent-again.md).
+
 ## What it cost
 
 A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. After a clock is set back by a few minutes, rain may give `unknown` where it would have given `alert`.
@@ -41,3 +45,9 @@ Both of these err toward an alert, and each has a `known_issue_` test in `rules.
 - Two readings of one window that are each logged twice in a row can raise a false alert. The log is the same as that of four true tips, so only the gauge can prevent it.
 - History that holds an old flood raises it again, and its all-clear too, under their old dates. The gate says `alert` meanwhile. That log is the same as that of a true flood after the clock was set back, which must have its alert.
   Remembering the exact times of past alerts would catch a history that includes a flood's first reading. That was not tried.
+
+One errs the other way, though only as far as `unknown`. Rain that passes the threshold by no more than the doubted tip has no alert document (`known_issue_rain_that_is_one_tip_too_much_…`). The search found the same for a short rise or rain
+at the moment when a clock is set back. Each log is the same as one with a copy or a late reading, which must raise nothing. The fix was kept, since a gate that treats `unknown` as a flood is safe.
+
+Followers of `01c2cc0` did raise those alerts, and the present rules do not derive them, so `verify` refuses those true documents. By reading, it also refuses their all-clear of an agreement after two floods, which refers to the first alert and not the last
+([A9](bug-a9-second-flood-has-no-alert.md)). To pass these, `verify` would need the older rules, which also derive false all-clears.
