@@ -16,6 +16,7 @@ mod policy;
 mod reader;
 mod sensor;
 mod verify;
+mod window;
 mod witnesses;
 
 pub use client::{Answers, Client, Pending, State, Transport};
