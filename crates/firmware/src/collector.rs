@@ -57,6 +57,10 @@ impl Collector {
         Self { overdue: self.overdue.max(proved), cut, ..Self::default() }
     }
 
+    pub(crate) fn is_overdue(&self, number: u64) -> bool {
+        number <= self.overdue
+    }
+
     pub(crate) fn has_asked(&self, number: u64) -> bool {
         self.asks.iter().flatten().any(|ask| ask.number == number)
     }
@@ -83,7 +87,7 @@ impl Collector {
         (number, question): (u64, Question),
         id: u16,
     ) -> Option<Ask> {
-        let grace = if number <= self.overdue { SEAL_WAIT } else { Duration::ZERO };
+        let grace = if self.is_overdue(number) { SEAL_WAIT } else { Duration::ZERO };
         let leave_at = now + answer_wait * TRIES_TRUSTED + grace;
         let repeat_at = now + answer_wait;
         let ask = Ask { number, question, id, due: Some(repeat_at), repeat_at, leave_at };
