@@ -47,6 +47,15 @@ A second reader searched with gauges that start on a lost spool and restart ever
 Both tests fail without these mends. With them, 4,000 runs of that search called none saved falsely, dropped none that could be read, doubled none, and were never stuck.
 K4's search was run again too, and doubled readings only in runs that set the spool back at least twice.
 
+A third reader added a liar to that search that says at random which number the log waits for, and keeps all entries that it gets. Every gap that the gauge had ever signed was put into the log when its number came up, often before the true reading.
+In 2,400 runs the liar got 3,870 requests with a lone gap, and 3,171 gaps were logged so. No reading was dropped that could be read, doubled or falsely called saved, and no gauge was stuck.
+A gap can take the number of a waiting reading, but that reading's own receipt then shows it, and it is signed again once.
+
+- **An outage let one liar use a wide gap.** The turns that passed while the link was down counted as the honest nodes' say. With one liar among four and an outage just after it had shown the gap, 32 runs of 200 logged the reading twice.
+  The gauge now starts the count afresh once all its nodes have failed it, and none of the 200 does. `an_outage_does_not_let_a_liar_use_a_gap_over_a_saved_reading` fails without that.
+  With one live node among 16 and up to 40% loss, a true wide gap was still believed in all of 20 runs.
+- **The expected failure for a wide gap was split fairly.** The passing test has the first one's log and assertion, with up to three liars that answer every request, and also compares what is settled. The new expected failure is the same with no honest answer.
+
 ## What it cost
 
 `Spool::append` has one more argument, and a spool must keep its last entry readable and one place free. Nodes must be upgraded before the firmware: one without `/l` refuses the request, and the reading waits in the spool.
@@ -60,6 +69,8 @@ Two cases log a reading twice, and lose nothing. Each has a test whose name star
   No gauge can mend this. Nothing in the copy says that the reading was signed again, and a search of the log need not find it: a liar may hold the first copy back, under a number that the log has not reached.
   The gauge then sees just what it would see if there were no first copy, when it must sign one or lose the reading. The liar hands in the first when its number comes up.
   A search would help where no node lies, but takes a receipt for each later entry of the sensor's, which after a lost spool is its whole history. It was not built.
-- **A gap of several numbers overlaps a saved reading, a liar shows that gap, and no honest node answers.** The firmware's own gaps have one number, so another program must have had the key meanwhile.
+- **A gap of several numbers overlaps a saved reading, a liar shows that gap, and each honest node misses its one turn to answer.** The firmware's own gaps have one number, so another program must have had the key meanwhile.
   No receipt can show that a gap is the first entry to cover a number. One liar used to be enough. The gauge now tries each of its nodes once before it believes such a gap, and any of them can show the reading instead.
-  `a_liar_cannot_use_a_gap_over_a_saved_reading_to_have_it_signed_again` has three liars among four. To wait until most nodes had shown the gap would stop a gauge for good whose other nodes are gone.
+  `a_liar_cannot_use_a_gap_over_a_saved_reading_to_have_it_signed_again` has three liars among four.
+  Loss can be enough: of 200 runs with one liar among four, none doubled the reading at 20% loss each way and 7 at 40%. With three liars, 14 did at 20%.
+  To wait until most nodes had shown the gap would stop a gauge for good whose other nodes are gone.

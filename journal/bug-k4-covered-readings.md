@@ -48,7 +48,7 @@ A second reader tried these:
   It doubles repeats only at the full eight. `on_a_thin_link_the_receipts_of_an_interval_do_not_crowd_each_other_out` fails without that.
   The first form took a slow disk for a thin link, and needed over three times as long for a backlog there. A node's acknowledgement now widens it again.
   At 600 bytes a second and 20% loss, the gauge still fell behind when its `answer_wait` was too short for a full datagram, and kept up when it was not.
-- **Scripted nodes that all took a second for every old receipt settled nothing** without loss. With 0.7 s, a backlog of 100 took 19 s. A node has about 0.9 s. Nothing was changed, since the gauge asks for the same entries again, which a real system should then have in its cache.
+- **Scripted nodes that all took a second for every old receipt settled nothing** without loss. With 0.7 s, a backlog of 100 took 19 s. A node has about 0.9 s. That was mended later, as told below.
 - **The wait of 84 s below came from this fix and [O1's](bug-o1-n7-coap-words.md) together,** and is mended there. In that drill, with builds for release, the longest wait was 65.0 s at `01c2cc0`, 81.5 s with both fixes, and 65.9 s now.
   A reading now takes 1,340 bytes in it.
 
@@ -59,6 +59,20 @@ The second reader also checked the tests that the fix changed:
 - This bug's own test had been given 140 s in place of 70, which was laxer for the first five readings. It has its 70 s again, and then waits for the new copy alone.
 - `crates/firmware-c/check` had been given 30 s in place of 10 for the log. Nothing in the fix needs that, so it has 10 again.
 - The simulator's test of bytes with an interval was not wrong. The system no longer meets it, and its limit of 350 stands unchanged as an expected failure, with the same workload. The rest of that test is as it was.
+
+A third reader ran that stall against `01c2cc0` too. Four scripted nodes took a fixed time for the receipt of any number that was logged before they were asked, with no cache. These are the readings settled and logged after 200 s without loss, for seed 1:
+
+| The gauge, and the disks' time | `01c2cc0` | With this fix | Now |
+|---|--:|--:|--:|
+| 100 readings with a receipt a minute, 1 s | 94 and 100 | **1 and 35** | 77 and 100 |
+| The same, 1.3 s | 94 and 100 | **1 and 35** | 75 and 100 |
+| The same, 1.45 s | 94 and 100 | **1 and 35** | **1** and 100 |
+| A backlog of 100 and 100 more, 1 s | 0 and 12 | 0 and 42 | 200 and 200 |
+| A restart with 5 logged but not released, and 100 more, 1 s | 0 and 6 | 0 and 9 | 105 and 105 |
+
+So with an interval the stall was new, and it kept new readings out of the log too. The gauge left each node just before its answer, and asked the next for the same receipt.
+It now gives a node that has acknowledged twice the time, if an earlier node has proved the number or more than six in a row have failed. A liar gains 0.6 s in those cases.
+Both tests whose names end in `take_a_second_for_old_receipts_do_not_stall_a_gauge` fail without that. With 20% loss and 1.3 s, a gauge gets on, but can fall behind. This was not run with real slow disks.
 
 ## What it cost
 
@@ -79,6 +93,9 @@ But they took 2,193 bytes a reading, and the longest wait was 84 s, against the 
 The library takes 109 kB of flash, where it took 101, and a gauge 3,864 bytes of RAM, where it took 2,944. Its deepest stack is still 27 kB. Its interface changed: `covered` is gone, and `next_saved` became `next_settled`. Firmware must be built again.
 
 ## What is left
+
+**If every node takes over about 1.4 s for old receipts, the gauge settles none of them.** A node itself gives up after 1.5 s. The readings are logged, and stay in the spool. With an interval, `01c2cc0` needed no old receipts.
+`known_issue_nodes_that_all_take_their_whole_wait_for_old_receipts_settle_an_interval` shows it.
 
 **The aim of 250 bytes a reading with an interval cannot be met.** A path of twelve hashes alone has 384. `radio-minute` keeps its limit, and fails it.
 `known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes`, in the simulator's tests, shows it. It would take a log that seals a hash of each sensor's own entries.

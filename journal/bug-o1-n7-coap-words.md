@@ -34,6 +34,8 @@ An entry whose own receipt is wanted needs no such check, since it is compared w
 The second reader also flooded a node from one proved address for 3 s with each of seven kinds of request, at `/e`, `/w` and `/l`. With the saved second, it got 320 single forgeries checked, or 263 requests of twelve, or 16,000 receipts.
 The rest were refused, and no kind took over 0.55 s of CPU a second. Whoever holds a truly signed rival of a logged number can have it checked 4,000 times a second at `/w`, as before the fix.
 
+A third reader only read the change for entries that are compared with their receipts, and found no path on which a forgery gets 2.04.
+
 ## What it cost
 
 One signature's check for each old entry that is sent again, unless its own receipt is wanted. One address can send 1,000 of those a second, and not 4,000.
