@@ -42,7 +42,21 @@ The table's last four rows were such attempts. Three tests guard the other side:
 is echoed and outlives a power cut. The swarm also ran with one full round, and with vertices freed as early as can be, and 4,621 seeds passed. So did 360 seeds of the fuzzer of liars.
 
 Four real processes, with 40 stolen keys, a liar that signs no seal and a node away for 12 s, held 85 MB at most before the last two points, against 92 MB at `01c2cc0`. No liar of the drills writes decoys or the most parity, so those attacks
-were not run on real processes. The second and later fixes have had no reader but their author.
+were not run on real processes.
+
+A second reader found one bug that came in with the freeing. A whole vertex may wait a quarter of a pace for its signatures to be checked. If two better candidates showed headers in that time, its shards were freed, and it still went on to the DAG.
+A certified vertex of another round could then confirm its author, and the node echoed a vertex that it could serve to nobody. By reading, liars who brought that about at every correct node that echoed would stop the log until one of those restarted.
+Waiting vertices are now freed with the rest. `a_vertex_that_is_freed_before_its_check_is_echoed_only_once_it_can_be_served` fails without that.
+
+The second reader also tried these, and found nothing:
+
+- A build that checked, at about one step in eight, that the node holds each vertex which it echoed and may need, and can serve all that it holds. It ran 2,305 seeds of a scheduler that drops and holds messages by link and kind, with blackouts and stalled checkpoints,
+  and 1,553 of the swarm. In 963 and 1,302 of those, vertices were freed as early as can be. The scheduler's 617 seeds from before the mend did not find the bug above.
+- Six piles of 30 to 50 rounds, written with the new rules on size and on freeing turned off, then a blackout, and a start with the rules on. A start refuses no vertex for its size, and all six went on.
+  Five took about 2 s. In one a node had missed ten rounds of full vertices, and the valley took 13.5 s, exactly as with the rules left off.
+
+Both older tests are as strict as they were. With the limit on size and all freeing taken out, `a_false_base_…` fails at 118 MB, and `a_liar_in_office_…` at 154 MB. To drop the headers only helps the attacker.
+The second test's pile stops at 29 rounds because the fix refuses its vertices, so it still guards against the first bug, and the plots with a liar that adapts guard the rest.
 
 ## What it cost
 
