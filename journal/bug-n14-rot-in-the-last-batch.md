@@ -33,7 +33,7 @@ One existing test demanded the bug: in its last line, a rotten last batch with a
 
 ## Attempts to break it
 
-These were run by the fix's author, and it has had no second reader. The store's tests of a power cut at every write and sync pass unchanged, and so did 3,000 seeds of the swarm, with 13,462 power cuts and 840 cases of rot.
+These were run by the fix's author, and it has had no second reader. The store's tests of a power cut at every write and sync pass unchanged, and so did the swarm: 17,000 seeds with 75,779 power cuts and 4,633 cases of rot, and 13,000 resting ones.
 Four real nodes were killed in `01c2cc0` and started in the new program, then in the old, then in the new, and lost no journal.
 
 ## What it cost
