@@ -21,6 +21,8 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::Lurk,
         Act::Starve,
         Act::Padding,
+        Act::LeanStarve,
+        Act::LeanPadding,
         Act::FalseClock,
         Act::FalseJitter,
         Act::Oust,
