@@ -113,3 +113,27 @@ fn requests_for_history_cannot_fill_a_thin_link() {
     let report = simulate(&scenario(7, (2, Act::Flood), rest), false);
     assert!(report.passed, "{report}");
 }
+
+/// `starve` and `padding` are dismissed for waste within seconds, and after that they are no attack.
+#[test]
+fn starving_authors_that_keep_their_lanes_delay_no_reading() {
+    let rest = "
+        seconds = 8
+        load = { sensors = 500 }
+        network = { loss = 0.2, uplink_mbit = 50 }
+        expect = { p99_ms = 3000 }";
+    for act in [Act::LeanStarve, Act::LeanPadding] {
+        let mut scenario = scenario(13, (2, act), rest);
+        scenario.liars.push(scenario.liars[0].clone());
+        scenario.liars[1].nodes = Choice::UpToF;
+        let has_kept_lanes = |seed| {
+            let mut terms = Vec::new();
+            let mut note = |scene: sim::Scene| terms = scene.statuses().last().unwrap().1.terms;
+            let scenario = Scenario { seed, ..scenario.clone() };
+            let report = sim::run(&scenario, &Options::default(), &mut note).unwrap().report;
+            assert!(report.passed && report.faults[act.name()] > 0, "{report}");
+            terms[..2] == [0, 0]
+        };
+        assert!((1..=3).any(has_kept_lanes), "{act:?}");
+    }
+}
