@@ -2,7 +2,7 @@
 //! issues lead to their causes.
 //!
 //! Any change of timing deals the seeds anew. So each test has enough seeds that one is all but sure to miss, and stops
-//! at the first that does.
+//! at the first batch in which one does.
 
 use std::path::Path;
 
@@ -19,23 +19,45 @@ fn shipped(name: &str) -> Scenario {
     Scenario::read(&file, &Overrides::default()).unwrap()
 }
 
-/// Whether only limits on time were missed. Any other violation is no known issue.
-fn is_late(report: &Report) -> bool {
-    assert!(report.violations.iter().all(|what| what.starts_with("timely: ")), "{report}");
+/// The most seeds that run side by side.
+const BATCH_MAX: u64 = 16;
+
+/// Whether a promise of time was missed. A violation that is not `known` fails the test in words that are not expected.
+fn is_late(report: &Report, known: &[&str]) -> bool {
+    let is_known = |what: &String| what.starts_with("timely: ") && known.iter().any(|it| what.contains(it));
+    assert!(report.violations.iter().all(is_known), "this is no known issue: {report}");
     !report.passed
 }
 
-/// Runs seeds 1 to `seeds`, in batches that double in size.
+/// Runs seeds 1 to `seeds`, in batches that double in size. Each batch is judged whole, so that the verdict is the same
+/// on every machine. A reading that is never saved is worse than a late one, and is no known issue here.
 fn assert_timely_with(scenario: &Scenario, options: &Options, seeds: u64) {
     let report = |seed| simulate(&Scenario { seed, ..scenario.clone() }, options).report;
-    for first in (0..=seeds.ilog2()).map(|power| 1 << power) {
-        let late = (first..2 * first).into_par_iter().map(report).find_any(is_late);
-        assert!(late.is_none(), "a promise of time is missed: {}", late.unwrap());
+    let mut first = 1;
+    while first <= seeds {
+        let batch = first..first + first.min(BATCH_MAX);
+        first = batch.end;
+        let mut late = Vec::from_par_iter(batch.into_par_iter().map(report));
+        late.retain(|report| is_late(report, &["over the limit"]));
+        assert!(late.is_empty(), "a promise of time is missed: {}", late[0]);
     }
 }
 
 fn assert_timely(name: &str, seeds: u64) {
     assert_timely_with(&shipped(&format!("known-issues/{name}")), &Options::default(), seeds);
+}
+
+#[test]
+#[should_panic(expected = "this is no known issue")]
+fn a_fork_does_not_pass_for_a_late_reading() {
+    let rest = "
+        load = { sensors = 200 }
+        liars = [{ nodes = 1, act = ['equivocate'] }]
+        expect = { p99_ms = 1 }";
+    let mut forked = scenario(4, 10, rest);
+    // Set afterwards, since a file may not ask for more than f.
+    forked.liars[0].nodes = Choice::Key(2);
+    assert_timely_with(&forked, &Options::default(), 1);
 }
 
 #[test]
@@ -214,6 +236,6 @@ fn known_issue_the_largest_backlogs_of_the_swarm_drain_in_time() {
     for seed in [2_025_801, 167_477, 11_029_221, 10_723_311, 2_029_930] {
         let trial = Trial::draw(seed, Valleys::default());
         let report = simulate(&trial.scenario, &trial.options).report;
-        assert!(!is_late(&report), "a promise of time is missed: {report}");
+        assert!(!is_late(&report, &["never saved"]), "a promise of time is missed: {report}");
     }
 }
