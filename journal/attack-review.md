@@ -490,7 +490,7 @@ And `resumes` skips a quorum in whose first second nothing was signed, so a read
 When all planted bugs were run at `599d25f`, these two were missed. Each relied on one seed, and we did not trace why that seed now passes with the bug planted.
 
 - **`candidate-waits-only-for-near-nodes`** was caught by replaying a seed of the swarm. That test stays, and the bug is now caught by a scripted one, which times how long a candidate holds its own echo.
-  That checks the rule, and not that elections fail without it.
+  That checks the rule, and not that elections fail without it. [Another test now does](bug-c4-far-candidate-test.md).
 - **`one-order-wiped-node-votes-in-a-stall`** was still caught by a scripted test and by the model checker, but not by seed 1 of its scenario. Of seeds 1 to 16, thirteen catch it.
   The scenario is unchanged. All sixteen must now pass without the bug, and ten must catch it.
   We chose ten after seeing thirteen, and have no earlier figure for these seeds, so a decline is neither shown nor ruled out. With 200 gauges in place of 20, all sixteen caught it.

@@ -152,6 +152,18 @@ fn known_issue_starving_delays_no_reading_on_thin_links() {
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
+fn known_issue_starving_within_the_allowance_delays_no_reading_on_cellular_links() {
+    assert_timely("lean-starve", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_padding_within_the_allowance_delays_no_reading_on_cellular_links() {
+    assert_timely("lean-padding", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_false_clock_delays_no_reading_on_full_links() {
     assert_timely("full-false-clock", SOMETIMES);
 }
@@ -236,6 +248,7 @@ fn known_issue_the_largest_backlogs_of_the_swarm_drain_in_time() {
     for seed in [2_025_801, 167_477, 11_029_221, 10_723_311, 2_029_930] {
         let trial = Trial::draw(seed, Valleys::default());
         let report = simulate(&trial.scenario, &trial.options).report;
-        assert!(!is_late(&report, &["never saved"]), "a promise of time is missed: {report}");
+        let known = ["a connected quorum left", "never saved"];
+        assert!(!is_late(&report, &known), "a promise of time is missed: {report}");
     }
 }
