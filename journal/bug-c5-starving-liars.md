@@ -1,0 +1,45 @@
+# C5. `starve` and `padding` were dismissed before they did harm, and liars that are not miss the 3 s
+
+Status: partly fixed.
+
+## How it showed
+
+The README quoted `starve` and `padding` as attacks that were withstood. But [both lose their lanes within two seconds](worst-liars.md#the-other-lying-authors), and then test little.
+
+## The cause
+
+They pad with sealed entries, far beyond what an author may waste. Less padding alone did not keep their lanes: a liar's engine never sees its own vertex certified, and carries its entries again, which is waste too.
+
+## The fix
+
+The new liars `lean-starve` and `lean-padding` pad with three quarters of the allowance, and carry no entry twice as new. Their vertices are smaller for it, and those of `lean-padding` do not look crowded.
+They are in no mix and in no draw of the swarm, so no existing seed has changed. The README, `docs/drills.md` and `docs/performance.md` now say what the older two show.
+
+## The test
+
+`starving_authors_that_keep_their_lanes_delay_no_reading` runs each on 13 nodes with 20% loss and the usual delays. It demands the 3 s, and that in one seed of three the liars keep both their first lanes to the end.
+
+## Attempts to break it
+
+These runs are simulated, with f liars that start in some or all lanes, 20% loss and 50 Mbit/s. They last 12 or 15 s. The liars still lose a lane in many of them, which we did not trace.
+
+| Nodes | Delays | Readings a second | Liars | Seeds over 3 s | Worst p99 |
+|--:|---|--:|---|--:|--:|
+| 4 and 13 | 5 to 25 ms | 500 | `lean-starve` | none of 12 | 0.7 s |
+| 4 and 13 | 5 to 25 ms | 500 | `lean-padding` | none of 12 | 1.9 s |
+| 31 | 5 to 25 ms | 2,000 | each of the two | none of 4 | 0.9 s |
+| 13 | 30 to 70 ms | 500 | `lean-starve` | 1 of 8 | 3.1 s |
+| 13 | 30 to 70 ms | 500 | `lean-padding` | **3 of 8** | 4.4 s |
+| 13 | 30 to 70 ms | 1,000 | `lean-starve` | **3 of 8** | 3.8 s |
+| 13 | 30 to 70 ms | 1,000 | `starve` | 1 of 8 | 3.3 s |
+| 13 | 30 to 70 ms | 1,000 | `silent` | none of 8 | 2.5 s |
+
+## What it cost
+
+Nothing. The protocol is unchanged, and only names the allowance for the liars to read.
+
+## What is left
+
+On cellular delays the new liars break promise 4, within its terms. [`lean-starve`](../scenarios/known-issues/lean-starve.toml) and [`lean-padding`](../scenarios/known-issues/lean-padding.toml) are expected failures.
+On 13 nodes, the seeds in which no lane changed hands took under 2 s, and each seed that missed had three changes of author or more. So the cause is probably [the slow change of author](bug-t5-long-round-trips.md), on top of seals that wait for repair.
+No cure was tried. The new liars have not been run on real nodes, or on more than 31.

@@ -1,0 +1,13 @@
+# A second reading of the expected misses of the 3 s
+
+The tests in `sim/tests/known_issues.rs` assert promises of time, and are expected to fail. A second reader checked that they fail for that, and for nothing worse.
+
+- **They let too much pass.** Any violation of `timely` counted as the known miss. But the checker also files there an honest reading that is refused for good, or never saved, and a valley that has stopped.
+  Now only a figure over its limit counts, and for [the swarm's backlogs](bug-t13-largest-backlogs.md) also readings that are left. Anything else turns the test red, as `a_fork_does_not_pass_for_a_late_reading` shows.
+- **A batch of seeds ended at whichever missed first,** so which seeds were checked for safety depended on the threads. Each batch is now judged whole.
+- **Margins.** In six seeds of each of the 25 files, 23 missed in half or more, and each test has 31 seeds at least. `rising-hamlet` missed in one, and has 127. `first-jitter` missed in none, first misses in seed 25, and has 4,095.
+  No run had any violation but a figure over its limit.
+- **Terms.** By reading, none has more than f nodes lying or away while it is timed, or loses more than a fifth. Two are of other promises than the fourth, as their files say: `far-regroup` of resuming, and `flapping` of serving what is saved.
+  `burst` and `surge` need starved processors, about which the promise says nothing.
+- **Two existing tests were changed with them, and both are as strict.** `every_shipped_scenario_parses_and_survives_being_written_out` reads one more folder. `every_act()` lists more liars for two tests, which run each liar by itself.
+  Mixes and the swarm draw from `Act::KINDS`, which is unchanged.
