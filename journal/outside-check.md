@@ -14,7 +14,7 @@ In runs 2, 5 and 7 each spell of such refusals was held against the newest seal 
 
 ## Checks that were changed
 
-No limit on time, load or seed of an older plan was loosened. The first three need a second reader.
+No limit on time, load or seed of an older plan was loosened. A second reader's verdicts follow the table.
 
 | Check | It was | It is |
 |---|---|---|
@@ -26,6 +26,17 @@ No limit on time, load or seed of an older plan was loosened. The first three ne
 | The doctor | One lie each for `one-payload` and `coap-trimmed` | Nine each, since a single one can fall where it is no lie |
 
 Every plan now also asks `/l` over CoAP, and every plan under load asks `/readyz`.
+
+### The second reading
+
+Someone who wrote neither the checks nor the node held each change against the frozen promises, and planted lies in the record of run 35. **One change was weaker than a promise, and has been made strict again.**
+
+| Change | Verdict |
+|---|---|
+| `not_ready` of a node that has served | **It stands.** P42 allows it of a node that is catching up, and not only after a start, so the old check was wrong. It has a limit: a node that refuses shows no seals, so the record soon takes it to be behind. In two planted spells of 3 s, only 3 of 37 and 3 of 40 false refusals were caught. That fails the run, but a node that goes on refusing after a true lag is not caught by this check |
+| Running out of time | Over HTTP it is stricter than it was. **Over CoAP it was too weak.** P42 counts running out of time as overload, so that 5.03 can be true. But the node has one message for both, so any node could refuse any request at `/r` or `/w` after a second, where P55 promises a receipt or its word. Nine such refusals were planted, and neither `true-refusals` nor `coap-in-time` caught one. Now `coap-in-time` fails for each, unless the node was paused or killed, and the doctor plants them. Run 35 has 48 breaches by that rule, where it had 18 |
+| `/proc` is spared in `hung` | **It stands.** P36 and P38 are about the disk, and `/proc` is on none. Every other file hangs as before |
+| Nine lies for one | **It stands.** It changes what the doctor plants, and no check. Planted one at a time, each of the nine was caught, for both checks |
 
 ## The runs
 

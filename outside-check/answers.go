@@ -321,7 +321,11 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	case 503:
 		behind := strings.Contains(string(reply.payload), "catching up") && j.unready(e)
 		late := strings.Contains(string(reply.payload), "time") && e.At-e.From >= 995
-		j.need(!j.wasServing(e) || j.rotten(e) || crowded(sensor) || reach < to || behind || late, "true-refusals", e, "5.03 %q for numbers %d to %d, where the last was %d", reply.payload, first, to, last)
+		cause := !j.wasServing(e) || j.rotten(e) || crowded(sensor) || reach < to || behind
+		j.need(cause || late, "true-refusals", e, "5.03 %q for numbers %d to %d, where the last was %d", reply.payload, first, to, last)
+		if !cause && late && j.undisturbed(e, e.At-e.From) { // that may be true, but it owed a receipt or its word
+			j.need(false, "coap-in-time", e, "it ran out of time, with no pause, at %s", j.busy(e.From, e.At))
+		}
 	case 412: // it must be understood if the sensor's latest reading is near, and was signed since the last fault
 		calm := j.history[e.Proc][0].At
 		for _, h := range j.history[e.Proc] {

@@ -107,6 +107,10 @@ var lies = []Lie{
 	{"true-refusals", 9, aired("replay", 204, 2, nil), reply(func(m *Message) { m.code = 503 })},
 	{"coap-form", 1, aired("submit", 204, 2, nil), reply(func(m *Message) { m.token[0] ^= 1 })},
 	{"coap-in-time", 1, aired("submit", 204, 2, nil), func(e *Event) { e.From = e.At - 1501 - slack }},
+	{"coap-in-time", 9, aired("replay", 204, 2, func(m Message, _ *Exchange) bool { return string(m.options[optionPath]) == "r" }), func(e *Event) {
+		e.From = e.At - 1000
+		reply(func(m *Message) { m.code, m.payload = 503, []byte("the node is overloaded or out of time") })(e)
+	}},
 	{"coap-trimmed", 9, aired("submit", 204, 2, func(m Message, _ *Exchange) bool { return m.options[optionETag] != nil }), reply(func(m *Message) { m.payload = m.payload[:len(m.payload)-32] })},
 	{"coap-short", 99, aired("submit", 204, 2, func(m Message, _ *Exchange) bool { return m.payload[0] >= 0x80 }), reply(func(m *Message) { m.code = 412 })},
 	{"coap-word", 1, aired("odd", 204, -1, nil), func(e *Event) {
