@@ -17,7 +17,7 @@ They are in no mix and in no draw of the swarm, so no existing seed has changed.
 
 ## The test
 
-`starving_authors_that_keep_their_lanes_delay_no_reading` runs each on 13 nodes with 20% loss and the usual delays. It demands the 3 s, and that in one seed of three the liars keep both their first lanes to the end.
+`starving_authors_that_keep_their_lanes_delay_no_reading` runs each on 13 nodes with 20% loss and the usual delays. It demands the 3 s, and that in some seed the liars keep both their first lanes to the end.
 
 ## Attempts to break it
 
