@@ -37,6 +37,10 @@ Liars set the median only where they are most of a panel, and three of them [cou
 
 A spell of 500 ms of jitter, followed by a surge on thin links, did no worse than without the fix. That the jitter was never forgotten was found by reading.
 
+A second reader ran four and seven nodes on 0.5 and 1 Mbit/s, with up to 80 ms of jitter, beside `01c2cc0`. With room to spare, none of 40 runs of either missed, nor did one real run of each.
+On links that are all but full, [both collapse in some seeds](bug-t8-backlogs-on-thin-links.md). At 385 readings a second, 8 seeds of 32 missed now, and 7 before; at 402, 18 of 50 in both. At 410, **42 of 76 missed now, and 30 before**,
+and 36 with the taking back of cuts switched off. Chance gives such a difference about one time in twenty, so this may be a small loss of capacity, from the further probes. It was not traced.
+
 ## What it cost
 
 A node with a full or jittery link sends up to twice as many probes. On `hamlet` its bytes stayed at 64 kB/s.
