@@ -53,7 +53,7 @@ The second reader also tried these, and found nothing:
 - A build that checked, at about one step in eight, that the node holds each vertex which it echoed and may need, and can serve all that it holds. It ran 2,305 seeds of a scheduler that drops and holds messages by link and kind, with blackouts and stalled checkpoints,
   and 1,553 of the swarm. In 963 and 1,302 of those, vertices were freed as early as can be. The scheduler's 617 seeds from before the mend did not find the bug above.
 - Six piles of 30 to 50 rounds, written with the new rules on size and on freeing turned off, then a blackout, and a start with the rules on. A start refuses no vertex for its size, and all six went on.
-  Five took about 2 s. In one a node had missed ten rounds of full vertices, and the valley took 13.5 s, exactly as with the rules left off.
+  Five took about 2 s. In one a node had missed ten rounds of full vertices, and the valley took 13.5 s, exactly as with the rules left off. That is [R3](bug-r3-slow-repair-after-a-blackout.md).
 
 Both older tests are as strict as they were. With the limit on size and all freeing taken out, `a_false_base_…` fails at 118 MB, and `a_liar_in_office_…` at 154 MB. To drop the headers only helps the attacker.
 The second test's pile stops at 29 rounds because the fix refuses its vertices, so it still guards against the first bug, and the plots with a liar that adapts guard the rest.

@@ -1,0 +1,22 @@
+# R3: after a blackout, a node that missed full vertices is served at a trickle
+
+Status: open.
+
+## How it showed
+
+A review of [H2](bug-h2-liars-in-office-fill-memory.md) had correct authors fill a pile of unsealed rounds in a valley of four, with one liar. One correct node missed ten rounds of it. After a blackout the quorum needed that node,
+and took 13.5 s to seal the pile. With 14 rounds missed, four seeds took 19 to 28 s. New readings wait behind the pile, though one is promised within 5 s, and all that waited within 15 s. Nothing is lost.
+These are real machines against a scripted liar, on links with no limit. It was not run on real processes.
+
+## The cause
+
+A node gives each peer [a share of three copies of its data](../docs/protocol.md#congestion-control), and beyond that a trickle of 100 kB/s. At a start it counts the log as of its last checkpoint, and not the vertices that it loads from its journal.
+So where the log is short beside those, a peer's share is spent long before it has them. With a hundred times the trickle, the same four seeds took 2 s. By reading, `01c2cc0` counts in the same way.
+
+## What was tried
+
+To count each loaded vertex, as `Machine::keep` counts a new one, takes one line in `Machine::start`. Eight seeds then took 2.0 to 2.1 s, and the other tests of the protocol and the puppet passed. That change has not been made yet.
+
+## The test
+
+`known_issue_after_a_blackout_a_node_that_missed_full_vertices_is_served_in_time`, in `plots.rs` of the hostile tests, is an expected failure. It missed in each of eight seeds, and runs the first.
