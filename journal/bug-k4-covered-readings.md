@@ -94,8 +94,4 @@ The library takes 109 kB of flash, where it took 101, and a gauge 3,864 bytes of
 
 ## What is left
 
-**If every node takes over about 1.4 s for old receipts, the gauge settles none of them.** A node itself gives up after 1.5 s. The readings are logged, and stay in the spool. With an interval, `01c2cc0` needed no old receipts.
-`known_issue_nodes_that_all_take_their_whole_wait_for_old_receipts_settle_an_interval` shows it.
-
-**The aim of 250 bytes a reading with an interval cannot be met.** A path of twelve hashes alone has 384. `radio-minute` keeps its limit, and fails it.
-`known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes`, in the simulator's tests, shows it. It would take a log that seals a hash of each sensor's own entries.
+No reading is called saved falsely. But the fix brought two lesser bugs, which are open as [G34](bug-g34-a-receipt-for-each-reading.md): an interval saves no bytes, and very slow disks leave a gauge unsettled.

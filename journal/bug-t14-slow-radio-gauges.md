@@ -2,6 +2,8 @@
 
 Status: open.
 
+This is no further bug. It is [G32](bug-g32-slow-radio-links.md) and [G33](bug-g33-radio-after-an-outage.md), as two of the simulator's scenarios show them.
+
 ## How it showed
 
 In [`slow-radio`](../scenarios/known-issues/slow-radio.toml) the gauges' links take 150 to 300 ms each way and lose a fifth, and one node dies. Six simulated seeds had a p99 of 5.9 to 7.1 s.
@@ -21,4 +23,4 @@ Both scenarios are expected failures.
 
 ## What is left
 
-A lying node can also hold the readings of a gauge that asks for receipts only now and then, for that whole interval. No liar of the drills lies to a gauge in that way, so no test here shows it.
+A lying node can also hold the readings of a gauge that asks for receipts only now and then, for that whole interval. That is [G31](bug-g31-liar-and-interval.md), which has its own test.
