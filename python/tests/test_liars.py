@@ -6,7 +6,7 @@ import time
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count, islice
-from threading import Thread
+from threading import Event, Thread, Timer
 
 import pytest
 
@@ -119,6 +119,31 @@ def test_a_last_number_that_is_not_signed_for_this_question_is_not_believed(rost
     answers.update({node: last(None) for node in range(10)})
     with pytest.raises(TimeoutError, match="not signed for this question"):
         Client(roster, timeout=0).last_number(0)
+
+
+def test_a_quorum_is_not_asked_all_at_once_while_answers_are_slow(roster, answers):
+    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(100)]
+    roster.quorum = 67
+    asked, link = [], Event()
+
+    def slow():
+        asked.append(link.is_set())
+        link.wait()
+        return last(None)
+
+    answers.update(dict.fromkeys(range(100), slow))
+    Timer(1, link.set).start()
+    assert Client(roster).last_number(0) == 0
+    assert asked.count(False) <= 16
+
+
+def test_an_end_of_the_log_that_is_not_signed_for_this_question_is_not_believed(roster, vectors, answers):
+    del roster.verify_word
+    answers.update(
+        {node: {**vectors["pages"][0], "from": 99, "entries": [], **last(None)} for node in range(10)}
+    )
+    with pytest.raises(TimeoutError):
+        next(Client(roster, patience=0.3, timeout=1).follow(99))
 
 
 def test_following_from_past_the_end_is_an_error(roster, vectors, answers):

@@ -5,17 +5,20 @@ Liars can always answer, so answers are set against the number of nodes asked. `
 
 import random
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from functools import cache
 from http.client import HTTPException
 from math import comb
+from threading import Lock, Semaphore
 
-from .errors import Invalid
+from .errors import Invalid, require
 
 SAMPLE_MIN = 16
 _ASKED_MAX = 256
 _WIDEN_AFTER_S = 0.5
+_PLACES_MIN = 12
 # Liars alone are enough among the first m nodes once in this many draws, for each m.
 _ODDS = 10**10
 
@@ -58,6 +61,36 @@ class Witnesses:
             if node in answered and count >= self._fewest and _beats_liars(self._nodes, asked, count):
                 return True
         return False
+
+
+class Window:
+    """How many requests of one question are under way at once.
+
+    The answers of a whole quorum would choke a thin link. But liars that never answer would fill any fixed
+    number of places. So each quick answer adds a place, and each slow one takes one away again.
+    """
+
+    def __init__(self, quick_s: float) -> None:
+        self._quick_s, self._is_open = quick_s, True
+        self._places, self._added, self._counting = Semaphore(_PLACES_MIN), 0, Lock()
+
+    def close(self) -> None:
+        """Turns away the requests that still wait."""
+        self._is_open = False
+
+    @contextmanager
+    def place(self) -> Iterator[None]:
+        self._places.acquire()
+        asked, change = time.monotonic(), 0
+        try:
+            require(self._is_open, "its answer is no longer needed")
+            yield
+            with self._counting:
+                change = 1 if time.monotonic() - asked < self._quick_s else -min(self._added, 1)
+                self._added += change
+        finally:
+            for _ in range(1 + change):
+                self._places.release()
 
 
 @cache
