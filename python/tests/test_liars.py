@@ -116,7 +116,7 @@ def test_the_last_number_waits_for_the_seals_that_nodes_have_voted_for(roster, v
 
 def test_a_last_number_that_is_not_signed_for_this_question_is_not_believed(roster, answers):
     del roster.verify_word
-    answers.update({node: last(None) for node in range(10)})
+    answers.update({node: last(None) for node in range(len(roster.urls))})
     with pytest.raises(TimeoutError, match="not signed for this question"):
         Client(roster, timeout=0).last_number(0)
 
