@@ -40,6 +40,13 @@ A second reader reviewed the first form of the fix, which had only `voted`, and 
 
 On 100 real nodes and four cores, a default follower of a quiet valley was fresh throughout, but for under a second after 33 nodes were killed at once. Nothing was run on 1,000 nodes.
 
+A second reader then found no way, by reading, to have an old seal vouched for. With `voted` ignored, `late_seals.rs` failed with a gate `clear` for 69 s, so it is as strict now that its gauges keep their own count.
+`ShowsWhatTheNextNodeHas` and the other lies of `liar.rs` are still signed, and so still count as answers. `api/read.rs` checks both forms of the answer.
+The older tests of `blinding.rs` had moved to a quorum with the default, which left the sample untested against liars. Four tests now run them with a sample too.
+
+A follower of five nodes out of seven, at 20% loss under four gauges that each sent up to 100 readings a second, never said STALE. Among 100 real nodes it stayed fresh for 40 s at 1 Mbit/s, and was often stale at 512 kbit/s,
+where `01c2cc0` and a sample stayed fresh. The README had not told of that cost, and now does.
+
 ## What it cost
 
 Above 24 nodes a follower asks far more witnesses: 84 of 100 where it asked about 23, which was 41 kB/s before TCP's headers. By arithmetic it asks 834 of 1,000 where it asked 27, and needs about 5.9 Mbit/s on a dry day

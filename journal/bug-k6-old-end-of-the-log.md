@@ -18,7 +18,7 @@ They ask a quorum, and count a node only once its log covers all that it had vot
 the node's newest vote, and signs its answer with a nonce. Python does the same for `last_number`, and before `follow` calls a start past the end.
 
 A gauge that has its spool still asks a sample, for 2 s at most. It has to start without a link anyway, and a number that is too low is corrected by the receipt of what holds it.
-At most 128 answers are awaited at once, so that those of a large quorum do not all come too late on a thin link. That limit was not measured.
+Twelve requests are under way at first, so that a quorum's answers do not all come too late on a thin link. Each quick answer adds a place, so that silent liars cannot fill them all, and each slow one takes one away again.
 
 ## The test
 
@@ -28,8 +28,23 @@ In the first case, on 48 real nodes, `tail --once` now fails with "cannot learn 
 
 ## Attempts to break it
 
-Only by its author so far. The played-back answer was found that way, by reading. With 100 real nodes `submit` took 0.35 s, and so did `tail --once` with 33 of them dead.
+Its author found the played-back answer, by reading. With 100 real nodes `submit` took 0.35 s, and so did `tail --once` with 33 of them dead.
 The old programs work with new nodes. The new ones fail on old nodes, and say that those are older.
+
+A second reader ran a gauge with a new spool behind a thin link to 100 real nodes. The first form of the fix awaited 128 answers at once, most came too late, and each new try began from nothing. Python did the same.
+By reading, 128 silent liars could also hold all its places for 10 s at a time. Both are mended by the window above, which the tests of `window.rs` and `test_a_quorum_is_not_asked_all_at_once_…` fail without.
+
+| Link, kbit/s | New spool at `01c2cc0` | First form | Now | Python at `01c2cc0` | First form | Now |
+|--:|--:|--:|--:|--:|--:|--:|
+| 256 | 1 s | 6 s | 5 s | 1 s | 5 s | 4 s |
+| 128 | 3 s | 26 s | 11 s | 6 s | failed | 7 s |
+| 64 | not in 60 s | not in 60 s | 28 s | not run | not run | 16 s |
+| 32 | not in 60 s | not in 60 s | not in 90 s; 19 s with `--witnesses 16` | not run | not run | not run |
+
+With 33 of the 100 paused, `submit` took 0.9 s. On five nodes out of seven, at 20% loss and under load, 20 runs of `submit` took at most 0.26 s, against 0.22 s at `01c2cc0`, and ten new spools each saved all 50 of their lines within 0.34 s.
+
+The scripted nodes of `test_liars.py` skip the check of signatures, which leaves its older tests as strict. But nothing refused a false signature on the log's end, and a test now does.
+The test of a false signature on a last number failed once in 25 runs, since it scripted ten nodes of eleven and matched the words of whichever failed last. It now scripts them all.
 
 ## What it cost
 

@@ -14,7 +14,7 @@ A node that had once reached `Serving` never left it, and the first new seal tha
 
 A node is `catching_up`, and answers clients with 503, once its log is 5 s behind a seal that it knows. That is judged by the clock, and also by the missing rounds at the valley's pace, so that a long gap shows at once.
 The time of a pause counts too, and that of a stall which the valley turns out not to have shared.
-Missing rounds with no entries do not count. It serves again when it is within 1 s. Voting is not touched.
+Missing rounds with no entries do not count. It serves again when it is within 1 s, or has kept within 5 s for 10 s. Voting is not touched.
 
 After a pause, no seal counts as progress until a peer has answered a new probe, since old seals wait at the socket. And the status is taken after the node's step, not between its input and its step.
 
@@ -36,9 +36,16 @@ The first form of the fix counted only rounds, 16 to 64 of them. A second reader
 
 The check's plan of pauses, cuts and thin links then passed, once on four nodes and once on seven.
 
+A second reader then paused a simulated node whose round trips took 1.1 to 1.6 s. It had served before the pause, and never did again, since it could not get within 1 s. Keeping within 5 s for 10 s is now enough, and in five such
+runs of six it served again 11 to 15 s after its first new seal. `a_node_on_a_long_link_serves_again_…` fails without that. With more loss, or a downlink that the load nearly fills, such a node can go on refusing.
+A trace of two showed that they were rightly refusing: their fetches took up to 11 s each. `01c2cc0` served readings as late in some seeds, which is [T16](bug-t16-seen-late.md).
+
+No node wrongly stopped serving in `hamlet`, `rising-hamlet`, `stale-quorum`, `satellite-one`, `small-lurk` or `small-siege`. The whole of `catch-up` passed before that last change, with a catch-up of 25.3 s and a worst p99 of 330 ms,
+against 25.2 s and 331 ms at `01c2cc0`.
+
 ## What it cost
 
-A node that is 5 s behind sends gauges and readers elsewhere, and one that cannot get within 1 s of the valley goes on doing so. One that was paused during a rest may do so for a moment at the next seal.
+A node that is 5 s behind sends gauges and readers elsewhere, and one that keeps falling that far behind goes on doing so. One that was paused during a rest may do so for a moment at the next seal.
 
 ## What is left
 
