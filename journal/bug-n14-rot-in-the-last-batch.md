@@ -1,6 +1,6 @@
 # N14. Rot in the journal's last batch could go unseen after a power cut
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -47,3 +47,4 @@ The format's number is the same. A twin's checksums have their own salt, so `01c
 
 As with the two copies of the head, the protection ends where both are harmed. That takes rot in the batch and in its twin. Or it takes rot in the batch, and a next batch of over 64 KiB
 that the power cut tears so that it spoils the twin, and leaves not one whole sector of itself or of its own twin.
+The node is then like [one with an old disk](bug-s4-old-disk-votes-twice.md). `known_issue_rot_in_both_the_last_batch_and_its_twin_is_seen_after_a_power_cut` shows the first case.
