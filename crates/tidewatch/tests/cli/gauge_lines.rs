@@ -156,6 +156,20 @@ fn a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once() {
     assert_eq!(last_reading(&site, 1_000).number, 1_000);
 }
 
+/// A driver's file gives a new measurement each time that it is opened, and its size and times never change.
+#[test]
+fn a_file_of_the_kernels_is_a_new_input_each_time() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    site.nodes.fill_with(|| None);
+    let paths = ["/proc/sys/kernel/pid_max", "/sys/class/net/lo/mtu"];
+    for (count, path) in (1..).zip(paths.iter().flat_map(|path| [path, path])) {
+        let mut gauge = Program::spawn_on(&mut site.command(GAUGE), File::open(path).unwrap());
+        eventually(|| format!("reading {count}"), || (waiting(&site) == count).then_some(()));
+        gauge.stop();
+    }
+}
+
 /// So it is if a serial port is opened in the middle of a row. Nothing shows that `250` had a beginning.
 #[test]
 #[should_panic(expected = "half a row was signed")]
