@@ -45,12 +45,12 @@ struct Mark {
 struct Slot(usize, u64, u64);
 
 impl Marks {
-    pub(super) fn open(path: PathBuf, segments: &Segments) -> io::Result<Self> {
+    pub(super) fn open(path: PathBuf, segments: &Segments, settled: u64) -> io::Result<Self> {
         let newest = BTreeMap::<Key, Option<Mark>>::from_iter(records::read_or_forget(&path)?);
         let mut marks = BTreeMap::from_iter(newest.into_iter().filter_map(|(key, mark)| Some((key, mark?))));
         for mark in marks.values_mut() {
             for slot in std::mem::take(&mut mark.doubtful) {
-                if !slot.is_stored(segments)? {
+                if !slot.is_stored(segments, settled)? {
                     mark.doubtful.push(slot);
                 }
             }
@@ -133,12 +133,13 @@ impl Changes {
 }
 
 impl Slot {
-    fn is_stored(&self, segments: &Segments) -> io::Result<bool> {
+    fn is_stored(&self, segments: &Segments, settled: u64) -> io::Result<bool> {
         let Self(_, number, sum) = *self;
         match segments.read(number) {
             Ok(Some(entry)) => Ok(u64::from_le_bytes(checksum(&entry)) == sum),
-            // A segment is deleted only once it is saved.
-            Ok(None) => Ok(segments.first().is_some_and(|first| number < first)),
+            // A segment is deleted only once it is saved. An earlier one may be kept for its bad sector.
+            Ok(None) => Ok(segments.first().is_some_and(|first| number < first)
+                || number <= settled && segments.skips(number)),
             Err(error) if is_unreadable(&error) => Ok(false),
             Err(error) => Err(error),
         }

@@ -162,6 +162,30 @@ fn a_bad_sector_is_given_up_only_while_the_disk_works() {
 }
 
 #[test]
+fn a_sector_that_recovers_but_takes_no_write_does_not_stop_the_gauge() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=2)).unwrap();
+    let segment = spool.segments.path(1);
+    fs::remove_file(&segment).and_then(|()| symlink(BAD_SECTOR, &segment)).unwrap();
+    spool.end_move(1).unwrap();
+}
+
+#[test]
+fn a_saved_message_is_still_known_while_an_earlier_segment_is_kept_for_its_bad_sector() {
+    let (folder, last) = (tempdir().unwrap(), 2 * SEGMENT_SLOTS);
+    let (mut spool, mut marked) = (open(&folder), Changes::default());
+    let origin = Origin { key: Key::Packet(1), digest: 0, is_repeat: true };
+    marked.mark(origin, &[0], &entries(last..=last));
+    spool.append_marked(&entries(1..=last + 1), marked, true).unwrap();
+    spool.progress.unread.insert((1, 1));
+    spool.settle(last);
+    spool.note_progress().unwrap();
+    drop(spool);
+    assert!(open(&folder).missing(&Changes::default(), Some(origin), 1).is_empty());
+}
+
+#[test]
 fn a_note_in_a_bad_sector_counts_as_none() {
     let folder = tempdir().unwrap();
     open(&folder).append(&entries(1..=2)).unwrap();
