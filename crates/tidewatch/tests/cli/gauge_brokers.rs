@@ -166,6 +166,35 @@ fn the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(3));
 }
 
+#[test]
+fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    site.write("spool/topic", "+");
+    for id in 1..=2 {
+        let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+        assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"));
+        broker.deliver(id, false, "1");
+    }
+    let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.confirm();
+    let is_noted = || fs::read_to_string(site.path("spool/topic")).is_ok_and(|topic| topic == "t");
+    eventually(|| "the new topic to be noted".into(), || is_noted().then_some(()));
+}
+
+#[test]
+#[should_panic(expected = "a message was logged for both topics")]
+fn known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    site.write("spool/topic", "+");
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    // The broker has yet to read the request to leave, so it sends a copy for each topic.
+    broker.deliver(1, false, TIP);
+    broker.deliver(2, false, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"], "a message was logged for both topics");
+}
+
 /// To the gauge, this is just what a broker does that missed the acknowledgement and repeats the first message.
 #[test]
 #[should_panic(expected = "a true reading was taken for a repeat")]

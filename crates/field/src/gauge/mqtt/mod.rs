@@ -64,6 +64,8 @@ struct Listener {
     connection: Option<Connection>,
     is_lost: bool,
     is_stopping: bool,
+    /// Whether the broker has yet to answer the request to leave an earlier topic.
+    is_leaving: bool,
 }
 
 /// What is known of packet identifiers on one connection.
@@ -109,6 +111,7 @@ pub(super) async fn listen(
         connection: None,
         is_lost: false,
         is_stopping: false,
+        is_leaving: false,
     };
     if let Err(why) = listener.run(events, stop).await {
         listener.gauge.send(Delivery::Failed(why.to_string())).await.ok();
@@ -157,15 +160,13 @@ impl Listener {
         match packet {
             Packet::ConnAck(answer) => {
                 (self.connection, self.is_lost) = (Some(Connection::default()), false);
-                // A message that fits both an earlier topic and this one would come twice.
-                if let Some(earlier) =
-                    fs::read_to_string(&self.topic_file).ok().filter(|earlier| earlier != topic)
-                {
-                    self.client.try_unsubscribe(earlier).ok();
-                }
                 // A retained message is an old value, which would be signed anew at every start.
                 let filter = SubscribeFilterInput::new(topic, QoS::AtLeastOnce);
                 self.client.try_subscribe_many([filter.retain_forward_rule(RetainForwardRule::Never)])?;
+                // A message that fits both an earlier topic and this one would come twice. To leave that first would
+                // lose what is published in between.
+                let earlier = fs::read_to_string(&self.topic_file).ok().filter(|earlier| earlier != topic);
+                self.is_leaving = earlier.is_some_and(|earlier| self.client.try_unsubscribe(earlier).is_ok());
                 if !answer.session_present {
                     self.forget(|_| true).await?;
                 }
@@ -176,13 +177,14 @@ impl Listener {
                         format!("the broker refuses the topic {topic}: {:?}", answer.return_codes).into()
                     );
                 };
-                if !fs::read_to_string(&self.topic_file).is_ok_and(|noted| noted == *topic) {
-                    // A full disk must not keep the backlog from being handed in. The next connection tries again.
-                    durable::replace(&self.topic_file, topic.as_bytes()).ok();
+                if !self.is_leaving {
+                    self.on_listening().await?;
                 }
-                self.send(Delivery::Notice(Notice::Listening(topic.clone()))).await?;
             }
             Packet::UnsubAck(answer) => {
+                if std::mem::take(&mut self.is_leaving) {
+                    self.on_listening().await?;
+                }
                 let Some(connection) = &mut self.connection else { return Ok(()) };
                 let confirmed = connection.confirming.remove(&answer.pkid).unwrap_or_default();
                 connection.open.retain(|id| !confirmed.contains(id));
@@ -193,6 +195,15 @@ impl Listener {
             _ => {}
         }
         Ok(())
+    }
+
+    async fn on_listening(&mut self) -> Result<(), Failure> {
+        let topic = &self.subscription.topic;
+        if !fs::read_to_string(&self.topic_file).is_ok_and(|noted| noted == *topic) {
+            // A full disk must not keep the backlog from being handed in. The next connection tries again.
+            durable::replace(&self.topic_file, topic.as_bytes()).ok();
+        }
+        self.send(Delivery::Notice(Notice::Listening(topic.clone()))).await
     }
 
     fn on_sent(&mut self, packet: &Outgoing) {
