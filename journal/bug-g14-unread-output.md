@@ -24,6 +24,8 @@ With 300 lines into an unread pipe, `01c2cc0` was still running 10 s after SIGTE
 
 A second reader read the printer, found nothing, and ran only the tests above.
 
+A further reader gave it 6,000 good rows and 6,000 bad ones, with both outputs in one pipe. Whether that pipe was unread or closed, all 6,000 were logged, and SIGTERM ended the gauge within 2.1 s, with exit code 1.
+
 ## What it cost
 
 A reader that stalls for over 4,096 receipts misses some, which the log still has. The queue holds about 4 MB at most. A stop waits up to 2 s for the output to be read.

@@ -27,7 +27,12 @@ Two simpler rules were weighed on paper. To take every word for a header lets on
 
 A second reader broke it. Of 39 inputs, 30 lost rows that `01c2cc0` logged, one of them rightly, since it was in centimetres. They were under banners such as `Ready`, under `Water level` and `Level (m)`, under a row of units, after messages such as `Battery low, sleeping`,
 `BATTERY_LOW` and `Temperature:21.5`, some even with `--columns`, and in a Campbell table with a column `RainGauge_Batt`. A line is now no header if it reads like a message, or says no more than the columns' own kinds
-and units. `a_loggers_banners_units_and_messages_cost_no_row` fails without that, and `a_name_with_another_unit_or_a_word_of_a_message_is_still_a_header` guards the other side. That mend has had no reader but its author.
+and units. `a_loggers_banners_units_and_messages_cost_no_row` fails without that, and `a_name_with_another_unit_or_a_word_of_a_message_is_still_a_header` guards the other side.
+
+A further reader found that this mend signed values wrongly. `Battery (%)`, `Flow (m3/min)` and `Water (m)` over a velocity all passed for the column's own unit. `Rainfall` passed over a column of times, and `period_start`
+made a message of its whole line. These are headers again, and `a_header_is_not_excused_by_a_part_of_its_unit_or_by_one_of_its_names` fails without that.
+That reader sought a rule for `Weir gauge 7` and found none that is sound. It has the form of `Precip gauge 7` and `Snow depth 2`, whose rows must not be signed as levels. A refusal gives its reason and `--columns` cures it,
+but a signed value cannot be taken back.
 
 ## What it cost
 

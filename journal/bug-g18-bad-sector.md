@@ -28,7 +28,11 @@ With three reads failed by `strace`, all ten readings were saved. With every rea
 
 A second reader found that a sector which failed for over 5 s and then recovered had lost its readings for good, where `01c2cc0` had stopped and kept them. The note now names the numbers that could not be read,
 and their segments are not deleted. They are read again at each start, and once a minute when nothing is in flight, and handed in. So each is found to be saved already, or is signed again under a new number with its own time.
-`readings_in_a_bad_sector_are_logged_once_if_it_recovers` fails without that. That mend has had no reader but its author.
+`readings_in_a_bad_sector_are_logged_once_if_it_recovers` fails without that.
+
+A further reader found two holes in that mend, each with a test of the spool. A sector that could be read again but took no write failed the blanking of its slot, which stops the gauge. The note of the move now does alone then
+(`a_sector_that_recovers_but_takes_no_write_does_not_stop_the_gauge`). And while a bad segment was kept, a message in a later segment that was saved and deleted counted as not stored, so its repeat would be logged again
+(`a_saved_message_is_still_known_while_an_earlier_segment_is_kept_for_its_bad_sector`). By reading, the sectors are tried lowest first for 1 s, so one whose read takes longer hides later ones that have recovered. They stay on the disk.
 
 ## What it cost
 

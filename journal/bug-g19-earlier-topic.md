@@ -1,6 +1,6 @@
 # G19. After a change of topic, MQTT messages were logged twice
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The broker's session keeps every subscription that the gauge ever made, and Mosq
 
 ## The fix
 
-The spool's file `topic` names the subscription. If the gauge has another, it leaves the earlier one first. Messages that the broker had kept are still taken if they fit the new topic.
+The spool's file `topic` names the subscription. If the gauge has another, it asks for that, and then at once to leave the earlier one. It changes the file, and says that it listens, when the broker has answered both. Messages that the broker had kept are still taken if they fit the new topic.
 
 ## The test
 
@@ -22,7 +22,15 @@ The spool's file `topic` names the subscription. If the gauge has another, it le
 
 A second reader read it, and ran only the test above. By that reading, a lost file `topic` leaves the earlier subscription in place, as one made by `01c2cc0` does.
 
+A further reader changed between `w/a` and `w/+` while Mosquitto got 6,000 messages, one a millisecond. The gauge then left the earlier topic first, and 9 messages were lost without a word in 38 changes, and 79 in 28.
+With the same restarts and no change, none was. The order is now the other way round, and two runs of 39 changes lost none and doubled 13 and 16.
+`an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill` fails without that.
+
 ## What it cost
 
 The spool has a new file. A subscription that `01c2cc0` made is not in it, so start the new program once with the old topic before changing it.
-At a change of topic, the session has neither for the moment between two packets, so change it while the logger is quiet.
+
+## What is left
+
+MQTT cannot swap two subscriptions in one step. A message that fits both, and is published between the two requests, is logged twice: `known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice`.
+Subscription identifiers might tell the copies apart, and were not tried.

@@ -44,12 +44,17 @@ On a named pipe 63 rows were lost, each with its reason. On a pseudo-terminal, i
 
 That reader also found two holes, and mended them. A file that was opened anew after a kill, as `< rows.csv` does, was read from its beginning and logged twice. The gauge now goes back to its place if the file's
 inode, length and time of change are the same, and keeps that place until all is saved (`a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once`). And a port that hung up lost its header, so that rain was then
-signed as a level (`a_port_that_hangs_up_keeps_its_header`). These mends have had no reader but their author.
+signed as a level (`a_port_that_hangs_up_keeps_its_header`).
+
+A further reader stopped a gauge during an outage, and gave it the same name again. A file that was rewritten or replaced lost no row, and one that was added to was read from its beginning, as the guide says.
+But inode, length and time do not prove a file unchanged. A file under `/sys`, as a sensor's driver gives, went from `9999` to `102500`, and `0` was signed. One that was changed through `mmap` lost all its new rows.
+A hash of the contents must now match too, and a file whose length is not that of its contents is never resumed. Both cases then logged the right rows. `a_file_of_the_kernels_is_a_new_input_each_time` fails without that.
+The case of `mmap` has no test.
 
 ## What it cost
 
 `printf 1.25 | tidewatch gauge` is refused, since it cannot be told from a logger's death. Each read costs a few small writes that are not synced. In one run each, 30,000 rows
-took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` takes a file and the spool's folder.
+took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` takes a file and the spool's folder. A regular file is read once more at each start, for its hash.
 
 ## What is left
 

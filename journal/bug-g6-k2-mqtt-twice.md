@@ -45,6 +45,10 @@ That reader changed two things. The forgetting of a mark was not synced, so a po
 And a gauge that had skipped a broker's row ended with 0, though refused input must give a failing exit code. It now ends with 1, as on a pipe. So `no_message_is_lost_while_the_gauge_or_the_broker_is_away`
 and `a_message_of_any_size_is_named_and_not_held_in_memory` now demand 1 and the count, where they demanded 0. The port of `the_connection_is_served_while_messages_wait_for_the_disk` has its old assertions.
 
+A further reader checked those two tests. They are as strict as before: each demands one exact exit code, and now the count too, and what they say of the log is unchanged. The later stop in the first, with nothing skipped,
+still demands 0. With Mosquitto, a retained message that was ignored gave 0 too. `deploy/` has no unit for a gauge. That reader only read the synced forgetting and the marks of readings that are signed again, and found nothing,
+but found that [a segment kept for its bad sector](bug-g18-bad-sector.md) misled the marks. With Mosquitto, 6,000 messages through 30 stops and kills were each logged once, in two runs.
+
 ## What it cost
 
 Each batch of messages takes a second sync, and each batch of acknowledgements one more exchange with the broker. The spool has a new file, which was 117 kB after that run.

@@ -28,7 +28,10 @@ deleted segments without a note, so that the next start could call saved reading
 All four are mended.
 
 Another reader found that the gauge threw away the rows in its memory by itself: if something else had filled the disk, it stopped as soon as its backlog was saved. It now waits for room, and says so, while it holds
-rows that it has taken from its input (`a_gauge_with_rows_in_memory_does_not_give_up_on_a_full_disk`). That mend has had no reader but its author.
+rows that it has taken from its input (`a_gauge_with_rows_in_memory_does_not_give_up_on_a_full_disk`).
+
+A further reader filled a real file system of 256 KiB while 200 rows came from a pseudo-terminal. The gauge waited for 8 s, said so, and used next to no processor time. Once there was room it logged every row once,
+also when SIGTERM came at the same moment. With no room, SIGTERM ended it at once with the error and exit code 1, and the 180 rows in memory were lost, as told below.
 
 ## What it cost
 
