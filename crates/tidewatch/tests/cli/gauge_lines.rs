@@ -162,8 +162,11 @@ fn a_file_of_the_kernels_is_a_new_input_each_time() {
     let mut site = Site::start();
     site.run(GAUGE, "");
     site.nodes.fill_with(|| None);
-    let paths = ["/proc/sys/kernel/pid_max", "/sys/class/net/lo/mtu"];
-    for (count, path) in (1..).zip(paths.iter().flat_map(|path| [path, path])) {
+    // A container may have no `/sys`.
+    let paths = ["/proc/sys/kernel/pid_max"]
+        .into_iter()
+        .chain(Some("/sys/class/net/lo/mtu").filter(|path| File::open(path).is_ok()));
+    for (count, path) in (1..).zip(paths.flat_map(|path| [path, path])) {
         let mut gauge = Program::spawn_on(&mut site.command(GAUGE), File::open(path).unwrap());
         eventually(|| format!("reading {count}"), || (waiting(&site) == count).then_some(()));
         gauge.stop();
