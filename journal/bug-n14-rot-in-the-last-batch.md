@@ -33,8 +33,18 @@ One existing test demanded the bug: in its last line, a rotten last batch with a
 
 ## Attempts to break it
 
-These were run by the fix's author, and it has had no second reader. The store's tests of a power cut at every write and sync pass unchanged, and so did the swarm: 17,000 seeds with 75,779 power cuts and 4,633 cases of rot, and 13,000 resting ones.
+These were run by the fix's author. The store's tests of a power cut at every write and sync pass unchanged, and so did the swarm: 17,000 seeds with 75,779 power cuts and 4,633 cases of rot, and 13,000 resting ones.
 Four real nodes were killed in `01c2cc0` and started in the new program, then in the old, then in the new, and lost no journal.
+
+A second reader drove the journal alone on the disk that tears, for 397,000 seeds of 30 lives each, with 13.9 million power cuts. Segments had 4 to 64 KiB, and were pruned and reused, and made ready late or never.
+Batches had up to twice a segment. Writes failed at any step, of a start too, and disks filled up. In a quarter of the seeds the journal's code from `01c2cc0` took turns with the new on one disk.
+In half of them a sector of the newest two batches or their twins could rot once in each life, which it did 2.9 million times.
+
+No journal was lost without rot, no dropped or mixed batch came back, and no synced record vanished without rot. In 84 cases one vanished after rot, each time with a next batch that was longer than the gap, as under "What is left".
+The search caught each of four planted bugs: no restoring, no sync of the mark at a start, no wiping, and a twin that does not spare the one before. The last two took a run with more short lives, and the store's own tests catch them too.
+It ran no real processes.
+
+Both changed tests are as strict as they were. The last line of `the_last_batch_needs_…` still demands a sound journal, and one record more. The former expected failure has the same seeds and the same assertion.
 
 ## What it cost
 
@@ -48,3 +58,6 @@ The format's number is the same. A twin's checksums have their own salt, so `01c
 As with the two copies of the head, the protection ends where both are harmed. That takes rot in the batch and in its twin. Or it takes rot in the batch, and a next batch of over 64 KiB
 that the power cut tears so that it spoils the twin, and leaves not one whole sector of itself or of its own twin.
 The node is then like [one with an old disk](bug-s4-old-disk-votes-twice.md). `known_issue_rot_in_both_the_last_batch_and_its_twin_is_seen_after_a_power_cut` shows the first case.
+`known_issue_rot_in_the_last_batch_is_seen_though_a_long_batch_tore_its_twin` shows the second. Either way the power cut must also have set back the mark.
+
+The disk then holds just what a sync that never ended could have left, so no reading of it can tell. A sync of the mark before each vote would, and for the second case one before each long batch. Neither was built.
