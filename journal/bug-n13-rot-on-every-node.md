@@ -37,6 +37,8 @@ Within the bound it held. In 300 seeds, f liars sent false copies, false parts, 
 Sixty of them stay as `liars_neither_spoil_nor_stop_the_mending_of_a_piece`. Four real nodes, each without its index and with two rotten pieces, were whole after 7 s under load and 20% loss.
 By reading, `Mend` is served from the same allowance as `Fetch`, so it gives a liar no more of a link.
 
+A third reader took out those two mends, and both tests failed. On 1,500 stores of twelve pieces, with up to 39 flipped bits in the log's files, and a fifth without one index file, the index never ruled out a piece's true entries.
+
 ## What it cost
 
 A new message, in version 1 of the wire. A piece that nobody can prove is fetched f + 1 times. And f + 1 liars, which is beyond the bound, could now put false entries in a piece that has rotted, on a node that has lost its index too. Their proofs would not verify.
