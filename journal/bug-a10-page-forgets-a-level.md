@@ -21,7 +21,10 @@ So a search goes back 512 numbers at most, a request begins no step after 0.1 s,
 
 ## Attempts to break it
 
-The test has 95 readings without a level, a gap of 8,900 numbers, and 697 more readings once the level is known. It was not run with 4,000 gauges, and nobody else has tried to break it yet.
+The test has 95 readings without a level, a gap of 8,900 numbers, and 697 more readings once the level is known.
+
+A second reader ran it on one node with 4,000 gauges of 30 readings each. Half had no level at all, and the rest had one, up to 29 readings back. Each request took 0.1 s, but found only 30 to 70 levels, so after 25 requests 905 of the 2,000
+were still missing. The page's tests in the browser pass.
 
 ## What it cost
 
@@ -31,3 +34,5 @@ Up to about 0.1 s of a disk thread for each request while searches are unfinishe
 
 A level that lies behind over 512 entries without one is not found, if no page asked that node in between; an older level may be shown instead, with its true age. The expected failure is
 `known_issue_a_level_is_found_behind_any_number_of_readings_that_have_none`. Keeping each sensor's last level in the store's checkpoint would end it, but changes that format, and was not tried.
+
+In a large valley, the first page that is opened after a node's start lacks such levels for dozens of requests, until the searches have found them.

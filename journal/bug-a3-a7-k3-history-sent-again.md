@@ -86,3 +86,6 @@ and demands that the size stays the same to the byte when the gauges go on ten t
 A flood that was dated ahead has no all-clear document until that date. No fix is possible while documents depend on the log alone: a high reading at noon and then low ones from ten o'clock are the same log
 whether the clock was set back or the logger filled in its morning during a flood. If the gauge's readings also arrive over a minute late, the gate stays at `alert` until then. That limit is chosen, since without it
 a follower whose own clock had been behind would take history for the flood's end. Both have a `known_issue_a_flood_that_was_dated_ahead_…` test. Old floods that are raised again are in [A8](bug-a8-readings-logged-twice.md).
+
+A gauge whose clock is ahead by over `silent_after` can still give `clear` in a flood, if it falls silent for that long and then sends history that bears the present time. The log and its arrival are then those of a clock that was set right
+(`known_issue_a_gauge_that_is_an_hour_ahead_…`). The only other choice is to hold every flood that was dated ahead until its date.

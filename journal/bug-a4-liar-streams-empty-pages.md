@@ -27,6 +27,7 @@ A limit of 16 also caught a slower liar, of 20 a second, that an older test expe
 By reading: pages with entries are bounded by the log, and pages with newer seals by the valley's rounds. A follower that asks page by page gets one page for each request, so those are not counted.
 
 A second reader checked, by reading, that an honest node cannot be left so. Its stream waits for a newer round, and it announces a round only once its log holds that seal, so no page repeats one. The count starts afresh with each node.
+The two tests, and the older one of liars, passed in each of 17 runs, of which up to ten shared three cores.
 
 ## What it cost
 
