@@ -1,6 +1,6 @@
-# R3: after a blackout, a node that missed full vertices is served at a trickle
+# R3: after a blackout, a node that missed full vertices was served at a trickle
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -10,13 +10,21 @@ These are real machines against a scripted liar, on links with no limit. It was 
 
 ## The cause
 
-A node gives each peer [a share of three copies of its data](../docs/protocol.md#congestion-control), and beyond that a trickle of 100 kB/s. At a start it counts the log as of its last checkpoint, and not the vertices that it loads from its journal.
-So where the log is short beside those, a peer's share is spent long before it has them. With a hundred times the trickle, the same four seeds took 2 s. By reading, `01c2cc0` counts in the same way.
+A node gives each peer [a share of three copies of its data](../docs/protocol.md#congestion-control), and beyond that a trickle of 100 kB/s. At a start it counted the log as of its last checkpoint, and not the vertices that it loads from its journal.
+So where the log was short beside those, a peer's share was spent long before it had them. With a hundred times the trickle, the same four seeds took 2 s. By reading, `01c2cc0` counts in the same way.
 
-## What was tried
+## The fix
 
-To count each loaded vertex, as `Machine::keep` counts a new one, takes one line in `Machine::start`. Eight seeds then took 2.0 to 2.1 s, and the other tests of the protocol and the puppet passed. That change has not been made yet.
+A start counts each vertex that it loads, as `Machine::keep` counts a new one. Eight seeds then took 2.0 to 2.1 s.
 
 ## The test
 
-`known_issue_after_a_blackout_a_node_that_missed_full_vertices_is_served_in_time`, in `plots.rs` of the hostile tests, is an expected failure. It missed in each of eight seeds, and runs the first.
+`after_a_blackout_a_node_that_missed_full_vertices_is_served_in_time`, in `plots.rs` of the hostile tests. Without the fix it missed in each of eight seeds, and it runs the first.
+
+## Attempts to break it
+
+None yet. The other tests of the protocol and the puppet pass.
+
+## What it cost
+
+After a restart a liar can draw its share of those vertices again, as it can of the log.
