@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-No history gives `clear` or a new all-clear in a flood any more, as far as a search can tell, unless the gauge's or the follower's clock is also wrong by over `silent_after`, or a timestamp is wild. What is left is the price of that: a flood that was dated ahead gets its all-clear late.
+History alone gives no `clear` and no new all-clear in a flood any more, as far as a search can tell. It still can together with a gap in the log, a clock that is set back or far ahead, or a wild timestamp. And a flood that was dated ahead gets its all-clear late.
 
 ## How it showed
 
@@ -73,10 +73,23 @@ left out of the second count, since the true river there knows readings that hav
 
 The change to `a_logger_that_sends_part_of_its_history_again_hides_no_flood` was checked: it demands one exact answer of each rule, as before, and never `clear`. The memory bound of 16,600 is stricter than the 18,000 of `01c2cc0`. It covers logs in order only.
 
+A third reader searched 540,000 logs with the rules of `01c2cc0`, those before the four mends (`b5fab50`) and those after them. Three in ten had an agreement of two gauges among three, four in ten had gaps, and a third had a `silent_after` of an hour.
+Clocks were also set back twice, or set back with history, and uploads overlapped. In all of a first 135,000 logs, and about an eighth of the rest, the memory also went through its stored form before every entry, which never changed an alert or a state.
+
+The second mend had brought in a false all-clear, in 110 logs. A jump back to before the window's start, but by less than `silent_after`, began a window that counted as whole before the gauge was back at its newest time. Before that mend, such readings were late and cleared nothing.
+One log also had a false `clear`. Such a window now cannot be whole until the gauge is back at that time, or, if the window that it left was not kept, until `silent_after` later. `readings_from_just_before_a_short_window_give_no_all_clear_in_a_flood` fails without that,
+and without each of its three guards. It left 2 of the 110, both of an agreement with a hold, one with a gap and one with a clock that was set back. They were not traced. It brought in no `clear` in a flood and lost no `alert`. The earlier search still has its 5 and 25 answers.
+Nobody else has tried to break this mend. The other faults that this search found are older, and are under "What is left".
+
+That reader also judged the change to the two tests of a flood that was dated ahead, and accepts it. The first test was wrong to demand `clear` 15 minutes after the flood's last reading: a gauge that is still ahead and in flood, and sends history between two readings,
+gives the same log at the same times. It still demands one exact answer at each step, and now has one step more. It does allow `clear` ten minutes later, which is a cost of the fix and is listed below. It left the moment open between minutes 115 and 125,
+so `a_flood_that_was_dated_ahead_holds_the_gate_no_longer_than_its_readings_could_still_come` now demands the answer at every minute. The expected failure had to move too, or it would have failed for being early and not for its reading's three minutes of delay.
+
 ## What it cost
 
 The bookmark has a second format. The first is still read: `a_bookmark_of_the_first_format_opens_with_nothing_lost` opens one that the program of `01c2cc0` wrote, with documents and entries waiting. An older program refuses the second.
-A gauge that has jumped back holds two windows. After history or a late reading, an alert on a rise or a sum ends a window later, and a low gauge is `unknown` for that long. In 6,000 logs with history, a sum over 10 minutes raised 204 false alerts where it had raised 129. Where a log has readings out of order, `verify` may not derive the documents that an older follower wrote.
+A gauge that has jumped back holds two windows. After history or a late reading, an alert on a rise or a sum ends a window later, and a low gauge is `unknown` for that long. In 6,000 logs with history, a sum over 10 minutes raised 204 false alerts where it had raised 129. A flood that was dated ahead holds the gate for `hold` and `silent_after` after its last reading arrived. After a short jump back out of the window, the all-clear waits until the gauge is past its newest time, and 299 of 540,000 logs ended before a `clear` that they had had.
+Where a log has readings out of order, `verify` may not derive the documents that an older follower wrote.
 
 `memory_and_evidence_are_bounded` once allowed 12,000 bytes, before buckets held the readings at their two ends, and then 18,000. The rules take 16,500, so 12,000 cannot come back with this design. The test now allows 16,600,
 and demands that the size stays the same to the byte when the gauges go on ten times as fast.
@@ -89,3 +102,15 @@ a follower whose own clock had been behind would take history for the flood's en
 
 A gauge whose clock is ahead by over `silent_after` can still give `clear` in a flood, if it falls silent for that long and then sends history that bears the present time. The log and its arrival are then those of a clock that was set right
 (`known_issue_a_gauge_that_is_an_hour_ahead_…`). The only other choice is to hold every flood that was dated ahead until its date.
+
+These are open too, and no fix has been tried for them. Each has an expected failure in `rules.rs`, whose name starts with `known_issue_`. The first three are the same at `01c2cc0`.
+
+| What it takes | What happens | The cause | The test |
+|---|---|---|---|
+| A reading is sent again just after a gap | An all-clear and `clear`, up to one reading too soon. In 102 logs with overlapping uploads, of which the shortest were of this kind, `01c2cc0` still said `alert` | The unbroken stretch starts at that reading's time, which is before the gap | `a_reading_that_is_sent_again_just_after_a_gap_…` |
+| A history of over `silent_after` spans a gap | An all-clear too soon, while the gate says `unknown` | The fresh window knows nothing of the gap | `a_long_history_that_spans_a_gap_…` |
+| A clock is set back, by however little, a flood follows, and an earlier reading is sent again | An all-clear and `clear` in the flood | That reading is dated after the flood's | `a_reading_from_before_a_clock_was_set_back_…` |
+| A timestamp is wild | `clear` in a flood, as counted above | The reading falls out of its window, or looks like a copy | `rain_with_a_wild_timestamp_…` |
+| Every upload reaches back by more than the window | A rise or a sum is never `clear`, where it was at `01c2cc0` | Each upload is a jump back, after which a window must pass | `uploads_that_overlap_by_more_than_the_window_…`, for each |
+
+The first looks easy to mend: after a gap, start the stretch only at a reading that is dated after the newest.

@@ -46,8 +46,10 @@ Both of these err toward an alert, and each has a `known_issue_` test in `rules.
 - History that holds an old flood raises it again, and its all-clear too, under their old dates. The gate says `alert` meanwhile. That log is the same as that of a true flood after the clock was set back, which must have its alert.
   Remembering the exact times of past alerts would catch a history that includes a flood's first reading. That was not tried.
 
-One errs the other way, though only as far as `unknown`. Rain that passes the threshold by no more than the doubted tip has no alert document (`known_issue_rain_that_is_one_tip_too_much_…`). The search found the same for a short rise or rain
+One errs the other way, though the gate goes only as far as `unknown`. Rain that passes the threshold by no more than the doubted tip has no alert document (`known_issue_rain_that_is_one_tip_too_much_…`). The search found the same for a short rise or rain
 at the moment when a clock is set back. Each log is the same as one with a copy or a late reading, which must raise nothing. The fix was kept, since a gate that treats `unknown` as a flood is safe.
+For the documents, such a gauge stays low, so an agreement can get its all-clear while it and another are rising. Both have a `known_issue_a_rise_at_the_moment_when_a_clock_is_set_back_…` test.
 
-Followers of `01c2cc0` did raise those alerts, and the present rules do not derive them, so `verify` refuses those true documents. By reading, it also refuses their all-clear of an agreement after two floods, which refers to the first alert and not the last
+Followers of `01c2cc0` did raise those alerts, and the present rules do not derive them, so `verify` refuses those true documents. It also refuses their all-clear of an agreement after two floods, which refers to the first alert and not the last
 ([A9](bug-a9-second-flood-has-no-alert.md)). To pass these, `verify` would need the older rules, which also derive false all-clears.
+The two `known_issue_an_older_followers_…` tests show both. The alerts in them were compared with those that the rules of `01c2cc0` give for logs of the same form.
