@@ -51,10 +51,14 @@ But inode, length and time do not prove a file unchanged. A file under `/sys`, a
 A hash of the contents must now match too, and a file whose length is not that of its contents is never resumed. Both cases then logged the right rows. `a_file_of_the_kernels_is_a_new_input_each_time` fails without that.
 The case of `mmap` has no test.
 
+A last reader made one sector of the input fail, on real processes. A file that could not be hashed passed for a new one, so three starts logged 261 readings for its first 87 rows, where the gauge before the hash logged 87.
+Such a file is now refused before any of it is read, and the same three starts logged none. `a_file_that_cannot_be_read_through_is_not_taken_for_a_new_one` fails without that. Nobody else has tried this mend.
+
 ## What it cost
 
 `printf 1.25 | tidewatch gauge` is refused, since it cannot be told from a logger's death. Each read costs a few small writes that are not synced. In one run each, 30,000 rows
 took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` takes a file and the spool's folder. A regular file is read once more at each start, for its hash.
+If that fails, the gauge exits with 1 and hands in nothing, until it is given another input or none.
 
 ## What is left
 

@@ -211,7 +211,7 @@ impl Bookmark {
         let mut position = stream.position()?;
         let place = Place { columns: given.clone(), position, ..Place::default() };
         let fresh =
-            Self { stream: stream.name.clone(), version: stream.version(), given, place, pending: None };
+            Self { stream: stream.name.clone(), version: stream.version()?, given, place, pending: None };
         let Some(mut last) = last.filter(|last| last.stream == fresh.stream) else { return Ok(fresh) };
         // A shell opens a file at its beginning for each start.
         let is_same_file = fresh.version.is_some() && last.version == fresh.version;
@@ -277,5 +277,21 @@ impl Place {
             Some(why) => rows.skip(&place, why),
             None => rows.read(&line, &mut self.columns, &place),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If it passed for a new input, the rows before a bad sector would be logged again at every start.
+    #[test]
+    fn a_file_that_cannot_be_read_through_is_not_taken_for_a_new_one() {
+        let folder = tempfile::tempdir().unwrap();
+        // Every read fails, since it is open for writing only.
+        let file = File::create(folder.path().join("rows.csv")).unwrap();
+        file.write_all_at(b"1\n", 0).unwrap();
+        let mut stream = Stream::new(file, folder.path()).unwrap();
+        assert!(Bookmark::resume(None, &mut stream, Columns::default()).is_err());
     }
 }

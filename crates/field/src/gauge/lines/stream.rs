@@ -84,14 +84,17 @@ impl Stream {
 
     /// What changes whenever a regular file does, even if its times do not. Any other input has none, and nor has a
     /// driver's file, which is a new measurement each time and shows that by a false length.
-    pub(super) fn version(&self) -> Option<String> {
-        let file = self.input.metadata().ok().filter(|file| self.is_file() && file.len() > 0)?;
+    pub(super) fn version(&self) -> io::Result<Option<String>> {
+        let file = self.input.metadata()?;
+        if !self.is_file() || file.len() == 0 {
+            return Ok(None);
+        }
         let (mut hasher, mut bytes) = (blake3::Hasher::new(), [0; PEEK_BYTES_MAX]);
         while hasher.count() < file.len() {
-            let length = self.input.read_at(&mut bytes, hasher.count()).ok().filter(|&length| length > 0)?;
+            let length @ 1.. = self.input.read_at(&mut bytes, hasher.count())? else { return Ok(None) };
             hasher.update(&bytes[..length]);
         }
-        Some(format!("{} {}.{} {}", file.ino(), file.ctime(), file.ctime_nsec(), hasher.finalize()))
+        Ok(Some(format!("{} {}.{} {}", file.ino(), file.ctime(), file.ctime_nsec(), hasher.finalize())))
     }
 
     /// The bytes that have come, and might be lost if they were left.
