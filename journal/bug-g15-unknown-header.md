@@ -34,6 +34,10 @@ made a message of its whole line. These are headers again, and `a_header_is_not_
 That reader sought a rule for `Weir gauge 7` and found none that is sound. It has the form of `Precip gauge 7` and `Snow depth 2`, whose rows must not be signed as levels. A refusal gives its reason and `--columns` cures it,
 but a signed value cannot be taken back.
 
+A last reader found that this cost every row under `rain_time,rain_mm` and `level_timestamp,level_m`, even with `--columns`, since the first name passed for another kind. Both had been logged before.
+A name with `time` or `date` in it is now excused if the other names say nothing new. Both are logged again on real processes, and `a_column_of_times_may_be_named_after_what_is_measured` fails without that. Nobody else has tried this mend.
+By reading, a message such as `COLD_START,WATCHDOG` under `time,level` has become one of those that are taken for a header.
+
 ## What it cost
 
 Some banners and messages are taken for headers, as told below.
