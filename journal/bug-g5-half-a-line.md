@@ -69,3 +69,5 @@ If that fails, the gauge exits with 1 and hands in nothing, until it is given an
   The socket option `SO_PEEK_OFF` might show whether a read was taken. It was not tried.
 - A serial port cannot be looked at without taking its bytes, so a kill loses the rows that are not stored yet: `known_issue_a_kill_loses_a_row_that_was_just_read_from_a_serial_port`.
   To keep those bytes in `input` would narrow that, and was not tried. They must not be used after a power cut, when their marks may be lost.
+- A file that is added to between two starts counts as changed, and is read from its beginning, so its earlier rows are logged twice: `known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once`.
+  To hash only what has been read would let the gauge go on, if it also kept its place once all is saved. That was not tried.

@@ -156,6 +156,24 @@ fn a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once() {
     assert_eq!(last_reading(&site, 1_000).number, 1_000);
 }
 
+#[test]
+#[should_panic(expected = "the earlier rows were logged again")]
+fn known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    site.nodes.fill_with(|| None);
+    site.write("rows.csv", "1\n2\n");
+    let start =
+        |site: &Site| Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
+    let mut gauge = start(&site);
+    eventually(|| "both rows".into(), || (waiting(&site) == 2).then_some(()));
+    gauge.stop();
+    File::options().append(true).open(site.path("rows.csv")).unwrap().write_all(b"3\n").unwrap();
+    restart_nodes(&mut site);
+    assert_eq!(start(&site).exit_code(), Some(0));
+    assert_eq!(logged(&site, 3), counted(3), "the earlier rows were logged again");
+}
+
 /// A driver's file gives a new measurement each time that it is opened, and its size and times never change.
 #[test]
 fn a_file_of_the_kernels_is_a_new_input_each_time() {
