@@ -26,6 +26,9 @@ A further reader changed between `w/a` and `w/+` while Mosquitto got 6,000 messa
 With the same restarts and no change, none was. The order is now the other way round, and two runs of 39 changes lost none and doubled 13 and 16.
 `an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill` fails without that.
 
+A last reader ran eight series of changes against Mosquitto, among plain, wildcard and shared topics and through a malformed one, with a message during each run and after it. Each was logged once.
+With a scripted broker, that reader found the second case below. By reading, the earlier order had it too, and the earlier topic is left even if the broker refuses the new one.
+
 ## What it cost
 
 The spool has a new file. A subscription that `01c2cc0` made is not in it, so start the new program once with the old topic before changing it.
@@ -34,3 +37,6 @@ The spool has a new file. A subscription that `01c2cc0` made is not in it, so st
 
 MQTT cannot swap two subscriptions in one step. A message that fits both, and is published between the two requests, is logged twice: `known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice`.
 Subscription identifiers might tell the copies apart, and were not tried.
+
+The file names one topic, and only once the broker has answered. If the gauge ends before that, or the disk is full, and it is next started with any other topic, the one in between is never left.
+Every message that fits both is then logged twice: `known_issue_a_topic_that_was_taken_just_before_a_kill_is_left_at_the_next_change`. To list each topic in the file before asking for it was not tried.

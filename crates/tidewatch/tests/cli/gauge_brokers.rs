@@ -195,6 +195,23 @@ fn known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"], "a message was logged for both topics");
 }
 
+/// The broker then keeps both, and sends two copies of every message that fits both.
+#[test]
+#[should_panic(expected = "the topic in between is never left")]
+fn known_issue_a_topic_that_was_taken_just_before_a_kill_is_left_at_the_next_change() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    site.write("spool/topic", "t");
+    let gauge = site.spawn(&command.replace("--topic t", "--topic +"));
+    let mut broker = Scripted::accept(&listener);
+    broker.expect(UNSUBSCRIBE);
+    drop(gauge);
+    let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    // If no other request to leave comes first, one follows this message's acknowledgement.
+    broker.publish(1, false, "1");
+    assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"), "the topic in between is never left");
+}
+
 /// To the gauge, this is just what a broker does that missed the acknowledgement and repeats the first message.
 #[test]
 #[should_panic(expected = "a true reading was taken for a repeat")]
