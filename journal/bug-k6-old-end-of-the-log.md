@@ -1,6 +1,6 @@
 # K6. `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -46,8 +46,19 @@ With 33 of the 100 paused, `submit` took 0.9 s. On five nodes out of seven, at 2
 The scripted nodes of `test_liars.py` skip the check of signatures, which leaves its older tests as strict. But nothing refused a false signature on the log's end, and a test now does.
 The test of a false signature on a last number failed once in 25 runs, since it scripted ten nodes of eleven and matched the words of whichever failed last. It now scripts them all.
 
+A third reader tried to hold a client with the window. On a virtual clock, with 333 liars among 1,000 nodes that answer late or never, a quorum took 1.2 s if correct nodes answer in 0.1 s, and up to 23 s if in 1.9 s.
+At 2.1 s it took up to 392 s, as told below. Twelve silent nodes at the head of the order cost 10 s. Python was run against 100 scripted nodes, whose liars were silent, slow, or for ever owed a seal.
+It answered with 67 correct nodes, and never with 66. By reading, the window only delays requests, and has no part in counting answers.
+
+That reader also checked the change to the test of a false signature, and it is as strict. The assertion is the same, and one more node lies. It passed 60 times, four at once, and fails if the signature is not checked.
+
 ## What it cost
 
 These commands need a quorum within reach, where above 24 nodes they needed as few as 16, and they open as many connections. In a busy valley they wait for about one seal more.
 While seals are held back or the valley is stalled in mid-round, they fail after 10 s or more, and a new spool waits. `late_seals.rs` had used `submit --key` in just that state, so its gauges now keep their own count.
 The answer of `/v1/sensors/ID` has three more fields.
+
+## What is left
+
+The wrong answer is gone, but the window can cost much time. Where every answer takes 2 s or more, it stays at twelve places, and each silent node holds one for 10 s. With a third of 1,000 nodes silent, a quorum then takes 392 s.
+The test is `known_issue_liars_that_never_answer_do_not_hold_up_the_rest_on_a_long_link`. By reading, Python does the same. To judge an answer against the quickest so far, and not against 2 s, was not tried.

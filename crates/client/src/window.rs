@@ -80,4 +80,14 @@ mod tests {
             async |node| sleep(Duration::from_millis(if node % 3 == 1 { 60_000 } else { 100 })).await;
         assert!(time_for_a_quorum(answer).await.expect("two thirds answer") < Duration::from_secs(3));
     }
+
+    /// No answer is quick, so no place is added, although the link has room.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the liars hold up the question")]
+    async fn known_issue_liars_that_never_answer_do_not_hold_up_the_rest_on_a_long_link() {
+        let answer =
+            async |node| sleep(Duration::from_millis(if node % 3 == 1 { 60_000 } else { 2_100 })).await;
+        let time = time_for_a_quorum(answer).await.expect("two thirds answer");
+        assert!(time < Duration::from_secs(60), "the liars hold up the question for {time:?}");
+    }
 }
