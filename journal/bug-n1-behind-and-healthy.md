@@ -43,6 +43,8 @@ A trace of two showed that they were rightly refusing: their fetches took up to 
 No node wrongly stopped serving in `hamlet`, `rising-hamlet`, `stale-quorum`, `satellite-one`, `small-lurk` or `small-siege`. The whole of `catch-up` passed before that last change, with a catch-up of 25.3 s and a worst p99 of 330 ms,
 against 25.2 s and 331 ms at `01c2cc0`.
 
+A third reader stepped the rule alone through 5,000 random histories of two minutes. No node came back over 1 s behind without 10 s away, nor over 5 s behind. But one that was serving could fall 9.8 s behind, as told below.
+
 ## What it cost
 
 A node that is 5 s behind sends gauges and readers elsewhere, and one that keeps falling that far behind goes on doing so. One that was paused during a rest may do so for a moment at the next seal.
@@ -53,3 +55,6 @@ A node that has not heard of the newer seal still answers from its old log. It s
 For the first seconds no cure is possible short of asking a quorum for every read, since a cut looks just like a rest. After them it could refuse, but a cut also looks just like an outage of the whole valley, in which
 its answers are right, and are all that readers have. So the cure is [in the clients](bug-k6-old-end-of-the-log.md), and one that asks a single node can still be told an old last number, or 404.
 `known_issue_a_node_that_hears_no_seal_gives_no_old_last_number` shows it.
+
+The clock runs for one owed seal at a time, and for the next only from when that one is reached. So where rounds are slower than the pace, a node can serve from a log that is nearly 10 s behind a seal that it knows, and not 5.
+`known_issue_a_seal_that_comes_while_an_earlier_one_is_owed_counts_from_then` shows it. To keep the time of each seal was not tried.
