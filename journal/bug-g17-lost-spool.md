@@ -56,6 +56,9 @@ A gap can take the number of a waiting reading, but that reading's own receipt t
   With one live node among 16 and up to 40% loss, a true wide gap was still believed in all of 20 runs.
 - **The expected failure for a wide gap was split fairly.** The passing test has the first one's log and assertion, with up to three liars that answer every request, and also compares what is settled. The new expected failure is the same with no honest answer.
 
+A fourth reader looked for a gauge that the fresh count leaves stuck before a true wide gap. In 576 runs on 1 to 10 nodes, with as few as one that works, outages, 20% loss and slow disks, each reading was logged once.
+Of 80 outages of 0 to 20 s just after one liar among four had shown the gap, those of 2 and 2.25 s doubled the reading. They cover just the honest nodes' turns, which is the second case below.
+
 ## What it cost
 
 `Spool::append` has one more argument, and a spool must keep its last entry readable and one place free. Nodes must be upgraded before the firmware: one without `/l` refuses the request, and the reading waits in the spool.

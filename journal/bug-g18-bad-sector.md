@@ -34,6 +34,8 @@ A further reader found two holes in that mend, each with a test of the spool. A 
 (`a_sector_that_recovers_but_takes_no_write_does_not_stop_the_gauge`). And while a bad segment was kept, a message in a later segment that was saved and deleted counted as not stored, so its repeat would be logged again
 (`a_saved_message_is_still_known_while_an_earlier_segment_is_kept_for_its_bad_sector`). By reading, the sectors are tried lowest first for 1 s, so one whose read takes longer hides later ones that have recovered. They stay on the disk.
 
+A last reader read these two mends and ran the spool's tests, but made no new attack. By that reading, a slot that could not be blanked is logged twice if the note is lost as well.
+
 ## What it cost
 
 Each bad stretch holds up the backlog for 5 s. One that never recovers keeps its segment of 768 KiB, and can hold the gauge up for a second, or one read, each minute.

@@ -74,6 +74,8 @@ So with an interval the stall was new, and it kept new readings out of the log t
 It now gives a node that has acknowledged twice the time, if an earlier node has proved the number or more than six in a row have failed. A liar gains 0.6 s in those cases.
 Both tests whose names end in `take_a_second_for_old_receipts_do_not_stall_a_gauge` fail without that. With 20% loss and 1.3 s, a gauge gets on, but can fall behind. This was not run with real slow disks.
 
+A further reader ran [G17's search for a stuck gauge](bug-g17-lost-spool.md#attempts-to-break-it) with old receipts that take 1 and 1.3 s, in 288 of its runs, and none was stuck. What a liar gains by the longer wait was not measured again.
+
 ## What it cost
 
 These are simulated, with seeds 1 to 3 unless it says one. Before is `01c2cc0`, so the figures include G2's fix.

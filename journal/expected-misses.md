@@ -12,6 +12,9 @@ The tests in `sim/tests/known_issues.rs` assert promises of time, and are expect
 - **Two existing tests were changed with them, and both are as strict.** `every_shipped_scenario_parses_and_survives_being_written_out` reads one more folder. `every_act()` lists more liars for two tests, which run each liar by itself.
   Mixes and the swarm draw from `Act::KINDS`, which is unchanged.
 
-The reader also simulated 29 of the 39 shipped scenarios beside `01c2cc0`, in two or three seeds each. Those of over 16 nodes were cut to 10 or 13, with fewer gauges, and some were shortened. None that passed before missed.
+A third reader checked the first two changes, and they are stricter. Fewer violations pass for known ones, and no limit or workload has changed. The seeds are the same for counts such as 31, 127 and 4,095, and never fewer than a test asks for.
+That reader ran the test of a fork and that of jitter, and no other.
+
+The second reader also simulated 29 of the 39 shipped scenarios beside `01c2cc0`, in two or three seeds each. Those of over 16 nodes were cut to 10 or 13, with fewer gauges, and some were shortened. None that passed before missed.
 `bad-gear`, `churn` and `idle` miss in both at that size. [`hamlet`](bug-t10-radio-modems.md) misses in a few seeds of many, as before. The longest stall of `last-quorum` rose from 0.3 to 1.3 s, which fits [a known cost](bug-t3-links-turn-slow.md#what-it-cost).
 `soak`, `catch-up`, `radio-minute`, `one-machine`, `rejoin-surge`, `storm` and the four attacks that are known to succeed were not run.
