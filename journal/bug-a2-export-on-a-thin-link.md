@@ -43,8 +43,12 @@ answering late, pages stayed at 32 entries with a rest after each, which is slow
 
 A later reader ran a liar against that. It answered two pages of three after 2.7 s, just within their time, and `tail --sensor` had not got through 20,000 entries after 90 s. One that is quick just often enough that pages never get small,
 or that is always late, was never left at all. The reader now also moves on once one node's pages and rests have taken a minute, and the same run took 62 s. `a_node_that_answers_just_in_time_holds_a_reader_for_little_over_a_minute`
-in `pages.rs` fails without that. So each liar still costs a minute whenever its turn comes. The runs through `tc tbf` were not repeated with this change.
+in `pages.rs` fails without that. So each liar still costs a minute whenever its turn comes.
 The export's test passed in each of 14 runs with it, of which up to ten shared three cores.
+
+Another reader feared that starting afresh every minute would crowd a thin link, since the round trip is learned anew and the export stops giving way for a page or two. The first case was run through `tc tbf` four times with that change,
+side by side on four cores. The gate said `clear` in all 150 answers of each, and the export caught up in all. The unit test does fail without the limit. No liar was run again. By reading, a reader whose own node is honest now also
+leaves it after a minute, and so meets liars that it might never have met.
 
 The first mend of that learned the round trip again from every smallest page. On the thin link it seemed to do harm, and it was undone. The runs also showed that paced pages alone did not always keep
 the view fresh, so the single node and the giving way were added. Those two have no test of their own, only the runs above.
