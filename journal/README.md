@@ -158,7 +158,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 
 | Id | Bug | Status |
 |---|---|---|
-| [K6](bug-k6-old-end-of-the-log.md) | `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest | fixed |
+| [K6](bug-k6-old-end-of-the-log.md) | `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest | partly fixed |
 | [K7](bug-k7-ready-in-an-outage.md) | `/readyz` said 200 for 25 s of an outage | fixed |
 | [K8](bug-k8-upgrades.md) | A clean stop left saved readings only in the journal, and an error advised throwing it away | fixed |
 | [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | open |
