@@ -103,14 +103,15 @@ a follower whose own clock had been behind would take history for the flood's en
 A gauge whose clock is ahead by over `silent_after` can still give `clear` in a flood, if it falls silent for that long and then sends history that bears the present time. The log and its arrival are then those of a clock that was set right
 (`known_issue_a_gauge_that_is_an_hour_ahead_…`). The only other choice is to hold every flood that was dated ahead until its date.
 
-These are open too, and no fix has been tried for them. Each has an expected failure in `rules.rs`, whose name starts with `known_issue_`. The first three are the same at `01c2cc0`.
+These are open too, and no fix has been tried for them. Each has an expected failure in `rules.rs`, whose name starts with `known_issue_`. The first two are the same at `01c2cc0`.
 
 | What it takes | What happens | The cause | The test |
 |---|---|---|---|
-| A reading is sent again just after a gap | An all-clear and `clear`, up to one reading too soon. In 102 logs with overlapping uploads, of which the shortest were of this kind, `01c2cc0` still said `alert` | The unbroken stretch starts at that reading's time, which is before the gap | `a_reading_that_is_sent_again_just_after_a_gap_…` |
 | A history of over `silent_after` spans a gap | An all-clear too soon, while the gate says `unknown` | The fresh window knows nothing of the gap | `a_long_history_that_spans_a_gap_…` |
 | A clock is set back, by however little, a flood follows, and an earlier reading is sent again | An all-clear and `clear` in the flood | That reading is dated after the flood's | `a_reading_from_before_a_clock_was_set_back_…` |
 | A timestamp is wild | `clear` in a flood, as counted above | The reading falls out of its window, or looks like a copy | `rain_with_a_wild_timestamp_…` |
 | Every upload reaches back by more than the window | A rise or a sum is never `clear`, where it was at `01c2cc0` | Each upload is a jump back, after which a window must pass | `uploads_that_overlap_by_more_than_the_window_…`, for each |
 
-The first looks easy to mend: after a gap, start the stretch only at a reading that is dated after the newest.
+One more of this kind is mended. A reading that was sent again just after a gap hid the gap, since the unbroken stretch began at that reading's time. That gave an all-clear and `clear` up to one reading too soon,
+and in 102 logs of the search `01c2cc0` still said `alert`. After a gap, the stretch now begins only at a reading that is dated after the newest. `a_reading_that_is_sent_again_just_after_a_gap_does_not_hide_it` fails without that.
+The price is that a gauge whose clock stands still is not low again after a gap until its clock moves.
