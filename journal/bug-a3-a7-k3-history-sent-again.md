@@ -79,11 +79,19 @@ Clocks were also set back twice, or set back with history, and uploads overlappe
 The second mend had brought in a false all-clear, in 110 logs. A jump back to before the window's start, but by less than `silent_after`, began a window that counted as whole before the gauge was back at its newest time. Before that mend, such readings were late and cleared nothing.
 One log also had a false `clear`. Such a window now cannot be whole until the gauge is back at that time, or, if the window that it left was not kept, until `silent_after` later. `readings_from_just_before_a_short_window_give_no_all_clear_in_a_flood` fails without that,
 and without each of its three guards. It left 2 of the 110, both of an agreement with a hold, one with a gap and one with a clock that was set back. They were not traced. It brought in no `clear` in a flood and lost no `alert`. The earlier search still has its 5 and 25 answers.
-Nobody else has tried to break this mend. The other faults that this search found are older, and are under "What is left".
+The other faults that this search found are older, and are under "What is left".
 
 That reader also judged the change to the two tests of a flood that was dated ahead, and accepts it. The first test was wrong to demand `clear` 15 minutes after the flood's last reading: a gauge that is still ahead and in flood, and sends history between two readings,
 gives the same log at the same times. It still demands one exact answer at each step, and now has one step more. It does allow `clear` ten minutes later, which is a cost of the fix and is listed below. It left the moment open between minutes 115 and 125,
 so `a_flood_that_was_dated_ahead_holds_the_gate_no_longer_than_its_readings_could_still_come` now demands the answer at every minute. The expected failure had to move too, or it would have failed for being early and not for its reading's three minutes of delay.
+
+A fourth reader ran the same 540,000 logs with the rules before `c42c8e3`, those before the mend for a gap (`ad05edd`, told at the end), and those after both. A further 90,000 had timestamps in steps of five minutes, silences of up to five hours,
+or history, and ended in five dry hours. While the rule truly held, neither mend brought in a `clear`, lost an `alert`, or left no alert document standing where one had stood. The 102 logs are gone. Ten still give `clear` where `01c2cc0` says `alert`,
+as they did before: nine with wild timestamps, and one with a clock that was set right. In the 90,000, neither mend kept a gauge from ending at `clear`, and every gauge with a true clock did so, through equal timestamps, gaps and silences.
+With coarse timestamps and history, 574 logs give `clear` where `01c2cc0` says `alert`, as they did before the mend for a gap. In the one that was worked through, the rounded times hide the rise, and `01c2cc0` had its alert from the copy.
+
+Both mends err toward an alert. Of the 540,000 logs, 2,873 have an alert while the true river is clear that they had not before `c42c8e3`. All are of an agreement, toward which a gauge now counts for longer after a jump back.
+For the mend for a gap there are 73. A few are of one gauge, whose rain after the gap now counts in full.
 
 ## What it cost
 
@@ -110,6 +118,7 @@ These are open too, and no fix has been tried for them. Each has an expected fai
 | A history of over `silent_after` spans a gap | An all-clear too soon, while the gate says `unknown` | The fresh window knows nothing of the gap | `a_long_history_that_spans_a_gap_…` |
 | A clock is set back, by however little, a flood follows, and an earlier reading is sent again | An all-clear and `clear` in the flood | That reading is dated after the flood's | `a_reading_from_before_a_clock_was_set_back_…` |
 | A timestamp is wild | `clear` in a flood, as counted above | The reading falls out of its window, or looks like a copy | `rain_with_a_wild_timestamp_…` |
+| A short history holds a rise and its end, and another gauge rises before the first is back at its newest time | A false alert of an agreement, since `c42c8e3` | The history raises the gauge again, and cannot bring it down | `a_rise_that_is_sent_again_with_its_end_…` |
 | Every upload reaches back by more than the window | A rise or a sum is never `clear`, where it was at `01c2cc0` | Each upload is a jump back, after which a window must pass | `uploads_that_overlap_by_more_than_the_window_…`, for each |
 
 One more of this kind is mended. A reading that was sent again just after a gap hid the gap, since the unbroken stretch began at that reading's time. That gave an all-clear and `clear` up to one reading too soon,
