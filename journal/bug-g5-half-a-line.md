@@ -52,7 +52,10 @@ A hash of the contents must now match too, and a file whose length is not that o
 The case of `mmap` has no test.
 
 A last reader made one sector of the input fail, on real processes. A file that could not be hashed passed for a new one, so three starts logged 261 readings for its first 87 rows, where the gauge before the hash logged 87.
-Such a file is now refused before any of it is read, and the same three starts logged none. `a_file_that_cannot_be_read_through_is_not_taken_for_a_new_one` fails without that. Nobody else has tried this mend.
+Such a file is now refused before any of it is read, and the same three starts logged none. `a_file_that_cannot_be_read_through_is_not_taken_for_a_new_one` fails without that.
+
+A second reader of that mend killed a real gauge on a file of 3,000 rows while the nodes were frozen, made its first read fail at the next start, and started it a third time. The second start was refused, and the gauge's last number was 3,000,
+as it was before the mend. An empty file, a deleted one, one without a last newline, `/dev/null`, a pipe, and files under `/proc` and `/sys` were read as they should be. A driver's file whose read fails was refused. Nothing broke.
 
 ## What it cost
 
