@@ -35,8 +35,11 @@ That reader sought a rule for `Weir gauge 7` and found none that is sound. It ha
 but a signed value cannot be taken back.
 
 A last reader found that this cost every row under `rain_time,rain_mm` and `level_timestamp,level_m`, even with `--columns`, since the first name passed for another kind. Both had been logged before.
-A name with `time` or `date` in it is now excused if the other names say nothing new. Both are logged again on real processes, and `a_column_of_times_may_be_named_after_what_is_measured` fails without that. Nobody else has tried this mend.
+A name with `time` or `date` in it is now excused if the other names say nothing new. Both are logged again on real processes, and `a_column_of_times_may_be_named_after_what_is_measured` fails without that.
 By reading, a message such as `COLD_START,WATCHDOG` under `time,level` has become one of those that are taken for a header.
+
+A second reader of that mend gave ten headers to real gauges with `--columns`, before it and after it. `rain_time,rain_mm` and `level_timestamp,level_m` keep their rows. The rows under `rain_time,level_cm`, `rain_time,mm` and `rain_time,value`
+are still not signed as levels, nor those under `rain_time,rain_in` as rain. But under `time,level`, those under `rain_time,Tot`, `Flow_Date,Avg` and `rain_to_date,level_m` are signed again, as at `01c2cc0`. Just before the mend they were refused.
 
 ## What it cost
 
@@ -49,3 +52,6 @@ The test is `known_issue_an_unknown_header_of_one_word_between_rows_is_taken_for
 
 The rule goes by lists of English words. So a banner or message that is not among them is still taken for a header, and its rows are skipped with the reason:
 `known_issue_a_banner_or_message_that_reads_like_a_header_costs_the_rows_under_it`. And a header that ends as a message does, such as `depth_low`, is taken for a bad value.
+
+A name with `time` or `date` in it is excused even if its kind is that of no column. So `rain_time,Tot` under `time,level` logs rain as a level, and exits with 1:
+`known_issue_a_header_that_names_another_kind_only_over_its_times_is_passed_over`. Excusing it only if it names the kind of a column that is read has not been tried.
