@@ -470,3 +470,20 @@ to 3,006 ms, in a stage whose p99 kept the limit. All three were in the second b
 
 **A reading of `b3b79ea` found no wrong answer, deadlock or panic.** It only withholds a refusal while an answer for the same piece is in the outbox, and the peer asks again by its own timer. Its test fails when the change is undone.
 A copy of a request that comes just after the answer has left can still be declined, if the peer's share is used up. If that answer is also lost, the piece goes to another peer, which costs only time.
+
+## After the round of bug fixes
+
+Someone who wrote neither the fixes nor the audit ran it on release builds of `569861b`, and of `34a453f`, which has the round's last change to the node's behaviour. **All six runs passed.** All had seed 1, and none was repeated.
+These are the first runs with `-power` since the journal [writes each batch twice](bug-n14-rot-in-the-last-batch.md). Each shared its cores with up to three other runs, of the audit or of [the outside check](outside-check.md#after-the-last-fixes),
+but for the plain run at `569861b`. Builds and tests ran on the same machine, whose load on 32 cores is given.
+
+| Run | Commit | Cores | Load | Checks passed | Worst stage's p99 | Longest timed wait | Slowest to resume | Slowest backlog | Its receipts, at p99 | Memory |
+|---|---|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| `-power` | `569861b` | 8 | 33 to 88 | 27 | 1.1 s | 2.1 s | 3.2 s | 5.0 s | 1.6 s | 66 MB |
+| `-quiet` | `569861b` | 8 | 38 to 88 | 19 | 0.7 s | 0.8 s | 2.2 s | | | 38 MB |
+| Plain | `569861b` | 8 | 5 to 52 | 26 | 1.3 s | 2.9 s | 2.1 s | 3.1 s | 0.9 s | 61 MB |
+| `-power` | `34a453f` | 12 | 14 to 36 | 27 | 1.0 s | 2.1 s | 2.6 s | 4.2 s | 1.2 s | 65 MB |
+| Plain | `34a453f` | 12 | 7 to 24 | 26 | 1.3 s | 2.3 s | 2.1 s | 3.4 s | 1.2 s | 66 MB |
+| `-quiet` | `34a453f` | 12 | 7 to 36 | 19 | 0.5 s | 0.5 s | 2.1 s | | | 36 MB |
+
+The column for receipts has the worst of each run's backlogs. The quiet run on two cores, which has missed before, was not repeated. One plain run at `558aba0`, earlier in the round, passed too.

@@ -100,10 +100,50 @@ A run at `01c2cc0` is a control: it shows that a new plan catches the bugs that 
 
 CI's step, `short -gauges 100 -untimed -doctor` on four nodes, ran 13 times on debug builds of `d6e8c6c`, `aedc160` and `5917780`, up to four at a time and once without root. It passed every time, with 29 of 29 lies caught.
 
+## After the last fixes
+
+The second reader, who wrote none of the fixes, repeated the check on release builds. **At `34a453f`, 14 of 18 runs passed. No run lost a saved reading, forked a log or logged a forgery, and none found a new bug.**
+Three missed promises about time, for bugs that are known and open. The fourth is explained below. By `ad05edd` the gauge's input and the follower's rules had been mended once more, and the node's behaviour had not changed.
+
+Each run was made once. Up to four at a time, [the audit's](independent-check.md#after-the-round-of-bug-fixes) included, shared eight cores at `569861b` and twelve after it. The load is that of the whole machine, which has 32.
+
+| | Commit | `-plan` | Nodes | Seed | Load | Verdict | Cause |
+|--:|---|---|--:|--:|---|---|---|
+| 49 | `569861b` | `short -doctor` | 4 | 4 | 46 to 84 | passed |  |
+| 50 | `569861b` | `known` | 13 | 4 | 7 to 31 | passed |  |
+| 51 | `569861b` | `twins` | 31 | 4 | 29 to 44 | passed |  |
+| 52 | `34a453f` | `known` | 7 | 5 | 15 to 36 | passed |  |
+| 53 | `34a453f` | `relapse` | 4 | 5 | 15 to 30 | passed |  |
+| 54 | `34a453f` | `field -gauges 40 -doctor` | 4 | 5 | 20 to 36 | passed |  |
+| 55 | `34a453f` | `behind` | 4 | 5 | 14 to 25 | passed |  |
+| 56 | `34a453f` | `twins -gauges 150` | 13 | 5 | 14 to 24 | passed |  |
+| 57 | `34a453f` | `chaos -gauges 100 -wire` | 7 | 5 | 15 to 24 | passed |  |
+| 58 | `34a453f` | `disks -gauges 100` | 7 | 5 | 13 to 19 | passed |  |
+| 59 | `34a453f` | `dry -wire` | 4 | 5 | 7 to 17 | passed |  |
+| 60 | `34a453f` | `wayout -gauges 60` | 7 | 5 | 7 to 14 | passed |  |
+| 61 | `34a453f` | `short -doctor` | 4 | 5 | 7 to 17 | passed |  |
+| 62 | `34a453f` | `hung -gauges 150` | 4 | 5 | 9 to 17 | broke coap-in-time, in-time | **The rest of O3:** first lines after 2 s, CoAP answers after 1 s and acknowledgements after 1.5 s, old receipts held for 1.5 s, and refusals for lack of time. The cores were 39 to 61% idle |
+| 63 | `34a453f` | `control` | 13 | 5 | 9 to 10 | passed |  |
+| 64 | `34a453f` | `rest` | 7 | 5 | 10 to 36 | passed |  |
+| 65 | `34a453f` | `handover -gauges 100` | 13 | 5 | 12 to 36 | passed |  |
+| 66 | `34a453f` | `lull` | 7 | 5 | 12 to 36 | broke true-refusals | Eight reads were refused by nodes that were catching up after a split. The refusals were true: see below |
+| 67 | `34a453f` | `far -gauges 100` | 7 | 5 | 19 to 36 | broke timely | **T2:** five stages of nine, as in runs 40 and 44. It took 3.6 s once with two far nodes, and 3.0 to 3.6 s in all four stages with three. The cores were 38 to 65% idle |
+| 68 | `34a453f` | `jitter` | 4 | 5 | 21 to 35 | broke timely | **T3, T5:** 3.04 s when every link turned to 300 ms, as in run 16, but with the cores 57% idle |
+| 69 | `34a453f` | `twins` | 31 | 5 | 13 to 29 | passed |  |
+| 70 | `ad05edd` | `field -gauges 40 -doctor` | 4 | 6 | 22 to 26 | passed |  |
+| 71 | `ad05edd` | `dry -wire` | 4 | 6 | 22 to 26 | passed |  |
+
+The doctor's lies were all caught: 61 in each `short`, and 8 in each `field`. The audit passed all six of its runs.
+
+**The refusals of run 66 were true, though the check failed.** Nodes 3 and 4 had shown round 15, with 3 entries, and were then split off and paused. At 17.16 s, just after the split had changed, they refused eight reads as "catching up".
+Others had by then shown round 25, with 8 entries, and the first entry that these two lacked had been seen 4.3 s before. Both showed round 25 some 40 ms later.
+So they were catching up, as P42 asks. But the check wants 16 rounds or 4.5 s, and a node counts from when it lost touch, which may be before that entry was saved.
+The check was not changed and the run was not repeated, so it stands as failed, and `lull` can fail so again.
+
 ## What it still lacks
 
 - Liars other than twins: so no seal that is withheld from a follower (A1), no pile of rounds (K5, R2), and no liar before a gauge (G1, G2, G8).
 - The firmware and Python as clients; CSV headers, SenML and full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks.
 - Slow disks (S2), upgrades (K8), hostile crowds (N5, N9 to N11), and a reader that is cut off with a third of the nodes (K6).
 - A backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`. The loggers' histories did not hit on A3's three patterns at `01c2cc0`.
-- Any run above 13 nodes, or of `audit/run -power` or `-quiet`, since the fixes began.
+- Any run above 31 nodes since the fixes began, or of the whole set by one command. `behind -gauges 1300` was not repeated.
