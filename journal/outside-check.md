@@ -29,7 +29,7 @@ Every plan now also asks `/l` over CoAP, and every plan under load asks `/readyz
 
 ### The second reading
 
-Someone who wrote neither the checks nor the node held each change against the frozen promises, and planted lies in the record of run 35. **One change was weaker than a promise, and has been made strict again.**
+Someone who wrote neither the checks nor the node held each change against the frozen promises, and planted lies in the record of run 35. **One change was weaker than a promise, and has been made strict again.** A third reader confirmed that this only adds a way to fail.
 
 | Change | Verdict |
 |---|---|
