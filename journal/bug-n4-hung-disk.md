@@ -51,7 +51,4 @@ Another reader then tried the limits on honest nodes, in four real valleys at on
 
 There is a new condition, `disk_stuck`, and a new field in the status, `disk_wait_ms`. A disk that takes a minute over one job gets its node restarted by whatever watches `/livez`.
 A program that embeds a node is left with the hung thread.
-
-## What is left
-
-Calls that hang on the protocol's own thread are [O3](bug-o3-hung-reads.md).
+Reads and writes of the log that hang are [O3](bug-o3-hung-reads.md).

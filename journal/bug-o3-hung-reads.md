@@ -1,11 +1,13 @@
 # O3. One hung read froze a node's whole API
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
 A preloaded library made a node's `pread` calls hang. The node then answered nobody, not even at `/openapi.json`, though a submission is to be answered after `wait_ms` whatever the disk does.
 With hung writes `wait_ms` was kept, but the reason given, "too many readings are waiting", was false.
+
+After a first fix, the outside check's plan `hung` still found late first lines, late CoAP answers, and a node that was `healthy` with a log 9.4 s old. A node whose write hung also ignored SIGTERM.
 
 ## The cause
 
@@ -16,7 +18,9 @@ But the bug is real. Restart the node and ask for a recent page, and `01c2cc0` f
 - Receipts and last numbers went to the disk's two threads even when memory had them, and waited there behind hung reads.
 - Such a read had no time limit.
 - A stop waited for those threads.
-- While a call to the disk held up the protocol's thread, the API went on serving a log that stood still.
+- The protocol's thread wrote the log's pieces, read them for peers, mended them, and opened files. While such a call blocked, the API went on serving a log that stood still.
+
+And an answer that needed an old receipt, its first line or acknowledgement included, waited for the scan until its whole wait was over.
 
 ## The fix
 
@@ -24,26 +28,32 @@ The API's thread reads only through `Reader::in_memory`, which cannot reach the 
 A stop waits 5 s for reads. Once the protocol's thread has been in one turn for 5 s, the node does not serve. One hung read still stops the scans for old receipts, and two stop all reads of old history, so a node is
 [`disk_stuck`](bug-n4-hung-disk.md) once any read has taken about 6 s, and fails `/livez` after a minute. The words for `overloaded` now say that time may have run out.
 
+The protocol's thread now makes no call to the disk after its start:
+
+- **Writes.** A full piece stays in memory, and is served from there, until a job has written it. A checkpoint's job first writes what is left of the pieces that it covers, under the same lock, so no sync can overtake a write.
+  Once 32 pieces wait, the log is *backed up*. The node then orders no further round, just as if a vertex were missing, and appends no fetched piece. So memory is bounded, and nothing is dropped.
+- **Reads for peers,** and for the comparison with a shorter seal, wait in a queue for a job. Each peer may have eight there. A piece that is in memory is sent at once.
+- **Mending** is a job, and the jobs open the files that they use.
+- A read or a write that hangs is timed like a sync. The node is `disk_stuck` after 5 s, and stops with its message after five minutes. A stop waits 10 s for all its threads together.
+
+Once a scan has stood in one read for 0.3 s, a line is sent after its first second, and receipts that are at hand after half of the wait. The old entries are then `overloaded`. A disk that is only busy is waited for as before,
+since after an outage thousands of gauges need their old receipts. Over CoAP, `/w` acknowledges an old entry after 0.1 s. After 1.5 s it and `/r` give the node's word, as documented, and the firmware then asks another node.
+
 ## The test
 
-`node/tests/api/hung_reads.rs`. Its four tests of the fix failed with it taken out.
+`node/tests/api/hung_reads.rs` has both former expected failures. The one for writes now gives its store threads, as a real node's has. `hung_log.rs` of the executions has the queue, the comparison, the backed-up log and the stop.
+`store/src/tests/jobs.rs` cuts the power while pieces wait, reads all over such a log, and counts that the caller never reaches the disk. Four planted bugs are named `hung-…`.
 
 ## Attempts to break it
 
-With `/proc` spared and the node restarted, a recent page hangs. Beside it the oldest entry is refused after its 1.0 s, and the newest entry and `/openapi.json` are answered in under 3 ms.
+The outside check's plan `hung`, unchanged, with four nodes, 150 gauges and seed 5, had broken `in-time` and `coap-in-time`. Now every check held, with 53,396 answers timed.
+
 The first script, unchanged, still freezes the node by way of `/proc`. To read that file with another call would only have hidden it from the script.
-A second reader tried only its limits, on [paused nodes and slow disks](bug-n4-hung-disk.md#attempts-to-break-it), and found no false alarm.
+A second reader tried the first fix's limits, on [paused nodes and slow disks](bug-n4-hung-disk.md#attempts-to-break-it), and found no false alarm.
 
 ## What it cost
 
+A node has three more threads, and a read for a peer takes one more step. One read that hangs for five minutes now stops a node that could still have voted.
+Firmware from before this fix takes the node's word for silence, and leaves when its own time is up. The simulator still writes and reads pieces at once, so only the tests above and real nodes run the new jobs.
+
 `tidewatch_disk_free_bytes` can be 2 s old, and stands still while the scrub's read hangs. A node that is paused in the middle of a turn for over 5 s refuses clients until that turn has ended.
-
-## What is left
-
-The protocol's thread still writes the log's pieces and reads them for peers. If such a call blocks, the node counts as down and ignores SIGTERM. For the first 5 s it still answers from its log,
-and a submission's first line, or its acknowledgement over CoAP, comes only when its wait is over. `known_issue_a_write_that_blocks_does_not_hold_up_the_protocols_thread` shows the cause.
-The cure is to make those calls jobs, and to keep pieces in memory until they are written. That was not tried.
-
-The first line and the acknowledgement also wait for the scan for an old entry, and so for a hung read. `known_issue_a_first_line_comes_at_once_though_a_read_hangs` shows that.
-
-The outside check hung one node of four in its syncs, writes, reads and all three, under 150 gauges. It found only these late answers: 37 of about 51,000 that it timed. The eleven that it printed came within 2.1 s.

@@ -119,6 +119,8 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
     }
     let answer = match (code, rest) {
         (EMPTY | CHANGED, []) => Answer::Acknowledged(None),
+        // The entry is in its log, but its disk has not given the receipt in time.
+        (CHANGED, [1, _, _]) => Answer::Unavailable,
         (CHANGED, [2, proof @ ..]) => Answer::Proof(None, proof),
         (CHANGED, [3, rest @ ..]) => {
             let logged = Entry::parse(rest)?;

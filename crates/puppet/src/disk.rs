@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{Entry, Hash, Round, Seal, SensorId};
-use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES, Recovered};
+use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES, Read, Recovered};
 
 /// What survives a power cut.
 #[derive(Clone, Default)]
@@ -28,6 +28,10 @@ pub struct Disk {
     pub damaged: BTreeSet<u64>,
     /// Whether their roots are still known.
     pub has_index: bool,
+    /// If this is set, no piece is in memory, and only this many more reads end.
+    pub reads_left: Option<usize>,
+    /// Whether writes of the log hang, so that it is backed up.
+    pub writes_hang: bool,
 }
 
 #[derive(Clone, Default)]
@@ -45,6 +49,9 @@ pub(crate) struct Mounted {
     /// What the sync and the checkpoint that are under way will make durable.
     syncing: Option<Vec<(Round, Vec<u8>)>>,
     checkpointing: Option<Entries>,
+    /// The reads that have ended, and what the one that is under way is for.
+    reads: u64,
+    reading: Option<(Range<u64>, u64)>,
 }
 
 impl Disk {
@@ -64,7 +71,15 @@ impl Mounted {
         let Disk { journal, log, is_lost, .. } = lock(&disk).clone();
         let records = journal.into_iter().map(|(_, record)| record).collect();
         (
-            Self { disk, unsynced: Vec::new(), log, syncing: None, checkpointing: None },
+            Self {
+                disk,
+                unsynced: Vec::new(),
+                log,
+                syncing: None,
+                checkpointing: None,
+                reads: 0,
+                reading: None,
+            },
             if is_lost { Recovered::Lost } else { Recovered::Sound(records) },
         )
     }
@@ -154,7 +169,38 @@ impl Log for Mounted {
     }
 
     fn piece(&mut self, range: Range<u64>, size: u64) -> Option<(Vec<Entry>, Vec<Hash>)> {
+        assert!(self.is_at_hand(range.clone(), size), "the protocol waited for a read");
         piece(&self.log.entries, range, size)
+    }
+
+    fn is_at_hand(&self, _: Range<u64>, _: u64) -> bool {
+        lock(&self.disk).reads_left.is_none()
+    }
+
+    fn poll_read(&mut self, range: Range<u64>, size: u64) -> io::Result<Option<Read>> {
+        assert_eq!(
+            *self.reading.get_or_insert((range.clone(), size)),
+            (range.clone(), size),
+            "two reads at once"
+        );
+        if !take_one(&mut lock(&self.disk).reads_left) {
+            return Ok(None);
+        }
+        (self.reading, self.reads) = (None, self.reads + 1);
+        let piece = piece(&self.log.entries, range, size);
+        Ok(Some(piece.map_or(Read::Missing, |(entries, proof)| Read::Proved(entries, proof))))
+    }
+
+    fn is_backed_up(&self) -> bool {
+        lock(&self.disk).writes_hang
+    }
+
+    fn oldest_write(&self) -> Option<u64> {
+        self.is_backed_up().then_some(0)
+    }
+
+    fn oldest_read(&self) -> Option<u64> {
+        self.reading.as_ref().map(|_| self.reads)
     }
 
     fn damage(&self, from: u64) -> Option<Range<u64>> {

@@ -5,7 +5,7 @@
 //! may take the job's effects for granted meanwhile, because a job that fails stops the store for good.
 
 use std::collections::VecDeque;
-use std::fmt::Debug;
+use std::fmt::{self, Debug};
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 
@@ -39,7 +39,11 @@ enum Operation {
     Remove(String),
     Sync(File),
     SyncNames,
+    Call(Call),
 }
+
+/// Work on the log's files that cannot be listed in advance. It does not sync.
+struct Call(Box<dyn FnOnce() -> io::Result<()> + Send>);
 
 /// The store's end of a [`Runner`].
 #[derive(Debug, Default)]
@@ -111,6 +115,10 @@ impl Operations {
         self.list.push_back(Operation::SyncNames);
     }
 
+    pub(crate) fn call(&mut self, call: impl FnOnce() -> io::Result<()> + Send + 'static) {
+        self.list.push_back(Operation::Call(Call(Box::new(call))));
+    }
+
     /// Does them all on this thread.
     pub(crate) fn run(mut self) -> io::Result<()> {
         (0..self.list.len()).try_for_each(|_| self.run_next())
@@ -123,7 +131,14 @@ impl Operations {
             Operation::Remove(name) => self.files.remove(&name),
             Operation::Sync(file) => file.sync(),
             Operation::SyncNames => self.files.sync_names(),
+            Operation::Call(Call(call)) => call(),
         })
+    }
+}
+
+impl Debug for Call {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Call")
     }
 }
 

@@ -11,7 +11,7 @@ use tidewatch_client::api::{LINES, Outcome, Problem, Reason, SensorLast, Submitt
 use tidewatch_node::{Condition, Limits};
 use tidewatch_proof::{Entry, Gap, Head, NodeId, Payload, SensorId, Valley};
 use tidewatch_protocol::Log;
-use tidewatch_store::{Disk, DiskFile, MemoryDisk, Store};
+use tidewatch_store::{Disk, DiskFile, Job, MemoryDisk, Store};
 
 use crate::rig::{PATIENCE, Rig, decode, lines, submission, until};
 
@@ -105,9 +105,16 @@ impl DiskFile for Hanging<Arc<dyn DiskFile>> {
     }
 }
 
-fn old_entry(valley: &Valley, number: u64) -> Entry {
+pub(crate) fn old_entry(valley: &Valley, number: u64) -> Entry {
     let gap = Gap { sensor: SensorId(0), from: number, to: number };
     valley.sensors[0].sign(&valley.roster.params().network, &Payload::Gap(gap)).unwrap()
+}
+
+/// A node whose old entries are behind reads that hang, until the second value is dropped.
+pub(crate) fn with_hung_reads() -> (Rig, impl Sized) {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_hang.store(true, SeqCst);
+    (rig, switch)
 }
 
 /// A node that has been restarted, so that even the newest whole pieces are on its disk alone.
@@ -116,6 +123,10 @@ fn restarted(limits: Limits) -> (Rig, Switch) {
 }
 
 fn restarted_with(limits: Limits, size: u64) -> (Rig, Switch) {
+    restarted_as(limits, size, |store| store)
+}
+
+fn restarted_as(limits: Limits, size: u64, equip: fn(Store) -> Store) -> (Rig, Switch) {
     let switch = Switch::default();
     let rig = Rig::with_store(limits, |valley, disk| {
         let params = valley.roster.params();
@@ -124,9 +135,19 @@ fn restarted_with(limits: Limits, size: u64) -> (Rig, Switch) {
         store.append(&entries, &Vec::from_iter(entries.iter().map(Entry::leaf))).unwrap();
         let head = Head { round: 1, size, root: store.frontier().root() };
         store.publish(valley.seal(head)).and_then(|()| store.begin_checkpoint()).unwrap();
-        Store::open(Hanging(disk, switch.0.clone()), &params, NodeId(0)).unwrap().0
+        equip(Store::open(Hanging(disk, switch.0.clone()), &params, NodeId(0)).unwrap().0)
     });
     (rig, switch)
+}
+
+/// Gives a store a thread for each kind of job, as a real node does.
+fn with_threads(store: Store) -> Store {
+    let runner = || {
+        let (jobs, queue) = mpsc::channel();
+        thread::spawn(|| queue.into_iter().for_each(Job::run));
+        jobs
+    };
+    store.with_runners(runner(), runner(), runner()).with_log_runners(runner(), runner(), runner())
 }
 
 /// Sends a request, and leaves its answer unread.
@@ -218,8 +239,7 @@ fn a_node_is_not_healthy_while_a_read_hangs() {
 }
 
 #[test]
-#[should_panic(expected = "the first line waited for the disk")]
-fn known_issue_a_first_line_comes_at_once_though_a_read_hangs() {
+fn a_first_line_comes_at_once_though_a_read_hangs() {
     let (rig, switch) = restarted(Limits::default());
     switch.0.reads_hang.store(true, SeqCst);
     let (began, body) = (Instant::now(), submission(&[old_entry(&rig.valley, 1)]));
@@ -227,9 +247,19 @@ fn known_issue_a_first_line_comes_at_once_though_a_read_hangs() {
     assert!(began.elapsed() < Duration::from_secs(2), "the first line waited for the disk");
 }
 
-/// The next entry fills a piece, which the protocol's thread writes.
-fn held_up_by_a_write() -> (Rig, Switch) {
+#[test]
+fn a_receipt_at_hand_is_not_held_to_the_end_of_the_wait_for_a_hung_read() {
     let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_hang.store(true, SeqCst);
+    let (began, entries) = (Instant::now(), [1, OLD_ENTRIES].map(|number| old_entry(&rig.valley, number)));
+    let outcomes = rig.submit(&entries, 6000).1.outcomes;
+    assert!(outcomes[0] == Outcome::refused(Reason::Overloaded) && outcomes[1].has_proof());
+    assert!(began.elapsed() < Duration::from_secs(6), "the receipt waited for the disk");
+}
+
+/// The next entry fills a piece. A store without threads leaves the writing to the protocol's.
+fn held_up_by_a_write(equip: fn(Store) -> Store) -> (Rig, Switch) {
+    let (rig, switch) = restarted_as(Limits::default(), OLD_ENTRIES, equip);
     switch.0.writes_hang.store(true, SeqCst);
     let entry = rig.reading(1, 1, 0);
     rig.script().waiting.push(entry);
@@ -239,7 +269,7 @@ fn held_up_by_a_write() -> (Rig, Switch) {
 
 #[test]
 fn a_log_that_stands_still_behind_a_hung_write_is_not_served() {
-    let (rig, switch) = held_up_by_a_write();
+    let (rig, switch) = held_up_by_a_write(|store| store);
     assert_eq!(rig.submit(&[rig.reading(2, 1, 0)], 1000).0, 503);
     until(|| rig.get("/v1/sensors/1").status() == 503);
     assert_eq!(rig.submit(&[rig.reading(2, 1, 0)], 30_000).1.outcomes, [Outcome::refused(Reason::NotReady)]);
@@ -248,8 +278,7 @@ fn a_log_that_stands_still_behind_a_hung_write_is_not_served() {
 }
 
 #[test]
-#[should_panic(expected = "the protocol's thread waits for the disk")]
-fn known_issue_a_write_that_blocks_does_not_hold_up_the_protocols_thread() {
-    let (rig, _switch) = held_up_by_a_write();
+fn a_write_that_blocks_does_not_hold_up_the_protocols_thread() {
+    let (rig, _switch) = held_up_by_a_write(with_threads);
     assert!(rig.get("/v1/status").status() == 200, "the protocol's thread waits for the disk");
 }

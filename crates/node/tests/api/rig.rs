@@ -248,7 +248,7 @@ impl Engine for Scripted {
         let Status { sealed_round, sealed_size, log_size, .. } = &mut script.status;
         (*sealed_round, *sealed_size, *log_size) = (*sealed_round + 1, size, size);
         self.store.publish(self.valley.seal(Head { round: *sealed_round, size, root }))?;
-        self.store.begin_checkpoint()
+        if self.store.poll_checkpoint()? { self.store.begin_checkpoint() } else { Ok(()) }
     }
 
     fn want_seal(&mut self) {

@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 use std::io;
 
 use tidewatch_proof::merkle::prefix_root;
-use tidewatch_proof::{Entry, Head, NodeId, Round, Seal};
+use tidewatch_proof::{Entry, Hash, Head, NodeId, Round, Seal};
 
 use super::Machine;
 use crate::safety::wal::{Position, Record};
 use crate::tuning::{SEAL_SYNC_PACES, SEALS_MAX};
-use crate::wire::vote::Certificate;
+use crate::wire::message::Span;
+use crate::wire::vote::{Aggregate, Certificate, Statement};
 use crate::{Fork, Time};
 
 #[derive(Default)]
@@ -53,10 +54,12 @@ impl Forks {
 }
 
 impl Machine {
-    /// The seal of this node's that a head cannot stand beside, if there is one. The head may be unchecked.
+    /// The seal of this node's that another cannot stand beside, if there is one. The other may be unchecked.
     ///
-    /// A longer log cannot be judged yet. If it does not begin with this node's, its first piece will show that.
-    pub(super) fn contradicted_by(&mut self, from: NodeId, head: &Head) -> Option<Seal> {
+    /// A longer log cannot be judged yet. If it does not begin with this node's, its first piece will show that. One that
+    /// ends in a piece which only the disk has is judged once that is read.
+    pub(super) fn contradicted_by(&mut self, from: NodeId, rival: &Aggregate) -> Option<Seal> {
+        let Statement::Seal(head) = &rival.statement else { return None };
         if self.forks.agreed.contains(head) {
             return None;
         }
@@ -67,10 +70,13 @@ impl Machine {
         }
         let own =
             logged.filter(|own| head.size < own.head.size && self.cx.shares.may_read(from, self.cx.now))?;
-        // The proof is checked, so that damage to the disk cannot pass for a fork.
-        let (entries, proof) = self.storage.piece(head.size..head.size + 1, own.head.size)?;
-        let leaves = Vec::from_iter(entries.iter().map(Entry::leaf));
-        if prefix_root(head.size, &leaves, &proof, own.head.size, &own.head.root)? != head.root {
+        let span = Span { start: head.size, end: head.size + 1, size: own.head.size };
+        if !self.storage.is_at_hand(span.start..span.end, span.size) {
+            self.reads.compare(from, span, rival.clone(), own);
+            return None;
+        }
+        let (entries, proof) = self.storage.piece(span.start..span.end, span.size)?;
+        if is_foreign(head, &own, &entries, &proof)? {
             return Some(own);
         }
         self.forks.note_agreed(*head);
@@ -127,6 +133,13 @@ impl Machine {
             self.forks.unsynced = None;
         }
     }
+}
+
+/// Whether the log of `own` does not begin with that of a shorter head, going by the entry that follows that.
+/// `None` if the entry's proof is false, so that damage to the disk cannot pass for a fork.
+pub(super) fn is_foreign(head: &Head, own: &Seal, entries: &[Entry], proof: &[Hash]) -> Option<bool> {
+    let leaves = Vec::from_iter(entries.iter().map(Entry::leaf));
+    Some(prefix_root(head.size, &leaves, proof, own.head.size, &own.head.root)? != head.root)
 }
 
 /// Whether the heads alone show that they are not of one log.

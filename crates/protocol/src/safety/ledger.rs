@@ -143,6 +143,9 @@ impl Ledger {
         if self.needs_sync || self.dag_version.replace(dag.version()) == Some(dag.version()) {
             return;
         }
+        // The tail waits for a log that is backed up as it does for a missing vertex, so that neither can grow.
+        let has_room = !log.is_backed_up();
+        self.dag_version = self.dag_version.filter(|_| has_room);
         for round in self.decided + 1.. {
             let follows_decided = round == self.decided + 1;
             let decided = follows_decided
@@ -151,8 +154,8 @@ impl Ledger {
             if self.kept(round).is_some_and(|earlier| Some(earlier) != kept) {
                 self.undo_from(round);
             }
-            let is_ordered =
-                round <= self.speculated() || kept.is_some_and(|kept| self.extend(params, dag, log, kept));
+            let is_ordered = round <= self.speculated()
+                || has_room && kept.is_some_and(|kept| self.extend(params, dag, log, kept));
             if !is_ordered {
                 return;
             }

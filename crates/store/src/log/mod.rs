@@ -11,10 +11,12 @@ mod index;
 mod inspection;
 mod layout;
 mod lookup;
+mod mend;
 mod piece;
 mod reader;
 mod salvage;
 mod scan;
+mod unwritten;
 mod view;
 mod writer;
 
@@ -32,4 +34,5 @@ struct Shared {
     archive: archive::Archive,
     /// Never held during a call to the disk.
     view: Mutex<view::View>,
+    unwritten: unwritten::Unwritten,
 }

@@ -16,9 +16,11 @@ pub(super) struct View {
     pub(super) seal: Option<Seal>,
     /// Each sensor's place under `seal`.
     pub(super) sensors: Vec<Latest>,
-    /// The number of pieces on disk. The tail is the next.
+    /// The number of full pieces. The tail is the next.
     pub(super) stored: u64,
-    /// The last few stored pieces, oldest first.
+    /// How many of them are known to be in the files. Nothing is looked for there of any other.
+    pub(super) written: u64,
+    /// The last few full pieces, and all that are not written, oldest first.
     hot: VecDeque<Arc<Piece>>,
     hot_pieces_max: usize,
     tail: Arc<Piece>,
@@ -35,7 +37,8 @@ pub(super) struct Latest {
 impl View {
     pub(super) fn new(stored: u64, tail: Piece, hot_pieces_max: usize) -> Self {
         let (hot, nodes) = Default::default();
-        Self { seal: None, sensors: Vec::new(), stored, hot, hot_pieces_max, tail: Arc::new(tail), nodes }
+        let tail = Arc::new(tail);
+        Self { seal: None, sensors: Vec::new(), stored, written: stored, hot, hot_pieces_max, tail, nodes }
     }
 
     pub(super) fn sealed_size(&self) -> u64 {
@@ -82,11 +85,18 @@ impl View {
         self.seal = Some(seal);
     }
 
-    /// Starts a new tail, once the full one is on disk.
+    /// Starts a new tail, in place of the full one.
     pub(super) fn tail_stored(&mut self) {
         self.hot.push_back(std::mem::replace(&mut self.tail, Arc::new(Piece::new(Vec::new()))));
         self.stored += 1;
-        if self.hot.len() > self.hot_pieces_max {
+    }
+
+    /// Notes that so many pieces are in the files, and lets go of the old ones among them.
+    pub(super) fn note_written(&mut self, written: u64) {
+        if std::mem::replace(&mut self.written, written) == written {
+            return;
+        }
+        while self.hot.len() > self.hot_pieces_max && self.first_hot() < written {
             self.hot.pop_front();
         }
         let first_hot = self.first_hot();
