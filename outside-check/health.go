@@ -15,13 +15,24 @@ const unwellMs = 6000
 const roundsKept, lateMs = 16, 5000
 
 // unready says whether a node may say that it is starting, catching up or mending. One that has served since its start, on a sound log,
-// must have been far behind at some instant of the request. Each node is followed, so the record has its seals as they came.
+// must have lacked a saved entry at some instant of the request, and been far behind then.
+// Each node is followed, so the record has its seals as they came.
 func (j *Judge) unready(e *Event) bool {
 	behind := func(at float64) bool {
-		return newest(j.rounds[-1], at)-newest(j.rounds[e.Proc], at) >= roundsKept || j.seenAt(j.shownBy(e.Proc, at)) < at-lateMs+slack
+		lacked := at - j.seenAt(j.shownBy(e.Proc, at))
+		far := newest(j.rounds[-1], at)-newest(j.rounds[e.Proc], at) >= roundsKept || lacked > lateMs-slack || j.outOfTouch(e.Proc, at)
+		return lacked > -slack && far
 	}
 	return !j.wasServing(e) || j.rotten(e) || behind(e.From) || behind(e.At) ||
 		slices.ContainsFunc(j.rounds[e.Proc], func(s Shown) bool { return s.at > e.From && s.at < e.At && behind(s.at) })
+}
+
+// outOfTouch says whether a node has shown no new seal for lateMs, and that not for a rest alone: it was paused, or it has
+// missed a round for a second. Seals bear no time, so all that such a node can know is that its log may be that far behind.
+func (j *Judge) outOfTouch(p int, at float64) bool {
+	round, since := newest(j.rounds[p], at), at-lateMs+slack
+	paused := slices.ContainsFunc(j.history[p], func(h *Event) bool { return h.Text == "continued" && h.At < at && newest(j.rounds[p], h.At) == round })
+	return newest(j.rounds[p], since) == round && (paused || newest(j.rounds[-1], at-1000) > round)
 }
 
 // delayed is the longest that the wire was holding a datagram back, in the 20 s before some time.

@@ -1,0 +1,40 @@
+package main
+
+import "testing"
+
+// Node 0 says at 17.16 s that it is catching up. The first history is that of a run of `lull`.
+func TestOnlyANodeThatIsBehindMaySaySo(t *testing.T) {
+	type seal struct {
+		at          float64
+		round, size int64
+	}
+	old := seal{10780, 15, 3}
+	for name, h := range map[string]struct {
+		own, others    []seal
+		paused, isTrue bool
+	}{
+		"cut off for 6 s, and lacking an entry for 4":  {[]seal{old}, []seal{old, {12866, 16, 5}, {17110, 25, 8}}, false, true},
+		"paused in a rest, and lacking an entry now":   {[]seal{old}, []seal{old, {17150, 16, 4}}, true, true},
+		"resting, and a moment late with a seal":       {[]seal{old}, []seal{old, {17150, 16, 4}}, false, false},
+		"paused, and level":                            {[]seal{old}, []seal{old}, true, false},
+		"cut off for 3 s":                              {[]seal{{14000, 15, 3}}, []seal{{14000, 15, 3}, {14100, 16, 5}}, true, false},
+		"cut off for 6 s, and lacking no entry":        {[]seal{old}, []seal{old, {12866, 16, 3}}, true, false},
+		"many rounds behind, and lacking no entry":     {[]seal{old}, []seal{old, {17000, 40, 3}}, false, false},
+		"many rounds behind, and lacking an entry":     {[]seal{{16000, 15, 3}}, []seal{{16000, 15, 3}, {17000, 40, 9}}, false, true},
+		"getting seals, and lacking an entry for long": {[]seal{old, {17000, 16, 3}}, []seal{old, {12000, 20, 5}}, false, true},
+	} {
+		start := &Event{Kind: "start", At: 400}
+		j := &Judge{history: map[int][]*Event{0: {start}}, served: map[*Event]float64{start: 2000}, shown: map[int][]Shown{}, rounds: map[int][]Shown{}}
+		for p, seals := range map[int][]seal{0: h.own, -1: h.others} {
+			for _, s := range seals {
+				j.shown[p], j.rounds[p] = append(j.shown[p], Shown{s.at, s.size}), append(j.rounds[p], Shown{s.at, s.round})
+			}
+		}
+		if h.paused {
+			j.history[0] = append(j.history[0], &Event{Kind: "signal", Text: "continued", At: 16266})
+		}
+		if j.unready(&Event{From: 17160, At: 17161}) != h.isTrue {
+			t.Errorf("%s: the refusal should be judged %v", name, h.isTrue)
+		}
+	}
+}
