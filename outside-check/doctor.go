@@ -144,6 +144,55 @@ var fieldLies = []Lie{
 	{"mqtt-keeps", 1, kind("published"), func(e *Event) { e.Code++ }},
 }
 
+// These have theirs only in the plan `liars`.
+var toolLies = []Lie{
+	{"certified", 1, served("submitted"), func(e *Event) { e.Answer.Seal.Head.Round++ }},
+	{"durable", 1, served("python submit"), func(e *Event) { e.Answer.Index-- }},
+	{"durable", 1, served("forgetful"), func(e *Event) { e.Answer.Index-- }},
+	{"tool-saves", 1, served("submitted"), func(e *Event) { e.Wait++ }},
+	{"tool-saves", 1, served("python submit"), func(e *Event) { e.Wait++ }},
+	{"tool-saves", 1, said("saved"), func(e *Event) { e.Text = "saved 99999" }},
+	{"tool-saves", all, said("saved"), func(e *Event) { e.At -= 2000 }},
+	{"tool-last", 1, served("python last"), func(e *Event) { e.Answer.Last /= 2 }},
+	{"tool-last", 1, served("python last"), func(e *Event) { e.Answer.Last *= 2 }},
+	{"tool-last", all, served("tailed"), func(e *Event) { e.From = e.At + 1000 }},
+	{"tool-reads", 1, served("tailed"), func(e *Event) { e.Answer.Outcomes[1].Entry[24] ^= 1 }},
+	{"tool-reads", 1, served("python follow"), func(e *Event) { e.Answer.Outcomes = e.Answer.Outcomes[1:] }},
+	{"tool-serves", all, served("tailed"), func(e *Event) { e.Answer.Error = "no node answers" }},
+	{"tool-keeps", 1, asked("given", "forgetful"), func(e *Event) { e.Code++ }},
+	{"tool-keeps", all, said("saved"), func(e *Event) { e.Text = "recorded 1" }},
+	{"whole-rows", all, kind("final"), func(e *Event) {
+		for _, entry := range e.Answer.Entries {
+			entry[26] = 0
+		}
+	}},
+	{"follows-all", 1, kind("steady"), func(e *Event) { e.Answer.Index-- }},
+	{"follows-soon", all, kind("steady"), func(e *Event) { e.At += float64(1000 + 2000*f + slack) }},
+	{"gate-safe", all, kind("steady gate"), func(e *Event) { e.Code = 0 }},
+	{"same-alerts", all, func(e *Event) bool { return e.Kind == "document" && e.Code == 1 }, func(e *Event) { e.Answer.Summary = "" }},
+}
+
+// And these in the plan `mistakes`.
+var mistakeLies = []Lie{
+	{"refuses", 1, kind("mistake"), func(e *Event) { e.Code = 0 }},
+	{"refuses", 1, kind("mistake"), func(e *Event) { e.Code = 101 }},
+	{"leaves-alone", 1, kind("mistake"), func(e *Event) { e.Lacks = "a file" }},
+	{"keeps-secrets", 1, kind("secrets"), func(e *Event) { e.Code++ }},
+	{"true-tools", 1, asked("doubted", "status"), func(e *Event) { e.Code = 0 }},
+	{"no-reflection", 1, kind("reflected"), func(e *Event) { e.Code = 1 }},
+	{"rests", all, kind("rested"), func(e *Event) { e.Code = 0 }},
+	{"rests", 1, kind("rested"), func(e *Event) { e.Wait *= 9 }},
+	{"true-refusals", 1, answer("odd", "saved"), refuse("bad_signature", 422)},
+}
+
+func served(kind string) func(*Event) bool {
+	return func(e *Event) bool { return e.Kind == kind && e.Answer != nil && e.Answer.Error == "" }
+}
+
+func said(word string) func(*Event) bool {
+	return func(e *Event) bool { return e.Kind == "firmware" && strings.HasPrefix(e.Text, word) }
+}
+
 func asked(kind, rule string) func(*Event) bool {
 	return func(e *Event) bool { return e.Kind == kind && e.Text == rule }
 }
@@ -172,7 +221,14 @@ func verdict(control, doctored bool) string {
 	j := judge(events, os.Stdout)
 	if j.report(os.Stdout); doctored {
 		var missed []string
-		lies := slices.DeleteFunc(map[bool][]Lie{false: lies, true: fieldLies}[fielded], func(lie Lie) bool { return untimed && !has(timeless, lie.check) })
+		if fielded {
+			lies = fieldLies
+		} else if lying {
+			lies = toolLies
+		} else if mistaken {
+			lies = mistakeLies
+		}
+		lies := slices.DeleteFunc(lies, func(lie Lie) bool { return untimed && !has(timeless, lie.check) })
 		for i, lie := range lies {
 			if !lie.caught(j) {
 				missed = append(missed, fmt.Sprint(lie.check, " (", i, ")"))

@@ -21,7 +21,7 @@ var rules = map[string][]int{"r0": {0}, "r1": {1}, "r2": {2}, "two": {0, 1, 2}}
 var overMQTT = []string{"--mqtt", "127.0.0.1:" + stateBroker, "--secret", "valley/secret"}
 
 func command(args ...string) *exec.Cmd {
-	cmd := exec.Command(program, args...)
+	cmd := exec.Command(version(&toolsEarlier), args...)
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "TIDEWATCH_ROSTER=roster.toml")
 	return cmd
 }
@@ -30,6 +30,7 @@ func command(args ...string) *exec.Cmd {
 func background(kind string, cmd *exec.Cmd, expected *atomic.Bool) (done chan bool) {
 	out, log := must(cmd.StdoutPipe()), must(os.OpenFile(dir+"/"+kind+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
 	cmd.Stderr, done = log, make(chan bool)
+	record(Event{Kind: "launched", Proc: -1, Text: kind, Code: map[bool]int{true: 1}[cmd.Path == earlier]})
 	must(0, cmd.Start())
 	log.Close()
 	go func() {
@@ -74,7 +75,7 @@ func spooledGauge() {
 	}
 }
 
-func follower(stop *atomic.Bool) {
+func writeRules() {
 	text := "sender = \"check@example.org\"\n"
 	for name, ids := range rules {
 		var gauges []string
@@ -86,14 +87,21 @@ func follower(stop *atomic.Bool) {
 			text += "agree = 2\n"
 		}
 	}
-	args := []string{"follow", "--json", "--rules", "valley/rules.toml", "--state", "valley/state", "--bookmark", "valley/bookmark", "--alerts", "valley/alerts"}
 	if fielded {
 		for i, l := range loggers {
 			text += l.rule(loggerSensor(i))
 		}
-		args = append(args, overMQTT...)
 	}
 	must(0, os.WriteFile(dir+"/valley/rules.toml", []byte(text), 0o644))
+}
+
+func follower(stop *atomic.Bool) {
+	args := []string{"follow", "--json", "--rules", "valley/rules.toml", "--state", "valley/state", "--bookmark", "valley/bookmark", "--alerts", "valley/alerts"}
+	if fielded {
+		args = append(args, overMQTT...)
+	} else if lying {
+		args = append(args, "--node", "0")
+	}
 	for r := random(9011); !stop.Load(); sleep(pick(r, 0, 0, r.IntN(7000))) {
 		cmd, expected := command(args...), new(atomic.Bool)
 		done := background("follower", cmd, expected)
@@ -123,6 +131,9 @@ func startField() (finish func()) {
 	var group sync.WaitGroup
 	var stop atomic.Bool
 	group.Go(spooledGauge)
+	if writeRules(); lying {
+		startTools(&group)
+	}
 	gate := func(id int, kind string, names []string, source ...string) {
 		for r := random(id); !stop.Load(); sleep(100) {
 			rule := pick(r, names...)
@@ -150,7 +161,7 @@ func startField() (finish func()) {
 
 // auditAndVerify has `audit` pass some correct nodes' logs, and `verify` pass true receipts and alerts but no false receipt.
 func auditAndVerify() {
-	correct := some(3, without(nodes, twins()...))
+	correct := some(3, without(nodes, append(twins(), fronted...)...))
 	outcome("checked", "audit", command("audit", "--node", strings.Trim(strings.ReplaceAll(fmt.Sprint(correct), " ", ","), "[]")))
 	if alerts, _ := os.ReadDir(dir + "/valley/alerts"); len(alerts) > 0 {
 		for range 3 {

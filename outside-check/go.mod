@@ -9,6 +9,10 @@ require (
 	github.com/hdevalence/ed25519consensus v0.2.0
 	golang.org/x/mod v0.44.0
 	golang.org/x/sys v0.48.0
+	lukechampine.com/blake3 v1.5.3
 )
 
-require github.com/bits-and-blooms/bitset v1.25.0 // indirect
+require (
+	github.com/bits-and-blooms/bitset v1.25.0 // indirect
+	github.com/klauspost/cpuid/v2 v2.0.9 // indirect
+)

@@ -21,23 +21,25 @@ import (
 )
 
 type Judge struct {
-	events   []Event // a copy, in which CoAP's replies are also answers
-	lock     sync.Mutex
-	broken   map[string][]string
-	cases    map[string]int
-	notes    map[string]int
-	log      []Hex
-	stored   []tlog.Hash
-	roots    sync.Map
-	bySensor map[int][]int64    // the indices of each sensor's entries
-	signedAt map[string]float64 // of each honest payload
-	history  map[int][]*Event   // each process's starts, signals and bad disks
-	twinAt   map[int]float64
-	shown    map[int][]Shown // each process's longest log so far; under -1, anyone's
-	rounds   map[int][]Shown // the same, with each one's newest round in place of a size
-	served   map[*Event]float64
-	weathers []*Event
-	machine  []*Event
+	events    []Event // a copy, in which CoAP's replies are also answers
+	lock      sync.Mutex
+	broken    map[string][]string
+	cases     map[string]int
+	notes     map[string]int
+	log       []Hex
+	stored    []tlog.Hash
+	roots     sync.Map
+	bySensor  map[int][]int64    // the indices of each sensor's entries
+	signedAt  map[string]float64 // of each honest payload
+	history   map[int][]*Event   // each process's starts, signals and bad disks
+	twinAt    map[int]float64
+	shown     map[int][]Shown // each process's longest log so far; under -1, anyone's
+	rounds    map[int][]Shown // the same, with each one's newest round in place of a size
+	served    map[*Event]float64
+	weathers  []*Event
+	machine   []*Event
+	stageList []*Event
+	newGates  float64 // from when the follower's words are this program's own
 }
 
 type Shown struct {
@@ -135,6 +137,9 @@ func (j *Judge) floor(e *Event) int64 {
 
 func (j *Judge) correct(e *Event) bool {
 	at, twin := j.twinAt[e.Proc%n]
+	if start := j.life(e.Proc, e.From); start != nil && start.Text == "earlier" {
+		return false
+	}
 	return e.Proc >= 0 && (!twin || e.At < at)
 }
 
@@ -181,6 +186,13 @@ func judge(record []Event, out io.Writer) *Judge {
 	j.answers()
 	j.addresses()
 	j.health()
+	j.mistakes()
+	if lying {
+		j.believed()
+	}
+	if upgrading { // a state lives for 5 s
+		j.newGates = j.upgraded("follower") + 5000
+	}
 	if j.field(); fielded {
 		j.loggers()
 		j.subscribers()
@@ -201,6 +213,8 @@ func (j *Judge) finalLog(out io.Writer) {
 			}
 		case "twin":
 			j.twinAt[e.Proc] = e.At
+		case "stage":
+			j.stageList = append(j.stageList, e)
 		case "weather":
 			j.weathers = append(j.weathers, e)
 		case "machine":
@@ -225,7 +239,7 @@ func (j *Judge) finalLog(out io.Writer) {
 		j.stored = append(j.stored, must(tlog.StoredHashes(int64(i), entry, j))...)
 		sensor, from, to, _ := parse(entry)
 		j.need(from <= last[sensor]+1 && last[sensor]+1 <= to, "sensor-order", theEnd, "a hole or a repeat at index %d", i)
-		j.need(ours[string(entry)] || sensor == spooled || sensor >= subscriberSensor(0) && fielded, "no-forgery", theEnd, "no gauge signed index %d", i)
+		j.need(ours[string(entry)] || sensor == spooled || sensor >= subscriberSensor(0) && fielded || sensor >= toolSensor(tools[0]) && lying, "no-forgery", theEnd, "no gauge signed index %d", i)
 		last[sensor], j.bySensor[sensor] = to, append(j.bySensor[sensor], int64(i))
 	}
 	for p := range n {
@@ -239,7 +253,7 @@ func (j *Judge) finalLog(out io.Writer) {
 // proofs judges each answer by itself.
 func (j *Judge) proofs(e *Event) {
 	a := e.Answer
-	if a == nil || e.Kind == "follower" {
+	if a == nil || has(unproved, e.Kind) || e.Kind == "document" {
 		return
 	}
 	if s := a.Seal; s != nil {
@@ -361,7 +375,10 @@ func (j *Judge) field() {
 			j.need(e.Text == "gauge" && e.Code == 0, "stays-up", e, "it ended with %s", e.Failure)
 		case "checked", "doubted":
 			j.need(e.Code == map[string]int{"checked": 0, "doubted": 1}[e.Kind], "true-tools", e, "exit code %d: %s", e.Code, e.Failure)
-		case "gate", "far gate":
+		case "gate", "far gate", "steady gate":
+			if e.From < j.newGates {
+				continue
+			}
 			j.note(fmt.Sprintf("%s %s, exit code %d", e.Kind, map[bool]string{true: e.Text, false: "on a level"}[rules[e.Text] == nil], e.Code))
 			ids, high, low := rules[e.Text], 0, 0
 			for _, id := range ids {

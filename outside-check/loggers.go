@@ -53,7 +53,7 @@ var loggers = []Logger{
 // The two gauges on MQTT. Messages to the first have a time, so it is also killed. The second is only stopped cleanly.
 var subscribers = []string{"dated", "undated"}
 
-var fielded bool
+var fielded, lying, upgrading, mistaken bool
 
 // These sensors come after the honest ones.
 func fieldSensors() int          { return map[bool]int{true: len(loggers) + len(subscribers)}[fielded] }
@@ -195,6 +195,7 @@ func subscribedGauges() {
 	}
 	for ; loading.Load(); sleep(500 + r.IntN(3000)) {
 		count, how := 1+r.IntN(300), pick(r, 0, 0, 1, 2)
+		record(Event{Kind: "publishing", Code: value + count})
 		if how < 2 { // the backlog waits at the broker
 			each(len(stops), func(i int) { stops[i](syscall.SIGTERM) })
 		}

@@ -44,8 +44,11 @@ var (
 	dice    *rand.Rand
 )
 
-func now() float64             { return float64(time.Since(began).Microseconds()) / 1000 }
-func sleep(ms int)             { time.Sleep(time.Duration(ms) * time.Millisecond) }
+func now() float64 { return float64(time.Since(began).Microseconds()) / 1000 }
+func sleep(ms int) { time.Sleep(time.Duration(ms) * time.Millisecond) }
+func after(ms int, act func()) *time.Timer {
+	return time.AfterFunc(time.Duration(ms)*time.Millisecond, act)
+}
 func random(id int) *rand.Rand { return rand.New(rand.NewPCG(seed, uint64(id))) }
 func record(e Event)           { writing.Lock(); e.At = now(); events = append(events, e); writing.Unlock() }
 
@@ -95,14 +98,22 @@ func gaugeMachine() {
 
 func drive(plan Plan) {
 	dice = random(-1)
-	for s := range firstHonest + honest + fieldSensors() {
+	for s := range firstHonest + honest + fieldSensors() + toolSensors() {
 		keys = append(keys, ed25519.NewKeyFromSeed(pack(seed, uint64(s), make([]byte, 16))))
+	}
+	nodesEarlier.Store(upgrading)
+	if toolsEarlier.Store(upgrading); lying {
+		fronted = nodes[:f]
 	}
 	if install(); wired || plan.delayed {
 		go tapWire()
 	}
+	if slowed {
+		dawdle()
+	}
 	start(nodes...)
 	mended()
+	startFronts()
 	loading.Store(true)
 	go gaugeMachine()
 	startClients()
@@ -161,6 +172,10 @@ func main() {
 	flag.IntVar(&spells, "spells", 8, "how many spells of faults chaos, lull, dry and wayout have")
 	flag.StringVar(&settings, "settings", "", "more options for `roster assemble`, such as --lanes=1")
 	flag.BoolVar(&wired, "wire", false, "an attacker replays datagrams, and in the plans with spells also delays them")
+	flag.BoolVar(&slowed, "slow", false, "the nodes' disks are slow, and their clocks jump about")
+	flag.StringVar(&earlier, "earlier", "", "the program that the plan upgrade begins with")
+	flag.StringVar(&firmware, "firmware", "", "the firmware's C example, for the plan liars")
+	flag.StringVar(&python, "python", "", "a Python that has the package, for the plan liars")
 	name := flag.String("plan", "twins", strings.Join(slices.Sorted(maps.Keys(plans)), ", "))
 	size := flag.Int("nodes", 13, "4 to 200")
 	again := flag.Bool("judge", false, "judge the record that was kept in -dir")
@@ -172,7 +187,12 @@ func main() {
 		fmt.Println("there is no such plan, or it needs another number of nodes: those with twins need 3f+1")
 		os.Exit(2)
 	}
-	if resting, dry, hanging, fielded = plan.resting, *name == "dry", *name == "hung", *name == "field"; *again {
+	mistaken = *name == "mistakes"
+	if lying, upgrading = *name == "liars", *name == "upgrade"; upgrading && earlier == "" && !*again {
+		fmt.Println("the plan upgrade needs -earlier, with the whole path of a program")
+		os.Exit(2)
+	}
+	if resting, dry, hanging, fielded = plan.resting, *name == "dry", *name == "hung", *name == "field" || upgrading; *again {
 		readRecord()
 	} else {
 		if setSize(*size); honest == 0 && plan.resting {

@@ -36,6 +36,9 @@ var (
 		"jitter":   {steps: jitterPlan, delayed: true},
 		"far":      {steps: farPlan, delayed: true},
 		"wayout":   {steps: wayOutPlan},
+		"liars":    {steps: liarsPlan},
+		"mistakes": {steps: mistakesPlan, resting: true},
+		"upgrade":  {steps: upgradePlan},
 		"beyond":   {steps: beyondPlan},
 	}
 	lossy  = Weather{Loss: 20}
@@ -537,6 +540,22 @@ func fieldPlan() {
 	blackout("blackout", Weather{}, 0)
 	stage("f authors cut off", timely, 25000, func() { weather(Weather{Side: victims(f), Cut: true}) })
 	stage("healed", timely, 20000, func() { weather(Weather{}); mended() })
+}
+
+// liarsPlan cuts off f correct nodes, so that with the f fronts most nodes show an old log. It then hides those that know better.
+func liarsPlan() {
+	var v []int
+	stage("calm", timely, 35000, nothing)
+	for _, hidden := range []int{0, n - 2*f - 1, n - 2*f} {
+		stage(fmt.Sprintf("f cut off, the fronts lag, %d hidden", hidden), timely, 14000, func() {
+			v = victims(f, fronted...)
+			mustLag.Store(true)
+			weather(Weather{Side: v, Cut: true, Hidden: some(hidden, without(nodes, append(v, fronted...)...))})
+		})
+		stage("healed", timely, 4000, func() { mustLag.Store(false); weather(Weather{}); mended() })
+	}
+	blackout("blackout", Weather{}, 1)
+	stage("20% loss", timely, 25000, func() { weather(lossy) })
 }
 
 // jitterPlan has links whose delay varies from one datagram to the next, and then links that all turn slow.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 )
 
 // A Truth is a sample where the log first has it, and whether its rule then holds beyond doubt.
@@ -53,7 +54,7 @@ func (j *Judge) loggers() {
 		}
 		for k := range j.events {
 			e := &j.events[k]
-			if e.Text != l.name {
+			if e.Text != l.name || strings.HasSuffix(e.Kind, "gate") && e.From < j.newGates || e.From == 0 && int64(e.Code) < j.shownBy(-1, j.newGates) {
 				continue
 			}
 			switch e.Kind {
@@ -86,9 +87,15 @@ func (j *Judge) subscribers() {
 				times[sampleOf(j.log[index]).value]++
 			}
 		}
+		theirs, since := 0, j.upgraded(name) // the values that the earlier program may have taken
+		for _, e := range j.events {
+			if e.Kind == "publishing" && e.At < since {
+				theirs = e.Code
+			}
+		}
 		for value := 1; value <= published; value++ {
 			count := times[int32(value)]
-			lost, twice = lost+max(0, 1-count), twice+max(0, count-1)
+			lost, twice = lost+max(0, 1-count), twice+map[bool]int{true: max(0, count-1)}[value > theirs]
 		}
 		j.note(fmt.Sprintf("%d %s messages were published", published, name))
 		j.need(lost == 0 && len(times) == published, "mqtt-keeps", theEnd, "%d of %d %s messages are not in the log, which has %d values", lost, published, name, len(times))

@@ -67,7 +67,8 @@ func install() {
 	}
 	sh(`echo '%s' | ip -batch -`, strings.ReplaceAll(neighbours, "DEV", "hub"))
 	for p := range n {
-		sh(`'%s' keygen node --key %s/node.key --udp %s:7700 --km %d > %s/valley/parts/%[4]d.toml`, program, folder(p), addr(p), p, dir)
+		sh(`'%s' keygen node --key %s/node.key --udp %s:7700 --km %d > %s/valley/parts/%[4]d.toml %[6]s`, version(&nodesEarlier), folder(p), addr(p), p, dir,
+			map[bool]string{true: "--http " + frontURL(p)}[has(fronted, p)])
 	}
 	var parts []byte
 	for s, key := range keys {
@@ -75,11 +76,11 @@ func install() {
 	}
 	must(0, os.WriteFile(dir+"/valley/parts/gauges.toml", parts, 0o644))
 	sh(`cd %s; '%s' roster assemble valley/parts/*.toml --name outsider-%d --out roster.toml %s
-		'%[2]s' roster check --remember roster.toml`, dir, program, seed, settings)
+		'%[2]s' roster check --remember roster.toml`, dir, version(&nodesEarlier), seed, settings)
 	if loadRoster(dir + "/roster.toml"); hanging {
 		sh("cc -shared -fPIC -x c -o %s/valley/hang.so - <<'E'\n%s\nE", dir, hangSource)
 	}
-	each(n, func(p int) { sh(`'%s' init --config %s/node.toml`, program, folder(p)) })
+	each(n, func(p int) { sh(`'%s' init --config %s/node.toml`, version(&nodesEarlier), folder(p)) })
 }
 
 func start(ps ...int) {
@@ -87,13 +88,15 @@ func start(ps ...int) {
 		if running[p].Load() != nil {
 			continue
 		}
-		cmd := exec.Command("ip", "netns", "exec", fmt.Sprint("n", p), program, "node", "--config", folder(p)+"/node.toml")
+		cmd := exec.Command("ip", "netns", "exec", fmt.Sprint("n", p), version(&nodesEarlier), "node", "--config", folder(p)+"/node.toml")
 		log := must(os.OpenFile(fmt.Sprintf("%s/node-%d.log", dir, p), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
 		fmt.Fprintf(log, "-- started at %.3f s\n", now()/1000)
 		if cmd.Stderr = log; hanging {
 			cmd.Env = append(os.Environ(), "LD_PRELOAD="+dir+"/valley/hang.so", "HANG="+folder(p)+"/hang")
+		} else if slowed {
+			cmd.Env = append(os.Environ(), "LD_PRELOAD="+dir+"/valley/slow.so", "SLOW="+slowFile(p))
 		}
-		record(Event{Kind: "start", Proc: p})
+		record(Event{Kind: "start", Proc: p, Text: map[bool]string{true: "earlier"}[nodesEarlier.Load()]})
 		startedAt[p].Store(int64(now()))
 		must(0, cmd.Start())
 		log.Close()
@@ -271,6 +274,7 @@ type Weather struct {
 	Cut        bool  // nothing passes between the sides
 	Mixed      bool  // instead, each datagram goes to a random copy, and both are heard
 	Deaf, Mute []int // processes that hear nobody, and that nobody hears
+	Hidden     []int // nodes whose API the project's own clients cannot reach
 }
 
 const satelliteMs = 300
@@ -297,6 +301,9 @@ func weather(w Weather) {
 		}
 		if w.longest() > 0 {
 			add("i", "ether saddr != %s drop", wireMAC)
+		}
+		if has(w.Hidden, p) {
+			rules = append(rules, "add rule ip t i ip saddr "+hub+" th dport { 5683, 7700 } drop")
 		}
 		if has(w.Thin, p) {
 			add("i", "limit rate over 1250 kbytes/second burst 64 kbytes drop")

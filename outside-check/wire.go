@@ -22,12 +22,18 @@ var (
 	startedAt []atomic.Int64          // of each process
 )
 
-func tapWire() {
+// openTap gives a socket that gets a copy of each datagram between nodes.
+func openTap() int {
 	socket := must(syscall.Socket(syscall.AF_PACKET, syscall.SOCK_RAW, 0x0300))
 	must(0, syscall.SetsockoptInt(socket, syscall.SOL_PACKET, 23, 1)) // PACKET_IGNORE_OUTGOING
 	must(0, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_RCVBUF, 8<<20))
 	must(0, syscall.AttachLsf(socket, []syscall.SockFilter{ // UDP to port 7700
 		{Code: 0x30, K: 23}, {Code: 0x15, Jf: 3, K: 17}, {Code: 0x28, K: 36}, {Code: 0x15, Jf: 1, K: 7700}, {Code: 6, K: 2000}, {Code: 6}}))
+	return socket
+}
+
+func tapWire() {
+	socket := openTap()
 	ports := make([]int, 2*n)
 	for p := range ports {
 		ports[p] = must(net.InterfaceByName(fmt.Sprint("v", p))).Index
