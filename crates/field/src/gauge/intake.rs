@@ -1,8 +1,8 @@
 //! The way from a source into the spool, on which each sample is stored once.
 
 use super::source::{Delivery, Key, Message, Rows};
-use super::spool::{Changes, unnumbered};
-use super::{Error, Gauge};
+use super::spool::{Changes, is_full, skipped, unnumbered};
+use super::{Error, Gauge, Notice};
 
 /// Messages share a sync until they have this many rows. A disk that is nearly full may have room for no more.
 const BATCH_ROWS: usize = 2048;
@@ -11,6 +11,7 @@ impl Gauge {
     /// Stores what is held, and only then lets the source acknowledge it. What cannot be stored stays held.
     /// With `sync_marks`, it is known again after a power cut too.
     pub(super) fn take(&mut self, sync_marks: bool) -> Result<(), Error> {
+        self.keep_skipped()?;
         if self.spool.is_new() {
             return self.put_aside();
         }
@@ -28,23 +29,52 @@ impl Gauge {
         Ok(())
     }
 
+    /// Writes down the rows that will not be signed. Like any other, they stay held while the disk is full.
+    fn keep_skipped(&mut self) -> Result<(), Error> {
+        let first =
+            self.held.iter().filter_map(message).filter(|message| !self.spool.has_met(message.origin));
+        let lines = String::from_iter(first.map(|message| message.rows.kept.as_str()));
+        if lines.is_empty() {
+            return Ok(());
+        }
+        let (path, result) =
+            (self.spool.folder().join(skipped::FILE), skipped::append(self.spool.folder(), &lines));
+        let is_news = self.keeps_skipped != Some(result.is_ok());
+        let notice = match result {
+            Ok(()) => Notice::Kept(path),
+            Err(error) if is_full(&error) => return Err(error.into()),
+            Err(error) => Notice::NotKept(path, error.to_string()),
+        };
+        self.keeps_skipped = Some(matches!(notice, Notice::Kept(_)));
+        if is_news {
+            (self.tell)(notice);
+        }
+        for delivery in &mut self.held {
+            if let Delivery::Message(message) = delivery {
+                message.rows.kept.clear();
+            }
+        }
+        Ok(())
+    }
+
     /// Keeps on disk, without numbers, whatever no broker keeps.
     fn put_aside(&mut self) -> Result<(), Error> {
-        let mut held = std::mem::take(&mut self.held);
-        held.retain(|delivery| {
+        self.held.retain(|delivery| {
             let key = message(delivery).and_then(|message| message.origin).map(|origin| origin.key);
             !matches!(key, Some(Key::Packet(_)))
         });
-        let messages = held.iter().filter_map(message).map(|message| (message.origin, &message.rows.samples));
+        let messages =
+            self.held.iter().filter_map(message).map(|message| (message.origin, &message.rows.samples));
         unnumbered::append(self.spool.folder(), messages.clone())?;
         self.unnumbered += messages.map(|(_, samples)| samples.len() as u64).sum::<u64>();
+        let held = std::mem::take(&mut self.held);
         self.report(held.into_iter())
     }
 
     fn number_what_was_put_aside(&mut self) -> Result<(), Error> {
         let deliveries =
             Vec::from_iter(unnumbered::read(self.spool.folder())?.into_iter().map(|(origin, samples)| {
-                let rows = Rows { samples, skipped: Vec::new() };
+                let rows = Rows { samples, ..Rows::default() };
                 Delivery::Message(Message { origin: Some(origin), rows, stored: Box::new(|| ()) })
             }));
         let mut rest = &deliveries[..];

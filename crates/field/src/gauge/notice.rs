@@ -1,6 +1,7 @@
 //! What a gauge has to say to whoever runs it.
 
 use std::fmt;
+use std::path::PathBuf;
 
 use tidewatch_client::{ReadError, Trouble};
 use tidewatch_proof::Receipt;
@@ -23,6 +24,14 @@ pub enum Notice {
         /// What is wrong with it.
         why: BadInput,
     },
+    /// Skipped rows are kept in this file. It is said once.
+    Kept(PathBuf),
+    /// That file takes no more, for this reason.
+    NotKept(PathBuf, String),
+    /// So many lines of a file were read at an earlier start, and are passed over.
+    Resumed(u64),
+    /// This file of rows that waited for their numbers has a bad sector. It is kept, and tried again at each start.
+    Unread(PathBuf),
     /// The spool is new, and the valley has not yet said which number comes next.
     Asking(ReadError),
     /// No receipt has come for a while.
@@ -62,6 +71,16 @@ impl fmt::Display for Notice {
             Self::Listening(topic) => write!(f, "listening to {topic}"),
             Self::BrokerLost(why) => write!(f, "the broker cannot be reached, and is being retried: {why}"),
             Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
+            Self::Kept(path) => write!(f, "rows that cannot be signed are kept in {}", path.display()),
+            Self::NotKept(path, why) => {
+                write!(f, "rows that cannot be signed are NOT kept in {} for now: {why}", path.display())
+            }
+            Self::Resumed(lines) => {
+                write!(f, "going on after line {lines}, up to which this file was read before")
+            }
+            Self::Unread(path) => {
+                write!(f, "{} has a bad sector: its rows are tried again at each start", path.display())
+            }
             Self::Asking(error) => {
                 let why = "the spool is new, so nothing is signed until the valley gives the last number";
                 write!(f, "{why}: {error}")
@@ -72,7 +91,7 @@ impl fmt::Display for Notice {
                 trouble.map_or(Ok(()), |trouble| write!(f, ": {trouble}"))
             }
             Self::NoRoom => {
-                write!(f, "the disk is full, and rows wait in memory: make room before stopping the gauge")
+                write!(f, "the disk is full, and rows wait in memory and in the spool's reserve: make room")
             }
             Self::Lost { from, to } => {
                 write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")

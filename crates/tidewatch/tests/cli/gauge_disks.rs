@@ -6,6 +6,7 @@ use std::os::unix::fs::symlink;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::io::ioctl_fionread;
+use rustix::process::Signal;
 use tidewatch_proof::{Entry, Payload, Receipt};
 
 use crate::gauges::{GAUGE, counted, logged, restart_nodes, store_during_an_outage, waiting};
@@ -63,8 +64,7 @@ fn a_gauge_with_rows_in_memory_does_not_give_up_on_a_full_disk() {
 }
 
 #[test]
-#[should_panic(expected = "a line that was read is lost")]
-fn known_issue_lines_that_wait_in_memory_for_room_are_lost_with_the_gauge() {
+fn lines_that_wait_for_room_are_not_lost_with_the_gauge() {
     let mut site = Site::start();
     site.run(GAUGE, "1\n");
     store_during_an_outage(&mut site, &["2"]);
@@ -81,6 +81,31 @@ fn known_issue_lines_that_wait_in_memory_for_room_are_lost_with_the_gauge() {
     restart_nodes(&mut site);
     assert_eq!(Program::spawn_on(&mut site.command(GAUGE), pipe).exit_code(), Some(0));
     assert_eq!(logged(&site, 3).len(), 4, "a line that was read is lost");
+}
+
+#[test]
+fn what_a_pipe_holds_when_a_gauge_is_stopped_on_a_full_disk_is_logged_once() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    site.nodes.fill_with(|| None);
+    let mut gauge = site.spawn(GAUGE);
+    gauge.type_line("2");
+    eventually(|| "a line to be stored".into(), || (waiting(&site) == 1).then_some(()));
+    fs::rename(site.path("spool/messages"), site.path("messages")).unwrap();
+    symlink("/dev/full", site.path("spool/messages")).unwrap();
+    gauge.type_line("3\n4");
+    gauge.signal(Signal::TERM);
+    assert_eq!(gauge.exit_code(), Some(1));
+    assert!(site.run("backlog spool", "").starts_with("1 waiting, and 2 in the reserve"));
+    let reserve = fs::read(site.path("spool/reserve")).unwrap();
+    fs::rename(site.path("messages"), site.path("spool/messages")).unwrap();
+    restart_nodes(&mut site);
+    site.run(GAUGE, "");
+    assert_eq!(site.run("backlog spool", ""), "0 waiting\n");
+    // So it is after a kill just before the reserve is cleared.
+    fs::write(site.path("spool/reserve"), reserve).unwrap();
+    site.run(GAUGE, "5\n");
+    assert_eq!(logged(&site, 5), counted(5));
 }
 
 /// The copy needs room, and only what is behind the copy can be deleted.

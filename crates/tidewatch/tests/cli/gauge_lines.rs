@@ -94,8 +94,7 @@ fn serial_port() -> (OwnedFd, File) {
 }
 
 #[test]
-#[should_panic(expected = "a row that was read is lost")]
-fn known_issue_a_kill_loses_a_row_that_was_just_read_from_a_serial_port() {
+fn a_kill_loses_no_row_that_was_just_read_from_a_serial_port() {
     let (site, (port, mut logger)) = (Site::start(), serial_port());
     let start = || Program::spawn_on(&mut site.command(GAUGE), port.try_clone().unwrap());
     let mut gauge = start();
@@ -157,6 +156,64 @@ fn a_file_that_is_given_again_after_a_kill_or_a_stop_is_logged_once() {
 }
 
 #[test]
+fn a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    site.nodes.fill_with(|| None);
+    let start =
+        |site: &Site| Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
+    let mut rows = String::from("time,level\n1,1\n2,2\n");
+    site.write("rows.csv", &rows);
+    let mut gauge = start(&site);
+    eventually(|| "both rows".into(), || (waiting(&site) == 2).then_some(()));
+    gauge.stop();
+    restart_nodes(&mut site);
+    // Before all is saved and after, with nothing new, and behind a last row that had no newline.
+    for more in ["3,3\n", "", "4,4", "\n5,5\n"] {
+        rows += more;
+        site.write("rows.csv", &rows);
+        assert_eq!(start(&site).exit_code(), Some(0));
+    }
+    // A file that begins otherwise is a new one.
+    site.write("rows.csv", "time,level\n6,6\n7,7\n8,8\n9,9\n10,10\n11,11\n");
+    assert_eq!(start(&site).exit_code(), Some(0));
+    assert_eq!(logged(&site, 11), counted(11), "the earlier rows were logged again");
+}
+
+#[test]
+fn a_file_that_is_written_anew_loses_no_row_that_looks_like_an_earlier_one() {
+    let site = Site::start();
+    for rows in ["1\n2\n", "1\n2\n3\n"] {
+        site.write("rows.csv", rows);
+        let input = File::open(site.path("rows.csv")).unwrap();
+        assert_eq!(Program::spawn_on(&mut site.command(GAUGE), input).exit_code(), Some(0));
+    }
+    assert_eq!(logged(&site, 3), ["1", "2", "1", "2", "3"]);
+}
+
+#[test]
+fn rows_that_were_refused_are_kept_and_can_be_logged_later_with_their_times() {
+    let site = Site::start();
+    let said = site.fail(GAUGE, "Mill Lane\n1\n2\n3");
+    assert!(said.contains("are kept in spool/skipped"), "{said}");
+    let read_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let again = |name| {
+        let input = File::open(site.path(name)).unwrap();
+        let mut gauge = Program::spawn_on(&mut site.command(&format!("{GAUGE} --columns time,level")), input);
+        gauge.exit_code();
+        gauge
+    };
+    assert!(again("spool/skipped").has_said("move it out of the spool"));
+    fs::rename(site.path("spool/skipped"), site.path("skipped")).unwrap();
+    again("skipped");
+    // The last row had no newline, so it is kept as a comment.
+    assert!(site.read("skipped").ends_with("may be cut short: 3\n"));
+    assert_eq!(logged(&site, 2), counted(2));
+    assert!(last_reading(&site, 2).time_ms <= read_by);
+}
+
+/// To the gauge, this is just what a file is that was written anew, and begins as it did before.
+#[test]
 #[should_panic(expected = "the earlier rows were logged again")]
 fn known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once() {
     let mut site = Site::start();
@@ -191,7 +248,19 @@ fn a_file_of_the_kernels_is_a_new_input_each_time() {
     }
 }
 
-/// So it is if a serial port is opened in the middle of a row. Nothing shows that `250` had a beginning.
+/// The master of a pseudo-terminal stands in for a serial port, since it is a terminal that is not under `/dev/pts`.
+#[test]
+fn a_row_that_was_on_its_way_when_a_serial_port_was_opened_is_not_signed() {
+    let (site, (logger, port)) = (Site::start(), serial_port());
+    let mut logger = File::from(logger);
+    logger.write_all(&b"1.250\n1.251\n"[2..]).unwrap();
+    let mut gauge = Program::spawn_on(&mut site.command(GAUGE), port);
+    assert_eq!(logged(&site, 1)[0], "1.251", "half a row was signed");
+    gauge.wait_for("its beginning may be missing");
+    assert!(site.read("spool/skipped").ends_with(": 250\n"));
+}
+
+/// So it is if another program opens a serial port in the middle of a row. Nothing shows that `250` had a beginning.
 #[test]
 #[should_panic(expected = "half a row was signed")]
 fn known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed() {
@@ -259,8 +328,7 @@ fn a_kill_between_twins_on_a_pipe_loses_neither() {
 }
 
 #[test]
-#[should_panic(expected = "a true reading was taken for a repeat")]
-fn known_issue_a_kill_between_twins_on_a_socket_can_lose_the_second() {
+fn a_kill_between_twins_on_a_socket_loses_neither() {
     let (socket, logger) = UnixStream::pair().unwrap();
     let logged = logged_around_a_kill_between_twins(socket.into(), logger);
     assert_eq!(logged, ["1", "1", "1", "2"], "a true reading was taken for a repeat");

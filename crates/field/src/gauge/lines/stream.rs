@@ -4,29 +4,40 @@ use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, splice, tee};
-use rustix::termios::tcgetsid;
+use rustix::termios::{isatty, tcgetsid};
+
+use super::page::Page;
 
 /// The most that is looked at at once. Any pipe has room for it.
-const PEEK_BYTES_MAX: usize = 4096;
+pub(super) const PEEK_BYTES_MAX: usize = 4096;
 /// The file in the spool that a pipe's bytes are moved into when they are taken. The kernel does that in one step,
 /// so after a kill its length shows whether they were, even if the next bytes in the pipe look alike.
 const TAKEN_FILE: &str = "input-taken";
+/// The same for a socket, whose bytes are read into a [`Page`].
+const RECEIVED_FILE: &str = "input-received";
+/// The [`Page`] that holds a device's bytes from when they are looked at until they are taken.
+const READ_FILE: &str = "input-read";
 
 pub(super) struct Stream {
     input: File,
     kind: Kind,
     taken: Option<File>,
+    page: Option<(Page, PathBuf)>,
+    /// What has been read from a device and not taken, by this gauge or the one before.
+    pub(super) held: Vec<u8>,
     /// What tells this input from any other.
     pub(super) name: String,
     /// Whether it surely keeps what is written while no gauge runs. A port does not, and a named pipe may not.
     pub(super) is_unbroken: bool,
+    /// Whether it is a serial port, which drops what comes while it is closed. A pseudo-terminal does not.
+    pub(super) is_port: bool,
 }
 
 enum Kind {
@@ -47,14 +58,14 @@ impl Stream {
             _ => Kind::Device,
         };
         let path = fs::read_link(format!("/proc/self/fd/{}", input.as_raw_fd())).ok();
-        // A name such as `pipe:[1234]` may be given to another after the next boot.
-        let boot = || fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
+        let is_port = isatty(&input) && !path.as_ref().is_some_and(|path| path.starts_with("/dev/pts"));
         let (name, is_unbroken) = match path {
             // Somebody is typing, and expects each run to begin afresh.
             Some(path) if path.starts_with("/dev/pts") && tcgetsid(&input).is_ok() => (None, false),
             Some(path) if path.is_absolute() => {
                 (Some(path.display().to_string()), matches!(kind, Kind::File))
             }
+            // A name such as `pipe:[1234]` may be given to another after the next boot.
             Some(path) => (boot().map(|boot| format!("{} {}", path.display(), boot.trim())), true),
             None => (None, false),
         };
@@ -62,15 +73,37 @@ impl Stream {
         let open =
             || File::options().write(true).create(true).truncate(false).open(spool.join(TAKEN_FILE)).ok();
         let taken = matches!(kind, Kind::Pipe(..)).then(open).flatten();
-        Ok(Self { input, kind, taken, name, is_unbroken })
+        let page = match kind {
+            Kind::Socket => Some(spool.join(RECEIVED_FILE)),
+            Kind::Device => Some(spool.join(READ_FILE)),
+            Kind::File | Kind::Pipe(..) => None,
+        };
+        let page = page.and_then(|path| Some((Page::open(&path).ok()?, path)));
+        let held = page.as_ref().filter(|_| matches!(kind, Kind::Device)).map(|(page, _)| page.contents());
+        Ok(Self { input, kind, taken, page, held: held.unwrap_or_default(), name, is_unbroken, is_port })
     }
 
     pub(super) fn is_file(&self) -> bool {
         matches!(self.kind, Kind::File)
     }
 
-    pub(super) fn can_peek(&self) -> bool {
-        !matches!(self.kind, Kind::Device)
+    /// Whether it has next to no room for what is left in it, and cannot hold its logger back.
+    pub(super) fn is_device(&self) -> bool {
+        matches!(self.kind, Kind::Device)
+    }
+
+    /// Some bytes of a regular file, wherever it has been read to.
+    pub(super) fn read_at(&self, position: u64, length: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length.min(PEEK_BYTES_MAX as u64) as usize];
+        let length = self.input.read_at(&mut bytes, position)?;
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+
+    /// Whether there is something to read, or comes to be within `wait`.
+    pub(super) fn is_ready(&self, wait: Duration) -> io::Result<bool> {
+        let wait = Timespec::try_from(wait).map_err(io::Error::other)?;
+        Ok(poll(&mut [PollFd::new(&self.input, PollFlags::IN)], Some(&wait))? > 0)
     }
 
     /// How far a regular file has been read. For any other input it is 0.
@@ -99,7 +132,7 @@ impl Stream {
 
     /// The bytes that have come, and might be lost if they were left.
     pub(super) fn queued_bytes(&self) -> usize {
-        if self.is_file() { 0 } else { ioctl_fionread(&self.input).unwrap_or(0) as usize }
+        if self.is_file() { 0 } else { self.held.len() + ioctl_fionread(&self.input).unwrap_or(0) as usize }
     }
 
     /// The next bytes, which are none at the end of the input, or `None` if they do not come within `wait`.
@@ -114,26 +147,53 @@ impl Stream {
 
     /// Takes bytes that have been looked at.
     pub(super) fn consume(&mut self, length: usize) -> io::Result<()> {
+        if self.is_device() {
+            self.held.clear();
+            self.clear_page();
+            return Ok(());
+        }
         let keep = |file| splice(&self.input, None, file, Some(&mut 0), length, SpliceFlags::NONBLOCK).ok();
-        let rest = length - self.taken.as_ref().and_then(keep).unwrap_or(0);
-        if self.can_peek() { self.input.read_exact(&mut vec![0; rest]) } else { Ok(()) }
+        let kept = match &mut self.page {
+            Some((page, _)) if length > 0 => page.fill(&self.input, length).and_then(Result::ok),
+            _ => self.taken.as_ref().and_then(keep),
+        };
+        self.input.read_exact(&mut vec![0; length - kept.unwrap_or(0)])
     }
 
-    /// How many bytes are known to have been taken from a pipe since [`Stream::begin_read`].
-    pub(super) fn taken_bytes(&self) -> usize {
-        self.taken.as_ref().and_then(|file| file.metadata().ok()).map_or(0, |file| file.len() as usize)
+    /// How many of `length` bytes are known to have been taken from a pipe or socket since [`Stream::begin_read`].
+    pub(super) fn taken_bytes(&self, length: usize) -> usize {
+        match (&self.kind, &self.page) {
+            // A socket gives all that it has shown in one read.
+            (Kind::Socket, Some((page, _))) if !page.contents().is_empty() => length,
+            _ => self
+                .taken
+                .as_ref()
+                .and_then(|file| file.metadata().ok())
+                .map_or(0, |file| file.len() as usize),
+        }
     }
 
-    /// A file that cannot be emptied is done without, since its length would mislead the next start.
+    /// A file that cannot be emptied is done without, since its contents would mislead the next start.
     pub(super) fn begin_read(&mut self, spool: &Path) {
         if self.taken.take_if(|file| file.set_len(0).is_err()).is_some() {
             fs::remove_file(spool.join(TAKEN_FILE)).ok();
         }
+        if !self.is_device() {
+            self.clear_page();
+        }
+    }
+
+    fn clear_page(&mut self) {
+        if let Some((_, path)) = self.page.take_if(|(page, _)| page.clear().is_err()) {
+            fs::remove_file(path).ok();
+        }
     }
 
     fn look(&mut self, wait: Duration) -> io::Result<Option<Vec<u8>>> {
-        let wait = Timespec::try_from(wait).map_err(io::Error::other)?;
-        if poll(&mut [PollFd::new(&self.input, PollFlags::IN)], Some(&wait))? == 0 {
+        if !self.held.is_empty() {
+            return Ok(Some(self.held.clone()));
+        }
+        if !self.is_ready(wait)? {
             return Ok(None);
         }
         let (mut bytes, position) = (vec![0; PEEK_BYTES_MAX], self.position()?);
@@ -144,9 +204,23 @@ impl Stream {
                 reader.read_exact(&mut bytes[..length]).map(|()| length)?
             }
             Kind::Socket => recv(&self.input, &mut bytes[..], RecvFlags::PEEK)?.0,
-            Kind::Device => self.input.read(&mut bytes)?,
+            Kind::Device => {
+                let fill = |page: &mut Page| {
+                    Some(page.fill(&self.input, PEEK_BYTES_MAX)?.and_then(|length| page.bytes(length)))
+                };
+                self.held = match self.page.as_mut().and_then(|(page, _)| fill(page)) {
+                    Some(read) => read?,
+                    None => self.input.read(&mut bytes).map(|length| bytes[..length].to_vec())?,
+                };
+                return Ok(Some(self.held.clone()));
+            }
         };
         bytes.truncate(length);
         Ok(Some(bytes))
     }
+}
+
+/// What tells this run of the kernel from any other. What it has not synced ends with it.
+pub(super) fn boot() -> Option<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }

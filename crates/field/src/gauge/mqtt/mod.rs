@@ -248,11 +248,12 @@ impl Listener {
         }
         let name = String::from_utf8_lossy(&message.topic);
         let (mut rows, place) = (Rows::default(), format!("a message on {name:.200}"));
+        let now = jiff::Timestamp::now();
         if is_asked_for(&name, &self.subscription.topic) {
             // A header holds for its own message only, since other publishers may share the topic.
-            rows.read(&message.payload, &mut self.columns.clone(), &place);
+            rows.read(&message.payload, &mut self.columns.clone(), &place, now);
         } else {
-            rows.skip(&place, BadInput::OtherTopic);
+            rows.skip(&place, BadInput::OtherTopic, &message.payload, now);
         }
         let digest = digest(&[&message.topic, &message.payload]);
         let origin = is_kept.then_some(Origin { key: Key::Packet(id), digest, is_repeat: message.dup });

@@ -73,6 +73,10 @@ impl Marks {
         }
     }
 
+    pub(super) fn has_met(&self, origin: Origin) -> bool {
+        origin.is_repeat && self.marks.get(&origin.key).is_some_and(|mark| mark.digest == origin.digest)
+    }
+
     pub(super) fn forget(&self, changes: &mut Changes, is_past: impl Fn(Key) -> bool) {
         let keys = self.marks.keys().chain(changes.0.keys()).copied();
         let past = Vec::from_iter(keys.filter(|&key| is_past(key)));

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use serde::Serialize;
@@ -10,6 +11,8 @@ use serde::de::DeserializeOwned;
 use super::is_unreadable;
 
 const CHECKSUM_DIGITS: usize = 16;
+/// The unit in which a read fails.
+const PAGE_BYTES: usize = 4096;
 
 /// A record begins with a newline too, in case the one before it was torn.
 pub(in crate::gauge) fn encode(records: impl IntoIterator<Item = impl Serialize>) -> io::Result<Vec<u8>> {
@@ -27,12 +30,31 @@ pub(in crate::gauge) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result?,
     };
-    let lines = bytes.split(|&byte| byte == b'\n').filter_map(|line| line.split_at_checked(CHECKSUM_DIGITS));
-    let sound = lines.filter(|(sum, json)| *sum == checksum(json).as_bytes());
-    Ok(sound.filter_map(|(_, json)| serde_json::from_slice(json).ok()).collect())
+    Ok(decode(&bytes))
 }
 
-/// The same, for a file that holds no readings, and whose bad sector must not keep the gauge from starting.
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
+    let lines = bytes.split(|&byte| byte == b'\n').filter_map(|line| line.split_at_checked(CHECKSUM_DIGITS));
+    let sound = lines.filter(|(sum, json)| *sum == checksum(json).as_bytes());
+    sound.filter_map(|(_, json)| serde_json::from_slice(json).ok()).collect()
+}
+
+/// The bytes of a file that need not exist, with zeros for its bad sectors, and whether it has none.
+pub(super) fn salvage(path: &Path) -> io::Result<(Vec<u8>, bool)> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((Vec::new(), true)),
+        Err(error) if is_unreadable(&error) => {}
+        result => return Ok((result?, true)),
+    }
+    let file = File::open(path)?;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    for (at, page) in (0..).step_by(PAGE_BYTES).zip(bytes.chunks_mut(PAGE_BYTES)) {
+        file.read_exact_at(page, at).unwrap_or_else(|_| page.fill(0));
+    }
+    Ok((bytes, false))
+}
+
+/// Like [`read`], for a file that holds no readings, and whose bad sector must not keep the gauge from starting.
 pub(in crate::gauge) fn read_or_forget<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
     read(path).or_else(|error| {
         if is_unreadable(&error) { fs::remove_file(path).map(|()| Vec::new()) } else { Err(error) }
