@@ -5,11 +5,15 @@
 //! to another message, perhaps one that looks alike, as soon as it has the acknowledgement. So the spool must forget
 //! the first message then. MQTT confirms no acknowledgement, but a broker answers requests in order. So the
 //! acknowledgements are followed by a request to leave a topic that was never asked for, and its answer confirms them.
+//!
+//! Nor can MQTT swap two topics in one step, and while a session holds both, a message that fits both comes twice. But
+//! one request can take the new topic and lower the old one to QoS 0, under a subscription identifier. So a copy with
+//! that identifier and QoS 0 is a needless one, however long it was queued.
 
+mod topics;
 mod trim;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,24 +23,26 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
 use rumqttc::mqttbytes::QoS;
-use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeReasonCode};
+use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeProperties, SubscribeReasonCode};
 use rumqttc::{
-    AckMode, AsyncClient, ConnectionError, Event, EventLoop, ManualAck, Outgoing, PersistedAckMode,
-    PersistedSession, SessionStore, SessionStoreError, SessionStoreKey, SubscribeFilterInput,
+    AckMode, AsyncClient, ConnectionError, Event, EventLoop, ManualAck, MqttOptions, Outgoing,
+    PersistedAckMode, PersistedSession, SessionStore, SessionStoreError, SessionStoreKey,
+    SubscribeFilterInput,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
+use self::topics::Topics;
 use super::source::{AHEAD_MAX, Delivery, Key, Message, Origin, Rows, digest};
 use super::{BadInput, Columns, Notice};
-use crate::{Broker, durable};
+use crate::Broker;
 
 /// How long the broker keeps messages for a gauge that is away.
 const SESSION_EXPIRY_S: u32 = 30 * 24 * 3600;
 /// The most messages that the broker may send ahead of their acknowledgements.
 const UNACKNOWLEDGED_MAX: u16 = 32;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// The file in the spool that names the topic which the broker's session holds.
-const TOPIC_FILE: &str = "topic";
+/// The subscription identifier of the old topics and the new, during a change.
+const CHANGE_ID: usize = 1;
 
 /// Which messages to take.
 pub struct Subscription {
@@ -53,7 +59,7 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 struct Listener {
     subscription: Subscription,
     columns: Columns,
-    topic_file: PathBuf,
+    topics: Topics,
     client: AsyncClient,
     gauge: mpsc::Sender<Delivery>,
     /// Room for rows that are not on disk yet.
@@ -64,8 +70,8 @@ struct Listener {
     connection: Option<Connection>,
     is_lost: bool,
     is_stopping: bool,
-    /// Whether the broker has yet to answer the request to leave an earlier topic.
-    is_leaving: bool,
+    /// Whether a connection has ended during a change of topic. Some brokers hang up on a topic that they forbid.
+    has_failed_change: bool,
 }
 
 /// What is known of packet identifiers on one connection.
@@ -80,6 +86,11 @@ struct Connection {
     is_asking: bool,
     /// How many messages have come that were no repeats.
     new_messages: u64,
+    /// How many answers the broker has yet to give before the gauge says that it listens.
+    answers_due: usize,
+    /// The digest of the last message, if that was dropped as an earlier topic's copy, and how many like it were.
+    dropped: Option<(u64, usize)>,
+    has_had_qos_1: bool,
 }
 
 pub(super) async fn listen(
@@ -98,12 +109,11 @@ pub(super) async fn listen(
         .set_receive_maximum(Some(UNACKNOWLEDGED_MAX))
         .set_socket_connector(trim::connect)
         .set_unlimited_incoming_packet_size();
-    // This task also drains the queue of requests, so it must never have to wait for room there.
-    let (client, events) = AsyncClient::builder(options).capacity(usize::from(u16::MAX)).build();
+    let (client, events) = connect(options);
     let mut listener = Listener {
+        topics: Topics::open(&spool, &subscription.topic),
         subscription,
         columns,
-        topic_file: spool.join(TOPIC_FILE),
         client,
         gauge,
         room: Arc::new(Semaphore::new(AHEAD_MAX)),
@@ -111,17 +121,27 @@ pub(super) async fn listen(
         connection: None,
         is_lost: false,
         is_stopping: false,
-        is_leaving: false,
+        has_failed_change: false,
     };
     if let Err(why) = listener.run(events, stop).await {
         listener.gauge.send(Delivery::Failed(why.to_string())).await.ok();
     }
 }
 
+/// Nothing is sent until the events are polled.
+fn connect(options: MqttOptions) -> (AsyncClient, EventLoop) {
+    // The task that makes requests also drains their queue, so it must never have to wait for room there.
+    AsyncClient::builder(options).capacity(usize::from(u16::MAX)).build()
+}
+
 impl Listener {
     /// After a stop it takes no more messages, and ends once the broker has confirmed the acknowledgements of the rest.
     async fn run(&mut self, mut events: EventLoop, mut stop: watch::Receiver<bool>) -> Result<(), Failure> {
         loop {
+            // The library would send unanswered requests again, and their answers would pass for those of new ones.
+            if self.connection.is_none() {
+                (self.client, events) = connect(events.options.clone());
+            }
             let mut next = pin!(events.poll());
             let event = loop {
                 if self.is_stopping
@@ -159,31 +179,28 @@ impl Listener {
         let topic = &self.subscription.topic;
         match packet {
             Packet::ConnAck(answer) => {
-                (self.connection, self.is_lost) = (Some(Connection::default()), false);
-                // A retained message is an old value, which would be signed anew at every start.
-                let filter = SubscribeFilterInput::new(topic, QoS::AtLeastOnce);
-                self.client.try_subscribe_many([filter.retain_forward_rule(RetainForwardRule::Never)])?;
-                // A message that fits both an earlier topic and this one would come twice. To leave that first would
-                // lose what is published in between.
-                let earlier = fs::read_to_string(&self.topic_file).ok().filter(|earlier| earlier != topic);
-                self.is_leaving = earlier.is_some_and(|earlier| self.client.try_unsubscribe(earlier).is_ok());
+                let has_ids =
+                    answer.properties.is_none_or(|it| it.subscription_identifiers_available != Some(0));
+                let answers_due = self.subscribe(has_ids)?;
+                (self.connection, self.is_lost) =
+                    (Some(Connection { answers_due, ..Connection::default() }), false);
                 if !answer.session_present {
                     self.forget(|_| true).await?;
                 }
             }
             Packet::SubAck(answer) => {
-                let [SubscribeReasonCode::Success(_)] = answer.return_codes[..] else {
+                let [SubscribeReasonCode::Success(_), ..] = answer.return_codes[..] else {
                     return Err(
                         format!("the broker refuses the topic {topic}: {:?}", answer.return_codes).into()
                     );
                 };
-                if !self.is_leaving {
-                    self.on_listening().await?;
-                }
+                self.on_answer().await?;
             }
             Packet::UnsubAck(answer) => {
-                if std::mem::take(&mut self.is_leaving) {
-                    self.on_listening().await?;
+                // The broker answers in order, so the first of these is for the earlier topics.
+                if self.topics.is_changing {
+                    self.topics.end_change();
+                    self.on_answer().await?;
                 }
                 let Some(connection) = &mut self.connection else { return Ok(()) };
                 let confirmed = connection.confirming.remove(&answer.pkid).unwrap_or_default();
@@ -197,13 +214,57 @@ impl Listener {
         Ok(())
     }
 
-    async fn on_listening(&mut self) -> Result<(), Failure> {
-        let topic = &self.subscription.topic;
-        if !fs::read_to_string(&self.topic_file).is_ok_and(|noted| noted == *topic) {
-            // A full disk must not keep the backlog from being handed in. The next connection tries again.
-            durable::replace(&self.topic_file, topic.as_bytes()).ok();
+    /// Asks for the topic, and to leave any earlier ones. It gives the number of requests.
+    fn subscribe(&self, has_ids: bool) -> Result<usize, Failure> {
+        // A retained message is an old value, which would be signed anew at every start.
+        let filter = |topic: &str, qos| {
+            SubscribeFilterInput::new(topic, qos).retain_forward_rule(RetainForwardRule::Never)
+        };
+        let (own, earlier) = (|| filter(&self.subscription.topic, QoS::AtLeastOnce), &self.topics.earlier);
+        if !self.topics.is_changing {
+            self.client.try_subscribe_many([own()])?;
+            return Ok(1);
         }
-        self.send(Delivery::Notice(Notice::Listening(topic.clone()))).await
+        // To leave the earlier ones first would lose what is published in between.
+        if !has_ids || self.has_failed_change {
+            self.client.try_subscribe_many([own()])?;
+            self.client.try_unsubscribe_many(earlier.clone())?;
+            return Ok(2);
+        }
+        let all = [own()].into_iter().chain(earlier.iter().map(|topic| filter(topic, QoS::AtMostOnce)));
+        let properties = SubscribeProperties { id: Some(CHANGE_ID), user_properties: Vec::new() };
+        self.client.try_subscribe_many_with_properties(all, properties)?;
+        self.client.try_unsubscribe_many(earlier.clone())?;
+        self.client.try_subscribe_many([own()])?;
+        Ok(3)
+    }
+
+    async fn on_answer(&mut self) -> Result<(), Failure> {
+        let Some(connection) = self.connection.as_mut().filter(|it| it.answers_due > 0) else {
+            return Ok(());
+        };
+        connection.answers_due -= 1;
+        if connection.answers_due > 0 {
+            return Ok(());
+        }
+        self.send(Delivery::Notice(Notice::Listening(self.subscription.topic.clone()))).await
+    }
+
+    /// Whether an earlier topic has brought this message, which the gauge's own topic brings too or does not ask for.
+    fn is_needless_copy(&mut self, message: &Publish, digest: u64) -> bool {
+        let Some(connection) = &mut self.connection else { return false };
+        let name = String::from_utf8_lossy(&message.topic);
+        let is_marked = message.qos == QoS::AtMostOnce
+            && message.properties.as_ref().is_some_and(|it| it.subscription_identifiers == [CHANGE_ID]);
+        let needless =
+            self.topics.earlier.iter().filter(|topic| is_marked && is_asked_for(&name, topic)).count();
+        // What was published at QoS 0 has that in all of its copies, so the one that is left over is taken. But
+        // while messages wait for acknowledgements, the needless copies of two twins can come side by side too.
+        connection.has_had_qos_1 |= message.qos != QoS::AtMostOnce;
+        let dropped = connection.dropped.filter(|(last, _)| *last == digest).map_or(0, |(_, count)| count);
+        connection.dropped =
+            (dropped < needless || needless > 0 && connection.has_had_qos_1).then_some((digest, dropped + 1));
+        connection.dropped.is_some()
     }
 
     fn on_sent(&mut self, packet: &Outgoing) {
@@ -220,7 +281,7 @@ impl Listener {
     async fn on_lost(&mut self, error: &ConnectionError) -> Result<(), Failure> {
         // On the next connection, their packet identifiers may come to mean other messages.
         self.storing.clear();
-        self.connection = None;
+        self.has_failed_change |= self.connection.take().is_some() && self.topics.is_changing;
         if std::mem::replace(&mut self.is_lost, true) {
             tokio::time::sleep(RETRY_PAUSE).await;
             return Ok(());
@@ -230,6 +291,10 @@ impl Listener {
 
     async fn on_message(&mut self, message: Publish) -> Result<(), Failure> {
         let (id, is_kept) = (message.pkid, message.qos != QoS::AtMostOnce);
+        let digest = digest(&[&message.topic, &message.payload]);
+        if self.is_needless_copy(&message, digest) {
+            return Ok(());
+        }
         if let Some(connection) = self.connection.as_mut().filter(|_| is_kept) {
             // Whatever had this identifier before is done with, and no answer may have this message forgotten.
             connection.confirming.values_mut().for_each(|ids| _ = ids.remove(&id));
@@ -255,7 +320,6 @@ impl Listener {
         } else {
             rows.skip(&place, BadInput::OtherTopic, &message.payload, now);
         }
-        let digest = digest(&[&message.topic, &message.payload]);
         let origin = is_kept.then_some(Origin { key: Key::Packet(id), digest, is_repeat: message.dup });
         let room = self.room.clone().acquire_many_owned(rows.weight() as u32).await?;
         let ((report, on_disk), acknowledgement) = (oneshot::channel(), self.client.prepare_ack(&message));
