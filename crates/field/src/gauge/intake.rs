@@ -72,18 +72,18 @@ impl Gauge {
     }
 
     fn number_what_was_put_aside(&mut self) -> Result<(), Error> {
-        let deliveries =
-            Vec::from_iter(unnumbered::read(self.spool.folder())?.into_iter().map(|(origin, samples)| {
-                let rows = Rows { samples, ..Rows::default() };
-                Delivery::Message(Message { origin: Some(origin), rows, stored: Box::new(|| ()) })
-            }));
+        let waiting = unnumbered::Unnumbered::open(self.spool.folder())?;
+        let deliveries = Vec::from_iter(waiting.messages.iter().cloned().map(|(origin, samples)| {
+            let rows = Rows { samples, ..Rows::default() };
+            Delivery::Message(Message { origin: Some(origin), rows, stored: Box::new(|| ()) })
+        }));
         let mut rest = &deliveries[..];
         while !rest.is_empty() {
             let (batch, later) = rest.split_at(batch_length(rest));
             self.store(batch, true)?;
             rest = later;
         }
-        unnumbered::remove(self.spool.folder())?;
+        waiting.remove(self.spool.folder())?;
         self.unnumbered = 0;
         Ok(())
     }

@@ -110,8 +110,7 @@ fn what_a_pipe_holds_when_a_gauge_is_stopped_on_a_full_disk_is_logged_once() {
 
 /// The copy needs room, and only what is behind the copy can be deleted.
 #[test]
-#[should_panic(expected = "the backlog was not handed in")]
-fn known_issue_readings_that_must_be_signed_again_wait_for_room_on_a_full_disk() {
+fn readings_that_must_be_signed_again_are_handed_in_on_a_full_disk() {
     let mut site = Site::start();
     site.run(GAUGE, "1\n");
     site.run("gauge --key sensors/0.key --spool elsewhere", "2\n");
@@ -164,12 +163,42 @@ fn readings_in_a_bad_sector_are_logged_once_if_it_recovers() {
 }
 
 #[test]
-#[should_panic(expected = "a bad sector stopped the gauge")]
-fn known_issue_a_bad_sector_among_the_rows_that_wait_for_a_first_number_stops_the_gauge() {
+fn a_bad_sector_among_the_rows_that_wait_for_a_first_number_does_not_stop_the_gauge() {
     let site = Site::start();
     fs::create_dir(site.path("spool")).unwrap();
     symlink("/proc/self/mem", site.path("spool/unnumbered")).unwrap();
     assert!(site.output(GAUGE, "").status.success(), "a bad sector stopped the gauge");
+}
+
+#[test]
+fn rows_that_wait_for_a_first_number_in_a_bad_sector_are_logged_once_if_it_recovers() {
+    let mut site = Site::laid_out();
+    let put_aside = |site: &Site, line, count| {
+        let mut gauge = site.spawn(GAUGE);
+        gauge.type_line(line);
+        let is_kept = || site.path("spool/unnumbered").exists() && waiting(site) == count;
+        eventually(|| "a row to be put aside".into(), || is_kept().then_some(()));
+        gauge.stop();
+        site.read("spool/unnumbered")
+    };
+    let first = put_aside(&site, "1", 1);
+    fs::remove_file(site.path("spool/unnumbered")).unwrap();
+    symlink("/proc/self/mem", site.path("spool/unnumbered")).unwrap();
+    site.start_all();
+    site.run(GAUGE, "");
+    fs::remove_file(site.path("spool/progress")).unwrap();
+    site.nodes.fill_with(|| None);
+    let second = put_aside(&site, "2", 1);
+    restart_nodes(&mut site);
+    site.run(GAUGE, "3\n");
+
+    // The second stands for a part of that file which could be read all along.
+    fs::remove_file(site.path("spool/unnumbered-000000")).expect("the file is kept");
+    site.write("spool/unnumbered-000000", &(first + &second));
+    site.run(GAUGE, "");
+    site.run(GAUGE, "4\n");
+    assert_eq!(logged(&site, 4), ["2", "3", "1", "4"]);
+    assert!(!site.path("spool/unnumbered-000000").exists());
 }
 
 /// `fixtures/record-spool` made it.

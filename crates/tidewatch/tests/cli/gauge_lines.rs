@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::thread;
@@ -114,6 +115,31 @@ fn a_kill_loses_no_row_that_was_just_read_from_a_serial_port() {
     logger.write_all(b"3\n\x04").unwrap();
     assert_eq!(start().exit_code(), Some(0));
     assert_eq!(logged(&site, 2)[1], "2", "a row that was read is lost");
+}
+
+#[test]
+#[should_panic(expected = "a row that found no room is lost")]
+fn known_issue_a_serial_ports_rows_are_lost_with_the_gauge_once_the_disk_and_the_reserve_are_full() {
+    let (site, (port, mut logger)) = (Site::start(), serial_port());
+    fs::create_dir(site.path("spool")).unwrap();
+    symlink("/dev/null", site.path("spool/reserve")).unwrap();
+    let start = || Program::spawn_on(&mut site.command(GAUGE), port.try_clone().unwrap());
+    let mut gauge = start();
+    logger.write_all(b"1\n").unwrap();
+    gauge.wait_for("saved number 1 ");
+    fs::remove_file(site.path("spool/messages")).unwrap();
+    symlink("/dev/full", site.path("spool/messages")).unwrap();
+    logger.write_all(b"2\n").unwrap();
+    let is_taken = |line: &str| line.contains(r#""lines":2"#) && line.contains(r#""pending":null"#);
+    eventually(
+        || "the row to be taken".into(),
+        || site.read("spool/input").lines().any(is_taken).then_some(()),
+    );
+    drop(gauge);
+    fs::remove_file(site.path("spool/messages")).unwrap();
+    logger.write_all(b"3\n\x04").unwrap();
+    assert_eq!(start().exit_code(), Some(0));
+    assert_eq!(logged(&site, 2)[1], "2", "a row that found no room is lost");
 }
 
 #[test]

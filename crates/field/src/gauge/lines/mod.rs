@@ -102,9 +102,10 @@ pub(super) fn mark_saved(bookmark: &Path) {
 pub(super) fn hand_over_reserve(spool: &Path, gauge: &mpsc::Sender<Delivery>) {
     let held = Reserve::count(spool).is_ok_and(|count| count > 0).then(|| Reserve::open(spool));
     let Some(Ok((mut reserve, reserved))) = held else { return };
-    let message = |origin, rows, stored| gauge.try_send(Delivery::Message(Message { origin, rows, stored }));
-    if reserved.into_iter().all(|(origin, rows)| message(Some(origin), rows, Box::new(|| ())).is_ok()) {
-        message(None, Rows::default(), Box::new(move || _ = reserve.clear())).ok();
+    let message =
+        |origin, rows, stored| gauge.try_send(Delivery::Message(Message { origin, rows, stored })).is_ok();
+    if reserved.into_iter().all(|(origin, rows)| message(Some(origin), rows, Box::new(|| ()))) {
+        message(None, Rows::default(), Box::new(move || _ = reserve.clear()));
     }
 }
 

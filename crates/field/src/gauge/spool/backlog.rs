@@ -7,7 +7,8 @@ use jiff::Timestamp;
 use serde::Serialize;
 use tidewatch_proof::{Payload, Reading};
 
-use super::{Reserve, Segments, count_above, read_note, settled, unnumbered};
+use super::unnumbered::Unnumbered;
+use super::{Reserve, Segments, count_above, read_note, settled};
 
 const LISTED_MAX: usize = 10;
 
@@ -26,7 +27,7 @@ impl Backlog {
     /// Looks into the spool in `folder`.
     pub fn read(folder: &Path) -> io::Result<Self> {
         let (segments, noted) = (Segments::list(folder)?, read_note(folder)?);
-        let (unnumbered, reserved) = (unnumbered::count(folder)?, Reserve::count(folder)?);
+        let (unnumbered, reserved) = (Unnumbered::read(folder)?.count(), Reserve::count(folder)?);
         if noted.is_none() && segments.end().is_none() && unnumbered + reserved == 0 {
             return Err(io::Error::other("no gauge has kept anything there"));
         }

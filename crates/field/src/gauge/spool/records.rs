@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use super::is_unreadable;
 
 const CHECKSUM_DIGITS: usize = 16;
-/// The unit in which a read fails.
-const PAGE_BYTES: usize = 4096;
+/// The unit in which a read fails, and in which a file takes room.
+pub(super) const PAGE_BYTES: usize = 4096;
 
 /// A record begins with a newline too, in case the one before it was torn.
 pub(in crate::gauge) fn encode(records: impl IntoIterator<Item = impl Serialize>) -> io::Result<Vec<u8>> {

@@ -28,7 +28,7 @@ impl Reserve {
         let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
         let messages = records::decode::<(Origin, Rows)>(&bytes[..used]).into_iter();
         let messages = messages.map(|(origin, rows)| (Origin { is_repeat: true, ..origin }, rows)).collect();
-        let file = take_room(&folder.join(FILE), BYTES_MAX).ok();
+        let file = take_room(&folder.join(FILE), BYTES_MAX, 8).ok();
         Ok((Self { file, used_bytes: used as u64 }, messages))
     }
 
@@ -66,16 +66,16 @@ impl Reserve {
     }
 }
 
-/// Opens a file, and lengthens it with zeros to `bytes_max`, or as far as an eighth of the free room goes.
-pub(super) fn take_room(path: &Path, bytes_max: u64) -> io::Result<File> {
+/// Opens a file, and lengthens it with zeros to `bytes_max`, or as far as one of so many `parts` of the free room goes.
+pub(super) fn take_room(path: &Path, bytes_max: u64, parts: u64) -> io::Result<File> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     let (length, disk) = (file.metadata()?.len(), statvfs(path)?);
-    let wanted = bytes_max.min(disk.f_bavail * disk.f_frsize / 8);
+    let wanted = bytes_max.min(disk.f_bavail * disk.f_frsize / parts).max(length);
+    // From its beginning, since a copy of it may have holes. Less room is better than none.
+    if fallocate(&file, FallocateFlags::empty(), 0, wanted) == Err(Errno::OPNOTSUPP) {
+        file.write_all_at(&vec![0; (wanted - length) as usize], length).ok();
+    }
     if wanted > length {
-        // Less room is better than none.
-        if fallocate(&file, FallocateFlags::empty(), length, wanted - length) == Err(Errno::OPNOTSUPP) {
-            file.write_all_at(&vec![0; (wanted - length) as usize], length).ok();
-        }
         file.sync_all().and_then(|()| File::open(path.with_file_name("."))?.sync_all()).ok();
     }
     Ok(file)

@@ -1,14 +1,29 @@
 //! Samples that came while the spool was new, and wait on disk for the valley to say which number is next.
+//!
+//! A file of them that has a bad sector is set aside under another name. What can be read of it is numbered, and the
+//! rest is tried again at each start.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use super::records;
+use super::{is_unreadable, records};
 use crate::gauge::Sample;
 use crate::gauge::source::{Key, Origin};
 
 const FILE: &str = "unnumbered";
+const ASIDE_PREFIX: &str = "unnumbered-";
+/// The keys of the messages that are stored, of those in the files that are set aside.
+const NUMBERED_FILE: &str = "numbered";
+
+/// All that can be read and is not known to be stored, oldest first.
+pub(in crate::gauge) struct Unnumbered {
+    pub(in crate::gauge) messages: Vec<(Origin, Vec<Sample>)>,
+    /// The files that have a bad sector.
+    pub(in crate::gauge) unread: Vec<PathBuf>,
+    whole: Vec<PathBuf>,
+}
 
 /// Returns once these messages would survive a power cut. One with no origin is given one, so that it is
 /// numbered once if that is cut short by a crash.
@@ -21,20 +36,67 @@ pub(in crate::gauge) fn append<'a>(
     let bytes = records::encode(messages.map(|(origin, samples)| {
         (origin.map_or_else(made_up, |origin| Origin { is_repeat: true, ..origin }), samples)
     }))?;
-    if bytes.is_empty() { Ok(()) } else { records::append(&folder.join(FILE), &bytes, true) }
+    let append = || records::append(&folder.join(FILE), &bytes, true);
+    match if bytes.is_empty() { Ok(()) } else { append() } {
+        Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append()),
+        result => result,
+    }
 }
 
-pub(in crate::gauge) fn read(folder: &Path) -> io::Result<Vec<(Origin, Vec<Sample>)>> {
-    let mut messages: Vec<(Origin, _)> = records::read(&folder.join(FILE))?;
-    messages.dedup_by_key(|(origin, _)| origin.key);
-    Ok(messages)
+impl Unnumbered {
+    /// It writes nothing.
+    pub(in crate::gauge) fn read(folder: &Path) -> io::Result<Self> {
+        let numbered = records::salvage(&folder.join(NUMBERED_FILE))?.0;
+        let mut seen = BTreeSet::from_iter(records::decode::<Key>(&numbered));
+        let mut all = Self { messages: Vec::new(), unread: Vec::new(), whole: Vec::new() };
+        for path in files_aside(folder)?.into_iter().chain([folder.join(FILE)]) {
+            let (bytes, is_whole) = records::salvage(&path)?;
+            let messages = records::decode::<(Origin, _)>(&bytes).into_iter();
+            all.messages.extend(messages.filter(|(origin, _)| seen.insert(origin.key)));
+            if is_whole { all.whole.push(path) } else { all.unread.push(path) }
+        }
+        Ok(all)
+    }
+
+    /// The same, for the gauge that owns the spool. Nothing more is added to a file that has a bad sector.
+    pub(in crate::gauge) fn open(folder: &Path) -> io::Result<Self> {
+        let mut all = Self::read(folder)?;
+        if let Some(path) = all.unread.iter_mut().find(|path| path.ends_with(FILE)) {
+            *path = set_aside(folder)?;
+        }
+        Ok(all)
+    }
+
+    pub(in crate::gauge) fn count(&self) -> u64 {
+        self.messages.iter().map(|(_, samples)| samples.len() as u64).sum()
+    }
+
+    /// Once its messages are stored, and before their marks are forgotten.
+    pub(in crate::gauge) fn remove(self, folder: &Path) -> io::Result<()> {
+        let remove = |path: &Path| match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| File::open(folder)?.sync_all()),
+        };
+        if !self.unread.is_empty() {
+            let keys = records::encode(self.messages.iter().map(|(origin, _)| origin.key))?;
+            records::append(&folder.join(NUMBERED_FILE), &keys, true)?;
+        }
+        self.whole.iter().try_for_each(|path| remove(path))?;
+        if self.unread.is_empty() { remove(&folder.join(NUMBERED_FILE)) } else { Ok(()) }
+    }
 }
 
-pub(in crate::gauge) fn count(folder: &Path) -> io::Result<u64> {
-    Ok(read(folder)?.iter().map(|(_, samples)| samples.len() as u64).sum())
+/// Oldest first.
+fn files_aside(folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let files = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    let aside = files.iter().filter(|file| file.file_name().to_string_lossy().starts_with(ASIDE_PREFIX));
+    Ok(aside.map(|file| file.path()).collect())
 }
 
-pub(in crate::gauge) fn remove(folder: &Path) -> io::Result<()> {
-    fs::remove_file(folder.join(FILE))?;
-    File::open(folder)?.sync_all()
+fn set_aside(folder: &Path) -> io::Result<PathBuf> {
+    let taken = files_aside(folder)?;
+    let mut paths = (taken.len()..).map(|count| folder.join(format!("{ASIDE_PREFIX}{count:06}")));
+    let path = paths.find(|path| !taken.contains(path)).expect("there is no end of names");
+    fs::rename(folder.join(FILE), &path)?;
+    File::open(folder)?.sync_all().map(|()| path)
 }
