@@ -16,10 +16,17 @@ A line of words with as many cells as there are columns may be a header, and [th
 The rule spares a logger's messages, such as `ERR`, since taking one for a header would cost every later row, as in [G3](bug-g3-rain-header.md). Columns that the operator gave stand for a logger's own
 names, such as `Stamp,Stage`, unless one names another kind. The header is [kept in the spool](bug-g5-half-a-line.md) for as long as the input is the same.
 
+No rule about words can always be right, so a refusal no longer costs the row. It is synced to the spool's file `skipped`, behind its time, before it is taken from the input or acknowledged, and
+[can be logged from there](../docs/gauges.md#skipped-rows). A first line that names only the instrument, as `Weir gauge 7` does, says nothing of what is measured, and is no header.
+One word between rows is a header if it names only a quantity, as `precipitation` does. A name such as `rain_time` is excused only if rain is read.
+
 ## The test
 
 `rows_under_an_unknown_header_are_not_signed` and `the_operators_columns_stand_for_a_loggers_own_names_unless_those_name_another_kind` fail without the rule, and `a_bad_row_costs_no_other` guards the messages.
 `a_gauge_that_is_killed_in_the_middle_of_a_row_goes_on_with_that_row_under_its_header` covers the restart. The first reproduction now signs nothing.
+
+Three expected failures of `65501da` now pass with their own inputs and assertions: `a_banner_that_names_only_the_instrument_costs_no_row`, `a_header_that_names_another_kind_only_over_its_times_is_not_passed_over`
+and `a_header_of_one_word_between_rows_is_not_taken_for_a_bad_value_if_it_names_a_quantity`. `rows_that_were_refused_are_kept_and_can_be_logged_later_with_their_times` shows the file.
 
 ## Attempts to break it
 
@@ -43,15 +50,14 @@ are still not signed as levels, nor those under `rain_time,rain_in` as rain. But
 
 ## What it cost
 
-Some banners and messages are taken for headers, as told below.
+Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to 64 MiB or a quarter of the disk. Past that they are only named, and the gauge says so.
 
 ## What is left
 
-One unknown word between rows of one column may be a header or a bad value, and only its meaning tells. It is taken for a bad value, so `1.25`, `precipitation`, `12` logs 12 as a level, and exits with 1.
-The test is `known_issue_an_unknown_header_of_one_word_between_rows_is_taken_for_a_bad_value`.
+The rule goes by lists of English words, and longer lists only move its edge. To a program that knows neither word, the inputs of each pair below are the same.
 
-The rule goes by lists of English words. So a banner or message that is not among them is still taken for a header, and its rows are skipped with the reason:
-`known_issue_a_banner_or_message_that_reads_like_a_header_costs_the_rows_under_it`. And a header that ends as a message does, such as `depth_low`, is taken for a bad value.
-
-A name with `time` or `date` in it is excused even if its kind is that of no column. So `rain_time,Tot` under `time,level` logs rain as a level, and exits with 1:
-`known_issue_a_header_that_names_another_kind_only_over_its_times_is_passed_over`. Excusing it only if it names the kind of a column that is read has not been tried.
+- `Mill Lane` over levels is a banner, and `Lluvia acumulada` over rain is a header. The gauge takes both for headers, names the rows and keeps them, since a signed value cannot be taken back:
+  `known_issue_a_banner_of_unknown_words_has_the_rows_under_it_set_aside`.
+- Between rows of one column, `nonsense` is a bad value and `Niederschlag` is a header. So it is with `BATTERY_LOW` and `depth_low`. Here the gauge goes on under the old column, names the line and exits with 1.
+  That is not the safe side, but the other lets one garbled line silence a gauge for the rest of a flood, which was [G3](bug-g3-rain-header.md).
+  The test is `known_issue_an_unknown_header_of_one_word_between_rows_is_taken_for_a_bad_value`.

@@ -15,12 +15,17 @@ Any failed read ended the gauge, though a slot that reads back wrong only costs 
 A slot that cannot be read is tried again for 5 s, while new readings are stored. It then counts as damaged, but only if the disk still takes a write: a gap cannot be taken back, and a disk that has failed as a whole may return.
 An append that fails with EIO goes into a new segment. A note, marks or a place in the input that cannot be read count as none.
 
-A new spool [puts rows aside](bug-g11-clean-stop.md) as they come. If the gauge cannot store for 5 s, it reads on into memory, up to 65,536 rows.
+A new spool [puts rows aside](bug-g11-clean-stop.md) as they come. If the gauge cannot store for 5 s, it reads on into [its reserve](bug-g7-full-disk.md). A read that comes again after a kill keeps its first time.
+
+If the file `unnumbered` has a bad sector, it is renamed and kept. What can be read of it is numbered, and the file `numbered` lists those messages. The rest is tried again at each start.
 
 ## The test
 
 `a_bad_sector_costs_only_its_own_reading`, with real processes, fails with `01c2cc0`. `a_bad_sector_is_given_up_only_while_the_disk_works` and `a_note_in_a_bad_sector_counts_as_none` fail without their parts of the fix.
 They get a true EIO from `/proc/self/mem`. The times are checked in `lines_that_come_before_a_new_spool_has_its_number_are_kept_with_their_times` and `lines_that_meet_a_full_disk_are_stored_with_their_times_once_there_is_room`.
+
+`a_bad_sector_among_the_rows_that_wait_for_a_first_number_does_not_stop_the_gauge` was an expected failure at `65501da`, and has the same assertion.
+`rows_that_wait_for_a_first_number_in_a_bad_sector_are_logged_once_if_it_recovers` shows that nothing is given up or doubled. In both, the whole file fails. A file with only one bad page has not been run.
 
 ## Attempts to break it
 
@@ -43,8 +48,5 @@ The note has a new field, which may be absent.
 
 ## What is left
 
-A row without a time is dated when it is read. That is up to 5 s late while the gauge waits to store another, and later still if it waited while no gauge ran, or behind 65,536 others. Neither a pipe nor MQTT says when
-it came, and to refuse it would lose it. The test is `known_issue_a_row_without_a_time_that_waits_while_no_gauge_runs_is_dated_late`.
-
-A bad sector in the file `unnumbered` still stops the gauge at every start, and loses nothing: `known_issue_a_bad_sector_among_the_rows_that_wait_for_a_first_number_stops_the_gauge`.
-To set that file aside and try it again, as is done for segments, was not tried.
+A row without a time is dated when it is read. That is up to 5 s late while the gauge waits to store another, and later still if it waited while no gauge ran, or behind a full reserve. Neither a pipe nor MQTT says when
+it came: a row that was written an hour before the start and one that was written a moment before it look the same. To refuse it would lose it. The test is `known_issue_a_row_without_a_time_that_waits_while_no_gauge_runs_is_dated_late`.

@@ -19,13 +19,22 @@ position, a pipe by the file `input-taken`, into which the kernel moves the byte
 again, and [its mark](bug-g6-k2-mqtt-twice.md) shows which of its rows are stored.
 
 A serial port or a named pipe may lose bytes while no gauge has it open, so there a row that was begun before the restart is skipped, with the reason.
-A last row with no newline is refused on a pipe, with exit code 1, and signed in a regular file.
+A last row with no newline is refused on a pipe, with exit code 1, and signed in a regular file. Every refused row [is kept](bug-g15-unknown-header.md).
+
+- **A socket or a serial port** is read into a mapped page of a file in the spool (`lines/page.rs`), so its bytes leave the input and reach the file in one system call. For a socket the page
+  shows that a read was taken. For a port it holds the read until that is stored, and the next start delivers it again. After a reboot, or with another port, the page proves nothing, so its bytes are kept as a comment in `skipped`.
+- **A serial port that has something to read within 500 ms of the start** may have been opened in mid-row. Its first line is then refused if it begins with a bare number that is read. A pseudo-terminal drops nothing, and is exempt.
+- **A file that has grown** is read on from the gauge's place, if a hash shows that it still begins with what was read, and every row of that has its own time. The place is kept in `input-saved` once all is saved.
 
 ## The test
 
 `a_gauge_that_is_restarted_on_a_pipe_does_not_begin_in_the_middle_of_a_row` and `a_row_that_is_cut_short_by_its_loggers_death_is_not_signed` fail with `01c2cc0`.
 These, in `cli/gauge_lines.rs`, fail with the first fix too: `a_regular_files_last_line_needs_no_newline`, `a_gauge_that_is_killed_again_and_again_on_a_pipe_logs_each_row_once`,
 `a_gauge_that_is_killed_in_the_middle_of_a_row_goes_on_with_that_row_under_its_header` and `a_row_whose_beginning_was_read_from_a_named_pipe_before_a_restart_is_refused`.
+
+`a_kill_loses_no_row_that_was_just_read_from_a_serial_port` and `a_kill_between_twins_on_a_socket_loses_neither` were expected failures at `65501da`, and have the same assertions.
+`a_row_that_was_on_its_way_when_a_serial_port_was_opened_is_not_signed` and `a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once` show the other two mends, and
+`a_file_that_is_written_anew_loses_no_row_that_looks_like_an_earlier_one` guards the other side.
 
 ## Attempts to break it
 
@@ -57,20 +66,25 @@ Such a file is now refused before any of it is read, and the same three starts l
 A second reader of that mend killed a real gauge on a file of 3,000 rows while the nodes were frozen, made its first read fail at the next start, and started it a third time. The second start was refused, and the gauge's last number was 3,000,
 as it was before the mend. An empty file, a deleted one, one without a last newline, `/dev/null`, a pipe, and files under `/proc` and `/sys` were read as they should be. A driver's file whose read fails was refused. Nothing broke.
 
+The author of the page and of the growing file fed real gauges a row every few milliseconds for 50 s, and killed or stopped them at random. Each log held every row once, in order: on a raw pseudo-terminal
+with 20,512 different rows and 240 restarts, and with 20,731 mostly equal rows and 258; on a socket and on a pipe with about 12,800 mostly equal rows, each written in two pieces, and 270 and 256;
+and on a file that grew to 21,243 dated rows, with 150. No real serial port was tried.
+
 ## What it cost
 
 `printf 1.25 | tidewatch gauge` is refused, since it cannot be told from a logger's death. Each read costs a few small writes that are not synced. In one run each, 30,000 rows
 took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` takes a file and the spool's folder. A regular file is read once more at each start, for its hash.
 If that fails, the gauge exits with 1 and hands in nothing, until it is given another input or none.
 
+The page takes `unsafe` code, and the spool has three more files. A true first row from a serial port is set aside if it is a bare number and comes within 500 ms of the start.
+A file of dated rows that is given again is no longer logged again, and is parsed twice more to learn that. A port's rows take a second sync.
+
 ## What is left
 
-- If the beginning of a row never reaches any gauge, as when a serial port is opened in mid-row, the rest is signed if it fits the columns. `250` is a good row, so no rule can refuse it,
-  and dropping each first row would lose a true reading at nearly every start. So it is if a second logger goes on after a dead one's half row, on a pipe that stays open.
+No rule is right for both histories of either pair.
+
+- On a pipe, `250` and `1.251` may be two true rows, or what another program passed on after it opened a port in the middle of `1.250`. The bytes and their times are the same. To refuse each first row would refuse
+  `echo 1.25 | tidewatch gauge`. So it is on a port whose logger pauses for 500 ms within a row, and if a second logger goes on after a dead one's half row.
   The test is `known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed`.
-- A socket's bytes cannot be moved to a file in one step, so the kill between twins remains there: `known_issue_a_kill_between_twins_on_a_socket_can_lose_the_second`.
-  The socket option `SO_PEEK_OFF` might show whether a read was taken. It was not tried.
-- A serial port cannot be looked at without taking its bytes, so a kill loses the rows that are not stored yet: `known_issue_a_kill_loses_a_row_that_was_just_read_from_a_serial_port`.
-  To keep those bytes in `input` would narrow that, and was not tried. They must not be used after a power cut, when their marks may be lost.
-- A file that is added to between two starts counts as changed, and is read from its beginning, so its earlier rows are logged twice: `known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once`.
-  To hash only what has been read would let the gauge go on, if it also kept its place once all is saved. That was not tried.
+- A file held `1` and `2`, and now holds `1`, `2` and `3`. It was added to, or it was truncated and written anew with three new readings. Both leave the same inode, times and bytes. The gauge reads it all, since a doubled
+  reading is better than a lost one: `known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once`.

@@ -15,11 +15,20 @@ Segments were deleted only after the note of progress was written, and the note 
 If the note finds no room, saved segments are deleted first and it is written then. An append that fails is undone, so the spool is as it was. The gauge holds those rows, hands in its backlog,
 and tries again each second. It stops with the error only if the backlog is gone and there is still no room, and its input still has those rows.
 
+A row that cannot be stored leaves its input only for the file `reserve`, whose room is taken in advance and which is written in place. The next start delivers all of it again, and the marks show what was stored.
+At a stop, or when the gauge gives up, what is in the pipe goes there too. With the reserve full, rows stay in a pipe or socket.
+
+A reading that must be signed again gets its room from the file `spare`, of 64 KiB, which is deleted for it. The pages of its old slots are then given back to the file system, so that room serves a backlog of any length,
+and new rows wait until that is done. A note of progress that finds no room is written in place, within one sector.
+
 ## The test
 
 `a_backlog_that_has_filled_the_disk_is_handed_in` fails with `01c2cc0`. `an_append_that_meets_a_full_disk_leaves_nothing_behind` fails if the append is not undone.
 `lines_that_meet_a_full_disk_are_stored_with_their_times_once_there_is_room` guards the holding; it fills the disk through a file that earlier versions lack, so its failure with them proves little.
 The first reproduction now ends with 0 waiting. On a real file system of 2 MB, with the nodes paused for 12 s, all of 20,000 rows were logged once and in order, where `01c2cc0` stopped.
+
+`lines_that_wait_for_room_are_not_lost_with_the_gauge` and `readings_that_must_be_signed_again_are_handed_in_on_a_full_disk` were expected failures at `65501da`, and have the same assertions.
+`what_a_pipe_holds_when_a_gauge_is_stopped_on_a_full_disk_is_logged_once` covers the stop and the repeat. The spare and the pages are shown only by the run below, since it must mount a file system.
 
 ## Attempts to break it
 
@@ -31,15 +40,20 @@ Another reader found that the gauge threw away the rows in its memory by itself:
 rows that it has taken from its input (`a_gauge_with_rows_in_memory_does_not_give_up_on_a_full_disk`).
 
 A further reader filled a real file system of 256 KiB while 200 rows came from a pseudo-terminal. The gauge waited for 8 s, said so, and used next to no processor time. Once there was room it logged every row once,
-also when SIGTERM came at the same moment. With no room, SIGTERM ended it at once with the error and exit code 1, and the 180 rows in memory were lost, as told below.
+also when SIGTERM came at the same moment. With no room, SIGTERM ended it at once with the error and exit code 1, and the 180 rows in memory were lost. That was before the reserve.
+
+The author of the reserve filled and freed a real file system of 4 MiB at random, while gauges were killed and stopped for 50 s. On a pipe, a socket and a pseudo-terminal, with about 1,030 rows and 30 restarts each, every row was logged once and in order.
+An old copy with 5,000 readings to sign again, on a full file system of 3 MiB, logged each once, and 499 new rows too. With `65501da` it stopped after one.
 
 ## What it cost
 
-Up to 65,536 rows wait in memory.
+Up to 65,536 rows wait in memory. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
+A pipe's logger is held back after about 20,000 rows that cannot be stored, where it was after 65,536.
 
 ## What is left
 
-- Rows that wait in memory are lost if the gauge ends before there is room. They could be left in the pipe, but would then be [dated late](bug-g18-bad-sector.md), and most pipes end with
-  their reader. The test is `known_issue_lines_that_wait_in_memory_for_room_are_lost_with_the_gauge`.
-- If the spool is an old copy as well, a reading that must be signed again needs room before any can be made. The gauge then stops at each start, and loses nothing, until some room is freed.
-  A reserve of one segment might mend it, and was not tried. The test is `known_issue_readings_that_must_be_signed_again_wait_for_room_on_a_full_disk`.
+A serial port cannot hold its logger back. Once the disk and the reserve are both full, its rows have no place but memory, and are lost if the gauge ends before there is room:
+`known_issue_a_serial_ports_rows_are_lost_with_the_gauge_once_the_disk_and_the_reserve_are_full`.
+
+The reserve and the spare need a start with some room, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,
+a pipe keeps its rows, and an old copy stops the gauge with nothing lost, as before.
