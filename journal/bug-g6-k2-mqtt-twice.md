@@ -64,3 +64,9 @@ At QoS 1, two pairs of histories look the same to a subscriber, so no rule is ri
   The test is `known_issue_a_twin_under_the_same_identifier_is_lost_if_the_connection_breaks_between_them`.
 - A broker that crashes back to an old state sends again what was acknowledged, and a publisher may send a message twice. Both look like a new message with the same values, and are logged again.
   The test is `known_issue_a_broker_that_goes_back_to_an_old_state_has_messages_logged_twice`.
+
+The first pair is in the tests as it stands: `a_message_without_a_time_that_comes_again_is_logged_once` and the expected failure both send a message, lose the connection after its acknowledgement, and send it again with the
+DUP flag, and they need different logs. The gauge drops it, since the other choice would double every message that is in flight at each lost connection, on every broker.
+
+Two ways out were weighed, and not built. A subscription at QoS 2 is of no use, since a broker lowers it to the publisher's QoS 1. A new subscription identifier ahead of each acknowledgement would tell a twin that is published later
+from a repeat, but not one that is queued already, so the pair above remains. It would also double messages on any broker that gives a repeat the newest identifier.

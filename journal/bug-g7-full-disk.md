@@ -44,6 +44,7 @@ also when SIGTERM came at the same moment. With no room, SIGTERM ended it at onc
 
 The author of the reserve filled and freed a real file system of 4 MiB at random, while gauges were killed and stopped for 50 s. On a pipe, a socket and a pseudo-terminal, with about 1,030 rows and 30 restarts each, every row was logged once and in order.
 An old copy with 5,000 readings to sign again, on a full file system of 3 MiB, logged each once, and 499 new rows too. With `65501da` it stopped after one.
+On a full ext4, 2,000 were signed again and saved. The 499 new rows then waited in the reserve until room was made, and each was logged once.
 
 ## What it cost
 
