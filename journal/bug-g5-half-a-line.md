@@ -68,7 +68,8 @@ as it was before the mend. An empty file, a deleted one, one without a last newl
 
 The author of the page and of the growing file fed real gauges a row every few milliseconds for 50 s, and killed or stopped them at random. Each log held every row once, in order: on a raw pseudo-terminal
 with 20,512 different rows and 240 restarts, and with 20,731 mostly equal rows and 258; on a socket and on a pipe with about 12,800 mostly equal rows, each written in two pieces, and 270 and 256;
-and on a file that grew to 21,243 dated rows, with 150. No real serial port was tried.
+and on a file that grew to 21,243 dated rows, with 150. No real serial port was tried. By reading, the first form lost a dated tip whose file was written anew with the same row
+in the same second. A file that is written anew with the same contents is now a new input.
 
 ## What it cost
 
@@ -77,7 +78,7 @@ took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` 
 If that fails, the gauge exits with 1 and hands in nothing, until it is given another input or none.
 
 The page takes `unsafe` code, and the spool has three more files. A true first row from a serial port is set aside if it is a bare number and comes within 500 ms of the start.
-A file of dated rows that is given again is no longer logged again, and is parsed twice more to learn that. A port's rows take a second sync.
+A file of dated rows that is given again untouched is no longer logged again, and is parsed twice more to learn that. A port's rows take a second sync.
 
 ## What is left
 

@@ -188,16 +188,14 @@ fn a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once() {
     site.nodes.fill_with(|| None);
     let start =
         |site: &Site| Program::spawn_on(&mut site.command(GAUGE), File::open(site.path("rows.csv")).unwrap());
-    let mut rows = String::from("time,level\n1,1\n2,2\n");
-    site.write("rows.csv", &rows);
+    site.write("rows.csv", "time,level\n1,1\n2,2\n");
     let mut gauge = start(&site);
     eventually(|| "both rows".into(), || (waiting(&site) == 2).then_some(()));
     gauge.stop();
     restart_nodes(&mut site);
     // Before all is saved and after, with nothing new, and behind a last row that had no newline.
     for more in ["3,3\n", "", "4,4", "\n5,5\n"] {
-        rows += more;
-        site.write("rows.csv", &rows);
+        File::options().append(true).open(site.path("rows.csv")).unwrap().write_all(more.as_bytes()).unwrap();
         assert_eq!(start(&site).exit_code(), Some(0));
     }
     // A file that begins otherwise is a new one.
@@ -209,12 +207,12 @@ fn a_file_of_dated_rows_that_is_added_to_between_starts_is_logged_once() {
 #[test]
 fn a_file_that_is_written_anew_loses_no_row_that_looks_like_an_earlier_one() {
     let site = Site::start();
-    for rows in ["1\n2\n", "1\n2\n3\n"] {
+    for rows in ["1\n2\n", "1\n2\n3\n", "time=1,rain=4\n", "time=1,rain=4\n"] {
         site.write("rows.csv", rows);
         let input = File::open(site.path("rows.csv")).unwrap();
         assert_eq!(Program::spawn_on(&mut site.command(GAUGE), input).exit_code(), Some(0));
     }
-    assert_eq!(logged(&site, 3), ["1", "2", "1", "2", "3"]);
+    assert_eq!(logged(&site, 5), ["1", "2", "1", "2", "3", "4", "4"]);
 }
 
 #[test]

@@ -92,7 +92,12 @@ impl Bookmark {
         let is_behind =
             fresh.version.is_some() && last.given == fresh.given && position < last.place.position;
         let is_unchanged = !is_saved && last.version == fresh.version;
-        last.has_passed_over = is_behind && !is_unchanged && last.find_in_changed_file(stream)?;
+        // A file that was written anew with the very same rows has not been added to, and may hold their twins.
+        let hash =
+            |it: &Self| it.version.as_ref().and_then(|version| Some(version.rsplit_once(' ')?.1.to_owned()));
+        let is_rewritten = last.version != fresh.version && hash(&last) == hash(&fresh);
+        last.has_passed_over =
+            is_behind && !is_unchanged && !is_rewritten && last.find_in_changed_file(stream)?;
         if is_behind && is_unchanged || last.has_passed_over {
             stream.seek(last.place.position)?;
         } else if is_saved {
