@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use tidewatch_client::{ReadError, Reader};
-use tidewatch_proof::{Payload, Roster};
+use tidewatch_proof::{Entry, Payload, Roster};
 
 use crate::cap::{self, Received};
 use crate::pages::Pages;
-use crate::rules::{Alert, Memory, Moment, Rules, Take};
+use crate::rules::{Alert, Earlier, Memory, Moment, Rules, Take};
 
 /// The most characters of a line that an error quotes.
 const QUOTED_MAX: usize = 200;
@@ -50,6 +50,34 @@ pub enum Support {
     Wording,
 }
 
+/// Runs rules over a log, for the documents that a follower can truly have written.
+#[derive(Default)]
+pub struct Deriver {
+    memory: Memory,
+    earlier: Earlier,
+}
+
+/// The documents of one index.
+#[derive(Debug, Default)]
+pub struct Derived {
+    /// Those that the rules give, and then those of earlier followers that the rules bear out.
+    pub alerts: Vec<Alert>,
+    /// Those that earlier followers gave, where readings that are out of order leave open whether they were right.
+    pub unproved: Vec<Alert>,
+}
+
+impl Deriver {
+    /// Takes the log's next entry.
+    pub fn apply(&mut self, rules: &Rules, index: u64, entry: &Entry) -> Derived {
+        let mut derived =
+            Derived { alerts: rules.apply(&mut self.memory, index, entry, 0), unproved: Vec::new() };
+        for (alert, is_borne_out) in self.earlier.apply(rules, &self.memory, index, entry) {
+            if is_borne_out { &mut derived.alerts } else { &mut derived.unproved }.push(alert);
+        }
+        derived
+    }
+}
+
 /// Compares an alert with all that the rules and its receipts determine. The receipts must be verified.
 pub fn against_receipts(roster: &Roster, rules: &Rules, received: &Received) -> Result<Support, Mismatch> {
     let (place, tipping) = (place_of_rule(rules, received)?, received.tipping());
@@ -68,7 +96,7 @@ pub fn against_receipts(roster: &Roster, rules: &Rules, received: &Received) -> 
     compare(&received.xml, &received.reworded(roster, rules, rule, at)).map(|()| Support::Wording)
 }
 
-/// Compares every byte of an alert with the one of its rule among `derived`, the alerts at its index.
+/// Compares every byte of an alert with those of its rule among `derived`, the alerts at its index.
 pub fn against_derived(
     roster: &Roster,
     rules: &Rules,
@@ -76,12 +104,14 @@ pub fn against_derived(
     derived: &[Alert],
 ) -> Result<(), Mismatch> {
     let place = place_of_rule(rules, received)?;
-    let alert = derived.iter().find(|alert| alert.rule == place);
-    let alert = alert.ok_or(Mismatch::NotRaised(received.tipping().index))?;
-    if !received.receipts.iter().map(|receipt| &receipt.index).eq(&alert.evidence) {
-        return Err(Mismatch::Evidence(alert.evidence.clone()));
-    }
-    compare(&received.xml, &cap::message(roster, rules, alert, &received.receipts).xml)
+    let against = |alert: &Alert| {
+        if !received.receipts.iter().map(|receipt| &receipt.index).eq(&alert.evidence) {
+            return Err(Mismatch::Evidence(alert.evidence.clone()));
+        }
+        compare(&received.xml, &cap::message(roster, rules, alert, &received.receipts).xml)
+    };
+    let verdicts = derived.iter().filter(|alert| alert.rule == place).map(against);
+    verdicts.min_by_key(Result::is_err).unwrap_or(Err(Mismatch::NotRaised(received.tipping().index)))
 }
 
 /// Runs the rules over the log as a follower that starts at `from` does, and gives the alerts at each of
@@ -91,13 +121,13 @@ pub async fn derive(
     rules: &Rules,
     from: u64,
     indices: impl IntoIterator<Item = u64>,
-) -> Result<BTreeMap<u64, Vec<Alert>>, ReadError> {
-    let mut wanted: BTreeMap<_, _> = indices.into_iter().map(|index| (index, Vec::new())).collect();
+) -> Result<BTreeMap<u64, Derived>, ReadError> {
+    let mut wanted: BTreeMap<_, _> = indices.into_iter().map(|index| (index, Derived::default())).collect();
     let end = wanted.last_key_value().map_or(0, |(last, _)| last + 1);
-    let (mut memory, mut next, mut pages) = (Memory::default(), from, Pages::new(reader.clone()));
+    let (mut deriver, mut next, mut pages) = (Deriver::default(), from, Pages::new(reader.clone()));
     while next < end {
         for entry in pages.read(next..end).await? {
-            let alerts = rules.apply(&mut memory, next, &entry, 0);
+            let alerts = deriver.apply(rules, next, &entry);
             wanted.entry(next).and_modify(|derived| *derived = alerts);
             next += 1;
         }

@@ -9,12 +9,13 @@ use tidewatch_proof::Hash;
 use super::FollowError;
 use super::outbox::Outbox;
 use crate::durable::replace;
-use crate::rules::{FirstMemory, Memory};
+use crate::rules::{FirstMemory, Memory, SecondMemory};
 use crate::state::wall_ms;
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
 /// What follows the checksum. The first format has no such mark, and begins with the network.
-const FORMAT: &[u8] = b"tidewatch bookmark 2";
+const FORMAT: &[u8] = b"tidewatch bookmark 3";
+const SECOND_FORMAT: &[u8] = b"tidewatch bookmark 2";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Bookmark {
@@ -36,6 +37,8 @@ pub(super) struct Bookmark {
 
 /// A bookmark of the first format.
 type First = (Hash, Option<Hash>, Option<u64>, Option<u64>, FirstMemory, Outbox, u64);
+/// One of the second.
+type Second = (Hash, Option<Hash>, Option<u64>, Option<u64>, SecondMemory, Outbox, u64, Outbox);
 
 impl Bookmark {
     /// The bookmark kept at `path`, or this one if there is none yet.
@@ -47,7 +50,8 @@ impl Bookmark {
         };
         let body = bytes.split_first_chunk().filter(|(sum, body)| **sum == checksum(body));
         let (_, body) = body.ok_or_else(|| unfit("is damaged, or is not a bookmark"))?;
-        match body.strip_prefix(FORMAT).map_or_else(|| Self::of_first_format(body), borsh::from_slice).ok() {
+        match body.strip_prefix(FORMAT).map_or_else(|| Self::of_earlier_format(body), borsh::from_slice).ok()
+        {
             None => Err(unfit("was made by another version")),
             Some(kept) if kept.network != self.network => Err(unfit("belongs to another valley")),
             Some(kept) if kept.rules != self.rules => Err(unfit("was made with other rules")),
@@ -63,7 +67,21 @@ impl Bookmark {
         move || replace(&path, &[&checksum(&body)[..], &body].concat()).map_err(FollowError::file(&path))
     }
 
-    fn of_first_format(body: &[u8]) -> io::Result<Self> {
+    fn of_earlier_format(body: &[u8]) -> io::Result<Self> {
+        if let Some(body) = body.strip_prefix(SECOND_FORMAT) {
+            let (network, rules, from, next, memory, outbox, unexported, unfiled): Second =
+                borsh::from_slice(body)?;
+            return Ok(Self {
+                network,
+                rules,
+                from,
+                next,
+                memory: memory.upgrade(),
+                outbox,
+                unexported,
+                unfiled,
+            });
+        }
         let (network, rules, from, next, memory, outbox, unexported): First = borsh::from_slice(body)?;
         let (memory, unfiled) = (memory.upgrade(wall_ms()), Outbox::default());
         Ok(Self { network, rules, from, next, memory, outbox, unexported, unfiled })
@@ -128,5 +146,27 @@ mod tests {
         assert_eq!(read(0, 8, "level=2 rain=6"), [(0, vec![8], Some(4)), (2, vec![8, 3, 4], None)]);
         assert_eq!(read(1, 9, "level=1"), [(3, vec![9], Some(6))]);
         assert_eq!(rules.states(&memory, NEWEST_MS)["close-the-gate"].answer, Clear);
+    }
+
+    /// The rules of `65501da` left it, with the example's rules. Every 15 minutes up to `NEWEST_MS`, gauge 0 gave 2.6 m
+    /// and 0, 0, 0, 9 and 16 mm. It had then begun to send its history again, with the first of those.
+    const SECOND: &[u8] = include_bytes!("../../tests/second-format.memory");
+
+    #[test]
+    fn a_bookmark_of_the_second_format_opens_with_the_window_that_a_history_had_left() {
+        let roster = Valley::new([1; 32], 4, 16).unwrap().roster;
+        let rules = Rules::from_toml(include_str!("../../../../examples/rules.toml"), &roster).unwrap();
+        let head = borsh::to_vec(&([7u8; 32], Some(rules.fingerprint()), Some(0u64), Some(6u64))).unwrap();
+        let tail = borsh::to_vec(&(Outbox::default(), 2u64, Outbox::default())).unwrap();
+        let kept = Bookmark::of_earlier_format(&[SECOND_FORMAT, &head, SECOND, &tail].concat()).unwrap();
+        let Bookmark { next, mut memory, unexported, .. } = kept;
+        assert_eq!((next, unexported), (Some(6), 2));
+
+        let measurements = vec!["level=2".parse().unwrap(), "rain=6".parse().unwrap()];
+        let reading = Reading { sensor: SensorId(0), number: 9, time_ms: NEWEST_MS + 1, measurements };
+        let entry = Entry::new(&Payload::Reading(reading), [0; 64]).unwrap();
+        let alerts = rules.apply(&mut memory, 6, &entry, NEWEST_MS).into_iter();
+        let alerts = Vec::from_iter(alerts.map(|it| (it.rule, it.evidence, it.clears.map(|at| at.index))));
+        assert_eq!(alerts, [(0, vec![6], Some(0)), (2, vec![6, 3, 4], None)]);
     }
 }

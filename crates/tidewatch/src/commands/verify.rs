@@ -57,6 +57,8 @@ enum Checked {
     Receipts,
     /// With why the log was not read.
     Wording(String),
+    /// An earlier follower wrote it, and it may have been wrong.
+    Earlier,
     /// All of it follows from its one reading, and the log was not read.
     Alone,
     Whole,
@@ -105,8 +107,11 @@ impl Args {
                         let why =
                             || format!("{name}: the alert does not follow from the log, read --from {from}");
                         let derived = &derived[&alert.tipping().index];
-                        recheck::against_derived(roster, rules, alert, derived).with_context(why)?;
-                        Checked::Whole
+                        let against = |alerts| recheck::against_derived(roster, rules, alert, alerts);
+                        match against(&derived.alerts) {
+                            Err(_) if against(&derived.unproved).is_ok() => Checked::Earlier,
+                            verdict => verdict.map(|()| Checked::Whole).with_context(why)?,
+                        }
                     }
                 };
             }
@@ -160,6 +165,11 @@ impl Input {
                 "UNVERIFIED {name}: its receipts hold, and its wording is that of the rule {}. That the rule began or \
                  ceased to hold there, and its description, references and choice of receipts, were not checked. \
                  They need the log, which was not read: {why}",
+                alert.rule
+            ),
+            Checked::Earlier => format!(
+                "UNVERIFIED {name}: an earlier version gives this very document under the rule {}. But readings \
+                 before it were repeated or out of order, and the log does not show that it was right.",
                 alert.rule
             ),
             Checked::Alone => format!(

@@ -1,0 +1,112 @@
+//! The documents that followers wrote before the rules told copies from new readings. Only `verify` needs them.
+//!
+//! Those rules counted every reading in full, and a late one at the newest time. Some of their documents were false,
+//! so each is set against what the present rules know.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewatch_proof::{Entry, Payload, SensorId};
+
+use super::window::{Figure, Window};
+use super::{Alert, High, Memory, Millionths, Moment, Rule, RuleMemory, Rules, raise_together};
+
+/// What the earlier rules remember of the log so far, by each rule's place in its file.
+#[derive(Default)]
+pub(crate) struct Earlier(BTreeMap<usize, EarlierRule>);
+
+#[derive(Default)]
+struct EarlierRule {
+    /// Each gauge's window, and since when its figure has been at or below the clearing level.
+    gauges: BTreeMap<SensorId, (Window, Option<u64>)>,
+    high: BTreeMap<SensorId, High>,
+    low: BTreeSet<SensorId>,
+    raised: Option<Moment>,
+}
+
+impl Earlier {
+    /// Takes the entry that `present` has just taken. Returns the alerts that they gave for it, unless it may be a
+    /// copy, and whether the present rules bear each out.
+    pub(crate) fn apply(
+        &mut self,
+        rules: &Rules,
+        present: &Memory,
+        index: u64,
+        entry: &Entry,
+    ) -> Vec<(Alert, bool)> {
+        let (sensor, payload) = (entry.sensor(), entry.payload());
+        let watching = (0..).zip(&rules.rules).filter(|(_, rule)| rule.gauges.contains_key(&sensor));
+        let apply = |(place, rule): (usize, &Rule)| {
+            let memory = self.0.entry(place).or_default();
+            let Payload::Reading(reading) = &payload else {
+                memory.gauges.entry(sensor).or_default().0.unbroken_since = None;
+                memory.low.remove(&sensor);
+                return None;
+            };
+            let measured = reading.measurements.iter().find(|measured| measured.kind == rule.kind)?;
+            let at = Moment { index, time_ms: reading.time_ms };
+            let alert = memory.read(place, rule, sensor, at, Millionths::of(measured))?;
+            let present =
+                present.rules.get(&place).filter(|it| !it.gauges[&sensor].tracks.present.is_doubted)?;
+            let is_borne_out = present.bears_out(rule, sensor, &alert);
+            Some((alert, is_borne_out))
+        };
+        watching.filter_map(apply).collect()
+    }
+}
+
+impl EarlierRule {
+    fn read(
+        &mut self,
+        place: usize,
+        rule: &Rule,
+        sensor: SensorId,
+        at: Moment,
+        value: Millionths,
+    ) -> Option<Alert> {
+        let (window, down_since) = self.gauges.entry(sensor).or_default();
+        if window.newest_ms().abs_diff(at.time_ms) > rule.silent_after_ms {
+            window.unbroken_since = None;
+            if at.time_ms < window.newest_ms() {
+                *window = Window::default();
+            }
+        }
+        if window.unbroken_since.is_none() {
+            self.low.remove(&sensor);
+            *down_since = None;
+        }
+        let time_ms = at.time_ms.max(window.newest_ms());
+        let unbroken_since = *window.unbroken_since.get_or_insert(time_ms);
+        let Figure { most: figure, evidence, .. } = window.add(rule, Moment { time_ms, ..at }, value);
+        let is_sure = time_ms - unbroken_since >= rule.window_ms && at.time_ms == time_ms;
+        *down_since = down_since.or(Some(time_ms)).filter(|_| is_sure && figure <= rule.clear());
+        let (subject, gauges) = (rule.agree.is_none().then_some(sensor), vec![(sensor, figure)]);
+        let alert = Alert { rule: place, gauge: subject, at, clears: None, gauges, evidence };
+
+        if figure > rule.above && !self.high.contains_key(&sensor) {
+            self.low.remove(&sensor);
+            self.high.insert(sensor, High::new(at, figure, alert.evidence.clone()));
+            let Some(agree) = rule.agree else { return Some(alert) };
+            (self.raised.is_none() && self.high.len() >= agree).then_some(())?;
+            self.raised = Some(at);
+            return Some(raise_together(&self.high, alert));
+        }
+        down_since.filter(|since| time_ms - since >= rule.hold_ms)?;
+        self.low.insert(sensor);
+        let own = self.high.remove(&sensor).map(|high| high.since);
+        let together = |agree| self.raised.take_if(|_| rule.gauges.len() - self.low.len() < agree);
+        Some(Alert { clears: Some(rule.agree.map_or(own, together)?), ..alert })
+    }
+}
+
+impl RuleMemory {
+    /// An all-clear must be one that could be given now. An alert must be one that the log does not rule out.
+    fn bears_out(&self, rule: &Rule, sensor: SensorId, alert: &Alert) -> bool {
+        let is_down = |sensor| self.low.contains(sensor) && !self.high.contains_key(sensor);
+        let may_be_high = |sensor| self.high.contains_key(sensor) || self.gauges[sensor].may_be_high;
+        match (alert.clears, rule.agree) {
+            (Some(_), None) => is_down(&sensor),
+            (Some(_), Some(agree)) => rule.gauges.keys().filter(|it| !is_down(it)).count() < agree,
+            (None, _) => alert.gauges.iter().all(|(sensor, _)| may_be_high(sensor)),
+        }
+    }
+}

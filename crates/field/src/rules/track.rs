@@ -1,0 +1,298 @@
+//! One gauge's figure, when its times may jump back.
+//!
+//! After a jump back, either history is being sent again and the gauge's present is still where it was, or its clock
+//! was wrong and the readings are fresh. The log cannot show which, so both are followed. The *track* that was left
+//! waits unchanged. A copy of it is moved back in time, and takes the readings as fresh. When the gauge passes the
+//! time that it left, the two become one, which has the worse of each thing that they know. So a gauge is low only if
+//! it is low whichever of its jumps were of which kind.
+
+use std::mem::{replace, take};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::ceiling::Ceiling;
+use super::past::{Flood, Novelty, Past, Print};
+use super::window::{Figure, Window, bucket_ms};
+use super::{Millionths, Moment, Rule, Take};
+
+/// The most tracks that wait. Past it, the shortest is dropped, and that counts as a gap.
+const LEFT_MAX: usize = 4;
+/// The most windows that are kept beside a track's own.
+const RIVALS_MAX: usize = 2;
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Tracks {
+    /// The one that took the last reading.
+    pub(super) present: Track,
+    /// Those that wait, the latest in time first.
+    pub(super) left: Vec<Track>,
+    pub(super) past: Past,
+    /// The time of the last reading that was not taken for a copy.
+    trusted_ms: u64,
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Track {
+    /// The readings that an alert may rest on.
+    pub(super) window: Window,
+    /// For a window's length after a jump or a join.
+    pub(super) doubt: Option<Box<Doubt>>,
+    /// The time since which no reading is missing.
+    pub(super) unbroken_since: Option<u64>,
+    /// Since when its figure has been at or below the clearing level.
+    pub(super) down_since: Option<u64>,
+    /// Whether it has come down, and has missed no reading since.
+    pub(super) is_low: bool,
+    /// Whether its last reading may be a copy.
+    pub(super) is_doubted: bool,
+    /// Whether it has taken nothing but copies since it was split off.
+    is_all_copies: bool,
+    /// Whether it has taken a new reading that was not just a little late. Its clock is then taken to be another.
+    has_own_clock: bool,
+    /// The flood that it seems to be sending again.
+    replayed: Option<Flood>,
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Doubt {
+    pub(super) since_ms: u64,
+    pub(super) ceiling: Ceiling,
+    /// The windows of tracks that have joined this one. Each may be the true one, and so can raise an alert.
+    pub(super) rivals: Vec<Window>,
+}
+
+/// What a reading shows.
+pub(super) struct Verdict {
+    pub(super) figure: Figure,
+    /// Whether the figure is above the threshold, and is not that of a flood which is being sent again.
+    pub(super) is_above: bool,
+    /// Whether it has been at the clearing level or below for the hold.
+    pub(super) is_held: bool,
+    /// Whether the reading may be an old one, and so cannot bring the gauge down.
+    pub(super) is_old: bool,
+    /// Whether it may even be a copy.
+    pub(super) is_doubted: bool,
+    /// Whether the gauge is low, even if this is history from over a day ago.
+    pub(super) is_surely_low: bool,
+    /// Whether it repeats a reading of the very moment at which the figure was last above the threshold.
+    pub(super) may_precede_flood: bool,
+}
+
+impl Tracks {
+    pub(super) fn new(present: Track, left: Vec<Track>) -> Self {
+        let past = Past::until(left.first().unwrap_or(&present).newest_ms());
+        Self { trusted_ms: present.newest_ms(), present, left, past }
+    }
+
+    /// Notes that readings are missing, whichever track is the true one.
+    pub(super) fn break_off(&mut self) {
+        self.left.iter_mut().chain([&mut self.present]).for_each(Track::break_off);
+    }
+
+    pub(super) fn push(&mut self, rule: &Rule, at: Moment, value: Millionths) -> Verdict {
+        let (print, newest_ms) = (Print::of(at.time_ms, value), self.present.newest_ms());
+        let noted = self.past.note(rule, print, self.trusted_ms);
+        // A gauge can give many readings within one timestamp, and they can be alike.
+        let novelty = if at.time_ms == newest_ms && !self.present.is_doubted { Novelty::New } else { noted };
+        let (is_new, is_doubted) = (novelty == Novelty::New, novelty.is_copy() || novelty == Novelty::Unsure);
+        let is_out_of_order = is_new && self.trusted_ms.saturating_sub(at.time_ms) > bucket_ms(rule);
+        // But a level that repeats an earlier one of its timestamp need not be the last of them.
+        let is_superseded =
+            is_new && noted.is_copy() && !self.past.is_newest(print) && rule.take != Take::Sum;
+        self.change_track(rule, at.time_ms, is_new, is_doubted);
+        if is_superseded {
+            self.present.doubt_with(
+                rule,
+                Ceiling::default(),
+                at.time_ms.saturating_add(rule.silent_after_ms),
+            );
+        } else if let Novelty::Copy { is_in_turn } = novelty
+            && (!is_in_turn || self.past.has_shared_times())
+        {
+            // If it has the time of a track that waits, it may be that track's next reading, which looks alike.
+            for left in self.left.iter().filter(|left| left.newest_ms() == at.time_ms) {
+                self.present.doubt_with(rule, left.ceiling(rule), at.time_ms);
+            }
+        }
+        let track = &mut self.present;
+        track.is_all_copies &= novelty.is_copy();
+        track.replayed = self.past.flood_at(print, at.time_ms < newest_ms).or(track.replayed);
+        let mut figure = track.add(rule, at, value);
+
+        // A reading that is a little late belongs in the window that was left.
+        let late_ms = at.time_ms..=at.time_ms.saturating_add(rule.silent_after_ms);
+        let near = self.left.iter_mut().rfind(|left| late_ms.contains(&left.newest_ms()));
+
+        let is_old = is_doubted || is_superseded || near.is_some();
+        track.has_own_clock |= is_out_of_order && near.is_none();
+        if let Some(left) = near.filter(|_| !novelty.is_copy() && !track.has_own_clock) {
+            figure = figure.or_higher(left.window.add_late(rule, at, value, is_new));
+        }
+        // A new reading out of order shows that times are wrong, its own perhaps, or that readings were missing.
+        if is_out_of_order {
+            self.break_off();
+            self.present.unbroken_since = (rule.window_ms + rule.hold_ms == 0).then_some(at.time_ms);
+        }
+        let track = &mut self.present;
+        let is_held = track.weigh(rule, figure.most, !is_superseded);
+        track.is_low |= is_held && !is_old;
+
+        let is_replayed = track.replayed.is_some_and(|flood| flood.explains(at.time_ms, figure.least));
+        Verdict {
+            is_above: figure.least > rule.above && (is_new || !novelty.is_copy() && !is_replayed),
+            is_surely_low: track.is_low && (is_new || self.left.iter().all(|left| left.is_low)),
+            may_precede_flood: noted != Novelty::New && self.past.was_above_at(at.time_ms),
+            figure,
+            is_held,
+            is_old,
+            is_doubted,
+        }
+    }
+
+    /// Makes present the track that a reading of this time belongs to.
+    fn change_track(&mut self, rule: &Rule, time_ms: u64, is_new: bool, is_doubted: bool) {
+        // After a clock was set back, a copy can be dated ahead of the gauge's present.
+        if time_ms < self.present.newest_ms() || is_doubted && !self.present.is_doubted {
+            self.split(rule, time_ms, is_new);
+        }
+        // So what may be a copy never moves on a track that was sure of its readings.
+        let is_reached = |left: &mut Track| {
+            if is_doubted {
+                left.is_doubted && left.newest_ms() < time_ms
+            } else {
+                left.newest_ms() <= time_ms
+            }
+        };
+        for left in Vec::from_iter(self.left.extract_if(.., is_reached)).into_iter().rev() {
+            let side = replace(&mut self.present, left);
+            self.present.join(rule, side, time_ms);
+        }
+        self.present.is_doubted = is_doubted;
+        self.trusted_ms = if is_doubted { self.trusted_ms } else { time_ms };
+    }
+
+    /// Leaves the present track to wait, and goes on with one like it that ends no later than `time_ms`.
+    fn split(&mut self, rule: &Rule, time_ms: u64, is_new: bool) {
+        let mut left = take(&mut self.present);
+        let (from_ms, to_ms) = (left.newest_ms(), left.newest_ms().min(time_ms));
+        let moved = |time_ms: u64| moved(time_ms, from_ms, to_ms);
+        let mut ceiling = left.ceiling(rule);
+        ceiling.shift(moved);
+        // An alert rests on readings from both sides of a jump only if it is short, and the later are no copies.
+        let goes_on = time_ms >= from_ms || is_new && from_ms - to_ms <= rule.silent_after_ms;
+        self.present = Track {
+            window: if goes_on { left.window.moved_back(rule, to_ms) } else { Window::default() },
+            doubt: Some(Box::new(Doubt { since_ms: time_ms, ceiling, rivals: Vec::new() })),
+            unbroken_since: left.unbroken_since.map(moved),
+            down_since: left.down_since.map(moved),
+            is_low: left.is_low,
+            is_all_copies: true,
+            ..Track::default()
+        };
+        left.replayed = None;
+        self.left.insert(self.left.partition_point(|other| other.newest_ms() >= from_ms), left);
+        if self.left.len() > LEFT_MAX {
+            let worth = |place: &usize| (!self.left[*place].is_doubted, self.left[*place].window.len());
+            self.left.remove((0..self.left.len()).min_by_key(worth).unwrap_or(0));
+            self.break_off();
+        }
+    }
+}
+
+impl Track {
+    pub(super) fn new(window: Window, down_since: Option<u64>, is_low: bool) -> Self {
+        Self { unbroken_since: window.unbroken_since, window, down_since, is_low, ..Self::default() }
+    }
+
+    pub(super) fn newest_ms(&self) -> u64 {
+        self.window.newest_ms()
+    }
+
+    pub(super) fn break_off(&mut self) {
+        (self.unbroken_since, self.down_since, self.is_low) = (None, None, false);
+        self.window.unbroken_since = None;
+    }
+
+    /// Takes a reading that is dated no earlier than its newest.
+    fn add(&mut self, rule: &Rule, at: Moment, value: Millionths) -> Figure {
+        let is_first = self.window.len() == 0;
+        if !is_first && at.time_ms - self.newest_ms() > rule.silent_after_ms {
+            self.break_off();
+        }
+        // A reading that is no later than the newest may be from before a gap, and so cannot end one.
+        let is_later = is_first || at.time_ms > self.newest_ms();
+        self.unbroken_since = self.unbroken_since.or(is_later.then_some(at.time_ms));
+        // With no reading before it, all of a copy's rain would be taken to have fallen at once.
+        let is_left_out = is_first && self.is_all_copies && rule.take == Take::Sum;
+        let mut figure = self.window.add(rule, at, if is_left_out { Millionths(0) } else { value });
+        if let Some(doubt) = &mut self.doubt {
+            for rival in &mut doubt.rivals {
+                figure = figure.or_higher(Some(rival.add(rule, at, value)));
+            }
+            let most = doubt.ceiling.add(rule, at.time_ms, value);
+            if at.time_ms.saturating_sub(doubt.since_ms) < rule.window_ms {
+                figure.most.0 = figure.most.0.max(most.0);
+            } else {
+                self.doubt = None;
+            }
+        }
+        figure
+    }
+
+    /// Takes the highest that the newest figure can be. Returns whether it has been down for the hold.
+    fn weigh(&mut self, rule: &Rule, most: Millionths, may_begin_hold: bool) -> bool {
+        let has_lasted = |since: Option<u64>, ms| since.is_some_and(|it| self.window.newest_ms() - it >= ms);
+        // If readings of the window are missing, the true figure may be higher.
+        let is_down = has_lasted(self.unbroken_since, rule.window_ms) && most <= rule.clear();
+        self.down_since =
+            self.down_since.or(may_begin_hold.then_some(self.window.newest_ms())).filter(|_| is_down);
+        self.is_low &= most <= rule.above;
+        has_lasted(self.down_since, rule.hold_ms)
+    }
+
+    /// Takes in the track that went back from this one, now that a reading is dated after both.
+    fn join(&mut self, rule: &Rule, mut side: Self, next_ms: u64) {
+        // A track that has only just been split off has no reading yet.
+        let from_ms = if side.window.len() == 0 { next_ms } else { side.newest_ms() };
+        let to_ms = self.newest_ms().max(from_ms);
+        if next_ms - from_ms > rule.silent_after_ms {
+            side.break_off();
+        }
+        let moved = |time_ms: u64| moved(time_ms, from_ms, to_ms);
+        let later = |ours: Option<u64>, theirs: Option<u64>| Some(ours?.max(moved(theirs?)));
+        self.unbroken_since = later(self.unbroken_since, side.unbroken_since);
+        self.down_since = later(self.down_since, side.down_since);
+        self.is_low &= side.is_low;
+
+        let (mut ceiling, mut theirs) = (self.ceiling(rule), side.ceiling(rule));
+        theirs.shift(moved);
+        ceiling.join(rule, theirs, next_ms - to_ms);
+        let since_ms =
+            self.doubt.as_ref().map_or(0, |doubt| doubt.since_ms).max(next_ms).max(to_ms.saturating_add(1));
+        let own = (!side.is_all_copies).then_some(side.window);
+        self.is_all_copies &= side.is_all_copies;
+        let earlier = [side.doubt, self.doubt.take()].into_iter().flatten().flat_map(|doubt| doubt.rivals);
+        let rivals = own.into_iter().chain(earlier).take(RIVALS_MAX).collect();
+        self.doubt = Some(Box::new(Doubt { since_ms, ceiling, rivals }));
+    }
+
+    /// Allows for the figure of `other` too, until a window has passed since `since_ms`.
+    fn doubt_with(&mut self, rule: &Rule, mut other: Ceiling, since_ms: u64) {
+        other.join(rule, self.ceiling(rule), 0);
+        let doubt = self.doubt.get_or_insert_default();
+        (doubt.ceiling, doubt.since_ms) = (other, doubt.since_ms.max(since_ms));
+    }
+
+    fn ceiling(&self, rule: &Rule) -> Ceiling {
+        let mut ceiling = self.window.ceiling(rule);
+        if let Some(doubt) = &self.doubt {
+            ceiling.join(rule, doubt.ceiling.clone(), 0);
+        }
+        ceiling
+    }
+}
+
+/// The time that is as long before `to_ms` as this one is before `from_ms`.
+fn moved(time_ms: u64, from_ms: u64, to_ms: u64) -> u64 {
+    to_ms.saturating_sub(from_ms.saturating_sub(time_ms))
+}
