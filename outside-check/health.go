@@ -5,6 +5,7 @@ package main
 import (
 	"math"
 	"slices"
+	"strings"
 )
 
 // How long a node may take to notice that it gets no seals, in ms. That holds in a resting valley too.
@@ -27,12 +28,22 @@ func (j *Judge) unready(e *Event) bool {
 		slices.ContainsFunc(j.rounds[e.Proc], func(s Shown) bool { return s.at > e.From && s.at < e.At && behind(s.at) })
 }
 
-// outOfTouch says whether a node has shown no new seal for lateMs, and that not for a rest alone: it was paused, or it has
-// missed a round for a second. Seals bear no time, so all that such a node can know is that its log may be that far behind.
+// outOfTouch says whether a node has had no new seal for lateMs, and that not for a rest alone: it has missed a round for a second,
+// or it was paused. Seals bear no time, so all that such a node can know is that its log may be that far behind.
+// Seals that waited for it through a pause do not count, as docs/operating.md says.
 func (j *Judge) outOfTouch(p int, at float64) bool {
-	round, since := newest(j.rounds[p], at), at-lateMs+slack
-	paused := slices.ContainsFunc(j.history[p], func(h *Event) bool { return h.Text == "continued" && h.At < at && newest(j.rounds[p], h.At) == round })
-	return newest(j.rounds[p], since) == round && (paused || newest(j.rounds[-1], at-1000) > round)
+	round, before, pausedAt := newest(j.rounds[p], at), newest(j.rounds[p], at-lateMs+slack), math.Inf(1)
+	for _, h := range j.history[p] {
+		if strings.HasPrefix(h.Text, "stopped") {
+			pausedAt = min(pausedAt, h.At)
+		} else if h.Text == "continued" || h.Kind == "start" {
+			if pausedAt < h.At && h.At < at && newest(j.rounds[p], pausedAt) <= before && round <= newest(j.rounds[-1], h.At) {
+				return true
+			}
+			pausedAt = math.Inf(1)
+		}
+	}
+	return round == before && newest(j.rounds[-1], at-1000) > round
 }
 
 // delayed is the longest that the wire was holding a datagram back, in the 20 s before some time.

@@ -2,7 +2,7 @@ package main
 
 import "testing"
 
-// Node 0 says at 17.16 s that it is catching up. The first history is that of a run of `lull`.
+// Node 0 says at 17.16 s that it is catching up. The first two histories are those of runs of `lull`. A pause is from 12 to 14.4 s.
 func TestOnlyANodeThatIsBehindMaySaySo(t *testing.T) {
 	type seal struct {
 		at          float64
@@ -14,10 +14,12 @@ func TestOnlyANodeThatIsBehindMaySaySo(t *testing.T) {
 		paused, isTrue bool
 	}{
 		"cut off for 6 s, and lacking an entry for 4":  {[]seal{old}, []seal{old, {12866, 16, 5}, {17110, 25, 8}}, false, true},
+		"paused, and then given only what waited":      {[]seal{old, {14600, 19, 3}}, []seal{old, {13000, 19, 3}, {13100, 20, 4}}, true, true},
+		"paused, and then given a new seal":            {[]seal{old, {15000, 19, 3}}, []seal{old, {14900, 19, 3}, {15100, 20, 4}}, true, false},
 		"paused in a rest, and lacking an entry now":   {[]seal{old}, []seal{old, {17150, 16, 4}}, true, true},
 		"resting, and a moment late with a seal":       {[]seal{old}, []seal{old, {17150, 16, 4}}, false, false},
 		"paused, and level":                            {[]seal{old}, []seal{old}, true, false},
-		"cut off for 3 s":                              {[]seal{{14000, 15, 3}}, []seal{{14000, 15, 3}, {14100, 16, 5}}, true, false},
+		"cut off for 3 s":                              {[]seal{{14000, 15, 3}}, []seal{{14000, 15, 3}, {14100, 16, 5}}, false, false},
 		"cut off for 6 s, and lacking no entry":        {[]seal{old}, []seal{old, {12866, 16, 3}}, true, false},
 		"many rounds behind, and lacking no entry":     {[]seal{old}, []seal{old, {17000, 40, 3}}, false, false},
 		"many rounds behind, and lacking an entry":     {[]seal{{16000, 15, 3}}, []seal{{16000, 15, 3}, {17000, 40, 9}}, false, true},
@@ -31,8 +33,9 @@ func TestOnlyANodeThatIsBehindMaySaySo(t *testing.T) {
 			}
 		}
 		if h.paused {
-			j.history[0] = append(j.history[0], &Event{Kind: "signal", Text: "continued", At: 16266})
+			j.history[0] = append(j.history[0], &Event{Kind: "signal", Text: "stopped (signal)", At: 12000})
 		}
+		j.history[0] = append(j.history[0], &Event{Kind: "signal", Text: "continued", At: 14400})
 		if j.unready(&Event{From: 17160, At: 17161}) != h.isTrue {
 			t.Errorf("%s: the refusal should be judged %v", name, h.isTrue)
 		}
