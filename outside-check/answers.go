@@ -89,12 +89,17 @@ func (j *Judge) answers() {
 			j.note(fmt.Sprintf("%d, was serving %v: %s", e.Code, j.wasServing(e), digits.ReplaceAllString(a.Error, "N")))
 			j.need(e.Code != 404, "never-back", e, "404 for what it had shown") // polls ask only for that
 			j.need(!strings.Contains(a.Error, "catching up") || j.unready(e), "true-refusals", e, "it says that it is catching up")
+			j.need(!strings.Contains(a.Error, "may be old") || !e.TakesOld && j.mayBeOld(e), "true-refusals", e, "it says that its log may be old")
 			j.need(e.Code == 404 || e.Code == 503, "well-formed", e, "code %d to a sound request", e.Code)
 		} else if e.Kind == "last" {
 			var sensor int
 			fmt.Sscanf(e.Text, "/v1/sensors/%d", &sensor)
 			_, last := j.latest(sensor, j.known(e))
 			j.need(a.Last >= last, "not-stale", e, "last number %d, where its log had %d", a.Last, last)
+			_, last = j.latest(sensor, j.current(e))
+			j.need(a.Last >= last, "not-old", e, "last number %d, where %d had been saved 5.5 s before", a.Last, last)
+		} else if e.Kind == "page" && len(a.Entries) == 0 && a.Seal != nil {
+			j.need(a.Seal.Head.Size >= j.current(e), "not-old", e, "an empty page at %d, where %d had been saved 5.5 s before", a.Seal.Head.Size, j.current(e))
 		} else if a.Protocol != nil {
 			spoiled := slices.ContainsFunc(j.history[e.Proc], func(h *Event) bool { return h.Kind == "disk" && h.At < e.At })
 			j.need(!a.Protocol.JournalLost || spoiled, "no-false-loss", e, "a sound journal is called lost")
@@ -141,6 +146,7 @@ func (j *Judge) list(e *Event) {
 	whole := len(got) == len(e.Answer.Readings) && len(got) <= limit && slices.Equal(got, own[len(own)-min(len(got), len(own)):])
 	j.need(whole && (len(got) == len(own) || e.Answer.Next != nil), "true-lists", e, "%d readings listed, of %d", len(e.Answer.Readings), len(own))
 	j.need(e.Answer.Size >= j.known(e), "not-stale", e, "a list from a log of %d, where it had %d", e.Answer.Size, j.known(e))
+	j.need(e.Answer.Size >= j.current(e), "not-old", e, "a list from a log of %d, where %d had been saved 5.5 s before", e.Answer.Size, j.current(e))
 }
 
 func (j *Judge) outcomes(e *Event, crowded func(int) bool) {
@@ -261,7 +267,8 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	if path == "w" && request.kind == 0 {
 		j.inTime(e, min(at[0], e.At), 0, "coap-in-time", "acknowledged")
 	}
-	j.inTime(e, e.At, map[string]float64{"r": 1500, "w": 1500}[path], "coap-in-time", "answered")
+	doubts := path == "l" && j.mayBeOld(e) // it then waits for a seal
+	j.inTime(e, e.At, map[bool]float64{true: 1500}[path == "r" || path == "w" || doubts], "coap-in-time", "answered")
 	for i, raw := range x.Replies {
 		m, ok := decode(raw)
 		if m.code == 0 {
@@ -306,6 +313,8 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 				said = map[bool]uint64{true: number}[owner == sensor]
 			}
 			j.need(said >= last, "coap-stale", e, "the last entry is said to be number %d, where its log had %d", said, last)
+			_, last = j.latest(sensor, j.current(e))
+			j.need(said >= last, "not-old", e, "the last entry is said to be number %d, where %d had been saved 5.5 s before", said, last)
 		} else if word == 0 {
 			j.need(to > last, "not-stale", e, "number %d is waiting, where its log had %d", to, last)
 			j.need(path == "e" || e.At-e.From >= 1495, "not-early", e, "waiting after %.0f ms", e.At-e.From)
@@ -321,7 +330,7 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	case 503:
 		behind := strings.Contains(string(reply.payload), "catching up") && j.unready(e)
 		late := strings.Contains(string(reply.payload), "time") && e.At-e.From >= 995
-		cause := !j.wasServing(e) || j.rotten(e) || crowded(sensor) || reach < to || behind
+		cause := !j.wasServing(e) || j.rotten(e) || crowded(sensor) || reach < to || behind || doubts
 		j.need(cause || late, "true-refusals", e, "5.03 %q for numbers %d to %d, where the last was %d", reply.payload, first, to, last)
 		if !cause && late && j.undisturbed(e, e.At-e.From) { // that may be true, but it owed a receipt or its word
 			j.need(false, "coap-in-time", e, "it ran out of time, with no pause, at %s", j.busy(e.From, e.At))

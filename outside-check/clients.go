@@ -33,6 +33,7 @@ var (
 	loading        atomic.Bool
 	unsaved, epoch atomic.Int64
 	requests       atomic.Int64
+	lastDue        atomic.Int64
 	gauges         []*Gauge
 	lonely         uint64
 )
@@ -45,7 +46,11 @@ func client(id int) *http.Client {
 }
 
 func ask(c *http.Client, p int, kind, path string) (Answer, int) {
-	return exchange(c, Event{Kind: kind, Proc: p, Text: path}, must(http.NewRequest("GET", "http://"+addr(p)+":7700"+path, nil)), false)
+	e, request := Event{Kind: kind, Proc: p, Text: path}, must(http.NewRequest("GET", "http://"+addr(p)+":7700"+path, nil))
+	if e.TakesOld = resting && !dry || kind == "final"; e.TakesOld { // otherwise a resting node would call a round
+		request.Header.Set("Cache-Control", "max-stale")
+	}
+	return exchange(c, e, request, false)
 }
 
 // submit gives the node 2 s more than it may take, so that a late answer is seen to be late.
@@ -192,6 +197,7 @@ func (g *Gauge) run() {
 	due, home, homed, sent, since, flying := now()+r.Float64()*period, 0, int64(-1), 0, 0.0, 0
 	store := func(due float64, payload []byte) {
 		entry := sign(keys[s], roster.network, payload)
+		lastDue.Store(int64(now()))
 		record(Event{Kind: "due", From: due, Sent: []Hex{entry}})
 		if unsaved.Add(1); len(queue) == 0 {
 			since = now()
@@ -288,6 +294,7 @@ func burst() {
 // lone hands one reading to one node only, until that gives its receipt.
 func lone(p int) (saved bool) {
 	lonely++
+	lastDue.Store(int64(now()))
 	entry := sign(keys[loner], roster.network, reading(loner, lonely, 1))
 	record(Event{Kind: "due", Text: "lone", Proc: p, From: now(), Sent: []Hex{entry}})
 	for end := now() + 30000; now() < end; sleep(50) {
@@ -542,9 +549,10 @@ func recovered(p int) {
 }
 
 // askLast asks over CoAP for a gauge's last entry, as firmware does that has lost count.
+// That too calls a round, so a valley that nobody watches is asked only within 2 s of a reading.
 func askLast() {
 	for r, radio := random(9006), newRadio(9006); loading.Load(); sleep(100) {
-		if old := pick(r, gauges...).old(r, 1); old != nil {
+		if old := pick(r, gauges...).old(r, 1); old != nil && (!resting || dry || now() < float64(lastDue.Load()+2000)) {
 			go radio.send(anyProcess(r), "latest", Request{path: "l", confirmable: r.IntN(2) == 0}, old...)
 		}
 	}

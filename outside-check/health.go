@@ -46,6 +46,19 @@ func (j *Judge) outOfTouch(p int, at float64) bool {
 	return round == before && newest(j.rounds[-1], at-1000) > round
 }
 
+// current is the size that a log must have if its node tells where it ends: all that had been saved 5 s before.
+func (j *Judge) current(e *Event) int64 {
+	return map[bool]int64{false: j.shownBy(-1, e.From-lateMs-slack)}[e.TakesOld]
+}
+
+// mayBeOld says whether a node may doubt its log's end. It may not if it has kept level for 3 s, on seals that kept coming.
+func (j *Judge) mayBeOld(e *Event) bool {
+	round := func(ago float64) int64 { return newest(j.rounds[e.Proc], e.From-ago) }
+	disturbed := slices.ContainsFunc(j.history[e.Proc], func(h *Event) bool { return h.At > e.From-lateMs && h.At < e.At })
+	steady := round(3000) < round(2000) && round(2000) < round(1000) && round(1000) < round(0) && j.shownBy(e.Proc, e.From) >= j.shownBy(-1, e.From-1000)
+	return !steady || disturbed || j.delayed(e.From) > 1000
+}
+
 // delayed is the longest that the wire was holding a datagram back, in the 20 s before some time.
 func (j *Judge) delayed(at float64) (ms float64) {
 	for i, w := range j.weathers {

@@ -32,6 +32,7 @@ type Event struct {
 	Line       int       `json:",omitempty"` // of an answer in lines: 1, 2, and so on, then -1 for its end
 	ID         int64     `json:",omitempty"` // the same in all lines of one answer
 	Lacks      string    `json:",omitempty"` // a header that the answer should have had
+	TakesOld   bool      `json:",omitempty"` // the request said that an old log would do
 	Coap       *Exchange `json:",omitempty"`
 }
 
