@@ -42,6 +42,8 @@ func (j *Judge) believed() {
 		switch e.Kind {
 		case "front":
 			j.note("a front " + e.Text)
+		case "power cut":
+			j.note(fmt.Sprintf("power cuts of %s, which undid a write: %v", e.Text, e.Code == 1))
 		case "given":
 			given[e.Text] = e.Code
 		case "firmware":
@@ -79,7 +81,7 @@ func (j *Judge) believed() {
 	j.sameAlerts()
 }
 
-// keptOnce wants each value in the log once. The C example takes a row from its pipe before it stores it,
+// keptOnce wants each value in the log once, but for those that a power cut found in the pipe. The C example takes a row from its pipe before it stores it,
 // so of its values only as many are wanted as it said that it had recorded.
 func (j *Judge) keptOnce(name string, given int) {
 	times, wanted := map[int32]int{}, given
@@ -95,6 +97,11 @@ func (j *Judge) keptOnce(name string, given int) {
 			}
 			times[value]++
 			j.need(times[value] == 1 && int(value) <= given, "tool-keeps", theEnd, "the %s gauge's value %d is at index %d once more, or was never given", name, value, index)
+		}
+	}
+	for _, e := range j.events {
+		for value := e.Code - e.Line + 1; e.Kind == "spilt" && e.Text == name && name != "firmware" && value <= e.Code; value++ {
+			wanted -= 1 - min(1, times[int32(value)])
 		}
 	}
 	j.note(fmt.Sprintf("the %s gauge was given %d values, took %d, and logged %d", name, given, wanted, len(times)))

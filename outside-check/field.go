@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -97,13 +98,19 @@ func writeRules() {
 
 func follower(stop *atomic.Bool) {
 	args := []string{"follow", "--json", "--rules", "valley/rules.toml", "--state", "valley/state", "--bookmark", "valley/bookmark", "--alerts", "valley/alerts"}
+	disk := Disk{"follower", "alerts"}
 	if fielded {
 		args = append(args, overMQTT...)
 	} else if lying {
+		args[slices.Index(args, "--bookmark")+1] = "valley/follower/bookmark"
 		args = append(args, "--node", "0")
+		disk.sync()
 	}
 	for r := random(9011); !stop.Load(); sleep(pick(r, 0, 0, r.IntN(7000))) {
 		cmd, expected := command(args...), new(atomic.Bool)
+		if lying {
+			disk.mount(cmd)
+		}
 		done := background("follower", cmd, expected)
 		if sleep(3000 + r.IntN(12000)); r.IntN(2) == 0 {
 			cmd.Process.Signal(syscall.SIGSTOP)
@@ -113,7 +120,9 @@ func follower(stop *atomic.Bool) {
 		}
 		expected.Store(true)
 		cmd.Process.Signal(pick(r, syscall.SIGKILL, syscall.SIGKILL, syscall.SIGTERM))
-		<-done
+		if <-done; lying && loading.Load() {
+			disk.cutPower(r)
+		}
 	}
 }
 

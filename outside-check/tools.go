@@ -33,6 +33,7 @@ func toolSensor(name string) int { return len(roster.Sensor) - len(tools) + slic
 func aLiar(r *rand.Rand) string { return fmt.Sprint(pick(r, fronted...)) }
 
 func startTools(group *sync.WaitGroup) {
+	sh("cc -shared -fPIC -x c -o %s/valley/synced.so - <<'E'\n%s\nE", dir, syncedSource)
 	for _, name := range tools {
 		must(0, os.WriteFile(dir+"/valley/"+name+".key", fmt.Appendf(nil, "%x\n", keys[toolSensor(name)].Seed()), 0o600))
 	}
@@ -48,12 +49,14 @@ func startTools(group *sync.WaitGroup) {
 const million = 1000000
 
 // spooling gives a gauge one value after another, through a pipe that outlives its kills.
+// A power cut ends the pipe too. The rows that are still in it may then be lost.
 // Whenever the gauge has finished, its spool may be copied, lost, or put back to that copy.
 func spooling(name string, r *rand.Rand, gauge func(*rand.Rand) *exec.Cmd) {
-	for value := 0; loading.Load(); {
+	for value, disk := 0, (Disk{name}); loading.Load(); {
+		disk.sync()
 		out, in := must2(os.Pipe())
 		for kills := r.IntN(3); kills >= 0; kills-- {
-			cmd := gauge(r)
+			cmd := disk.mount(gauge(r))
 			cmd.Stdin = out
 			lines, log := must(cmd.StdoutPipe()), must(os.OpenFile(dir+"/"+name+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
 			cmd.Stderr = log
@@ -76,7 +79,14 @@ func spooling(name string, r *rand.Rand, gauge func(*rand.Rand) *exec.Cmd) {
 			if cmd.Wait(); kills == 0 && cmd.ProcessState.ExitCode() != 0 || kills > 0 && cmd.ProcessState.Exited() {
 				record(Event{Kind: "ended", Proc: -1, Text: name, Code: cmd.ProcessState.ExitCode(), Failure: cmd.ProcessState.String()})
 			}
-			timer.Stop()
+			if timer.Stop(); kills > 0 && r.IntN(2) == 0 {
+				in.Close()
+				left := bytes.Count(must(io.ReadAll(out)), []byte("\n"))
+				record(Event{Kind: "spilt", Proc: -1, Text: name, Code: value, Line: left})
+				out.Close()
+				out, in = must2(os.Pipe())
+				disk.cutPower(r)
+			}
 		}
 		out.Close()
 		fate := pick(r, "true", "rm -rf $s.old; cp -a $s $s.old", "rm -rf $s", "rm -rf $s; [ ! -e $s.old ] || cp -a $s.old $s")
@@ -99,7 +109,7 @@ func recordLines(name string, from io.Reader) {
 }
 
 func firmwareGauge(r *rand.Rand) *exec.Cmd {
-	args := []string{"valley/firmware", fmt.Sprint(toolSensor("firmware")), "valley/firmware.key", fmt.Sprintf("%x", roster.network), "roster.toml"}
+	args := []string{"valley/firmware/spool", fmt.Sprint(toolSensor("firmware")), "valley/firmware.key", fmt.Sprintf("%x", roster.network), "roster.toml"}
 	for _, p := range fronted {
 		args = append(args, frontCoap(p))
 	}
@@ -179,10 +189,16 @@ func steadyFollower() {
 	expected.Store(true)
 	cmd.Process.Signal(syscall.SIGTERM)
 	<-done
+	cutting.Lock()
+	defer cutting.Unlock()
 	for which, name := range []string{"alerts", "steady-alerts"} {
 		for _, path := range must(filepath.Glob(dir + "/valley/" + name + "/[^.]*.xml")) {
 			text := must(os.ReadFile(path))
 			m := identifier.FindSubmatch(text)
+			if m == nil {
+				record(Event{Kind: "ended", Proc: -1, Text: "follower", Code: 1, Failure: "a torn document, " + path})
+				continue
+			}
 			a := &Answer{Summary: fmt.Sprintf("%x", sha256.Sum256(resource.ReplaceAll(text, nil)))}
 			fmt.Sscan(string(m[1]), &a.Index)
 			record(Event{Kind: "document", Proc: -1, Text: string(m[2]), Code: which, Answer: a})
