@@ -5,10 +5,11 @@ Status: partly fixed.
 ## How it showed
 
 After a pause, a node on a link of 10 Mbit/s said `healthy` for the 115 s that it took to fetch 400,000 readings. `/readyz` was 200, it gave a last number of 3 for a sensor that was at 402, and 404 for saved readings.
+A node that was still cut off gave such answers for as long as the cut lasted, even while it said `stale`.
 
 ## The cause
 
-A node that had once reached `Serving` never left it, and the first new seal that it heard of ended its stall, however far behind its log was.
+A node that had once reached `Serving` never left it, and the first new seal that it heard of ended its stall, however far behind its log was. And no answer depended on how old the log was.
 
 ## The fix
 
@@ -17,8 +18,22 @@ The time of a pause counts too, and that of a stall which the valley turns out n
 Missing rounds with no entries do not count. It serves again when it is within 1 s, or has kept within 5 s for 10 s. Voting is not touched.
 
 After a pause, no seal counts as progress until a peer has answered a new probe, since old seals wait at the socket. And the status is taken after the node's step, not between its input and its step.
+Each seal that the log lacks has its own clock. With one clock for the oldest alone, a node that fetched slowly served until it was nearly 10 s behind.
+
+**An answer that tells where the log ends needs a log that was level with the valley's within 5 s.** Those are last numbers, over CoAP too, lists of newest readings, empty pages and 404s. All else is proven, or promises nothing, and is served as before.
+
+- A seal dates the log once the log holds its entries. It does not date it to its own arrival, since a peer that was cut off a moment later can show an old one. It dates it to the arrival of the seal before, or to when the node entered its round.
+  A round that the node has entered and not seen sealed makes the log as old as that round.
+- The HTTP thread is given the moment at which the log stops being current, so that it needs no turn of the protocol's thread to notice a pause.
+- A rest looks like a cut, so the node calls a round and waits up to 3 s, as `/readyz` does. All clients share that wait, so a node that is cut off soon refuses at once.
+- In an outage of the whole valley the old log is right, and all that readers have. They get it with `Cache-Control: max-stale`. The page sends that, since its banner tells of the outage.
+  So do the Rust reader and Python, which never go by one node's word on the end, and `tidewatch audit`.
 
 ## The test
+
+In the node's tests, `a_node_whose_log_may_be_old_…` asks every path over HTTP and CoAP, and `a_node_that_has_rested_calls_a_round_and_answers_from_its_seal` is the honest case.
+In `fetches.rs`, `a_node_that_hears_no_seal_gives_no_old_last_number` was the expected failure. It demanded that the node leave `Serving` within 10 s, which would refuse proven entries and new readings too.
+It now demands that the log count as old within 5 s, of a cut or of a pause. `one_seal_after_a_cut_…` and `seals_whose_entries_the_log_lacks_…` test the dating, and `a_seal_that_comes_while_an_earlier_one_is_owed_counts_from_then` the clocks.
 
 In `fetches.rs`: `a_node_that_has_fallen_far_behind_…`, `…_is_a_moment_behind_…`, `…_cannot_get_the_entries_of_a_few_rounds_…`, `…_hovers_behind_the_valley_does_not_flap` `…_comes_back_from_a_pause_or_a_cut_…` and `seals_that_waited_out_a_pause_…`.
 In the node's tests, `the_status_is_never_of_an_engine_that_has_yet_to_act_on_its_input`. Each failed with its part of the fix taken out. The first case was run again, on loopback: the node answered 503 until it was level.
@@ -43,18 +58,20 @@ A trace of two showed that they were rightly refusing: their fetches took up to 
 No node wrongly stopped serving in `hamlet`, `rising-hamlet`, `stale-quorum`, `satellite-one`, `small-lurk` or `small-siege`. The whole of `catch-up` passed before that last change, with a catch-up of 25.3 s and a worst p99 of 330 ms,
 against 25.2 s and 331 ms at `01c2cc0`.
 
-A third reader stepped the rule alone through 5,000 random histories of two minutes. No node came back over 1 s behind without 10 s away, nor over 5 s behind. But one that was serving could fall 9.8 s behind, as told below.
+A third reader stepped the rule alone through 5,000 random histories of two minutes. No node came back over 1 s behind without 10 s away, nor over 5 s behind. But one that was serving could fall 9.8 s behind, which led to a clock for each seal.
 
 ## What it cost
 
 A node that is 5 s behind sends gauges and readers elsewhere, and one that keeps falling that far behind goes on doing so. One that was paused during a rest may do so for a moment at the next seal.
 
+A resting valley has a round every 5 s while clients ask any node for last numbers without `max-stale`, and the first of them waits for it. In an outage such clients get 503, where they got an answer that was right.
+The quiet audit's readers send `max-stale`, so that the valley still rests.
+
 ## What is left
 
-A node that has not heard of the newer seal still answers from its old log. It says `stale` within 6 s, and its last numbers come with the round that they are from.
-For the first seconds no cure is possible short of asking a quorum for every read, since a cut looks just like a rest. After them it could refuse, but a cut also looks just like an outage of the whole valley, in which
-its answers are right, and are all that readers have. So the cure is [in the clients](bug-k6-old-end-of-the-log.md), and one that asks a single node can still be told an old last number, or 404.
-`known_issue_a_node_that_hears_no_seal_gives_no_old_last_number` shows it.
+For the first 5 s of a cut, a node still gives old last numbers and 404s. `known_issue_a_node_that_has_just_been_cut_off_gives_no_old_last_number` shows it.
+Take two histories in which a node hears nothing after a seal. In one the valley rests, and in the other the node is cut off and a reading is saved. Its input is the same, and the right last number is not.
+So it can be sure only by hearing from a quorum after each request has come, which is a round for each read. Liars can hold a seal back from that too, or hand a node that hears nobody else old seals one by one.
+A shorter bound would shorten the harm and not end it. The whole cure is [in the clients](bug-k6-old-end-of-the-log.md), which ask a quorum.
 
-The clock runs for one owed seal at a time, and for the next only from when that one is reached. So where rounds are slower than the pace, a node can serve from a log that is nearly 10 s behind a seal that it knows, and not 5.
-`known_issue_a_seal_that_comes_while_an_earlier_one_is_owed_counts_from_then` shows it. To keep the time of each seal was not tried.
+`too_far_ahead`, and CoAP's word on which entries are missing, are still given from an old log. They say what this node needs to be sent, and to send it again is harmless.

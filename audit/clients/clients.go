@@ -176,6 +176,9 @@ func (c *Clients) open(ctx context.Context, event record.Event, body []byte) (*h
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if c.quiet {
+		request.Header.Set("Cache-Control", "max-stale") // To ask for a current answer calls a round.
+	}
 	if event.Kind == record.Streamer {
 		request.Header.Set("Accept", "application/x-ndjson")
 	}

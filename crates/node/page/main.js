@@ -24,7 +24,9 @@ let parts = [];
 let owedSince = null;
 
 async function get(path) {
-  const answer = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_MS_MAX) });
+  // In an outage old readings are all there is, and the banner says so.
+  const headers = { "Cache-Control": "max-stale" };
+  const answer = await fetch(path, { cache: "no-store", headers, signal: AbortSignal.timeout(REQUEST_MS_MAX) });
   if (!answer.ok) throw new Error(`${path}: ${answer.status}`);
   return answer.json();
 }

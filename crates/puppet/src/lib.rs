@@ -183,6 +183,11 @@ impl Puppet {
         self.node.as_ref().expect("the node has power").status(self.now)
     }
 
+    /// How long ago its log was last seen to be level with the valley's.
+    pub fn log_age(&self) -> Time {
+        self.node.as_ref().expect("the node has power").log_age(self.now)
+    }
+
     /// The vote that it has sent in a slot, in any of its lives.
     pub fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
         self.votes.get(&(stage, slot)).copied()

@@ -122,7 +122,8 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     // One stretch for each thread, so that no single one has all the signing to do.
     for stretch in machines.stretches(stage.runtime.metrics().num_workers()) {
         let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
-        let (http, network) = (Http::new(seals.roster().clone()), cues.network.subscribe());
+        let (http, network) =
+            (Http::new(seals.roster().clone()).taking_old_answers(), cues.network.subscribe());
         let radios = radios.clone().map(|radios| RadioTasks::new(radios, machines.coap_addresses()));
         let sensors = Sensors::new(scenario, http, seals.clone(), witness.clone(), network, radios);
         stage.sensors.push(SensorThread::spawn(sensors.run(load, cues.forecast.subscribe()))?);
@@ -169,7 +170,7 @@ impl Stage {
         if options.keep {
             progress.say(&format!("keeping their files in {}", fleet.folder().display()));
         }
-        let http = Http::new(Arc::new(valley.roster.clone()));
+        let http = Http::new(Arc::new(valley.roster.clone())).taking_old_answers();
         Ok(Self { sensors: Vec::new(), runtime, fleet, bulletin, interrupt, progress, http, correct })
     }
 

@@ -41,6 +41,13 @@ impl Failure {
         Self::unavailable(Reason::NotReady)
     }
 
+    pub(super) fn old_log() -> Self {
+        Self::unavailable(
+            "this node's log may be old, since no new seal comes: ask another node, or send \
+             `Cache-Control: max-stale` to take what it has",
+        )
+    }
+
     pub(super) fn slow_disk() -> Self {
         Self::unavailable("the node's disk is too slow for this request: ask another node")
     }

@@ -15,6 +15,7 @@ use serde::Serialize;
 use super::Api;
 use super::failure::Answer;
 use super::levels::{self, Level};
+use super::recency::Recency;
 
 /// The page itself, for the path `/`.
 pub const INDEX: &str = include_str!("../../page/index.html");
@@ -86,8 +87,8 @@ async fn valley(State(api): State<Arc<Api>>) -> Response {
     Json(Valley { nodes, sensors }).into_response()
 }
 
-async fn levels(State(api): State<Arc<Api>>) -> Answer<Levels> {
-    api.seal()?;
+async fn levels(State(api): State<Arc<Api>>, recency: Recency) -> Answer<Levels> {
+    api.end(recency).await?;
     api.on_disk(|api| {
         // The work is done on a copy, so that a read that hangs holds up no other request.
         let mut gauges = api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone();

@@ -117,6 +117,61 @@ fn nothing_from_the_log_is_served_before_the_node_is_level() {
     }
 }
 
+/// Stops the seals, and waits until the node has noticed that its log is 10 s old.
+pub(crate) fn age_the_log(rig: &Rig) {
+    let mut script = rig.script();
+    (script.sealing, script.is_called, script.log_age) = (false, false, std::time::Duration::from_secs(10));
+    drop(script);
+    until(|| rig.get_however_old("/v1/log").headers().contains_key("tidewatch-may-be-old"));
+}
+
+#[test]
+fn a_node_whose_log_may_be_old_serves_what_is_proven_and_tells_of_no_end() {
+    let rig = Rig::serving();
+    let entries = rig.fill(3);
+    assert!(!rig.get("/v1/log").headers().contains_key("tidewatch-may-be-old"));
+    age_the_log(&rig);
+    let signed = format!("/v1/sensors/0?nonce={}", hex::encode([0; 32]));
+    for (path, code) in [
+        ("/v1/sensors/0", 200),
+        ("/v1/sensors/1", 200),
+        (&signed, 200),
+        ("/v1/sensors", 200),
+        ("/v1/sensors/0/readings", 200),
+        ("/v1/sensors/0/readings?before=5", 200),
+        ("/v1/log?from=3", 200),
+        ("/page/levels.json", 200),
+        ("/v1/receipts/3", 404),
+        ("/v1/consistency?from=4", 404),
+        ("/v1/consistency?from=1&to=4", 404),
+    ] {
+        assert!(matches!(decode(rig.get(path)), (503, Problem { retry: true, .. })), "{path}");
+        assert_eq!(rig.get_however_old(path).status(), code, "{path}");
+    }
+    for path in ["log?from=2", "follow", "receipts/2", "consistency?from=3", "sensors/0/readings?before=4"] {
+        assert_eq!(rig.get(&format!("/v1/{path}")).status(), 200, "{path}");
+    }
+    assert_eq!([rig.submit(&entries, 0).0, rig.submit(&[rig.reading(0, 4, 0)], 0).0], [200, 202]);
+}
+
+#[test]
+fn a_node_that_has_rested_calls_a_round_and_answers_from_its_seal() {
+    let rig = Rig::serving();
+    for number in 1..=2 {
+        age_the_log(&rig);
+        std::thread::scope(|scope| {
+            let last = scope.spawn(|| decode::<SensorLast>(rig.get("/v1/sensors/0")).1.last);
+            until(|| rig.script().is_called);
+            let (entry, size) = (rig.reading(0, number, 0), number);
+            rig.script().waiting.push(entry);
+            rig.script().sealing = true;
+            until(|| decode::<Page>(rig.get_however_old("/v1/log")).1.seal.head.size == size);
+            rig.script().log_age = Default::default();
+            assert_eq!(last.join().unwrap(), number);
+        });
+    }
+}
+
 /// Liars can complete a seal by themselves, and give receipts under it. A follower from before `voted` must go on
 /// working, and must not be shown an older seal meanwhile.
 #[test]

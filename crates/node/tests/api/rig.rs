@@ -35,6 +35,7 @@ pub(crate) struct Script {
     /// Whether a client has asked for a new seal.
     pub(crate) is_called: bool,
     pub(crate) voted: Round,
+    pub(crate) log_age: Time,
     pub(crate) refusal: Option<Refusal>,
     pub(crate) waiting: Vec<Entry>,
     /// Each payload that arrives is sent back.
@@ -77,6 +78,7 @@ impl Rig {
             sealing: true,
             is_called: false,
             voted: 0,
+            log_age: Time::ZERO,
             refusal: None,
             waiting: vec![],
             echoes: vec![],
@@ -123,6 +125,10 @@ impl Rig {
 
     pub(crate) fn get(&self, path: &str) -> Response<ureq::Body> {
         agent().get(self.url(path)).call().unwrap()
+    }
+
+    pub(crate) fn get_however_old(&self, path: &str) -> Response<ureq::Body> {
+        agent().get(self.url(path)).header("cache-control", "no-cache, max-stale").call().unwrap()
     }
 
     pub(crate) fn post(&self, query: &str, accept: &str, body: &str) -> Response<ureq::Body> {
@@ -265,6 +271,10 @@ impl Engine for Scripted {
 
     fn lag(&self, _: Time) -> Time {
         Time::from_millis(250)
+    }
+
+    fn log_age(&self, _: Time) -> Time {
+        self.script.lock().unwrap().log_age
     }
 
     fn voted(&self) -> Round {

@@ -205,6 +205,17 @@ fn a_rest_does_not_lift_the_fence_of_a_node_that_trusts_its_journal() {
 }
 
 #[test]
+fn the_seal_of_one_round_that_a_node_has_called_makes_its_log_current_after_a_rest() {
+    let mut node = resting();
+    node.wait_ms(15_000);
+    assert!(node.log_age().as_secs() >= 15);
+    node.want_seal();
+    node.wait_ms(10);
+    node.seal_round(NEXT, &[reading(0, 1)], &[]);
+    assert_eq!(node.log_age().as_secs(), 0);
+}
+
+#[test]
 fn voters_count_through_a_rest_but_not_through_a_stall() {
     let mut node = resting();
     let peers = node.peers();

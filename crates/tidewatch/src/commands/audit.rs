@@ -48,7 +48,7 @@ impl Args {
 
     async fn audit(self) -> anyhow::Result<()> {
         let roster = Arc::new(Roster::load(&self.roster)?);
-        let (http, seals) = (Http::new(roster.clone()), SealCache::new(roster.clone()));
+        let (http, seals) = (Http::new(roster.clone()).taking_old_answers(), SealCache::new(roster.clone()));
         let folders = Vec::from_iter(self.folders.iter().filter_map(|folder| folder.canonicalize().ok()));
         ensure!(!has_repeat(&folders) && !has_repeat(&self.node), "one copy is named twice");
         let mut opened = Vec::new();

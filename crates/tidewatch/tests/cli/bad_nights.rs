@@ -26,7 +26,10 @@ fn without_a_quorum_nothing_is_saved_and_the_node_says_so() {
     assert!(stale.summary.starts_with("The log is stale"));
     site.node(0).wait_for("WARN The log is stale");
     site.fail("submit --key sensors/1.key --timeout 2s level=9", "");
-    assert_eq!(site.get(0, "/v1/sensors/1")["last"], 0);
+    let ask = || ureq::get(format!("http://{}/v1/sensors/1", site.address(0)));
+    assert!(matches!(ask().call(), Err(ureq::Error::StatusCode(503))), "it may be the one that is cut off");
+    let answer = ask().header("cache-control", "max-stale").call().unwrap().into_body().into_reader();
+    assert_eq!(serde_json::from_reader::<_, serde_json::Value>(answer).unwrap()["last"], 0);
 
     site.start_node(2);
     site.wait_for_status(0, |status| status.condition == Condition::Healthy);
