@@ -1,25 +1,38 @@
 # K10. The margin counts a node that has stopped voting
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
-The documents admit it. A node counts toward the margin for 3 s after its last vote, or for four rounds. In a quiet valley those take 7 s while the status is asked for, 16 s while `/readyz` is, and up to 90 s otherwise.
+The documents admitted it. A node counted toward the margin for 3 s after its last vote, or for four rounds. In a quiet valley those take 7 s while the status is asked for, 16 s while `/readyz` is, and up to 90 s otherwise.
 An operator who stops nodes in turn, and trusts the margin at once, can stop one too many. The valley then waits until one is back, and nothing is lost.
 
 ## The cause
 
 A certificate closes as soon as it has a quorum, so one round does not show all who vote. The signers of four rounds are added up, and a resting valley has few rounds.
 
-## What was tried
+## The fix
 
-Nothing was built for the margin itself. Since [K7](bug-k7-ready-in-an-outage.md), asking for the status or the metrics after a rest brings a new round, and shows at once when the quorum is gone.
-Counting only that round was weighed: the margin would then read 0 in a sound valley, and ring its alarms. Some delay cannot be avoided, since a silent node may only be slow.
+A voter must also have been seen in the last 3 s: in a new certificate, by a late vote that was verified, or by its answer to a probe's nonce. To count only the last round would make the margin read 0 in a sound valley.
+So a request for the status or the metrics *calls the roll*. The node probes each peer that it would list and has not seen for 2 s, and the answer waits for those that it has not seen for 3 s.
+A peer gets five tries in a second, and is not waited for again until it has been seen. A node that nobody asks sends nothing, and the protocol never acts on the result.
 
 ## The test
 
-`known_issue_the_margin_leaves_out_a_peer_that_has_stopped_voting`, which is expected to fail.
+In `margin.rs`, `the_margin_leaves_out_a_peer_that_has_stopped_voting` was the expected failure. `a_peer_that_was_too_slow_for_the_last_round_counts_once_…` is the honest case, with two probes lost,
+and `a_roll_call_shows_a_death_since_the_last_round_…` needs no new round.
+
+## Attempts to break it
+
+Only its author has tried so far.
+
+## What it cost
+
+A status can take a round trip longer in a quiet valley, and a second longer once after a death. A node that is watched probes up to all its peers every 2 s, 64 at a time, and a peer that does not answer five times a second while it would be listed.
+The count of voters in a node's own log has no roll call behind it, and can be too low in a quiet valley.
 
 ## What is left
 
-All of it. A node that is asked after a long rest could call four rounds before it gives a margin.
+An answer shows that a peer runs, and not that it can vote. One whose disk has hung, or that has just been started again, still counts for four rounds. Its own status says that it is not `healthy`.
+`known_issue_the_margin_leaves_out_a_peer_that_answers_and_has_stopped_voting` shows it. The answer to a probe could say whether its sender is free to vote, which changes the wire, and was not tried.
+A dead node counts for 3 s, which cannot be avoided, since a silent node may only be slow.

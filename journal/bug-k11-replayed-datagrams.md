@@ -1,24 +1,31 @@
 # K11. Replayed datagrams make a dead node look live
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-SECURITY.md admits it. Whoever has recorded one datagram of a node can send it again after that node has died. Its receiver then lists the node under `live`, and goes on sending through it.
-The count of nodes that are heard from is too high, and so can a margin be that is below 0. `voters` is not misled, since a round's vote counts once. No vote or entry is affected.
+SECURITY.md admitted it. Whoever had recorded one datagram of a node could send it again after that node had died. Its receiver then listed the node under `live` for as long as that went on.
+The count of nodes that are heard from was too high, and so could a margin be that is below 0. `voters` was not misled, since a round's vote counts once. No vote or entry was affected.
 
 ## The cause
 
-Datagrams are authenticated, but bear no number or time, and any that opens counts as a sign of life.
+Datagrams are authenticated, but bear no number or time, and any that opened counted as a sign of life.
 
-## What was tried
+## The fix
 
-Nothing was built. A counter in each datagram would have to survive restarts and lost disks, or be tied to a handshake, and either changes the link layer.
+A peer is listed only if it has also been seen in the last 6 s by something that cannot be replayed: a new vote, or its answer to a probe's nonce. [The roll call](bug-k10-margin-too-high.md#the-fix) asks those that have given neither.
+A counter in each datagram was not built. It would have to survive restarts and lost disks, and an attacker could still hold datagrams back and let them go one by one.
 
 ## The test
 
-`known_issue_a_replayed_datagram_is_no_sign_of_life`, which is expected to fail.
+In `margin.rs`, `a_replayed_datagram_is_no_sign_of_life` was the expected failure. `a_replayed_answer_to_the_roll_call_is_no_sign_of_life` replays the proof itself.
 
-## What is left
+## Attempts to break it
 
-All of it. For the status alone it would do to count only new votes, and replies to the node's own probes.
+Only its author has tried so far.
+
+## What it cost
+
+A deaf peer, which is heard and cannot answer, leaves `live` after 6 s too.
+
+Replays still make a node send through the dead peer, as it does through a liar that talks and relays nothing. A dead node counts toward f, so the protocol must bear that anyway, and nobody is told anything false.

@@ -188,6 +188,13 @@ impl Puppet {
         self.node.as_ref().expect("the node has power").log_age(self.now)
     }
 
+    /// Has it call the roll, and returns whether it still awaits answers.
+    pub fn call_roll(&mut self) -> bool {
+        let is_open = self.node.as_mut().expect("the node has power").call_roll(self.now);
+        self.step();
+        is_open
+    }
+
     /// The vote that it has sent in a slot, in any of its lives.
     pub fn vote(&self, stage: Stage, slot: Slot) -> Option<Choice> {
         self.votes.get(&(stage, slot)).copied()

@@ -28,7 +28,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
     (status = 503, description = "The node is stuck, or too busy", body = Problem),
 ))]
 pub(super) async fn metrics(State(api): State<Arc<Api>>, _: NoQuery) -> Result<impl IntoResponse, Failure> {
-    let status = api.checked_status().await?;
+    let status = api.counted_status().await?;
     let mut registry = Registry::default();
     process(&mut registry);
     let ours = registry.sub_registry_with_prefix("tidewatch");

@@ -6,10 +6,11 @@
 //!
 //! A certificate closes as soon as it has a quorum, so the signers of a few seconds are added up. A node that is
 //! always the slowest is in none of them, so now and then one of its own votes is verified instead. The count
-//! can err low, and errs high only for those few seconds after a node has failed.
+//! can err low, and errs high only for those few seconds after a node has died, or a few rounds after it has stopped voting.
 
 use tidewatch_proof::{NodeId, Params, Round, Signers, VoteSignature};
 
+use super::roll_call::RollCall;
 use crate::Time;
 use crate::context::Context;
 use crate::safety::dag::Dag;
@@ -21,6 +22,7 @@ pub(crate) struct Turnout {
     /// For each node, its last echo of a vertex and its last vote for a seal.
     last: Vec<[LastVote; 2]>,
     verify_at: Time,
+    pub(crate) roll_call: RollCall,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -32,11 +34,17 @@ struct LastVote {
 impl Turnout {
     pub(crate) fn new(params: &Params) -> Self {
         let window = TURNOUT_WINDOW.max(Time::from_millis(params.pace_ms.into()) * TURNOUT_ROUNDS);
-        Self { window, last: vec![Default::default(); params.nodes], verify_at: Time::ZERO }
+        Self {
+            window,
+            last: vec![Default::default(); params.nodes],
+            verify_at: Time::ZERO,
+            roll_call: RollCall::new(params.nodes),
+        }
     }
 
     /// Takes verified votes. A round counts once, so a deaf node gains nothing by repeating its last vote.
     pub(crate) fn record(&mut self, statement: &Statement, signers: &Signers, now: Time) {
+        signers.iter().for_each(|signer| self.roll_call.saw(signer, now));
         let Some((kind, round)) = kind_and_round(statement) else { return };
         for signer in signers.iter() {
             let last = &mut self.last[signer.index()][kind];
@@ -68,13 +76,16 @@ impl Turnout {
         }
     }
 
-    /// The nodes that have lately both echoed a vertex and voted for a seal. Unless the valley has stalled, that
+    /// Whether a node has lately both echoed a vertex and voted for a seal. Unless the valley has stalled, that
     /// includes the last rounds up to `sealed`, however long ago they were.
-    pub(crate) fn voters(&self, now: Time, sealed: Option<Round>) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn is_voter(&self, node: NodeId, now: Time, sealed: Option<Round>) -> bool {
         let oldest = sealed.map_or(Round::MAX, |sealed| sealed.saturating_sub(TURNOUT_ROUNDS.into()) + 1);
-        let counts = move |vote: &LastVote| now < vote.counts_until || vote.round >= oldest;
-        let votes = move |node: &NodeId| self.last[node.index()].iter().all(counts);
-        (0..).map(NodeId).take(self.last.len()).filter(votes)
+        self.last[node.index()].iter().all(|vote| now < vote.counts_until || vote.round >= oldest)
+    }
+
+    /// How long a vote counts.
+    pub(crate) fn window(&self) -> Time {
+        self.window
     }
 }
 

@@ -1,0 +1,89 @@
+//! Which peers are still there. It decides what operators are told, and the protocol never acts on it.
+//!
+//! A datagram can be replayed, and a vote from before a rest says nothing of the present. So a peer is listed only if it
+//! has lately cast a new vote, or answered a probe's nonce. A certificate holds only the quickest voters, and a resting
+//! valley has few. So while somebody asks for the status, the node probes the peers that it would otherwise leave out.
+
+use rand::Rng;
+use tidewatch_proof::NodeId;
+
+use crate::Time;
+use crate::context::Context;
+use crate::election::Election;
+use crate::safety::dag::Dag;
+use crate::tuning::{ROLL_CALL_AFTER, ROLL_CALL_PAUSE, ROLL_CALL_PROBES_MAX, ROLL_CALL_WAIT, TURNOUT_WINDOW};
+use crate::wire::message::{Message, Probe};
+
+pub(crate) struct RollCall {
+    peers: Vec<Peer>,
+    called_at: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    /// When it was last shown to be there.
+    seen_at: Option<Time>,
+    /// The question that it has not answered.
+    question: Option<Question>,
+}
+
+#[derive(Clone, Copy)]
+struct Question {
+    nonce: u64,
+    asked_at: Time,
+    repeat_at: Time,
+}
+
+impl RollCall {
+    pub(crate) fn new(nodes: usize) -> Self {
+        Self { peers: vec![Peer::default(); nodes], called_at: Time::ZERO }
+    }
+
+    /// When the roll was last called.
+    pub(crate) fn called_at(&self) -> Time {
+        self.called_at
+    }
+
+    /// Notes that a peer has run at some moment since `at`, by evidence that cannot be replayed.
+    pub(crate) fn saw(&mut self, peer: NodeId, at: Time) {
+        let Peer { seen_at, question } = &mut self.peers[peer.index()];
+        *seen_at = (*seen_at).max(Some(at));
+        question.take_if(|question| question.asked_at <= at);
+    }
+
+    /// Returns whether the reply is to a probe of the roll call.
+    pub(crate) fn on_probed(&mut self, from: NodeId, nonce: u64) -> bool {
+        let answered = self.peers[from.index()].question.filter(|question| question.nonce == nonce);
+        answered.inspect(|question| self.saw(from, question.asked_at)).is_some()
+    }
+
+    /// Whether a peer has been seen in the `span` before `at`, or since.
+    pub(crate) fn has_seen(&self, peer: NodeId, span: Time, at: Time) -> bool {
+        self.peers[peer.index()].seen_at.is_some_and(|seen_at| at < seen_at + span)
+    }
+
+    /// Probes those of `listed` that have not been seen lately. Returns whether an answer is still worth waiting for.
+    pub(crate) fn call(&mut self, cx: &mut Context, dag: &Dag, listed: Vec<NodeId>) -> bool {
+        let (now, mut room, mut is_awaited) = (cx.now, ROLL_CALL_PROBES_MAX, false);
+        let wait = ROLL_CALL_WAIT + cx.timers.round_trip();
+        self.called_at = now;
+        for peer in listed {
+            if peer == cx.me || self.has_seen(peer, ROLL_CALL_AFTER, now) {
+                continue;
+            }
+            let is_missing = !self.has_seen(peer, TURNOUT_WINDOW, now);
+            let question = &mut self.peers[peer.index()].question;
+            if room > 0 && question.is_none_or(|question| question.repeat_at <= now) {
+                let new = || Question { nonce: cx.rng.random(), asked_at: now, repeat_at: now };
+                let Question { nonce, repeat_at, .. } = question.get_or_insert_with(new);
+                (*repeat_at, room) = (now + ROLL_CALL_PAUSE, room - 1);
+                let offices = dag.elections().iter().map(Election::office).collect();
+                let probe =
+                    Probe { nonce: *nonce, sealed: dag.sealed(), offices, from: 0, known: Vec::new() };
+                cx.outbox.send(peer, &Message::Probe(probe));
+            }
+            is_awaited |= is_missing && question.is_none_or(|question| now < question.asked_at + wait);
+        }
+        is_awaited
+    }
+}
