@@ -1,6 +1,6 @@
 # K6. `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -18,12 +18,15 @@ They ask a quorum, and count a node only once its log covers all that it had vot
 the node's newest vote, and signs its answer with a nonce. Python does the same for `last_number`, and before `follow` calls a start past the end.
 
 A gauge that has its spool still asks a sample, for 2 s at most. It has to start without a link anyway, and a number that is too low is corrected by the receipt of what holds it.
-Twelve requests are under way at first, so that a quorum's answers do not all come too late on a thin link. Each quick answer adds a place, so that silent liars cannot fill them all, and each slow one takes one away again.
+Four requests are under way at first, so that a quorum's answers do not all come too late on a thin link. Each quick answer adds a place, so that silent liars cannot fill them all, and each slow one takes one away again.
+An answer is quick within 2 s, or within a quarter more than the median of those that were asked for with no place added, up to 6 s. So a link that is only long opens the window, and one that queues does not.
+A place is also added whenever no answer has come for as long as the last one took, and at least 0.5 s. Python does the same.
 
 ## The test
 
 In `blinding.rs`: `liars_and_nodes_that_are_behind_cannot_say_where_the_log_ends`, `the_end_of_the_log_covers_the_seals_that_liars_keep_to_themselves` and `answers_that_are_played_back_cannot_say_where_the_log_ends`.
 Each failed with its part of the fix taken out. `test_liars.py` has four for Python. `late_seals.rs` runs `tail --once` against the real liar.
+In `window.rs`, `liars_that_never_answer_do_not_hold_up_the_rest_on_a_long_link` was the expected failure, and `a_link_of_32_kbit_carries_every_answer_in_time` is the thin link.
 In the first case, on 48 real nodes, `tail --once` now fails with "cannot learn where the log ends".
 
 ## Attempts to break it
@@ -32,9 +35,9 @@ Its author found the played-back answer, by reading. With 100 real nodes `submit
 The old programs work with new nodes. The new ones fail on old nodes, and say that those are older.
 
 A second reader ran a gauge with a new spool behind a thin link to 100 real nodes. The first form of the fix awaited 128 answers at once, most came too late, and each new try began from nothing. Python did the same.
-By reading, 128 silent liars could also hold all its places for 10 s at a time. Both are mended by the window above, which the tests of `window.rs` and `test_a_quorum_is_not_asked_all_at_once_…` fail without.
+By reading, 128 silent liars could also hold all its places for 10 s at a time. Both were mended by a window of at least twelve places, in which an answer was quick only within 2 s, and which the tests of `window.rs` and `test_a_quorum_is_not_asked_all_at_once_…` fail without.
 
-| Link, kbit/s | New spool at `01c2cc0` | First form | Now | Python at `01c2cc0` | First form | Now |
+| Link, kbit/s | New spool at `01c2cc0` | First form | Twelve places | Python at `01c2cc0` | First form | Twelve places |
 |--:|--:|--:|--:|--:|--:|--:|
 | 256 | 1 s | 6 s | 5 s | 1 s | 5 s | 4 s |
 | 128 | 3 s | 26 s | 11 s | 6 s | failed | 7 s |
@@ -47,18 +50,17 @@ The scripted nodes of `test_liars.py` skip the check of signatures, which leaves
 The test of a false signature on a last number failed once in 25 runs, since it scripted ten nodes of eleven and matched the words of whichever failed last. It now scripts them all.
 
 A third reader tried to hold a client with the window. On a virtual clock, with 333 liars among 1,000 nodes that answer late or never, a quorum took 1.2 s if correct nodes answer in 0.1 s, and up to 23 s if in 1.9 s.
-At 2.1 s it took up to 392 s, as told below. Twelve silent nodes at the head of the order cost 10 s. Python was run against 100 scripted nodes, whose liars were silent, slow, or for ever owed a seal.
+At 2.1 s it took up to 392 s, since no place was ever added. Twelve silent nodes at the head of the order cost 10 s. Python was run against 100 scripted nodes, whose liars were silent, slow, or for ever owed a seal.
 It answered with 67 correct nodes, and never with 66. By reading, the window only delays requests, and has no part in counting answers.
 
 That reader also checked the change to the test of a false signature, and it is as strict. The assertion is the same, and one more node lies. It passed 60 times, four at once, and fails if the signature is not checked.
+
+The window's present form was run by its author on a virtual clock, with 333 liars among 1,000 nodes, in 1,000 cases: ten links, five ways to lie, and 20 orders. Its first draft was still held for 500 s if the first four nodes
+were silent or answered at once, since it then never timed an answer with no place added. With that mended, a quorum took a median of 29 s at 2.1 s an answer with silent liars, and at most 91 s on any link that was only long.
+At 0.6 s of the link for each answer, which is about 32 kbit/s, it came in 97 of 100 cases, though one late answer of 667 is enough to fail. At 0.9 s it failed in half. To go by the quickest answer was not built, since one node may be next door.
 
 ## What it cost
 
 These commands need a quorum within reach, where above 24 nodes they needed as few as 16, and they open as many connections. In a busy valley they wait for about one seal more.
 While seals are held back or the valley is stalled in mid-round, they fail after 10 s or more, and a new spool waits. `late_seals.rs` had used `submit --key` in just that state, so its gauges now keep their own count.
 The answer of `/v1/sensors/ID` has three more fields.
-
-## What is left
-
-The wrong answer is gone, but the window can cost much time. Where every answer takes 2 s or more, it stays at twelve places, and each silent node holds one for 10 s. With a third of 1,000 nodes silent, a quorum then takes 392 s.
-The test is `known_issue_liars_that_never_answer_do_not_hold_up_the_rest_on_a_long_link`. By reading, Python does the same. To judge an answer against the quickest so far, and not against 2 s, was not tried.

@@ -3,6 +3,7 @@
 import json
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count, islice
@@ -12,6 +13,7 @@ import pytest
 
 from tidewatch import Client, Entry
 from tidewatch.proofs import Seal
+from tidewatch.witnesses import Window
 
 
 @pytest.fixture
@@ -135,6 +137,21 @@ def test_a_quorum_is_not_asked_all_at_once_while_answers_are_slow(roster, answer
     Timer(1, link.set).start()
     assert Client(roster).last_number(0) == 0
     assert asked.count(False) <= 16
+
+
+def test_the_window_opens_on_a_link_where_no_answer_is_quick():
+    window, under_way, most = Window(quick_s=0.1), set(), []
+
+    def ask(node):
+        with window.place():
+            under_way.add(node)
+            most.append(len(under_way))
+            time.sleep(0.2)
+            under_way.remove(node)
+
+    with ThreadPoolExecutor(150) as pool:
+        list(pool.map(ask, range(150)))
+    assert max(most) > 16
 
 
 def test_an_end_of_the_log_that_is_not_signed_for_this_question_is_not_believed(roster, vectors, answers):

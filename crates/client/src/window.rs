@@ -2,27 +2,45 @@
 //!
 //! The answers of a whole quorum would choke a thin link, and all come too late. But liars that never answer would
 //! fill any fixed number of places. So each quick answer adds a place, and each slow one takes one away again.
+//!
+//! An answer may be slow because the link is long, and then more at once cost nothing. So it is held against those that
+//! were asked for while the window was at its smallest. And while no answers come at all, the link has room for one more.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::pin::pin;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::HttpError;
 
-const PLACES_MIN: usize = 12;
-/// An answer that takes longer may have queued on our own link. A new connection over a satellite takes less.
-const QUICK: Duration = Duration::from_secs(2);
+const PLACES_MIN: usize = 4;
+/// An answer is always quick within the shorter time, and never after the longer, however late liars have answered.
+const QUICK_MIN: Duration = Duration::from_secs(2);
+const QUICK_MAX: Duration = Duration::from_secs(6);
+/// The least time without an answer for which a place is added.
+const LULL_MIN: Duration = Duration::from_millis(500);
 
 pub(crate) struct Window {
     places: Semaphore,
-    added: AtomicUsize,
+    state: Mutex<State>,
+}
+
+struct State {
+    added: usize,
+    /// The times of the answers that were asked for with no place added, shortest first.
+    unqueued: Vec<Duration>,
+    /// When the last answer came, or a place was added for want of one.
+    stirred_at: Instant,
+    last_took: Duration,
 }
 
 impl Window {
     pub(crate) fn new() -> Self {
-        Self { places: Semaphore::new(PLACES_MIN), added: AtomicUsize::new(0) }
+        let state =
+            State { added: 0, unqueued: Vec::new(), stirred_at: Instant::now(), last_took: Duration::ZERO };
+        Self { places: Semaphore::new(PLACES_MIN), state: Mutex::new(state) }
     }
 
     /// Makes a request once there is a place for it.
@@ -31,15 +49,51 @@ impl Window {
         request: impl Future<Output = Result<T, HttpError>>,
     ) -> Result<T, HttpError> {
         let place = self.places.acquire().await.expect("it is never closed");
-        let asked = Instant::now();
-        let answer = request.await?;
-        if asked.elapsed() < QUICK {
-            self.added.fetch_add(1, Relaxed);
+        let (asked, is_unqueued, mut request) = (Instant::now(), self.state().added == 0, pin!(request));
+        let answer = loop {
+            if let Ok(answer) = timeout_at(self.widen_in_a_lull(), &mut request).await {
+                break answer?;
+            }
+        };
+        let (took, mut state) = (asked.elapsed(), self.state());
+        (state.stirred_at, state.last_took) = (Instant::now(), took);
+        if is_unqueued || state.unqueued.is_empty() {
+            let at = state.unqueued.partition_point(|&other| other < took);
+            state.unqueued.insert(at, took);
+        }
+        if took < (state.usual() * 5 / 4).clamp(QUICK_MIN, QUICK_MAX) {
+            state.added += 1;
             self.places.add_permits(1);
-        } else if self.added.fetch_update(Relaxed, Relaxed, |added| added.checked_sub(1)).is_ok() {
+        } else if state.added > 0 {
+            state.added -= 1;
             place.forget();
         }
         Ok(answer)
+    }
+
+    /// Adds a place if all are taken, and no answer has come for as long as the last one took. Returns when to look again.
+    fn widen_in_a_lull(&self) -> Instant {
+        let (now, mut state) = (Instant::now(), self.state());
+        let lull = state.last_took.max(LULL_MIN);
+        if now >= state.stirred_at + lull {
+            state.stirred_at = now;
+            if self.places.available_permits() == 0 {
+                state.added += 1;
+                self.places.add_permits(1);
+            }
+        }
+        state.stirred_at + lull
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    /// What an answer takes with no queue. It is a median, since one node may be next door, or a liar.
+    fn usual(&self) -> Duration {
+        self.unqueued.get(self.unqueued.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 }
 
@@ -81,13 +135,37 @@ mod tests {
         assert!(time_for_a_quorum(answer).await.expect("two thirds answer") < Duration::from_secs(3));
     }
 
-    /// No answer is quick, so no place is added, although the link has room.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the liars hold up the question")]
-    async fn known_issue_liars_that_never_answer_do_not_hold_up_the_rest_on_a_long_link() {
+    async fn liars_that_never_answer_do_not_hold_up_the_rest_on_a_long_link() {
         let answer =
             async |node| sleep(Duration::from_millis(if node % 3 == 1 { 60_000 } else { 2_100 })).await;
         let time = time_for_a_quorum(answer).await.expect("two thirds answer");
         assert!(time < Duration::from_secs(60), "the liars hold up the question for {time:?}");
+    }
+
+    /// A new connection and its answer take about 0.6 s at 32 kbit/s. With a third of the nodes dead, none may be late.
+    #[tokio::test(start_paused = true)]
+    async fn a_link_of_32_kbit_carries_every_answer_in_time() {
+        let link = tokio::sync::Mutex::new(());
+        let answer = async |node| {
+            sleep(Duration::from_secs(if node % 3 == 1 { 60 } else { 0 })).await;
+            for _ in 0..10 {
+                let _turn = link.lock().await;
+                sleep(Duration::from_millis(60)).await;
+            }
+        };
+        assert!(time_for_a_quorum(answer).await.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_are_near_or_silent_at_the_head_of_the_order_do_not_hold_up_a_long_link() {
+        for first_ms in [1, 60_000] {
+            let answer = async |node| {
+                let ms = if node % 4 == 1 { 60_000 } else { 3_000 + node as u64 * 37 % 600 };
+                sleep(Duration::from_millis(if node < 4 { first_ms } else { ms })).await
+            };
+            let time = time_for_a_quorum(answer).await.expect("three quarters answer");
+            assert!(time < Duration::from_secs(120), "{time:?}");
+        }
     }
 }

@@ -11,14 +11,15 @@ from contextlib import contextmanager
 from functools import cache
 from http.client import HTTPException
 from math import comb
-from threading import Lock, Semaphore
+from statistics import median_low
+from threading import Condition
 
 from .errors import Invalid, require
 
 SAMPLE_MIN = 16
 _ASKED_MAX = 256
 _WIDEN_AFTER_S = 0.5
-_PLACES_MIN = 12
+_PLACES_MIN = 4
 # Liars alone are enough among the first m nodes once in this many draws, for each m.
 _ODDS = 10**10
 
@@ -68,29 +69,55 @@ class Window:
 
     The answers of a whole quorum would choke a thin link. But liars that never answer would fill any fixed
     number of places. So each quick answer adds a place, and each slow one takes one away again.
+
+    On a long link no answer comes within `quick_s`, so each is also held against those that were asked for
+    while the window was at its smallest. And while no answers come at all, there is room for one more.
     """
 
     def __init__(self, quick_s: float) -> None:
-        self._quick_s, self._is_open = quick_s, True
-        self._places, self._added, self._counting = Semaphore(_PLACES_MIN), 0, Lock()
+        self._quick_s, self._is_open, self._changed = quick_s, True, Condition()
+        self._places, self._taken = _PLACES_MIN, 0
+        self._unqueued_s: list[float] = []
+        self._stirred_at, self._lull_s = time.monotonic(), quick_s / 4
 
     def close(self) -> None:
         """Turns away the requests that still wait."""
-        self._is_open = False
+        with self._changed:
+            self._is_open = False
+            self._changed.notify_all()
 
     @contextmanager
     def place(self) -> Iterator[None]:
-        self._places.acquire()
-        asked, change = time.monotonic(), 0
+        is_unqueued, asked = self._take_place(), time.monotonic()
         try:
-            require(self._is_open, "its answer is no longer needed")
             yield
-            with self._counting:
-                change = 1 if time.monotonic() - asked < self._quick_s else -min(self._added, 1)
-                self._added += change
+            self._note_answer(time.monotonic() - asked, is_unqueued)
         finally:
-            for _ in range(1 + change):
-                self._places.release()
+            with self._changed:
+                self._taken -= 1
+                self._changed.notify(2)
+
+    def _take_place(self) -> bool:
+        """Returns whether the window is at its smallest."""
+        with self._changed:
+            while self._is_open and self._taken >= self._places:
+                left_s = self._stirred_at + self._lull_s - time.monotonic()
+                if left_s > 0:
+                    self._changed.wait(left_s)
+                else:
+                    self._places, self._stirred_at = self._places + 1, time.monotonic()
+            require(self._is_open, "its answer is no longer needed")
+            self._taken += 1
+            return self._places == _PLACES_MIN
+
+    def _note_answer(self, took_s: float, is_unqueued: bool) -> None:
+        with self._changed:
+            self._stirred_at, self._lull_s = time.monotonic(), max(took_s, self._quick_s / 4)
+            if is_unqueued or not self._unqueued_s:
+                self._unqueued_s.append(took_s)
+            # A median, since one node may be next door, or a liar.
+            quick_s = min(max(median_low(self._unqueued_s) * 1.25, self._quick_s), 3 * self._quick_s)
+            self._places = self._places + 1 if took_s < quick_s else max(self._places - 1, _PLACES_MIN)
 
 
 @cache
