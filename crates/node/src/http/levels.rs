@@ -2,6 +2,10 @@
 //!
 //! Looking back through the log may read the disk, and finds nothing for a rain gauge. So what has been searched is
 //! remembered, and each request goes on with the search for only a moment.
+//!
+//! There are two searches. One steps back through each gauge's own entries, which finds a level at once however long ago
+//! the gauge fell silent, but reads a piece of the log for each entry. So it gives up early, and a sweep reads the whole
+//! log once for all gauges, newest entries first.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -12,17 +16,33 @@ use tidewatch_store::Reader;
 /// How far one search goes back among a gauge's numbers, and how many readings it takes at a step.
 const SEARCH_NUMBERS_MAX: u64 = 512;
 const STEP_READINGS: usize = 8;
-/// A request begins no further step after this.
-const SEARCH_TIME: Duration = Duration::from_millis(100);
+/// How many entries the sweep takes at a step.
+const STEP_ENTRIES: u64 = 2_048;
+/// A request begins no further step of either search after this.
+const SEARCH_TIME: Duration = Duration::from_millis(50);
 
 /// A reading's time, and its level if it has one.
 pub(super) type Level = (u64, Option<f64>);
 
+/// What is known of all gauges.
+#[derive(Clone)]
+pub(super) struct Search {
+    /// In the roster's order.
+    gauges: Vec<Gauge>,
+    /// The log has been swept up to this size, but for `unswept`, whose newest stretch is last.
+    size: u64,
+    unswept: Vec<Range<u64>>,
+}
+
 /// What is known of one gauge.
 #[derive(Clone, Default)]
-pub(super) struct Gauge {
+struct Gauge {
     /// The newest reading that has a level, or else the newest reading.
-    pub(super) newest: Option<Level>,
+    newest: Option<Level>,
+    /// The index after that of the newest level that has been found.
+    found_below: u64,
+    /// The index after that of its last entry.
+    logged_below: u64,
     /// Its numbers up to this one have been searched, but for `unsearched`.
     last: u64,
     unsearched: Range<u64>,
@@ -30,13 +50,51 @@ pub(super) struct Gauge {
     steps_in_vain: u64,
 }
 
-/// Brings `gauges`, in the roster's order, up to the sealed log.
-pub(super) fn update(gauges: &mut [Gauge], log: &Reader) {
+impl Search {
+    pub(super) fn new(sensors: usize) -> Self {
+        Self { gauges: vec![Gauge::default(); sensors], size: 0, unswept: Vec::new() }
+    }
+
+    /// Goes on for a moment, and gives what has been found for each gauge.
+    pub(super) fn update(&mut self, log: &Reader) -> Vec<Option<Level>> {
+        // The size is taken first, so that the gauges' last entries cover it.
+        let size = log.size();
+        step_back(&mut self.gauges, log);
+        self.sweep(log, size);
+        self.gauges.iter().map(|gauge| gauge.newest).collect()
+    }
+
+    fn sweep(&mut self, log: &Reader, size: u64) {
+        let started = Instant::now();
+        self.unswept.push(std::mem::replace(&mut self.size, size)..size);
+        // Nothing older matters than the oldest level of the gauges whose last entry has none.
+        let lacking = self.gauges.iter().filter(|gauge| gauge.found_below < gauge.logged_below);
+        let floor = lacking.map(|gauge| gauge.found_below).min().unwrap_or(size);
+        // A stretch that is being mended is left for later.
+        for stretch in self.unswept.iter_mut().rev() {
+            stretch.start = stretch.start.max(floor);
+            while !stretch.is_empty() && started.elapsed() < SEARCH_TIME {
+                let start = stretch.end.saturating_sub(STEP_ENTRIES).max(stretch.start);
+                let Ok(excerpt) = log.range(start..stretch.end) else { break };
+                for (index, entry) in (start..).zip(&excerpt.entries) {
+                    self.gauges[entry.sensor().index()].take_level(index, entry);
+                }
+                stretch.end = start;
+            }
+        }
+        self.unswept.retain(|stretch| !stretch.is_empty());
+    }
+}
+
+/// Takes each gauge's last entry, and looks behind those that have no level.
+fn step_back(gauges: &mut [Gauge], log: &Reader) {
     let mut gauges = Vec::from_iter((0..).map(SensorId).zip(gauges));
     for (sensor, gauge) in &mut gauges {
         // One reading that is being mended must not blank the whole picture.
-        if let Ok(Some((_, entry))) = log.latest(*sensor) {
-            gauge.take_last(&entry);
+        match log.latest(*sensor) {
+            Ok(Some((index, entry))) => gauge.take_last(index, &entry),
+            Ok(None) => {}
+            Err(_) => gauge.logged_below = u64::MAX,
         }
     }
     let started = Instant::now();
@@ -52,10 +110,20 @@ pub(super) fn update(gauges: &mut [Gauge], log: &Reader) {
 }
 
 impl Gauge {
-    fn take_last(&mut self, entry: &Entry) {
+    /// Takes an entry's level, unless it has none or a newer one is known. Returns whether it has one.
+    fn take_level(&mut self, index: u64, entry: &Entry) -> bool {
+        let reading = time_and_level(entry);
+        if has_level(&reading) && index >= self.found_below {
+            (self.newest, self.found_below) = (reading, index + 1);
+        }
+        has_level(&reading)
+    }
+
+    fn take_last(&mut self, index: u64, entry: &Entry) {
         let (number, reading) = (entry.number(), time_and_level(entry));
-        if has_level(&reading) {
-            *self = Self { newest: reading, last: number, ..Self::default() };
+        self.logged_below = index + 1;
+        if self.take_level(index, entry) {
+            (self.last, self.unsearched, self.steps_in_vain) = (number, 0..0, 0);
             return;
         }
         self.newest = self.newest.filter(|_| has_level(&self.newest)).or(reading);
@@ -68,12 +136,11 @@ impl Gauge {
 
     /// Takes the entries at the end of what is unsearched, oldest first, and the number below which there are more.
     fn take_earlier(&mut self, entries: &[(u64, Entry)], more_below: Option<u64>) {
-        match entries.iter().rev().map(|(_, entry)| time_and_level(entry)).find(has_level) {
-            Some(newest) => *self = Self { newest, last: self.last, ..Self::default() },
-            None => {
-                (self.unsearched.end, self.steps_in_vain) = (more_below.unwrap_or(0), self.steps_in_vain + 1)
-            }
-        }
+        (self.unsearched.end, self.steps_in_vain) =
+            match entries.iter().rev().any(|(index, entry)| self.take_level(*index, entry)) {
+                true => (0, 0),
+                false => (more_below.unwrap_or(0), self.steps_in_vain + 1),
+            };
     }
 }
 

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use super::Api;
 use super::failure::Answer;
-use super::levels::{self, Level};
+use super::levels::Level;
 use super::recency::Recency;
 
 /// The page itself, for the path `/`.
@@ -91,10 +91,9 @@ async fn levels(State(api): State<Arc<Api>>, recency: Recency) -> Answer<Levels>
     api.end(recency).await?;
     api.on_disk(|api| {
         // The work is done on a copy, so that a read that hangs holds up no other request.
-        let mut gauges = api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        levels::update(&mut gauges, &api.log);
-        let sensors = gauges.iter().map(|gauge| gauge.newest).collect();
-        api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone_from_slice(&gauges);
+        let mut search = api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let sensors = search.update(&api.log);
+        *api.levels.lock().unwrap_or_else(PoisonError::into_inner) = search;
         Ok(Json(Levels { sensors }))
     })
     .await

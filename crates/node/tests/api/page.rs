@@ -59,9 +59,19 @@ fn a_level_outlasts_gaps_and_readings_that_have_none() {
 }
 
 #[test]
-#[should_panic(expected = "the level is forgotten")]
-fn known_issue_a_level_is_found_behind_any_number_of_readings_that_have_none() {
+fn a_level_is_found_behind_any_number_of_readings_that_have_none() {
     let rig = Rig::serving();
     seal_batteries(&rig, &[rig.reading(1, 1, 4200)], 2..600);
     assert!((0..100).any(|_| level_of_sensor_1(&rig) == json!([1, 4.2])), "the level is forgotten");
+}
+
+#[test]
+fn a_newer_level_is_found_behind_any_number_of_readings_and_an_older_one_does_not_replace_it() {
+    let rig = Rig::serving();
+    seal_batteries(&rig, &[rig.reading(1, 1, 1000)], 2..3);
+    until(|| level_of_sensor_1(&rig) == json!([1, 1.0]));
+    seal_batteries(&rig, &[rig.reading(1, 3, 2000)], 4..2_500);
+    seal_batteries(&rig, &[rig.reading(1, 2_500, 4200)], 2_501..5_000);
+    until(|| level_of_sensor_1(&rig) == json!([1, 4.2]));
+    assert!((0..10).all(|_| level_of_sensor_1(&rig) == json!([1, 4.2])));
 }
