@@ -1,6 +1,6 @@
 # C3. Strangers with thousands of addresses can have a new connection closed
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -11,10 +11,26 @@ A gauge whose first reading takes longer to arrive than they take to come round 
 
 At the limit the node closes the oldest connection of the address that holds most. Until its first reading arrives, a gauge is one stranger among others with one connection each.
 
-## What was tried
+## The fix
 
-Nothing yet. A node could prefer the addresses from which a sensor's newest reading came, which it already records. That would cover a gauge that reconnects, and not one that has just moved from another node.
+For each sensor whose newest entry came from an address, one of the newest connections from that address is *expected*, as long as it holds no more than a sensor covers. Those are closed after all strangers, and before any
+that a reading has vouched for. So a gauge that connects again is safe from strangers with any number of addresses, and a stolen key gains nothing against gauges that are connected.
 
 ## The test
 
-`known_issue_a_gauge_on_a_slow_link_gets_past_strangers_with_as_many_addresses_as_connections`, in `crates/node/tests/api/limits.rs`, is expected to fail.
+`a_gauge_that_connects_again_gets_past_strangers_with_any_number_of_addresses`, in `crates/node/tests/api/limits.rs`.
+
+## Attempts to break it
+
+Only its author has tried, by reading. A stranger at the gauge's own address can take the expected place. A stolen key now holds one vouched and one expected connection, so half as many keys as connections can have a gauge closed that connects again.
+
+## What it cost
+
+Nothing.
+
+## What is left
+
+A gauge that is new to the node since its start, or has a new address, is still one stranger among others. `known_issue_a_gauge_on_a_slow_link_gets_past_strangers_with_as_many_addresses_as_connections` shows it.
+
+No order of closing can help it. Let more addresses than there are places each open a connection and send the same first bytes. The node must close one. In one history that one was the gauge, and in another a stranger, and its input is the same.
+It errs on the safe side: nothing is confirmed, and the gauge keeps its reading and asks another node. To have the kernel hold connections until their first byte would pass the test, and was not built, since an attacker need only send one.

@@ -16,6 +16,8 @@ pub(super) struct Holding {
     pub(super) address: IpAddr,
     pub(super) amount: usize,
     pub(super) allowance: usize,
+    /// Whether it may well be a gauge's that has connected again, and whose next reading has yet to arrive.
+    pub(super) is_expected: bool,
     /// The time since it was opened, or since a sensor last vouched for it.
     pub(super) age: Duration,
 }
@@ -23,7 +25,8 @@ pub(super) struct Holding {
 /// The connections, in the order in which to close them.
 ///
 /// Within an address, the first to go has held most for longest. So a gauge that shares an address with a hoarder
-/// has time to hand in its first reading. Connections that are within their allowances go last of all.
+/// has time to hand in its first reading. Connections that are within their allowances go last of all, and those that
+/// are expected just before them.
 pub(super) fn order(mut holdings: Vec<Holding>) -> Vec<ConnectionId> {
     let excess = |holding: &Holding| holding.amount.saturating_sub(holding.allowance);
     let burden = |holding: &Holding| (excess(holding) as u128 * holding.age.as_micros(), holding.age);
@@ -34,7 +37,9 @@ pub(super) fn order(mut holdings: Vec<Holding>) -> Vec<ConnectionId> {
     let rank = |holding: &Holding| {
         let held = by_address.entry(holding.address).or_default();
         *held += excess(holding);
-        Reverse((if excess(holding) == 0 { 0 } else { *held }, burden(holding), holding.id))
+        let is_uncovered = excess(holding) > 0;
+        let held = if is_uncovered { *held } else { 0 };
+        Reverse((is_uncovered && !holding.is_expected, held, burden(holding), holding.id))
     };
     let mut ranked: Vec<_> = holdings.iter().map(rank).collect();
     ranked.sort_unstable();
@@ -52,6 +57,7 @@ mod tests {
             address: IpAddr::from([192, 0, 2, host]),
             amount,
             allowance,
+            is_expected: false,
             age: Duration::from_millis(age_ms),
         };
         order(holdings.iter().zip(0..).map(holding).collect())

@@ -65,28 +65,41 @@ fn at_the_limit_the_oldest_stranger_makes_way_and_a_gauge_keeps_its_connection()
     assert!(until_closed(gauge).contains("HTTP/1.1 200"));
 }
 
+fn connect_from(rig: &Rig, host: u8) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 3, 0, host], 0)).into()).unwrap();
+    socket.connect(&rig.address.into()).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    TcpStream::from(socket)
+}
+
+/// Whether a gauge's reading is saved, if so many strangers come between its connection and its request.
+fn gets_past(rig: &Rig, number: u64, strangers: std::ops::Range<u8>) -> bool {
+    let mut gauge = connect_from(rig, 1);
+    let _strangers: Vec<_> = strangers.map(|host| connect_from(rig, host)).collect();
+    assert_eq!(rig.get("/livez").status(), 200);
+
+    let body = submission(&[rig.reading(0, number, 0)]);
+    let head = format!("connection: close\r\ncontent-length: {}", body.len());
+    _ = write!(gauge, "POST /v1/entries?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}");
+    let mut answer = String::new();
+    _ = gauge.read_to_string(&mut answer);
+    answer.starts_with("HTTP/1.1 200")
+}
+
 /// Until its first reading arrives, nothing tells a gauge from the strangers.
 #[test]
 #[should_panic(expected = "the newcomer was closed")]
 fn known_issue_a_gauge_on_a_slow_link_gets_past_strangers_with_as_many_addresses_as_connections() {
     let rig = Rig::with(Limits { connections: NonZeroU32::new(8).unwrap(), ..Limits::default() });
-    let from = |host| {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from(([127, 3, 0, host], 0)).into()).unwrap();
-        socket.connect(&rig.address.into()).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        TcpStream::from(socket)
-    };
-    let mut gauge = from(1);
-    let _strangers: Vec<_> = (2..30).map(from).collect();
-    assert_eq!(rig.get("/livez").status(), 200);
+    assert!(gets_past(&rig, 1, 2..30), "the newcomer was closed");
+}
 
-    let body = submission(&[rig.reading(0, 1, 0)]);
-    let head = format!("connection: close\r\ncontent-length: {}", body.len());
-    _ = write!(gauge, "POST /v1/entries?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}");
-    let mut answer = String::new();
-    _ = gauge.read_to_string(&mut answer);
-    assert!(answer.starts_with("HTTP/1.1 200"), "the newcomer was closed");
+#[test]
+fn a_gauge_that_connects_again_gets_past_strangers_with_any_number_of_addresses() {
+    let rig = Rig::with(Limits { connections: NonZeroU32::new(8).unwrap(), ..Limits::default() });
+    assert!(gets_past(&rig, 1, 0..0));
+    assert!(gets_past(&rig, 2, 2..30), "the gauge was closed");
 }
 
 #[test]
