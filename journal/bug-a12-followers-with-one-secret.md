@@ -28,5 +28,14 @@ The state has a new field, `prefix`. Older gates ignore it, and a state without 
 
 ## What is left
 
-Followers with the same secret and the same prefix can still speak for each other: `known_issue_a_follower_with_the_same_secret_and_prefix_cannot_be_passed_off_as_ours`. A gate is given nothing else that could tell them apart,
-and anything that it could be given would be a second secret. Give each follower its own.
+Followers with the same secret and the same prefix can still speak for each other: `known_issue_a_follower_with_the_same_secret_and_prefix_cannot_be_passed_off_as_ours`. No change to the gate or the follower can end that.
+
+Take two histories. In the first, a follower with lax rules is the gate's own, and `clear` is right. In the second, the same follower runs with the same files and options on another machine, the gate's own follower is down, and a stranger
+carries messages between the two brokers. The gate has the same options in both, and gets the same bytes, even in answer to a challenge. It must say `clear` in the first, or no gate ever could, and so it says `clear` in the second.
+The secret is all that names a follower, so the two are one follower to the gate. Anything more that it could be given would have to differ between them, which is all that is asked of the secret. Give each follower its own.
+
+Two half measures were weighed, and not built.
+
+- **Naming the broker in the state** would pass the test. But a follower and its gates often know one broker by different names, and would stay at `unknown`, while two followers that each use `localhost` would still pass for each other.
+- **Listening for a whole second before saying `clear`,** and taking the worst state, would let the gate's own follower be heard while it is up. That more than doubles the time of every honest `clear`, and whoever can connect under the follower's
+  client id can still keep it off the broker.
