@@ -24,7 +24,8 @@ and `a_roll_call_shows_a_death_since_the_last_round_…` needs no new round.
 
 ## Attempts to break it
 
-Only its author has tried so far.
+Only its author has tried so far. On 100 real nodes at rest, three nodes that were asked after 12 s or more gave margins of 33, 33 and 32, where 33 was true, each within 0.6 s.
+Five nodes were then killed, and 3.2 s later two nodes gave 27 and 28, where 28 was true, each after 1.1 s.
 
 ## What it cost
 

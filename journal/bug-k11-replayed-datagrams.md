@@ -22,10 +22,11 @@ In `margin.rs`, `a_replayed_datagram_is_no_sign_of_life` was the expected failur
 
 ## Attempts to break it
 
-Only its author has tried so far.
+Only its author has tried so far, and with no real replays.
 
 ## What it cost
 
-A deaf peer, which is heard and cannot answer, leaves `live` after 6 s too.
+A deaf peer, which is heard and cannot answer, leaves `live` after 6 s too. That cannot be avoided, since a recording of a deaf node gives the same input after it has died. The status has a new list for both, `unanswering`.
+`a_node_that_is_heard_and_cannot_vote_is_not_in_the_margin` waited for its deaf node to be in `live`, and so failed. It now waits for it to be in that list and the other three in `live`, and demands the same margins.
 
 Replays still make a node send through the dead peer, as it does through a liar that talks and relays nothing. A dead node counts toward f, so the protocol must bear that anyway, and nobody is told anything false.

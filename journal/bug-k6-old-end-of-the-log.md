@@ -58,6 +58,7 @@ That reader also checked the change to the test of a false signature, and it is 
 The window's present form was run by its author on a virtual clock, with 333 liars among 1,000 nodes, in 1,000 cases: ten links, five ways to lie, and 20 orders. Its first draft was still held for 500 s if the first four nodes
 were silent or answered at once, since it then never timed an answer with no place added. With that mended, a quorum took a median of 29 s at 2.1 s an answer with silent liars, and at most 91 s on any link that was only long.
 At 0.6 s of the link for each answer, which is about 32 kbit/s, it came in 97 of 100 cases, though one late answer of 667 is enough to fail. At 0.9 s it failed in half. To go by the quickest answer was not built, since one node may be next door.
+A new spool behind `tc tbf` at 32 kbit/s, among 100 real nodes of which five were dead, saved its first reading after 25 s. `65501da` took 33 s on that link, which slowed only the way to the gauge, so that run does not show the failure in the table.
 
 ## What it cost
 

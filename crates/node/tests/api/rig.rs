@@ -210,6 +210,7 @@ pub(crate) fn well() -> Status {
         authors: vec![],
         terms: vec![],
         live: (0..4).map(NodeId).collect(),
+        unanswering: vec![],
         voters: (0..4).map(NodeId).collect(),
         banned: vec![],
         equivocating_sensors: vec![],
