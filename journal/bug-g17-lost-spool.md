@@ -19,6 +19,8 @@ A reading whose number is taken is signed again, with its own time, before it is
   A liar can still name too early an entry, so a node is asked only once, and then left.
 - The spool's places go on where the numbers jump, so a ring in flash needs no holes. `queue.rs` works the jumps out from the entries' own numbers.
 - A release need not survive a power cut, so a reading could be signed again twice. `Spool::append` therefore stores how far the spool is released, in the same record as the entry.
+- A gap of several numbers may lie after the reading in the log. The firmware's own gaps have one number, so another program must have had the key. The gauge believes such a gap only if f + 1 nodes show it
+  in one lap of its list, or most of a list that is shorter than 2f. One of those is correct, and would have shown the reading. At first a lap without a better answer was enough, so that one liar and some loss doubled a reading.
 - If the copy cannot be stored, the reading stays, and the gauge tries again after 3 s.
 
 ## The test
@@ -29,6 +31,8 @@ In `crates/firmware/tests/firmware/link.rs`, each of these failed with a part of
 - `power_cuts_while_readings_are_signed_again_lose_and_double_none`;
 - `damage_where_the_numbers_jump_holds_up_no_later_reading`;
 - `a_reading_whose_number_is_taken_stays_in_a_spool_that_cannot_store_its_copy`.
+
+`a_gap_over_a_saved_reading_doubles_nothing_while_only_a_liar_answers` was an expected failure until the nodes that show a gap were counted.
 
 `crates/firmware-c/check` runs a lost spool, a lost note and an old copy against real nodes.
 
@@ -57,23 +61,30 @@ A gap can take the number of a waiting reading, but that reading's own receipt t
 - **The expected failure for a wide gap was split fairly.** The passing test has the first one's log and assertion, with up to three liars that answer every request, and also compares what is settled. The new expected failure is the same with no honest answer.
 
 A fourth reader looked for a gauge that the fresh count leaves stuck before a true wide gap. In 576 runs on 1 to 10 nodes, with as few as one that works, outages, 20% loss and slow disks, each reading was logged once.
-Of 80 outages of 0 to 20 s just after one liar among four had shown the gap, those of 2 and 2.25 s doubled the reading. They cover just the honest nodes' turns, which is the second case below.
+Of 80 outages of 0 to 20 s just after one liar among four had shown the gap, those of 2 and 2.25 s doubled the reading. They cover just the honest nodes' turns. The count of nodes that show the gap has since ended that.
 
 ## What it cost
 
 `Spool::append` has one more argument, and a spool must keep its last entry readable and one place free. Nodes must be upgraded before the firmware: one without `/l` refuses the request, and the reading waits in the spool.
 Readings that are signed again may follow newer ones, and new readings wait until the taken ones before them are settled.
+A gauge that can reach too few of its nodes waits ten minutes before a true wide gap.
 
 ## What is left
 
-Two cases log a reading twice, and lose nothing. Each has a test whose name starts with `known_issue_`.
+Two cases log a reading twice, and lose nothing. In each, the gauge sees just what it would see in another history, in which it must sign the reading again or lose it. It takes the side that loses nothing.
+Each has a test whose name starts with `known_issue_`.
 
-- **A copy of the spool is put back that is from before one of its readings was signed again.** A spool that loses both the new copy's slot and its note of what is released is the same. An empty spool is safe.
-  No gauge can mend this. Nothing in the copy says that the reading was signed again, and a search of the log need not find it: a liar may hold the first copy back, under a number that the log has not reached.
-  The gauge then sees just what it would see if there were no first copy, when it must sign one or lose the reading. The liar hands in the first when its number comes up.
-  A search would help where no node lies, but takes a receipt for each later entry of the sensor's, which after a lost spool is its whole history. It was not built.
-- **A gap of several numbers overlaps a saved reading, a liar shows that gap, and each honest node misses its one turn to answer.** The firmware's own gaps have one number, so another program must have had the key meanwhile.
-  No receipt can show that a gap is the first entry to cover a number. One liar used to be enough. The gauge now tries each of its nodes once before it believes such a gap, and any of them can show the reading instead.
-  `a_liar_cannot_use_a_gap_over_a_saved_reading_to_have_it_signed_again` has three liars among four.
-  Loss can be enough: of 200 runs with one liar among four, none doubled the reading at 20% loss each way and 7 at 40%. With three liars, 14 did at 20%.
-  To wait until most nodes had shown the gap would stop a gauge for good whose other nodes are gone.
+**A copy of the spool is put back that is from before one of its readings was signed again.** A spool that loses both the new copy's slot and its note of what is released is the same. An empty spool is safe.
+In both of these histories the gauge starts on a spool that holds reading X as number 1, and the log holds five other readings, and then X's time and values as number 6.
+
+1. X was signed again as 6, and the spool was then put back. To sign it again doubles it.
+2. Number 6 is a reading of an earlier life, which had the same time and values: two tips of a rain gauge share a timestamp, or the clock began afresh when the spool was lost. Not to sign X again loses it.
+
+An entry has no name but its number, so the spools and the logs are equal byte for byte, and no search of the log can tell them apart.
+`a_reading_is_signed_again_though_the_log_holds_another_with_its_time_and_values` builds both, compares them, and holds the gauge to the second's answer.
+It would take a new kind of entry, which names the number that it first had, and a log that refuses a second one of those. A search by the gauge would not do even then:
+a liar may hold the first copy back, under a number that the log has not reached, and hand it in after the second.
+
+**A wide gap overlaps a saved reading, and for ten minutes only liars answer the gauge.** That is outside the promises, which need 2f + 1 correct nodes. If most of a short list lie, one lap in which the others miss their turns is enough.
+The other history has a correct node that truly shows the gap, and other nodes that are gone for good. A gauge that waited for those would fill its spool, and lose every later reading.
+`a_gauge_with_one_node_left_believes_a_wide_gap_after_ten_minutes` has that side.

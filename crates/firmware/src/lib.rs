@@ -9,6 +9,7 @@
 
 mod coap;
 mod collector;
+mod doubt;
 mod entry;
 mod gauge;
 mod keys;
