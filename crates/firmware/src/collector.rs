@@ -11,6 +11,8 @@ const ASKS_MAX: usize = 8;
 /// A node is left once it has needed this many more repeats than it has given receipts. Otherwise it could give each at
 /// the last moment, and so fewer than the gauge needs. At 20% loss each way, a receipt takes 0.56 repeats.
 const ARREARS_MAX: u32 = 64;
+/// How often the time for a disk may double. It is then over the 5 s after which a node gives its disk up.
+const STALLS_MAX: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Collector {
@@ -22,6 +24,8 @@ pub(crate) struct Collector {
     double: Option<Ask>,
     /// The last number that an earlier node owed in vain. Those may have to come from a busy disk, and get more time.
     overdue: u64,
+    /// How often that time has been doubled, since nodes were left that had it too.
+    stalls: u32,
     /// Nothing new is asked for before then.
     rests_until: Duration,
 }
@@ -51,10 +55,19 @@ pub(crate) struct Overdue;
 
 impl Collector {
     /// The next node's, after one that had proved this number. If that one was asked in vain, the link may be too full.
-    pub(crate) fn next(&self, proved: u64) -> Self {
+    ///
+    /// If it had time for its disk in vain, here or `elsewhere`, all disks may be slower than that.
+    pub(crate) fn next(&self, proved: u64, elsewhere: bool) -> Self {
         let is_waiting = self.asks.iter().any(Option::is_some);
         let cut = if is_waiting { (self.cut + ASKS_MAX) / 2 } else { self.cut };
-        Self { overdue: self.overdue.max(proved), cut, ..Self::default() }
+        let has_stalled = elsewhere || self.asks.iter().flatten().any(|ask| self.is_overdue(ask.number));
+        let stalls = STALLS_MAX.min(self.stalls + u32::from(has_stalled));
+        Self { overdue: self.overdue.max(proved), cut, stalls, ..Self::default() }
+    }
+
+    /// The further time that a node gets for a receipt that may have to come from its disk.
+    pub(crate) fn disk_wait(&self) -> Duration {
+        SEAL_WAIT * (1 << self.stalls)
     }
 
     pub(crate) fn is_overdue(&self, number: u64) -> bool {
@@ -87,7 +100,8 @@ impl Collector {
         (number, question): (u64, Question),
         id: u16,
     ) -> Option<Ask> {
-        let grace = if self.is_overdue(number) { SEAL_WAIT } else { Duration::ZERO };
+        let grace =
+            if self.is_overdue(number) || self.stalls > 0 { self.disk_wait() } else { Duration::ZERO };
         let leave_at = now + answer_wait * TRIES_TRUSTED + grace;
         let repeat_at = now + answer_wait;
         let ask = Ask { number, question, id, due: Some(repeat_at), repeat_at, leave_at };
@@ -120,8 +134,13 @@ impl Collector {
         self.arrears = self.arrears.saturating_sub(1);
         match done.due {
             Some(due) if now > due => self.cut = (self.cut + 1).min(ASKS_MAX - 1),
-            Some(_) => self.cut = self.cut.saturating_sub(1),
+            Some(_) => (self.cut, self.stalls) = (self.cut.saturating_sub(1), self.stalls.saturating_sub(1)),
             None => {}
+        }
+        if self.stalls > 0 {
+            // A receipt that was lost takes the disk's time again. The arrears still limit what a liar gains.
+            let leave_at = now + answer_wait * TRIES_TRUSTED + self.disk_wait();
+            self.asks.iter_mut().flatten().for_each(|ask| ask.leave_at = ask.leave_at.max(leave_at));
         }
         let pause = if self.cut == 0 { answer_wait / 2 } else { answer_wait };
         for later in self.asks.iter_mut().flatten().filter(|ask| ask.repeat_at >= done.repeat_at) {
@@ -129,9 +148,13 @@ impl Collector {
         }
     }
 
-    /// The node is still at work on a request, so it is not the link that holds the answers up.
-    pub(crate) fn acknowledge(&mut self) {
+    /// The node is still at work on a request, so it is not the link that holds the answers up. A slow disk needs few repeats.
+    pub(crate) fn acknowledge(&mut self, now: Duration, id: u16) {
         self.cut = self.cut.saturating_sub(1);
+        let repeat_at = now + self.disk_wait() / 2;
+        if let Some(ask) = self.asks.iter_mut().flatten().find(|ask| ask.id == id && self.stalls > 0) {
+            ask.repeat_at = ask.repeat_at.max(repeat_at).min(ask.leave_at);
+        }
     }
 
     pub(crate) fn rest(&mut self, until: Duration) {
