@@ -2,9 +2,16 @@
 //!
 //! Anyone can put another's address on a datagram. So a sender is *proved* only once it repeats an Echo value
 //! (RFC 9175) that was sent there. That is a keyed hash of the address and the time, and the node stores nothing for it.
+//!
+//! An address's allowance is spent before any signature is checked, so a rogue behind the same NAT can spend it all. But
+//! only a gauge, or somebody who overhears it, can be the first to bring its next entry. That makes the port *known* for
+//! the sensor, and earns it a small allowance that nobody else can spend.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
+
+use tidewatch_proof::SensorId;
 
 use crate::http::client::address_of;
 
@@ -23,6 +30,12 @@ const OLD_CHECK_ENTRIES: u32 = 3;
 const BURST: Duration = Duration::from_secs(1);
 /// Proved addresses share this many allowances, by a keyed hash, so that their number costs no memory.
 const ALLOWANCES: usize = 1024;
+/// A known port earns this many entries with each new one that it brings, which pays for repeats and for its receipt.
+const EARNED_ENTRIES: u32 = 8;
+/// It also earns one in this time, for its requests during an outage. That is 4,000 a second for a whole valley.
+const EARNING_PERIOD: Duration = Duration::from_secs(1);
+/// It can save up so many, for the receipts of an interval.
+const EARNED_ENTRIES_MAX: u32 = 1024;
 
 pub(super) type Echo = [u8; 8];
 
@@ -30,8 +43,8 @@ pub(super) type Echo = [u8; 8];
 pub(super) struct Sender {
     pub(super) peer: SocketAddr,
     pub(super) is_proved: bool,
-    /// Whether the last new entry of the request's sensor came from its address and port.
-    pub(super) is_known: bool,
+    /// The sensor whose earnings pay for the request, if its address cannot.
+    pub(super) earner: Option<SensorId>,
     /// Whether its Echo value is in its last period.
     pub(super) needs_fresh_echo: bool,
 }
@@ -41,11 +54,28 @@ pub(super) struct Admission {
     /// For each allowance, the time until which it is spent, as in the generic cell rate algorithm.
     unproved: Duration,
     proved: Vec<Duration>,
+    /// At most one for each sensor in the roster.
+    known: HashMap<SensorId, Known>,
+}
+
+/// The port that was the first to bring a sensor's newest entry.
+struct Known {
+    peer: SocketAddr,
+    number: u64,
+    /// The place of its request in the order of arrival. A copy may be answered sooner, since that need not wait for a seal.
+    arrival: u64,
+    /// What it has earned and not spent is the time from this until the present [`earning_time`].
+    spent_until: Duration,
 }
 
 impl Admission {
     pub(super) fn new(key: [u8; 32]) -> Self {
-        Self { key, unproved: Duration::ZERO, proved: vec![Duration::ZERO; ALLOWANCES] }
+        Self {
+            key,
+            unproved: Duration::ZERO,
+            proved: vec![Duration::ZERO; ALLOWANCES],
+            known: HashMap::new(),
+        }
     }
 
     /// The value with which `peer` can prove itself.
@@ -59,12 +89,38 @@ impl Admission {
         };
         let is_fresh = is_of(period(now));
         let needs_fresh_echo = !is_fresh && is_of(period(now) - 1);
-        Sender { peer, is_proved: is_fresh || needs_fresh_echo, is_known: false, needs_fresh_echo }
+        Sender { peer, is_proved: is_fresh || needs_fresh_echo, earner: None, needs_fresh_echo }
+    }
+
+    pub(super) fn is_known(&self, sender: Sender, sensor: SensorId) -> bool {
+        sender.is_proved && self.known.get(&sensor).is_some_and(|known| known.peer == sender.peer)
+    }
+
+    /// Notes true entries that the log lacked. Those that somebody has brought before earn nothing.
+    pub(super) fn earn(
+        &mut self,
+        now: Duration,
+        peer: SocketAddr,
+        sensor: SensorId,
+        number: u64,
+        arrival: u64,
+    ) {
+        let fresh = Known { peer, number: 0, arrival, spent_until: earning_time(now) };
+        let known = self.known.entry(sensor).or_insert(fresh);
+        if number > known.number || number == known.number && arrival < known.arrival {
+            // What another port has overspent is not the newcomer's debt.
+            let debt_max = if known.peer == peer { Duration::MAX } else { earning_time(now) };
+            let spent_until = known.spent_until.min(debt_max).saturating_sub(EARNING_PERIOD * EARNED_ENTRIES);
+            *known = Known { peer, number, arrival, spent_until };
+        }
     }
 
     /// Whether the sender's allowance has room, which these entries then take.
     pub(super) fn admit(&mut self, now: Duration, sender: Sender, entries: usize) -> bool {
-        let has_room = *self.allowance(sender).0 < now + BURST;
+        let has_room = match sender.earner.and_then(|sensor| self.known.get(&sensor)) {
+            Some(known) => known.spent_until < earning_time(now),
+            None => *self.allowance(sender).0 < now + BURST,
+        };
         if has_room {
             self.charge(now, sender, entries as u32);
         }
@@ -86,6 +142,13 @@ impl Admission {
     }
 
     fn charge(&mut self, now: Duration, sender: Sender, entries: u32) {
+        if let Some(sensor) = sender.earner {
+            // The time that has passed since the saving was full earns nothing.
+            let known = self.known.get_mut(&sensor).filter(|known| known.peer == sender.peer);
+            return known
+                .into_iter()
+                .for_each(|known| known.spent_until = now.max(known.spent_until) + EARNING_PERIOD * entries);
+        }
         let (spent_until, per_s) = self.allowance(sender);
         *spent_until = now.max(*spent_until) + Duration::from_secs(entries.into()) / per_s;
     }
@@ -94,8 +157,7 @@ impl Admission {
         if !sender.is_proved {
             return (&mut self.unproved, UNPROVED_PER_S);
         }
-        // An address's known gauges have one of their own, which a stranger behind the same NAT cannot spend.
-        let owner = (address_of(sender.peer.ip()), u16::from(sender.is_known));
+        let owner = (address_of(sender.peer.ip()), 0);
         let hash = u64::from_le_bytes(self.hash(u64::MAX, owner.into()));
         (&mut self.proved[hash as usize % ALLOWANCES], PROVED_PER_S)
     }
@@ -109,6 +171,11 @@ impl Admission {
         let hash = blake3::keyed_hash(&self.key, &input);
         std::array::from_fn(|at| hash.as_bytes()[at])
     }
+}
+
+/// Earnings are counted on a clock that is ahead by the most that can be saved up.
+fn earning_time(now: Duration) -> Duration {
+    now + EARNING_PERIOD * EARNED_ENTRIES_MAX
 }
 
 /// Periods count from 1.
@@ -148,7 +215,7 @@ mod tests {
                 let sender = Sender {
                     peer: peer(host(turn), turn as u16),
                     is_proved,
-                    is_known: false,
+                    earner: None,
                     needs_fresh_echo: false,
                 };
                 let now = Duration::from_micros(100) * turn;
