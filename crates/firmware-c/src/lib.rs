@@ -17,7 +17,7 @@ type Gauge = tidewatch_firmware::Gauge<SoftwareKeys<'static>, Callbacks>;
 
 // It must fit in a `tw_gauge`.
 const _: () =
-    assert!(size_of::<Gauge>() <= size_of::<[u64; 483]>() && align_of::<Gauge>() <= align_of::<u64>());
+    assert!(size_of::<Gauge>() <= size_of::<[u64; 563]>() && align_of::<Gauge>() <= align_of::<u64>());
 
 /// `tw_spool`.
 #[derive(Clone, Copy)]
@@ -44,6 +44,7 @@ pub struct Config {
     answer_wait_ms: u32,
     receipt_interval_ms: u32,
     first_id: u16,
+    bytes_per_s: u32,
 }
 
 /// `tw_news`.
@@ -78,6 +79,7 @@ pub unsafe extern "C" fn tw_init(gauge: &mut MaybeUninit<Gauge>, config: &Config
         sensor: config.sensor,
         addresses: config.address_count,
         answer_wait: Duration::from_millis(config.answer_wait_ms.into()),
+        bytes_per_s: config.bytes_per_s,
         receipt_interval: Duration::from_millis(config.receipt_interval_ms.into()),
         first_id: config.first_id,
     };

@@ -26,6 +26,8 @@ pub(crate) struct Collector {
     overdue: u64,
     /// How often that time has been doubled, since nodes were left that had it too.
     stalls: u32,
+    /// Whether the node has said that it is at work on a request. If not, the link is as likely to be slow as its disk.
+    is_searching: bool,
     /// Nothing new is asked for before then.
     rests_until: Duration,
 }
@@ -60,7 +62,8 @@ impl Collector {
     pub(crate) fn next(&self, proved: u64, elsewhere: bool) -> Self {
         let is_waiting = self.asks.iter().any(Option::is_some);
         let cut = if is_waiting { (self.cut + ASKS_MAX) / 2 } else { self.cut };
-        let has_stalled = elsewhere || self.asks.iter().flatten().any(|ask| self.is_overdue(ask.number));
+        let has_stalled = elsewhere
+            || self.is_searching && self.asks.iter().flatten().any(|ask| self.is_overdue(ask.number));
         let stalls = STALLS_MAX.min(self.stalls + u32::from(has_stalled));
         Self { overdue: self.overdue.max(proved), cut, stalls, ..Self::default() }
     }
@@ -101,7 +104,7 @@ impl Collector {
         id: u16,
     ) -> Option<Ask> {
         let grace =
-            if self.is_overdue(number) || self.stalls > 0 { self.disk_wait() } else { Duration::ZERO };
+            if self.is_overdue(number) || self.has_slow_disk() { self.disk_wait() } else { Duration::ZERO };
         let leave_at = now + answer_wait * TRIES_TRUSTED + grace;
         let repeat_at = now + answer_wait;
         let ask = Ask { number, question, id, due: Some(repeat_at), repeat_at, leave_at };
@@ -137,7 +140,7 @@ impl Collector {
             Some(_) => (self.cut, self.stalls) = (self.cut.saturating_sub(1), self.stalls.saturating_sub(1)),
             None => {}
         }
-        if self.stalls > 0 {
+        if self.has_slow_disk() {
             // A receipt that was lost takes the disk's time again. The arrears still limit what a liar gains.
             let leave_at = now + answer_wait * TRIES_TRUSTED + self.disk_wait();
             self.asks.iter_mut().flatten().for_each(|ask| ask.leave_at = ask.leave_at.max(leave_at));
@@ -151,6 +154,7 @@ impl Collector {
     /// The node is still at work on a request, so it is not the link that holds the answers up. A slow disk needs few repeats.
     pub(crate) fn acknowledge(&mut self, now: Duration, id: u16) {
         self.cut = self.cut.saturating_sub(1);
+        self.is_searching = true;
         let repeat_at = now + self.disk_wait() / 2;
         if let Some(ask) = self.asks.iter_mut().flatten().find(|ask| ask.id == id && self.stalls > 0) {
             ask.repeat_at = ask.repeat_at.max(repeat_at).min(ask.leave_at);
@@ -159,5 +163,9 @@ impl Collector {
 
     pub(crate) fn rest(&mut self, until: Duration) {
         self.rests_until = until;
+    }
+
+    fn has_slow_disk(&self) -> bool {
+        self.stalls > 0 && self.is_searching
     }
 }

@@ -13,6 +13,7 @@ mod doubt;
 mod entry;
 mod gauge;
 mod keys;
+mod others;
 mod queue;
 mod receipt;
 mod retry;
@@ -60,6 +61,9 @@ pub struct Settings {
     pub addresses: u16,
     /// How long an answer may take: the link's longest usual round trip, and 40 ms for the node.
     pub answer_wait: Duration,
+    /// What the link carries in its slower direction. Under 8,000, a late reading is not taken to further nodes, since
+    /// their receipts would only queue behind each other.
+    pub bytes_per_s: u32,
     /// How long a reading may go before its receipt is asked for. It is sent at once all the same. The receipts of one
     /// interval take two pairings together, but more bytes than if each came at once.
     pub receipt_interval: Duration,

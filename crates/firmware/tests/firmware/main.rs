@@ -28,6 +28,7 @@ const SETTINGS: Settings = Settings {
     sensor: 0,
     addresses: 1,
     answer_wait: Duration::from_millis(180),
+    bytes_per_s: u32::MAX,
     receipt_interval: Duration::ZERO,
     first_id: 0,
 };

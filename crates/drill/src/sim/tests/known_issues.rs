@@ -193,15 +193,13 @@ fn known_issue_an_author_that_dies_as_a_storm_ends_is_replaced_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_gauges_on_slow_radio_links_are_timely() {
-    assert_timely("slow-radio", OFTEN);
+fn gauges_on_slow_radio_links_are_timely() {
+    assert_timely_with(&shipped("slow-radio"), &Options::default(), OFTEN);
 }
 
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_radio_gauges_are_timely_soon_after_an_outage() {
-    assert_timely("radio-outage", OFTEN);
+fn radio_gauges_are_timely_soon_after_an_outage() {
+    assert_timely_with(&shipped("radio-outage"), &Options::default(), OFTEN);
 }
 
 #[test]

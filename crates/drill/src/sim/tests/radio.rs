@@ -50,9 +50,16 @@ fn known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes() {
 }
 
 #[test]
-#[should_panic(expected = "a slow link breaks the promise")]
-fn known_issue_readings_are_saved_within_3_s_over_a_slow_and_lossy_link() {
+fn readings_are_saved_within_3_s_over_a_slow_and_lossy_link() {
     let report = passed(&by_radio("delay_ms = [250, 350], loss = 0.2", ""), &Options::default());
+    assert!(report.saved_ms.p99 <= 3000, "a slow link breaks the promise: {report}");
+}
+
+#[test]
+#[should_panic(expected = "a slow link breaks the promise")]
+fn known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link() {
+    let load = "sensors = 10, period_ms = 200, link = { delay_ms = [250, 350], loss = 0.2 }";
+    let report = passed(&scenario(4, 10, &format!("load = {{ {load} }}")), &Options::default());
     assert!(report.saved_ms.p99 <= 3000, "a slow link breaks the promise: {report}");
 }
 

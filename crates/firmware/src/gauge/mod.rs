@@ -7,12 +7,18 @@
 //! So there are two kinds of request. One at a time hands in new entries, and asks for the last one's receipt. The
 //! [`Collector`]'s ask for those of earlier numbers that this has passed over.
 
+mod hedge;
+mod spread;
+
 use core::ops::RangeInclusive;
 use core::time::Duration;
 
+use self::hedge::Hedge;
+use self::spread::Spread;
 use crate::coap::{self, Answer, ENTRIES_BYTES_MAX, Echo, Head, ReceiptRequest, Response};
 use crate::collector::{Ask, Collector, Overdue, Question};
 use crate::doubt::Doubt;
+use crate::others::Others;
 use crate::queue::Queue;
 use crate::retry::{PAUSE_MAX, Retry, SEAL_WAIT};
 use crate::{
@@ -21,6 +27,8 @@ use crate::{
 
 /// For so many of the oldest numbers, a receipt that comes before its turn is noted.
 const WINDOW: u64 = 32;
+/// On a link that carries less, further nodes' answers would hold up those for the next readings, and so on without end.
+const THIN_BYTES_PER_S: u32 = 8_000;
 
 /// One sensor, and its way to the nodes. Times are from any clock that does not go back.
 pub struct Gauge<K, S> {
@@ -30,6 +38,10 @@ pub struct Gauge<K, S> {
     verifier: Verifier,
     retry: Retry,
     session: Session,
+    /// The requests to further nodes. They spread readings if there is a `receipt_interval`, and hedge them if not.
+    others: Others,
+    hedge: Hedge,
+    spread: Spread,
     /// The request that is under way, and its message ID. A repeat keeps its ID.
     request: Option<Request>,
     id: u16,
@@ -105,6 +117,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             verifier: Verifier::default(),
             retry: Retry::new(settings.addresses, settings.answer_wait),
             session: Session { handed: released, proved: released, ..Session::default() },
+            others: Others::default(),
+            hedge: Hedge::default(),
+            spread: Spread::default(),
             request: None,
             id: settings.first_id,
             last_id: settings.first_id,
@@ -133,6 +148,14 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
 
     /// If a request is due, writes it, and returns which of the nodes it is for and its length. Call it until there is none.
     pub fn poll(&mut self, now: Duration, datagram: &mut [u8; REQUEST_BYTES_MAX]) -> Option<(u16, usize)> {
+        self.poll_own(now, datagram).or_else(|| match self.has_interval() {
+            true => self.poll_spread(now, datagram),
+            false => self.poll_hedge(now, datagram),
+        })
+    }
+
+    /// The requests to the gauge's own node, and the copies while it looks for one.
+    fn poll_own(&mut self, now: Duration, datagram: &mut [u8; REQUEST_BYTES_MAX]) -> Option<(u16, usize)> {
         let (released, last) = (self.queue.released(), self.queue.last());
         if self.session.proved < last {
             self.receipt_at.get_or_insert(now + self.settings.receipt_interval);
@@ -199,7 +222,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     pub fn deadline(&self) -> Option<Duration> {
         let collector = Some(&self.session.collector).filter(|_| !self.retry.has_left());
         let asks_at = collector.and_then(Collector::room_at).filter(|_| self.next_question().is_some());
-        [self.request_deadline(), collector.and_then(Collector::deadline), asks_at]
+        let others_at = if self.has_interval() { self.spread_at() } else { self.hedge_at() };
+        [self.request_deadline(), collector.and_then(Collector::deadline), asks_at, others_at]
             .into_iter()
             .flatten()
             .min()
@@ -213,9 +237,13 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         node: u16,
         datagram: &[u8],
     ) -> Result<Option<Settled>, BadAnswer> {
-        let is_heard = node == self.retry.node() && !self.retry.has_left();
-        let Some(response) = coap::parse(datagram).filter(|_| is_heard) else { return Ok(None) };
-        self.take(now, response).inspect_err(|_| self.retry.leave(now))?;
+        let Some(response) = coap::parse(datagram) else { return Ok(None) };
+        match self.others.hear(node, &response) {
+            true if self.has_interval() => self.take_spread(node, &response),
+            true => self.take_hedged(now, node, &response),
+            false if node != self.retry.node() || self.retry.has_left() => return Ok(None),
+            false => self.take(now, response).inspect_err(|_| self.retry.leave(now))?,
+        }
         Ok(self.next_settled(now))
     }
 
@@ -241,6 +269,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (Verdict::Lost, Some(_)) => return self.ask_again_later(now),
         };
         self.doubt = None;
+        self.hedge.settle();
         if self.queue.release(number) {
             self.begin_run();
         }
@@ -302,14 +331,10 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     /// Chooses the next request, which ends at `goal` at the latest, and writes its entries. Returns how many bytes they take.
     fn write_entries(&self, goal: u64, is_receipt_due: bool, datagram: &mut [u8]) -> (Request, usize) {
         let (first, last) = (goal.min(self.session.handed + 1), self.queue.last());
-        let (mut end, mut bytes) = (first, 0);
-        for number in first..=goal {
-            let entry = self.entry(number);
-            let entry = self.session.base.as_ref().and_then(|base| entry.shortened(base)).unwrap_or(entry);
-            let Some(room) = datagram[bytes..ENTRIES_BYTES_MAX].get_mut(..entry.bytes().len()) else { break };
-            room.copy_from_slice(entry.bytes());
-            (end, bytes) = (number, bytes + room.len());
-        }
+        let shorten =
+            |entry: Entry| self.session.base.as_ref().and_then(|base| entry.shortened(base)).unwrap_or(entry);
+        let (end, bytes) =
+            write((first..=goal).map(|number| (number, shorten(self.entry(number)))), datagram);
         // A backlog waits for a receipt after each datagram, so that it goes no faster than the log.
         let wants_receipt = end < last || is_receipt_due;
         (Request { numbers: first..=end, wants_receipt, is_whole: end == last }, bytes)
@@ -327,6 +352,24 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     fn next_id(&mut self) -> u16 {
         self.last_id = self.last_id.wrapping_add(1);
         self.last_id
+    }
+
+    fn begin_errand(&mut self, numbers: RangeInclusive<u64>) {
+        let [id, _] = [self.next_id(), self.next_id()];
+        self.others.begin(numbers, id);
+    }
+
+    fn is_thin(&self) -> bool {
+        self.settings.bytes_per_s < THIN_BYTES_PER_S
+    }
+
+    fn has_interval(&self) -> bool {
+        !self.settings.receipt_interval.is_zero()
+    }
+
+    fn is_proved(&mut self, entry: &Entry, proof: &[u8]) -> bool {
+        self.verifier.precedes(&self.keys, entry, proof)
+            || self.verifier.verify(&self.keys, entry, proof).is_some()
     }
 
     /// Takes the present node's answer.
@@ -415,10 +458,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let own = self.entry(number);
         let logged = logged.unwrap_or_else(|| own.clone());
         let is_owed = number <= self.session.proved;
-        let is_proved = logged.holds(self.settings.sensor, number)
-            && (self.verifier.precedes(&self.keys, &logged, proof)
-                || self.verifier.verify(&self.keys, &logged, proof).is_some());
-        if !is_proved {
+        if !(logged.holds(self.settings.sensor, number) && self.is_proved(&logged, proof)) {
             // An owed one may rest on hashes that a later receipt has replaced. A liar gains only its time to be asked again.
             return if is_owed { Ok(()) } else { Err(BadAnswer::FalseReceipt) };
         }
@@ -469,6 +509,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     /// The spool has failed. The reading stays in it, and the link is spared meanwhile.
     fn ask_again_later(&mut self, now: Duration) -> Option<Settled> {
         self.session.collector.rest(now + PAUSE_MAX);
+        self.hedge.call_off(now);
         None
     }
 
@@ -526,6 +567,17 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     fn gap(&self, number: u64) -> Entry {
         Entry::gap(self.settings.sensor, number).signed(&self.keys)
     }
+}
+
+/// Writes as many of these numbers' entries as a request holds. Returns the last number, and how many bytes they take.
+fn write(entries: impl Iterator<Item = (u64, Entry)>, datagram: &mut [u8]) -> (u64, usize) {
+    let (mut end, mut bytes) = (0, 0);
+    for (number, entry) in entries {
+        let Some(room) = datagram[bytes..ENTRIES_BYTES_MAX].get_mut(..entry.bytes().len()) else { break };
+        room.copy_from_slice(entry.bytes());
+        (end, bytes) = (number, bytes + room.len());
+    }
+    (end, bytes)
 }
 
 fn slot(number: u64) -> usize {

@@ -1,0 +1,129 @@
+//! Hedged requests: a reading that is about to miss the promised time is taken to further nodes, side by side.
+//!
+//! A receipt proves itself, so it does not matter who gives it. Only the oldest reading is hedged. All before it are in
+//! the log, so any correct node can seal it alone. A hedge can only settle that reading as saved, and ends at twice the
+//! promised time, since later readings wait for it too. So it cannot hold a gauge up, and an outage or a backlog is left to
+//! the usual retries.
+
+use core::time::Duration;
+
+use super::{Gauge, Session, Verdict, slot};
+use crate::coap::{Answer, Head, ReceiptRequest, Response};
+use crate::collector::Question;
+use crate::retry::SEAL_WAIT;
+use crate::{Keys, REQUEST_BYTES_MAX, Spool};
+
+/// Readings are to be saved within this time.
+const PROMISE: Duration = Duration::from_secs(3);
+/// A hedge begins so long before it would be too late to go to a new node, since it may take a few.
+const MARGIN: Duration = Duration::from_millis(540);
+/// A round takes an answer's wait, and asks a further node for each such span of that, but two at least. So a slow link,
+/// which has time for fewer rounds, has wider ones.
+const SPAN_PER_NODE: Duration = Duration::from_millis(200);
+/// More readings than this are a backlog.
+const WAITING_MAX: u64 = 16;
+/// A link must carry this for each reading that waits, or it has no room for hedges beside their own receipts.
+const BYTES_PER_S_EACH: u32 = 3_000;
+/// Each settled reading pays for one round, and so many can be saved up. So where every reading is late, as in an
+/// overloaded valley or on a link that is too thin, hedges do not multiply the load.
+const ROUNDS_MAX: u32 = 12;
+
+#[derive(Default)]
+pub(super) struct Hedge {
+    /// When each of the newest numbers was first seen, at its number modulo their count, and the last of them.
+    seen_at: [Duration; WAITING_MAX as usize],
+    seen: u64,
+    /// When the oldest reading's next round is due, if it has had one.
+    round_at: Duration,
+    /// The rounds that have not been paid for.
+    debt: u32,
+}
+
+/// How long a reading may be left to the gauge's own node, on a link with this wait for an answer.
+pub(super) fn head_start(answer_wait: Duration) -> Duration {
+    PROMISE.saturating_sub(2 * answer_wait + SEAL_WAIT + MARGIN).min(PROMISE / 2)
+}
+
+impl Hedge {
+    /// The oldest reading needs something other than a receipt.
+    pub(super) fn call_off(&mut self, now: Duration) {
+        self.round_at = now + PROMISE;
+    }
+
+    /// The oldest reading is settled.
+    pub(super) fn settle(&mut self) {
+        (self.round_at, self.debt) = (Duration::ZERO, self.debt.saturating_sub(1));
+    }
+}
+
+impl<K: Keys, S: Spool> Gauge<K, S> {
+    /// When the next round is due.
+    pub(super) fn hedge_at(&self) -> Option<Duration> {
+        let (oldest, wait) = (self.queue.released() + 1, self.settings.answer_wait);
+        let is_wanted = self.settings.addresses > 1
+            && !self.is_thin()
+            && (oldest..oldest + WAITING_MAX).contains(&self.hedge.seen)
+            && self.hedge.seen - oldest < u64::from(self.settings.bytes_per_s / BYTES_PER_S_EACH)
+            && self.verdicts[slot(oldest)].is_none()
+            && self.hedge.debt < ROUNDS_MAX
+            && 2 * wait + SEAL_WAIT <= PROMISE;
+        // On a slow link the head start is short, so the gauge waits for the first answer that is missing.
+        let is_acknowledged = self.retry.is_acknowledged() || oldest <= self.session.proved;
+        let answer_due = (if is_acknowledged { wait + SEAL_WAIT } else { wait }).min(PROMISE / 2);
+        let seen_at = self.hedge.seen_at[(oldest % WAITING_MAX) as usize];
+        let due = self.hedge.round_at.max(seen_at + head_start(wait).max(answer_due));
+        (is_wanted && due < seen_at + 2 * PROMISE && !self.retry.is_in_outage()).then_some(due)
+    }
+
+    pub(super) fn poll_hedge(
+        &mut self,
+        now: Duration,
+        datagram: &mut [u8; REQUEST_BYTES_MAX],
+    ) -> Option<(u16, usize)> {
+        let (oldest, last) = (self.queue.released() + 1, self.queue.last());
+        for number in self.hedge.seen.max(last.saturating_sub(WAITING_MAX)) + 1..=last {
+            self.hedge.seen_at[(number % WAITING_MAX) as usize] = now;
+        }
+        self.hedge.seen = last;
+        if self.hedge_at().is_some_and(|due| due <= now) {
+            if self.hedge.round_at.is_zero() {
+                self.begin_errand(oldest..=oldest);
+            }
+            (self.hedge.round_at, self.hedge.debt) = (now + self.settings.answer_wait, self.hedge.debt + 1);
+            self.others.deal_again();
+            let width = 2.max(self.settings.answer_wait.as_millis() / SPAN_PER_NODE.as_millis());
+            (0..width).for_each(|_| self.others.deal(self.retry.node(), self.settings.addresses));
+        }
+        let call = self.others.next_call().filter(|_| self.is_hedged(oldest))?;
+        let entry = self.queue.read(oldest)?;
+        datagram[..entry.bytes().len()].copy_from_slice(entry.bytes());
+        let (token, known_index) = (oldest as u16, self.verifier.index());
+        let receipt = Some(ReceiptRequest { question: Question::Receipt, token, known_index });
+        Some((
+            call.node,
+            Head { id: call.id, receipt, echo: call.echo }.prepend(datagram, entry.bytes().len()),
+        ))
+    }
+
+    /// A node that proves the reading before the gauge's own has done so takes its place.
+    pub(super) fn take_hedged(&mut self, now: Duration, node: u16, response: &Response) {
+        let number = self.queue.released() + 1;
+        let (Answer::Proof(_, proof), true) = (&response.answer, self.is_hedged(number)) else { return };
+        let (echo, Some(entry)) = (self.others.finish(node), self.queue.read(number)) else { return };
+        if !self.is_proved(&entry, proof) {
+            return;
+        }
+        self.verdicts[slot(number)] = Some(Verdict::Saved);
+        if number <= self.session.proved {
+            return self.session.collector.finish(now, self.settings.answer_wait, number);
+        }
+        let collector = self.session.collector.next(number, false);
+        self.session = Session { handed: number, proved: number, collector, echo, ..Session::default() };
+        (self.logged, self.session.base, self.request) = (self.logged.max(number), Some(entry), None);
+        self.retry.adopt(node);
+    }
+
+    fn is_hedged(&self, oldest: u64) -> bool {
+        !self.hedge.round_at.is_zero() && self.others.numbers() == (oldest..=oldest)
+    }
+}
