@@ -17,9 +17,11 @@ const CLIENT_ERRORS: core::ops::Range<u8> = 0x80..0xa0;
 const ETAG: u8 = 4;
 const URI_PATH: u8 = 11;
 const ECHO: u8 = 252;
+/// Asks the node to give its disk 5 s. It is elective, and in the range for experiments.
+const PATIENCE: u16 = 65_000;
 const PAYLOAD_MARKER: u8 = 0xff;
-/// The header, a token, the three options and the payload's marker.
-const HEAD_BYTES_MAX: usize = 4 + 2 + 9 + 2 + 10 + 1;
+/// The header, a token, the four options and the payload's marker.
+const HEAD_BYTES_MAX: usize = 4 + 2 + 9 + 2 + 10 + 3 + 1;
 
 /// What a request has room for.
 pub(crate) const ENTRIES_BYTES_MAX: usize = REQUEST_BYTES_MAX - HEAD_BYTES_MAX;
@@ -40,6 +42,7 @@ pub(crate) struct ReceiptRequest {
     pub(crate) token: u16,
     /// The index of the last receipt, whose hashes the gauge still has.
     pub(crate) known_index: Option<u64>,
+    pub(crate) is_patient: bool,
 }
 
 pub(crate) struct Response<'a> {
@@ -74,9 +77,10 @@ impl Head {
         };
         extend(&[CONFIRMABLE + if self.receipt.is_some() { 2 } else { 0 }, POST]);
         extend(&self.id.to_be_bytes());
-        // An option starts with its number less the last one's, and its length. 13 means 13 plus the next byte.
+        // An option starts with its number less the last one's, and its length. 13 means 13 plus the next byte,
+        // and 14 means 269 plus the next two.
         let mut option = 0;
-        if let Some(ReceiptRequest { question, token, known_index }) = self.receipt {
+        if let Some(ReceiptRequest { question, token, known_index, .. }) = self.receipt {
             extend(&token.to_le_bytes());
             if let Some(index) = known_index {
                 let index = &index.to_le_bytes()[..=(index | 1).ilog2() as usize / 8];
@@ -90,6 +94,11 @@ impl Head {
         if let Some(echo) = self.echo {
             extend(&[13 << 4 | 8, ECHO - option - 13]);
             extend(&echo);
+            option = ECHO;
+        }
+        if self.receipt.as_ref().is_some_and(|receipt| receipt.is_patient) {
+            extend(&[14 << 4]);
+            extend(&(PATIENCE - u16::from(option) - 269).to_be_bytes());
         }
         extend(&[PAYLOAD_MARKER]);
         datagram.copy_within(..entries_bytes, length);

@@ -68,6 +68,11 @@ impl Collector {
         Self { overdue: self.overdue.max(proved), cut, stalls, ..Self::default() }
     }
 
+    /// Whether a node's usual 1.5 s for its disk may be too short.
+    pub(crate) fn is_patient(&self) -> bool {
+        self.stalls > 0
+    }
+
     /// The further time that a node gets for a receipt that may have to come from its disk.
     pub(crate) fn disk_wait(&self) -> Duration {
         SEAL_WAIT * (1 << self.stalls)

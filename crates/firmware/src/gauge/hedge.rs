@@ -98,7 +98,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let entry = self.queue.read(oldest)?;
         datagram[..entry.bytes().len()].copy_from_slice(entry.bytes());
         let (token, known_index) = (oldest as u16, self.verifier.index());
-        let receipt = Some(ReceiptRequest { question: Question::Receipt, token, known_index });
+        let receipt =
+            Some(ReceiptRequest { question: Question::Receipt, token, known_index, is_patient: false });
         Some((
             call.node,
             Head { id: call.id, receipt, echo: call.echo }.prepend(datagram, entry.bytes().len()),

@@ -213,6 +213,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             question: Question::Receipt,
             token: number as u16,
             known_index: self.verifier.index(),
+            is_patient: self.session.collector.is_patient(),
         };
         let head = Head { id: self.id, receipt: wants_receipt.then_some(receipt), echo };
         Some((self.retry.node(), head.prepend(datagram, entries_bytes)))
@@ -345,7 +346,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let (entry, Ask { number, question, id, .. }) = (self.entry(ask.number), ask);
         datagram[..entry.bytes().len()].copy_from_slice(entry.bytes());
         let known_index = self.verifier.index().filter(|_| question == Question::Receipt);
-        let receipt = Some(ReceiptRequest { question, token: number as u16, known_index });
+        let is_patient = self.session.collector.is_patient();
+        let receipt = Some(ReceiptRequest { question, token: number as u16, known_index, is_patient });
         Head { id, receipt, echo: self.session.echo }.prepend(datagram, entry.bytes().len())
     }
 

@@ -16,6 +16,8 @@ use crate::http::failure::RETRY_AFTER_S;
 pub(super) const REQUEST_BYTES_MAX: usize = 1152;
 /// The option of RFC 9175.
 const ECHO: CoapOption = CoapOption::Unknown(252);
+/// Our own, from the range for experiments. With it, a gauge gives the disk more time for an old receipt.
+const PATIENCE: CoapOption = CoapOption::Unknown(65_000);
 
 /// All that is needed to answer a request.
 pub(super) struct Request {
@@ -32,6 +34,7 @@ pub(super) struct Submission {
     pub(super) resource: Resource,
     /// The index of a receipt whose path the gauge has kept.
     pub(super) known_index: Option<u64>,
+    pub(super) is_patient: bool,
 }
 
 /// What a request is to be answered with.
@@ -229,7 +232,8 @@ fn submission(
         return error(ResponseType::BadRequest, "there is no entry");
     }
     let known_index = packet.get_first_option(CoapOption::ETag).map(|tag| short::little_endian(tag));
-    Ok(Submission { entries, has_short_form, resource, known_index })
+    let is_patient = packet.get_option(PATIENCE).is_some();
+    Ok(Submission { entries, has_short_form, resource, known_index, is_patient })
 }
 
 /// Options with odd numbers are critical: a server that does not know one must not act on the request.
