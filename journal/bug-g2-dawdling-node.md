@@ -1,6 +1,6 @@
 # G2. One lying node made a firmware gauge's delay grow without bound
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -16,6 +16,9 @@ Each stage had a new allowance, and any number of the request counted as service
 A node that the gauge relies on has one turn for each reading, from when that was first sent to it. A turn is 0.6 s and six answer waits, or 1.7 s on the drills' link. Less than was asked for is no service.
 Receipts that it owes for earlier readings must each come within five answer waits, and must not take many more repeats than there are receipts.
 
+Each liar could still hold one receipt up by its turn, so three in a row took over 3 s. A reading that is about to be late is now [hedged](bug-g32-slow-radio-links.md): two further nodes are asked after each answer's wait, side by side.
+On the drills' link that reaches eight more nodes in time, wherever the liars stand in the list. A link with no room for hedges is [what is left of G32](bug-g32-slow-radio-links.md#what-is-left).
+
 ## The test
 
 In `crates/firmware/tests/firmware/link.rs`, each of these fails without its rule:
@@ -23,6 +26,8 @@ In `crates/firmware/tests/firmware/link.rs`, each of these fails without its rul
 - `a_node_that_gives_each_receipt_at_the_last_moment_is_left`, which is the first reproduction;
 - `a_node_that_takes_its_whole_turn_again_for_what_was_sent_meanwhile_is_left`;
 - `a_node_that_gives_earlier_receipts_more_slowly_than_readings_come_is_left`.
+
+`three_liars_in_a_row_delay_a_receipt_by_3_s_at_most` was an expected failure until hedges came. `five_liars_anywhere_among_sixteen_nodes_delay_no_receipt_by_over_3_s` draws their places and their kinds.
 
 ## Attempts to break it
 
@@ -45,9 +50,3 @@ Each must still come within five answer waits, and the three tests above pass un
 ## What it cost
 
 A gauge leaves an honest node more often when it has bad luck, which is the 0.2 s above. [K4's table](bug-k4-covered-readings.md#what-it-cost) has the cost of both fixes at 20% loss.
-
-## What is left
-
-Each liar that a gauge meets can hold one receipt up: by a turn if the gauge relied on it, and by up to 2.9 s if it is new to the gauge. So three liars in a row take over 3 s, and so can bad luck and one liar.
-Copies go to other nodes meanwhile, so the reading itself is mostly saved sooner. With a third of the nodes censoring, the p99 is 1.9 s.
-`known_issue_three_liars_in_a_row_delay_a_receipt_by_3_s_at_most` shows it. To ask several nodes for each receipt would break the limit of 1,200 bytes, and was not tried.

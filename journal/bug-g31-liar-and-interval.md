@@ -1,28 +1,35 @@
-# G31. With a `receipt_interval`, one liar holds a gauge's readings for that interval
+# G31. With a `receipt_interval`, one liar held a gauge's readings for that interval
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
-A node says that it has each reading and that all earlier ones are in the log, and drops them. With an interval of a minute, nothing reaches the log until the receipt is due. The gauge then moves on, and nothing is lost. This breaks promise 4 with one liar.
+A node said that it had each reading and that all earlier ones were in the log, and dropped them. With an interval of a minute, nothing reached the log until the receipt was due. Nothing was lost, but this broke promise 4 with one liar.
 
 ## The cause
 
-Between receipts the gauge has only its node's word.
+Between receipts the gauge has only its node's word. To catch the liar within 3 s takes a checked seal every 3 s, which is what an interval is there to avoid.
 
-## What was tried
+## The fix
 
-Nothing. To catch the liar within 3 s takes a checked seal every 3 s, which is what an interval is there to avoid. Copies to other nodes would make it take several liars, for more bytes, and would not end it.
-One way to stretch the hold past one interval was closed with [G1](bug-g1-rewinding-node.md).
+The liar need not be caught. The gauge hands each reading to f further nodes, until they acknowledge it, so that a correct node has it (`gauge/spread.rs`). It goes to four at most, or to half of a short list.
+The copies wait 1.5 s on a quick link. A correct node has got the reading logged by then, so they cost the valley next to nothing.
+They go to the same nodes each time. A reading that only liars had would hold up all later ones, so fresh choices would hit far more readings.
 
 ## The test
 
-`known_issue_with_a_receipt_a_minute_a_liar_holds_no_reading_back`, in `crates/firmware/tests/firmware/link.rs`, is an expected failure.
+`with_a_receipt_a_minute_a_liar_holds_no_reading_back`, in `crates/firmware/tests/firmware/link.rs`, was an expected failure. `with_a_receipt_a_minute_four_liars_hold_no_reading_back` has 16 nodes.
 
 ## Attempts to break it
 
-There is no fix to break.
+At 1,200 bytes a second, the copies and an interval's receipts crowded each other out: a gauge settled 14 readings of 100, where it had settled 68. On a thin link the copies now wait while old receipts are collected.
+It then settled 86 of 115, against 93 before the fix.
 
 ## What it cost
 
-Nothing was changed.
+With 16 simulated nodes and 20% loss, a reading takes 2,250 bytes, where it took 1,155. With four scripted nodes and no loss it takes about 170 more.
+
+## What is left
+
+In a valley of 16 nodes or more, five liars in a row still hold a gauge's readings. If a third lie and the list is random, that is one gauge in 243. To end it takes a copy for each node that may lie, which is 333 in the largest valley.
+`known_issue_with_a_receipt_a_minute_five_liars_in_a_row_hold_no_reading_back` shows it. On a thin link one liar can still hold new readings while the gauge collects old receipts.

@@ -1,27 +1,58 @@
-# G32. Radio gauges on slow links miss the 3 s
+# G32. Radio gauges on slow links missed the 3 s
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
-Behind 250 to 350 ms and 20% loss each way, 400 simulated gauges had a p99 of 6.1 s. The test's 100 gauges have 7.7 s in their first 10 s. Nothing is lost.
+Behind 250 to 350 ms and 20% loss each way, 400 simulated gauges had a p99 of 6.1 s. The test's 100 gauges had 7.7 s in their first 10 s. Nothing was lost.
 
 ## The cause
 
-One exchange in three fails at that loss, and each failure costs an answer's wait of 0.74 s. One exchange in a hundred fails four or five times. A new node needs one more exchange, for its challenge.
+One exchange in three fails at that loss, and each failure cost an answer's wait of 0.74 s. One exchange in a hundred fails four or five times. A new node needs one more exchange, for its challenge,
+and a dead one showed only after five waits. The gauge made all these tries one after the other.
 
-## What was tried
+## The fix
 
-Nothing. Only requests and receipts that are sent several times over, without waiting, could meet 3 s there. That would break the limit of 1,200 bytes a reading.
+The gauge makes them side by side once a reading is about to be late (`gauge/hedge.rs`). After each answer's wait it asks further nodes for the oldest reading's receipt, and takes it from whoever proves it first.
+That begins when there is just time left for a new node and a few tries: after 1.5 s on a quick link, and with the first missing answer on a slow one. One mechanism so covers loss, dead nodes and [liars](bug-g2-dawdling-node.md).
+
+A hedge can do only one thing, which is to settle the oldest reading as saved, by its own verified receipt. A liar that wins the race has thus served the gauge. Hedges end after 6 s, and each settled reading pays for only one round.
 
 ## The test
 
-`known_issue_readings_are_saved_within_3_s_over_a_slow_and_lossy_link`, in `crates/drill/src/sim/tests/radio.rs`, is an expected failure.
+`readings_are_saved_within_3_s_over_a_slow_and_lossy_link` in the simulator's tests, and `gauges_on_slow_radio_links_are_timely` with its 31 seeds, were expected failures.
+In `crates/firmware/tests/firmware/link.rs` are `a_further_node_cannot_have_a_reading_called_saved_that_is_not_in_the_log`, `in_a_slow_valley_hedges_are_rationed` and `hedges_do_not_choke_a_link_that_has_no_room_for_them`.
 
 ## Attempts to break it
 
-There is no fix to break.
+- **The first form ended at 3 s, and asked two nodes a round.** A late reading then held up the next ones. With a third of the nodes censoring on the slow link, 15 seeds of 18 missed.
+- **It choked thin links.** At 1,200 bytes a second and no loss, a gauge settled 22 readings of 100, where it had settled all. At 8,000, one that reports five times a second had 58 late readings of 115, where it had none.
+  To tell a thin link from a long one by its round trips would let one liar turn hedges off, by answering before it is asked. So the gauge is now told the link's rate, and hedges only where there is room. Both cases are as before.
+- **[K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) were run again,** with slow links, slow seals and slow disks added. In 1,560 runs no reading was falsely called saved or dropped, and no gauge was stuck.
+  Readings were doubled only where the spool was set back three times or more.
 
 ## What it cost
 
-Nothing was changed.
+These are simulated, with seeds 1 to 18. Each link loses 20% each way unless it says otherwise. The p99 is the range of the seeds, and the bytes are their median. Before is `65501da`.
+
+| Case | p99 before | After | Bytes a reading, before | After |
+|---|--:|--:|--:|--:|
+| 250 to 350 ms, for the first 10 s | 6.6 to 8.6 s | 2.4 to 2.7 s | 792 | 1,447 |
+| The same for 40 s | 6.5 to 7.7 s | 2.1 to 2.5 s | 700 | 1,101 |
+| The same, and 5 nodes of 16 censor | 7.3 to 10.4 s | 2.6 to 2.7 s | 781 | 1,308 |
+| 250 to 350 ms with no loss | 1.4 to 1.4 s | 1.3 to 1.4 s | 437 | 524 |
+| 250 to 350 ms with five readings a second | 9.5 to 15.4 s | 9.5 to 18.0 s | 1,069 | 1,292 |
+| `slow-radio` | 5.9 to 7.2 s | 1.8 to 2.1 s | 714 | 1,005 |
+| 100 to 170 ms | 2.2 to 3.8 s | 1.7 to 1.8 s | 649 | 810 |
+| 30 to 70 ms, and 2 nodes of 7 die | 1.6 to 2.1 s | 1.6 to 1.7 s | 732 | 742 |
+| 30 to 70 ms, and 5 nodes of 16 censor | 1.5 to 2.4 s | 1.6 to 1.7 s | 735 | 747 |
+
+With scripted nodes that all take 2.2 s for a seal, a reading takes 5,400 bytes, where it took 3,500. The library takes 116 kB of flash, where it took 109, and a gauge 4,504 bytes of RAM, where it took 3,864.
+`Settings` and `tw_config` have a new field, `bytes_per_s`, so firmware must be built again. C code that leaves it at 0 gets no hedges.
+
+## What is left
+
+- A gauge that reports five times a second still misses on the slow link. Its readings share a request, so most need a second round trip for their own receipts, and each waits for all before it.
+  It would take a request and a hedge for each reading. `known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link` shows it.
+- A link of under 8,000 bytes a second, or with an `answer_wait` of over 1.2 s, has no hedges. Loss, or three liars in a row, can make a reading late there as before.
+  `known_issue_on_a_thin_link_three_liars_in_a_row_delay_a_receipt_by_3_s_at_most` shows it.

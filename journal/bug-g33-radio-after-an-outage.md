@@ -1,28 +1,30 @@
-# G33. After an outage, a radio gauge is slow to find a live node
+# G33. After an outage, a radio gauge was slow to find a live node
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
-After 30 s with no node up, and with a third of 16 simulated nodes still dead, the radio gauges' backlog took 19 s. Wired gauges take 2.8 s. Nothing is lost.
+After 30 s with no node up, and with a third of 16 simulated nodes still dead, the radio gauges' backlog took 19 s. Wired gauges take 2.8 s. Nothing was lost.
 
 ## The cause
 
-After six failed nodes the gauge pauses before each next one, for up to 3 s, so that an outage brings no storm on its link. Each dead node then costs 3.5 s.
+A gauge may send one request a second in an outage. It spent them three to a node, and then paused for 3 s, so each dead node cost 3.5 s. So did each node that was back but still catching up.
 
-## What was tried
+## The fix
 
-An earlier change took it from 40 s to 19, as [the design's journal](radio-gauges.md#wrong-guesses) tells. Nothing more was tried. A gauge may send one request a second in an outage.
-With a third of the nodes dead and 20% loss each way, 57% of those fail, so one gauge in sixteen would still fail five in a row.
+The requests are as rare as before, but each goes to the next node, 1.1 s after the last. A node that answers is served at once, and a pause afterwards makes up for that.
+The first answer in an outage may be its end, so the gauge then goes through six more nodes at full speed. That happens once in an outage, so a liar cannot keep it up.
 
 ## The test
 
-`known_issue_after_an_outage_a_gauge_is_served_within_5_s`, in `crates/firmware/tests/firmware/link.rs`, is an expected failure.
+`after_an_outage_a_gauge_is_served_within_5_s` in `crates/firmware/tests/firmware/link.rs`, and `radio_gauges_are_timely_soon_after_an_outage` with its 31 seeds, were expected failures.
+`an_outage_brings_no_storm_and_the_backlog_follows` keeps its limit of 60 requests a minute.
 
 ## Attempts to break it
 
-There is no fix to break.
+With the spacing alone, `radio-outage` still missed in 6 seeds of 18. With both parts, its p99 is 1.2 to 1.5 s in those seeds. At `65501da` it was 3.2 to 5.0 s.
+Loss can still make one gauge unlucky: the longest wait in those runs was 5.3 s.
 
 ## What it cost
 
-Nothing was changed.
+In `radio-outage` a reading takes 1,890 bytes, where it took 1,220. That includes [hedges](bug-g32-slow-radio-links.md).

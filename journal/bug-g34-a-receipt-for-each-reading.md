@@ -1,21 +1,41 @@
-# G34. A receipt for each reading costs an interval's saving, and can stall on very slow disks
+# G34. A receipt for each reading costs an interval's saving, and stalled on very slow disks
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
-Both came in with [K4's fix](bug-k4-covered-readings.md), which has the measurements. Neither loses a reading.
+Both came in with [K4's fix](bug-k4-covered-readings.md), which has the measurements.
 
-**If every node takes over about 1.4 s for old receipts, the gauge settles none of them.** A node itself gives up after 1.5 s. The readings are logged, and stay in the spool. With an interval, `01c2cc0` needed no old receipts.
-`known_issue_nodes_that_all_take_their_whole_wait_for_old_receipts_settle_an_interval` shows it.
-
-**The aim of 250 bytes a reading with an interval cannot be met.** A path of twelve hashes alone has 384. `radio-minute` keeps its limit, and fails it.
-`known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes`, in the simulator's tests, shows it. It would take a log that seals a hash of each sensor's own entries.
+- If every node took over about 1.4 s for old receipts, the gauge settled none of them. The readings were logged, but stayed in the spool until it was full. With an interval, `01c2cc0` needed no old receipts.
+- A reading with an interval took 1,300 bytes, where the aim is 250.
 
 ## The cause
 
 Only its own receipt settles a reading. So each one costs a path, and with an interval most receipts come from the nodes' disks.
+Both the gauge and the node gave a disk a fixed time, and a search ends with its request. So a slower disk gave no receipt, however often it was asked.
 
-## What was tried
+## The fix
 
-The gauge gives a node that has acknowledged twice the time, which mended the stall for disks that take up to 1.3 s. K4's fix was kept, since the bug before it lost readings.
+The stall is gone. Each node that is left while it says that it is searching doubles the time for the next, and each prompt old receipt halves it. The gauge then sends an elective option, for which a node gives its disk 5 s.
+That is as long as a node gives a disk before it takes it to hang. Other clients keep their 1.5 s. New readings no longer wait behind a request for a number that is known to be logged.
+
+## The test
+
+`nodes_that_all_take_their_whole_wait_for_old_receipts_settle_an_interval`, in `crates/firmware/tests/firmware/link.rs`, was an expected failure. `however_slow_all_disks_are_a_gauge_keeps_up` goes up to 4.9 s.
+The node's half is `the_disk_has_5_s_for_an_old_receipt_if_the_gauge_asks`.
+
+## Attempts to break it
+
+With 20% loss and disks of 3 s, the first form fell behind, since a receipt that is lost takes the disk's time again. Each receipt now renews the time for the others.
+Six seeds with an interval then settled 132 to 158 of 170 readings at 3 and 4.9 s, where prompt disks had 145. Without an interval, as few as 92 were settled at 4.9 s, though the scripted nodes keep no receipt in memory, which real ones do.
+This was not run with real slow disks.
+
+## What it cost
+
+After slow disks or an outage, a liar can hold an old receipt for 5.4 s, where it had 1.2 s. Nodes that are not upgraded ignore the option.
+
+## What is left
+
+The aim of 250 bytes cannot be met with this log. After an interval, the gauge must tell a log that holds its reading N from one that holds a rival N of an earlier life, which a liar handed in. All its later readings can be the same in both,
+so no chain of hashes in them helps. Only the path from that leaf to a sealed root differs, and in a busy valley two readings of one gauge share none of its twelve lowest hashes, which take 384 bytes.
+It would take a log that seals a hash of each sensor's own entries. `radio-minute` keeps its limit, and fails it. `known_issue_with_receipts_now_and_then_a_reading_takes_fewer_bytes`, in the simulator's tests, shows it.

@@ -96,4 +96,4 @@ The library takes 109 kB of flash, where it took 101, and a gauge 3,864 bytes of
 
 ## What is left
 
-No reading is called saved falsely. But the fix brought two lesser bugs, which are open as [G34](bug-g34-a-receipt-for-each-reading.md): an interval saves no bytes, and very slow disks leave a gauge unsettled.
+No reading is called saved falsely. But the fix brought two lesser bugs, which are [G34](bug-g34-a-receipt-for-each-reading.md). Very slow disks left a gauge unsettled, which is mended. An interval still saves no bytes.

@@ -95,5 +95,5 @@ The library takes 101 kB of flash at `opt-level = "z"`. The first design took 96
 
 - **Only `radio-gauges` has run on 1,000 real nodes,** and the firmware has not run on a microcontroller. The waits leave out its time for signatures and pairings.
 - **The gauge gives a node a fixed 0.6 s for the seal.** In a slower valley it goes from node to node, which nearly quadruples its bytes.
-- **After an outage it is slow to find a live node,** since it tries one every 3.5 s.
-- **With one receipt a minute, a lying node can hold a gauge's readings for that minute.** The drills' liars answer gauges truthfully, so only the firmware's own tests have such a node.
+- **[Slow links](bug-g32-slow-radio-links.md) and [outages](bug-g33-radio-after-an-outage.md)** have since been mended in part and in full.
+- **With one receipt a minute, [five lying nodes in a row](bug-g31-liar-and-interval.md) can hold a gauge's readings for that minute.** The drills' liars answer gauges truthfully, so only the firmware's own tests have such a node.
