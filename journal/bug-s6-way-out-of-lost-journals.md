@@ -1,28 +1,60 @@
 # S6: the way out of lost journals can hang, or fork the log
 
-Status: open.
+Status: partly fixed.
+
+It no longer hangs, and it risks a fork only where the valley cannot go on without the trusted node. That rest cannot be closed, as shown below.
 
 ## How it showed
 
 Three disks of four were wiped while the fourth node was a little behind, on a bad link. In 11 of 20 simulated seeds it knew a seal whose entries it lacked. The two nodes with `trust_lost_journal` then stayed in
-`catching_up` for ever. With a remaining node that was level, the steps worked in all 200 runs. A trusted node can also vote twice, as the documents have always said. Both are beyond the fault bound.
+`catching_up` for ever. A trusted node could also vote twice, and liars could falsely report lost journals. All of that is beyond the fault bound.
 
 ## The cause
 
-The seal is true, and every disk that held its entries is gone. The trusted nodes catch up to the newest seal that they are shown, and nobody can serve it.
+A new search cuts the remaining nodes' links at random, wipes the other disks, and follows the documented steps. With it and by reading, we found four ways to hang:
 
-## What was tried
+1. A seal is known, and every disk that held its entries is gone.
+2. A round is certified, and every copy of one of its vertices is gone. The nodes then stayed in `rejoining`.
+3. The same for the vertex of a round's anchor. The search found this in seed 88, after a first fix had covered only the first two.
+4. The remaining nodes know a seal, and hold its vertices between them, but none holds them all. A node that fetches asks for no vertices, so they waited for each other's logs. Here a safe way on existed.
 
-No code was changed, because no rule can make this log go on. The entries cannot be had from their root. To go on without them is to seal other entries at the same places, while a valid seal, and perhaps a receipt, says
-otherwise. That is a fork, and a node that met the old seal would [stop](bug-k9-rival-seal.md). Nor can a node know that the entries are gone, and not on a disk that is still to come back.
-[operating.md](../docs/operating.md#lost-journals) now says that the steps can end so, and that a new network is then the only way on.
+And the setting was obeyed blindly. A node that had it voted twice even if a quorum of sound peers could have gone on without it, as when the line was left in, or too many nodes were trusted.
 
-That a trusted node may vote twice is the argument of [S4](bug-s4-old-disk-votes-twice.md), with the operator's order in place of the old disk.
+A run on real processes showed one more way to fork. The remaining node had learned of seals whose entries it could not get, but it cast no vote, so nothing synced them. After a kill it knew of none, and the valley went on over four receipts.
+
+## The fix
+
+- **Trust is a last resort.** A lost node with the setting asks as any lost node does. If q sound peers answer, it takes the fence that never lifts. Only if they have not, 3 s after q − 1 peers of any kind have, does it trust its journal.
+- **A fetch that has brought nothing for 8 s** no longer keeps a node from asking for vertices. That ends the fourth case.
+- **A node whose log has been stuck for 1 s syncs the seals** that it learns of.
+- **In the other cases the trusted node stops** after 25 s, and says why, and what to do. It changes nothing on its disk, so it goes on at its next start if the missing disk is back.
+  The rule names no cause: the node is not yet serving, and it either has a fetch that brings nothing, or a closed round that it cannot order.
+- The words "Too many journals are lost" now say that the count is the nodes' own word.
 
 ## The test
 
-`known_issue_a_trusted_node_does_not_wait_for_ever_for_entries_that_nobody_has` and `known_issue_a_node_that_trusts_its_lost_journal_does_not_vote_twice`.
+`a_trusted_node_does_not_wait_for_ever_for_entries_that_nobody_has` and `a_node_that_trusts_its_lost_journal_does_not_vote_twice` were the expected failures, and are unchanged. Five more in `restarts.rs` cover a late sound peer, a start while cut off,
+a later start that does need the trust, a node without the setting, a seal that outlives a power cut, and f liars that claim lost journals. `lost_journals.rs` of the hostile tests has the search, and the fourth case. Three planted bugs named `trust-…` take parts out.
+
+## Attempts to break it
+
+In 600 seeds of the search, on four and seven nodes, none hung. About one in nine ended with a trusted node that stopped, and each of those had lost a quorum's disks. In the others every node served again, with all that the remaining logs had.
+
+On four real processes, a firewall kept large datagrams from one node, all were killed, and the other three lost their folders. Both trusted nodes stopped with those words. With one of the folders put back they started again,
+and an audit found every reading on all four. In two other such runs the remaining node had fetched the entries in time, and the valley went on, with the old program and with the new.
+
+## What it cost
+
+The way out takes 3 s longer. A node on which the line is left stops if, while it starts, it is cut off for 25 s in the middle of a fetch. If it has found q sound peers and one of them then dies, it must be restarted before it is trusted.
 
 ## What is left
 
-The node could say that no peer has served a piece for some time. Liars can also falsely report lost journals, which has no test; with f or fewer of them it takes a true loss as well before a node calls the losses too many.
+**A trusted node that the quorum needs may vote twice.** Take two runs in which X and too many others have lost their disks. In one, X had not voted in an open slot. In the other it had echoed a vertex, and that echo reached only nodes whose disks are gone, or liars.
+All that is left is the same in both. In the first, the way out must go on, which takes X's vote in that slot. So X votes in the second too.
+`known_issue_a_trusted_node_that_the_quorum_needs_does_not_vote_twice` is the second run. By the same argument, a seal that only the lost disks knew cannot be told from none, so its readings are lost unseen.
+
+**No safe way leads past the first three cases.** Take two runs in which a quorum's disks are lost just after a round was certified. In one, they had sealed it, and a gauge has its receipt. In the other they had not. What is left is the same, so to go on
+without the round would break the first promise in the first run. Nor can a node know that no further disk will come back. So it stops, and keeps everything.
+
+**A false report cannot be told from a true one.** A liar can empty its own disk and run the correct program, and a lost node has nothing to prove its loss with. Within the fault bound this does no harm: liars and lost nodes together are at most f,
+which the valley can spare, so no node calls the losses too many, and none waits for the liars. Beyond it, a liar's report can lead an operator to trust a node, so the operator must ask first.

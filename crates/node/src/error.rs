@@ -5,7 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use tidewatch_protocol::Fork;
+use tidewatch_protocol::{Fork, Impasse};
 
 /// A result with this crate's error.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -57,6 +57,13 @@ pub enum Error {
         seals = serde_json::to_string(.0).unwrap_or_default()
     )]
     Fork(Box<Fork>),
+    /// It was to recover the valley from lost journals, and the remaining disks lack a part of the log.
+    #[error(
+        "the node has stopped, because {0}.\nGauges may hold receipts for that round, so the log cannot go on without it. \
+         Nothing has been thrown away. Bring up and connect every node that still has a disk, and start this one again. \
+         If there is no other disk, see \"Lost journals\" in docs/operating.md."
+    )]
+    Impasse(Impasse),
     /// The system refused a thread, a descriptor or the like.
     #[error("the system refused the node what it needs: {0}")]
     System(io::Error),
@@ -65,7 +72,8 @@ pub enum Error {
 impl Error {
     /// Why the protocol could not go on.
     pub(crate) fn halt(error: io::Error) -> Self {
-        error.downcast().map_or_else(Self::Disk, |fork| Self::Fork(Box::new(fork)))
+        let other = |error: io::Error| error.downcast().map_or_else(Self::Disk, Self::Impasse);
+        error.downcast().map_or_else(other, |fork| Self::Fork(Box::new(fork)))
     }
 
     /// Turns a problem into an error that names the file.

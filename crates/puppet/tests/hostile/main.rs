@@ -3,6 +3,7 @@
 #![allow(clippy::too_many_lines, clippy::unwrap_used, clippy::type_complexity)]
 
 mod fuzzer;
+mod lost_journals;
 mod plots;
 mod valley;
 

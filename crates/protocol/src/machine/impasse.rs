@@ -1,0 +1,49 @@
+//! Entries that are sealed or certified, and that no peer serves.
+//!
+//! Within the fault bound some correct node holds them, so a node waits. After a quorum's disks are lost they may be gone,
+//! and a gauge may have their receipt, so no node may go on without them. The node that the operator has told to trust
+//! its lost journal stops, and says so. It changes nothing on its disk, and tries again at its next start.
+
+use std::io;
+
+use super::Machine;
+use crate::safety::wal::Position;
+use crate::tuning::{IMPASSE_AFTER, STUCK_AFTER};
+use crate::{Impasse, Time};
+
+#[derive(Default)]
+pub(super) struct Wait {
+    /// What the log lacks next, and since when.
+    lacking: Option<(Impasse, Time)>,
+    /// The record of the newest seal.
+    pub(super) seal: Position,
+}
+
+impl Wait {
+    pub(super) fn has_lasted(&self, time: Time, now: Time) -> bool {
+        self.lacking.as_ref().is_some_and(|&(_, since)| now >= since + time)
+    }
+}
+
+impl Machine {
+    /// Times the wait for what the log lacks next, and fails if this node is to give up on it.
+    pub(super) fn watch_impasse(&mut self) -> io::Result<()> {
+        let (dag, round, now) = (&self.dag, self.ledger.speculated() + 1, self.cx.now);
+        // A closed round may wait for a vertex of its own, for its anchor's, or for the seal that its anchor names.
+        let is_lacking = self.fetch.target().is_some() || dag.is_closed(round);
+        let lacking = is_lacking.then(|| Impasse { log_size: self.storage.frontier().size(), round });
+        let since =
+            self.impasse.lacking.filter(|&(earlier, _)| Some(earlier) == lacking).map_or(now, |(_, at)| at);
+        self.impasse.lacking = lacking.map(|lacking| (lacking, since));
+        // A node that is stuck casts no vote whose sync would take the seal along, and may be the last to know of it.
+        if is_lacking && self.cx.is_due(since + STUCK_AFTER) {
+            self.cx.wal.want(self.impasse.seal);
+        }
+        match lacking {
+            Some(lacking) if self.rejoin.is_rescuing() && self.cx.is_due(since + IMPASSE_AFTER) => {
+                Err(io::Error::other(lacking))
+            }
+            _ => Ok(()),
+        }
+    }
+}
