@@ -1,6 +1,6 @@
-# H7: stolen sensor keys fill the disks, and faster than the documents said
+# H7: stolen sensor keys fill the disks faster than the documents said
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -8,14 +8,32 @@ Status: open.
 
 ## The cause
 
-Nothing rations a sensor, since a gauge with a backlog must be able to drain it. And a vertex has the room of 200 ms at any quicker pace, because slow links or disks stretch rounds that far. Four nodes on quick links
-have rounds of 20 ms, so they can log up to ten times 1.5 MB/s.
+The limit was on a vertex, and not on time. A vertex has the room of 200 ms at any quicker pace, because slow links or disks stretch rounds that far. Four nodes on quick links have rounds of 20 ms, so they could log ten times 1.5 MB/s.
 
-## What was tried
+## The fix
 
-No code was changed, and the documents now give the true rate. Room in proportion to the pace would starve a small valley whose rounds are slow. A limit in each author would not bind a lying one. A true cure is a quota for each
-sensor, or revoking a key, and both change what the log must take from an honest gauge.
+The rate is now kept in two places. Neither tells one sensor from another, so an honest backlog drains at the same rate, and sensors take turns as before.
+
+- **A correct author** has a vertex's whole room after a lull, and from then on its lane's share of 1.5 MB/s. Slow rounds are as full as they were.
+- **Every node** lets round r wait for as long as the certified vertices of round r − 3 take at that rate. That binds lying authors. All nodes have closed that round, so they wait alike and stay in step.
+
+The second rule alone was tried first. It lets three full rounds through before it acts, which gave 1.8 MB/s over the test's 3 s. To count newer rounds would let nodes differ by whether a vertex had just arrived, and dismiss the authors that waited longer.
 
 ## The test
 
-`known_issue_stolen_keys_fill_the_disks_no_faster_than_the_valley_is_sized_for`.
+`stolen_keys_fill_the_disks_no_faster_than_the_valley_is_sized_for` was the expected failure, and is unchanged. `the_round_that_builds_on_a_full_one_waits_for_as_long_as_its_entries_are_worth` covers the second rule.
+
+## Attempts to break it
+
+Four real nodes of the development build, on four shared cores, were flooded by 30 stolen keys for 15 s. A node wrote 5.5 MB/s before and 3.4 MB/s after, journal included.
+The honest gauges' p99 fell from 342 to 187 ms. The simulator's tests and the swarm pass as before. No whole valley was run with a lying author that holds sensor keys.
+
+## What it cost
+
+A small valley on quick links now logs no more than a large one, about 15,000 usual readings a second. On seven simulated nodes, 80,000 readings that had waited out a blackout drained in 7.4 to 7.8 s in three seeds, against 5.8 to 6.7 s before. The promise is 15 s.
+
+## What is left
+
+The three rounds after a dismissal do not wait, so a lying author can add its own vertices in those. Nothing else is left of this bug.
+
+At 1.5 MB/s a thief still fills a disk in the end, as `SECURITY.md` has always said. A node cannot tell that thief from a gauge that hands in years of history, which it must take. Only an operator can, and to act on that needs keys that can be revoked.

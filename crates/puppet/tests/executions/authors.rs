@@ -114,3 +114,20 @@ fn an_empty_offer_gets_no_reply() {
         assert_eq!(node.said.iter().any(|(_, said)| matches!(said, Message::Taken(..))), outcome.is_ok());
     }
 }
+
+/// Authors that lie and hold sensor keys could otherwise fill the disks as fast as rounds can go.
+#[test]
+fn the_round_that_builds_on_a_full_one_waits_for_as_long_as_its_entries_are_worth() {
+    let mut node = crate::entered();
+    let mut bytes = 0;
+    for (lane, first) in [(0, 1), (1, 401)] {
+        let run = |sensor| (first..first + 400).map(move |number| reading(sensor, number));
+        let entries = Vec::from_iter((0..4).flat_map(run));
+        bytes += entries.iter().map(|entry| entry.bytes().len() as u64).sum::<u64>();
+        let digest = node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &entries));
+        node.certify_slot(Stage::Echo, slot(NEXT, lane), Some(digest));
+    }
+    wait_until(&mut node, |node| node.status().round == NEXT + 2);
+    let waited_ms = wait_until(&mut node, |node| node.status().round == NEXT + 3);
+    assert!(waited_ms.abs_diff(bytes / 1500) < 3, "{waited_ms} ms for {bytes} bytes");
+}
