@@ -1,26 +1,59 @@
-# R2: a liar that keeps having the authors dismissed still piles up rounds
+# R2: a liar that keeps having the authors dismissed piles up rounds
 
-Status: open.
+Status: partly fixed.
+
+One liar now adds rounds only with the logarithm of an outage's length, and the valley resumes in 2 to 3 s. An attacker on the correct nodes' own links can still pile them up.
 
 ## How it showed
 
 One node of four is away, so the quorum needs the liar. In one round of three it holds back its echo until the authors time out, signs the timeout votes, and readies nil. It signs no seal.
-After five minutes, 745 rounds had piled up, a node held 9 MB, and the valley took 7 s to resume. After 29 minutes an earlier run had 1,880 rounds and 26 MB. Traffic stays flat.
+After five minutes, 745 rounds had piled up, a node held 9 MB, and the valley took 7 s to resume. After 29 minutes an earlier run had 1,880 rounds and 26 MB. Traffic stayed flat.
 
 ## The cause
 
-Each dismissal truly needs three further rounds as anchors, so [the limit on rounds](bug-k5-h6-r1-rounds-pile-up.md) gives way. By reading, each liar can also have nine rounds by claiming a lost journal, which adds up in a large valley.
+Each dismissal truly needs three further rounds as anchors, so [the limit on rounds](bug-k5-h6-r1-rounds-pile-up.md) gives way. We had argued that no rule could help, since the correct nodes see just what a slow network would show them.
+That overlooked that these dismissals are of no use. Every correct node had echoed the same vertex, so the slot needed only the absent node's echo. A dismissal helps only if some correct node lacks the vertex or has echoed another, and that node knows it.
 
-## What was tried
+## The fix
 
-These rounds wait for a pace that slows as they pile up, so their number grows with the square root of time. That took the resume after one minute from 29.5 s to 2.4 s.
+At the limit, a node votes against an author by itself only if it is such an **accuser**. It then sends an **appeal**, and the others vote too. Liars can appeal without cause, so the time between a peer's granted appeals doubles, for each lane,
+until a seal covers their rounds. Nodes wait before they give up a round, and not before they begin one. So when the absent node returns, a round is open and needs only its echo. [The protocol](../docs/protocol.md#bounds) has the rule.
 
-No rule can bound the pile and stay live. The correct nodes see just what they would see on a slow network with no liar, where they must go on until three rounds commit. A pause that doubles would nearly bound it,
-but the valley would then need about as long to resume as it was down.
+Our own attacks on that found four more things, which are mended too:
 
-The 7 s were traced. The returning node took 3.5 s to get the pile's certificates, at 200 rounds a second, and the valley then took 3 s to dismiss the silent authors and commit anchors. Larger answers to probes would shorten
-the first part, and were not tried. It would still grow, since the node must order every round before it can sign a head.
+- **A liar won every term of one lane, and failed it.** The two correct nodes each had a lane, and so let it stand first. That piled up 443 rounds in 100 s, with no appeal. At the limit a node now stands even if it has a lane.
+- **Each old seal that a liar handed out earned it nine more rounds** for a claim to have lost its journal. A claim now counts once until its rounds are sealed.
+- **The returning node found the pile's last certificates only by chance,** which once took 3 s. In a long pile it now asks for them as quickly as for the rest.
+- **The pile multiplied a period that the outage had lengthened,** to 1.5 s a round. It now adds to the period.
 
 ## The test
 
-`known_issue_a_liar_that_keeps_having_authors_dismissed_piles_up_no_rounds`, in which a hundred rounds pile up in half a minute.
+`a_liar_that_keeps_having_authors_dismissed_piles_up_no_rounds` was the expected failure, and has the same liar and assertion. Two more in `plots.rs` have a liar that also appeals, stands for every lane and claims a lost journal,
+and they time the resumption. Three in `piles.rs` cover single rules, and three planted bugs named `pile-…` take parts out.
+
+## Attempts to break it
+
+Each row is 18 seeds of four real machines on a network in memory, half of them with 20% loss. The outage lasts five minutes.
+
+| The liar | Rounds after one minute | After five | The valley resumes in |
+|---|--:|--:|--:|
+| Holds back echoes and appeals, with the rules on appeals and standing taken out | 164 to 169 | 421 to 423 | 2.0 to 19 s, and over 5 s in 11 seeds |
+| The same, with them | 94 to 97 | 121 to 124 | 2.0 to 2.9 s |
+| Signs all but seals, and stands and fails | 77 or 78 | 80 or 81 | 2.0 to 2.1 s |
+
+The limit itself is 67 rounds, and 2 s of each resumption are the returning node's fence. None of the drills' liars plays this, so it was not run on real processes.
+
+The danger is a slot that needs a dismissal, and that no node appeals against. So the rule was applied at all times, and not only at the limit, with the vote after 20 s taken out. All of 600 seeds of the swarm passed so.
+
+## What it cost
+
+The wire has a new message, within version 1. A node of `65501da` drops a datagram that holds one and sends none, so in a mixed valley a dismissal at the limit can take 20 s.
+If links are so bad that a correct node has to appeal again and again with no seal between, its appeals too are granted later, by up to the time that this has lasted. Any other accuser's appeal will do meanwhile.
+
+## What is left
+
+Each liar has its own appeals, and nine rounds for a lost journal. So 333 liars that a quorum needs can still add thousands of rounds, which slow down as before. That was not run.
+
+An attacker who lets the correct nodes' votes through, but no vertices and no votes for seals, makes accusers of them all. The pile then grows with the square root of time, as `known_issue_an_attacker_on_every_link_piles_up_no_rounds` shows.
+No rule on when to vote can bound that and resume within 5 s. Take two runs that are the same until some moment: in one the attack goes on, and in the other the links are mended and the authors have died. In the second the nodes must dismiss them within seconds,
+so they do so in the first, and the attacker can repeat that. A cure would let a vertex stand for all the failed rounds below it, so that they could be forgotten without a seal. That changes the ordering rule, and was not tried.
