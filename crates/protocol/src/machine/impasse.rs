@@ -6,8 +6,9 @@
 
 use std::io;
 
+use tidewatch_proof::Round;
+
 use super::Machine;
-use crate::safety::wal::Position;
 use crate::tuning::{IMPASSE_AFTER, STUCK_AFTER};
 use crate::{Impasse, Time};
 
@@ -15,8 +16,8 @@ use crate::{Impasse, Time};
 pub(super) struct Wait {
     /// What the log lacks next, and since when.
     lacking: Option<(Impasse, Time)>,
-    /// The record of the newest seal.
-    pub(super) seal: Position,
+    /// The round of the last seal that was synced for that reason.
+    synced: Round,
 }
 
 impl Wait {
@@ -36,8 +37,10 @@ impl Machine {
             self.impasse.lacking.filter(|&(earlier, _)| Some(earlier) == lacking).map_or(now, |(_, at)| at);
         self.impasse.lacking = lacking.map(|lacking| (lacking, since));
         // A node that is stuck casts no vote whose sync would take the seal along, and may be the last to know of it.
-        if is_lacking && self.cx.is_due(since + STUCK_AFTER) {
-            self.cx.wal.want(self.impasse.seal);
+        if is_lacking && self.impasse.synced < dag.sealed() && self.cx.is_due(since + STUCK_AFTER) {
+            self.impasse.synced = dag.sealed();
+            self.rejoin.record(&mut self.cx, dag.sealed());
+            self.cx.after(Time::ZERO);
         }
         match lacking {
             Some(lacking) if self.rejoin.is_rescuing() && self.cx.is_due(since + IMPASSE_AFTER) => {
