@@ -64,6 +64,17 @@ impl Panel {
             counted >= self.needed[asked - 1]
         })
     }
+
+    /// Of a value for each place, the highest that a correct node has reached, or else the default.
+    pub(crate) fn vouched<T: Ord + Copy + Default>(&self, values: &[T], faults: usize) -> T {
+        let mut sorted = values.to_vec();
+        sorted.sort_unstable();
+        let is_vouched = |least: &T| {
+            values.iter().filter(|value| *value >= least).count() > faults
+                || self.enough_within(|place| values[place] >= *least).is_some()
+        };
+        sorted[..sorted.partition_point(is_vouched)].last().copied().unwrap_or_default()
+    }
 }
 
 /// Moves the chances of each number of liars on by one draw, after `drawn` others.
@@ -100,6 +111,19 @@ mod tests {
             short = next;
         }
         enough
+    }
+
+    #[test]
+    fn liars_can_neither_raise_what_is_vouched_for_nor_lower_it() {
+        for (nodes, fewest, answering) in [(4, 3, 3), (100, 67, 67), (1000, 16, 200)] {
+            let (panel, faults) = (Panel::draw(&params(nodes), fewest), params(nodes).faults());
+            for lie in [0, 9] {
+                let told = |place| if place % 3 == 0 && place / 3 < faults { lie } else { 5 };
+                let values =
+                    (0..panel.nodes.len()).map(|place| if place < answering { told(place) } else { 0 });
+                assert_eq!(panel.vouched(&Vec::from_iter(values), faults), 5, "{nodes} nodes");
+            }
+        }
     }
 
     #[test]

@@ -71,7 +71,7 @@ impl<G, H> OldMemory<G, H> {
             RuleMemory { low: low.collect(), high, gauges, raised, changes }
         };
         let rules = self.rules.into_iter().map(|(place, it)| (place, rule(it))).collect();
-        Memory { rules, unseen_ms: self.unseen_ms, behind_since_ms: None }
+        Memory { rules, unseen_ms: self.unseen_ms, ..Memory::default() }
     }
 }
 
@@ -82,7 +82,7 @@ impl FirstMemory {
             // If it was in a history or had only just started, its window must fill once it is past `heard_ms`.
             let measured_ms = if track.newest_ms() < heard_ms { 0 } else { heard_ms.min(now_ms) };
             let tracks = Tracks::new(track, Vec::new());
-            Gauge { tracks, heard_ms, measured_ms, whole_ms, is_timely, may_be_high: false }
+            Gauge { tracks, heard_ms, measured_ms, whole_ms, is_timely, ..Gauge::default() }
         };
         self.convert(gauge, |(since, figure, evidence), gauge| {
             // It is not known when the gauge was last above the clearing level, only that it was not after its newest.
@@ -128,7 +128,7 @@ impl SecondGauge {
             measured_ms,
             whole_ms,
             is_timely,
-            may_be_high: false,
+            ..Gauge::default()
         }
     }
 }
