@@ -17,10 +17,20 @@ The node takes such entries once f + 1 peers have sent the same, since one of th
 
 Without an index a node can find only the pieces before its rotten one. But all the others can find the lowest rotten piece of the valley. Its owner is then whole, and proves the rest.
 
+That still left a piece with f or fewer copies. So each peer's first copy is now also put to the node's own log, in `store/src/log/mend.rs`. If the index has the piece's root, that decides.
+If not, the copy's length shows where the next frame starts. The node hashes the copy with its other pieces, up to a node of the tree that it still knows. It always knows the frontier's peaks, which are in its checkpoint.
+So a copy is taken only with a Merkle proof of the node's own making, and no number of liars can pass a false one that way. The walk starts at a peer's word, so it writes nothing and reports no damage.
+
+Once a piece has been given up, all requests take a copy without a proof. Peers take turns, and in a valley of nine its one holder could have been among the first two at every try. That was found by reading.
+
 ## The test
 
 `nodes_that_have_each_lost_their_index_and_a_piece_mend_each_other` does the first case with real nodes and four pieces. It failed with the fix taken out.
 In `a_piece_without_a_proof_is_taken_from_more_than_f_peers_and_no_fewer`, f liars agree on true entries in a false order. It catches the planted bug `piece-mended-on-the-word-of-f-peers`.
+
+The former expected failure, `a_piece_is_mended_from_its_last_copy_though_nobody_can_prove_it`, has one more line, which lets the puppet's disk prove a copy. The real proof is in the store's `one_copy_mends_a_piece_if_the_rest_of_the_log_proves_it`.
+That rots each piece of three logs, with no index lost, one, or all, and offers two false copies before the true one. It catches the planted bug `piece-mended-on-hearsay`.
+`a_piece_that_one_node_holds_and_none_can_prove_is_mended` does it with real nodes.
 
 ## Attempts to break it
 
@@ -43,7 +53,10 @@ A third reader took out those two mends, and both tests failed. On 1,500 stores 
 
 A new message, in version 1 of the wire. A piece that nobody can prove is fetched f + 1 times. And f + 1 liars, which is beyond the bound, could now put false entries in a piece that has rotted, on a node that has lost its index too. Their proofs would not verify.
 
+To try a copy without an index, a node reads and hashes the rest of that volume, which is up to 1.6 GB, on the thread for mending. A liar can have that done once in each try of a piece.
+
 ## What is left
 
-A piece with f or fewer copies, none of which can be proved, is not mended. One copy would do if the node checked it against its other pieces and the seal, which needs a way to find those without the index. That was not tried.
-`known_issue_a_piece_is_mended_from_its_last_copy_though_nobody_can_prove_it` shows it, and [storage.md](../docs/storage.md#damage-and-a-full-disk) says how to copy the bytes by hand.
+A node that has lost its index and two pieces cannot prove a copy of either, since each proof needs the other's hash. So a piece with f or fewer copies is not mended if that is so on every node that lacks it, and its holders cannot prove it either.
+The node would have to try copies of several pieces together, and holders would have to find pieces beyond their own damage. That was not tried.
+`known_issue_two_pieces_without_an_index_are_mended_from_their_last_copies` shows it, and [storage.md](../docs/storage.md#damage-and-a-full-disk) says how to copy the bytes by hand.

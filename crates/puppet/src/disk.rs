@@ -28,6 +28,8 @@ pub struct Disk {
     pub damaged: BTreeSet<u64>,
     /// Whether their roots are still known.
     pub has_index: bool,
+    /// Whether the rest of the log is enough to prove a copy of one of them.
+    pub can_prove: bool,
     /// If this is set, no piece is in memory, and only this many more reads end.
     pub reads_left: Option<usize>,
     /// Whether writes of the log hang, so that it is backed up.
@@ -212,6 +214,10 @@ impl Log for Mounted {
     fn rules_out(&self, start: u64, leaves: &[Hash]) -> bool {
         let piece = &self.log.entries[start as usize..][..PIECE_ENTRIES as usize];
         lock(&self.disk).has_index && root(piece) != merkle::root(leaves)
+    }
+
+    fn proves(&self, start: u64, entries: &[Entry]) -> bool {
+        lock(&self.disk).can_prove && self.log.entries[start as usize..].starts_with(entries)
     }
 
     fn mend(&mut self, start: u64, entries: &[Entry]) -> io::Result<()> {

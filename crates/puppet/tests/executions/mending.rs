@@ -111,17 +111,49 @@ fn a_node_that_has_its_index_takes_no_false_piece_from_any_number_of_peers() {
     assert_eq!(node.disk().damaged, [].into());
 }
 
-/// Its one copy would do if the node checked it against its other pieces and the seal.
+/// The node checks that one copy against its other pieces.
 #[test]
-#[should_panic(expected = "the last copy was not taken")]
-fn known_issue_a_piece_is_mended_from_its_last_copy_though_nobody_can_prove_it() {
+fn a_piece_is_mended_from_its_last_copy_though_nobody_can_prove_it() {
     let log = log();
     let mut node = damaged(&log, &[0]);
+    node.disk().can_prove = true;
     let (holder, truth) = (node.peers()[0], log[..PIECE_ENTRIES as usize].to_vec());
     serve(&mut node, |peer, _, takes_unproved| {
         (peer == holder && takes_unproved).then(|| (truth.clone(), Vec::new()))
     });
     assert!(node.disk().damaged.is_empty(), "the last copy was not taken");
+}
+
+/// In a valley of nine, its one holder could otherwise be asked for a proof at every turn, and never for a copy.
+#[test]
+fn a_piece_that_was_given_up_is_asked_for_without_its_proof_from_then_on() {
+    let mut node = damaged(&log(), &[0]);
+    serve(&mut node, |_, _, _| None);
+    let mut requests = Vec::new();
+    serve(&mut node, |_, _, takes_unproved| {
+        requests.push(takes_unproved);
+        None
+    });
+    assert!(requests.len() > 8 && !requests.contains(&false), "{requests:?}");
+}
+
+#[test]
+fn false_copies_do_not_keep_the_last_true_one_from_being_tried() {
+    let log = log();
+    for holder in 0..PARAMS.nodes - 1 {
+        let mut node = damaged(&log, &[0]);
+        node.disk().can_prove = true;
+        let (mut peers, truth) = (node.peers(), log[..PIECE_ENTRIES as usize].to_vec());
+        let (holder, mut lie) = (peers.remove(holder), truth.clone());
+        serve(&mut node, |peer, _, takes_unproved| {
+            lie[1..].rotate_left(1);
+            lie[0] = lie[1].clone();
+            let is_liar = peers[..PARAMS.faults()].contains(&peer);
+            (is_liar || peer == holder && takes_unproved)
+                .then(|| (if is_liar { lie.clone() } else { truth.clone() }, Vec::new()))
+        });
+        assert_eq!(node.disk().damaged, [].into());
+    }
 }
 
 /// Each peer loses a part of its copy on the way, and at first declines to send that. Parts from several are no copy.

@@ -142,7 +142,7 @@ impl<'a> Index<'a> {
         Some(())
     }
 
-    fn stored_summary(&self, piece: u64) -> Option<Summary> {
+    pub(super) fn stored_summary(&self, piece: u64) -> Option<Summary> {
         self.archive.read_cell(&self.ahead, self.archive.geometry.summary_cell(piece))
     }
 

@@ -89,8 +89,12 @@ impl Piece {
 
     /// The summary of a full piece whose frame takes `frame`.
     pub(super) fn summary(&self, frame: Range<u64>) -> Summary {
-        let root = self.subtree(&(0..PIECE_ENTRIES)).expect("only full pieces are stored");
-        Summary { start: frame.start, end: frame.end, root, filter: self.filter.clone() }
+        Summary { start: frame.start, end: frame.end, root: self.root(), filter: self.filter.clone() }
+    }
+
+    /// The root of a full piece.
+    pub(super) fn root(&self) -> Hash {
+        self.subtree(&(0..PIECE_ENTRIES)).expect("only full pieces are stored")
     }
 }
 

@@ -4,9 +4,9 @@ use std::sync::mpsc::{Receiver, channel};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES, Read, Recovered};
+use tidewatch_protocol::{Basis, Journal, Log, PIECE_ENTRIES, Read, Recovered};
 
-use super::model::{HISTORY, Model, Step, append, check_log, create, open, publish, short_run};
+use super::model::{Model, Step, append, check_log, create, open, publish, short_run};
 use crate::{Job, MemoryDisk, Store};
 
 /// A runner that a test moves on, one sync at a time.
@@ -102,14 +102,16 @@ fn old_pieces_are_read_and_mended_by_jobs() {
     assert!(store.is_at_hand(size - 1..size, size) && !store.is_at_hand(0..PIECE_ENTRIES, size));
 
     let mended = Read::Proved(entries.clone(), proof);
-    for (leaves, expected) in [(&HISTORY.leaves[1..513], Read::Missing), (&HISTORY.leaves[..512], mended)] {
+    for (entries, expected) in
+        [(Vec::from_iter(entries.iter().rev().cloned()), Read::Missing), (entries, mended)]
+    {
         let before = disk.counts();
-        assert!(!store.poll_mend(0, &entries, Some(leaves)).unwrap());
+        assert!(!store.poll_mend(0, &entries, Basis::Agreement).unwrap());
         assert_eq!(store.poll_read(0..PIECE_ENTRIES, size).unwrap(), None);
         assert_eq!(disk.counts(), before, "the caller reached the disk");
         mends.turn();
         reads.turn();
-        assert!(store.poll_mend(0, &entries, Some(leaves)).unwrap());
+        assert!(store.poll_mend(0, &entries, Basis::Agreement).unwrap());
         assert_eq!(store.poll_read(0..PIECE_ENTRIES, size).unwrap(), Some(expected));
     }
 }

@@ -7,6 +7,18 @@ use crate::harness::Site;
 /// Without its index a node can prove no old piece until its own rotten one is back.
 #[test]
 fn nodes_that_have_each_lost_their_index_and_a_piece_mend_each_other() {
+    mend_each_other([0, 1, 2, 3]);
+}
+
+/// Only the last node has the first piece, and its own damage keeps it from proving that.
+#[test]
+fn a_piece_that_one_node_holds_and_none_can_prove_is_mended() {
+    mend_each_other([0, 0, 0, 1]);
+}
+
+/// Each node loses its index, and has rot in this one of its four pieces.
+#[cfg(test)]
+fn mend_each_other(rotten_pieces: [usize; 4]) {
     let (mut site, entries) = (Site::start(), 4 * 512);
     let lines = String::from_iter((0..entries).map(|value| format!("{value}\n")));
     site.write("levels", &lines);
@@ -20,9 +32,9 @@ fn nodes_that_have_each_lost_their_index_and_a_piece_mend_each_other() {
     let file =
         |site: &Site, node: usize, part: &str| site.path(&format!("node-{node}/data/log-000000.{part}"));
     let sound = fs::read(file(&site, 0, "entries")).unwrap();
-    for node in 0..4 {
+    for (node, piece) in rotten_pieces.into_iter().enumerate() {
         let mut rotten = sound.clone();
-        rotten[sound.len() * node / 4 + 1000] ^= 1;
+        rotten[sound.len() * piece / 4 + 1000] ^= 1;
         fs::write(file(&site, node, "entries"), rotten).unwrap();
         fs::remove_file(file(&site, node, "index")).unwrap();
     }
