@@ -75,6 +75,9 @@ impl Batch {
 /// Each sector of a segment, or `None` where it is blank, torn or damaged.
 pub(super) fn sectors(segment: &[u8]) -> Vec<Option<Sector<'_>>> {
     let parse = |(position, sector): (usize, _)| {
+        if sector == [0; SECTOR_BYTES] {
+            return None;
+        }
         let check = |(role, begins_twin)| {
             Some((
                 role,
