@@ -1,0 +1,33 @@
+# O8. A falling river raised an alert for a rise
+
+Status: fixed.
+
+## How it showed
+
+In a run of [the outside check](outside-check.md)'s plan `upgrade`, with the rules of `65501da`, a logger's level fell by 0.1 m twice a second and never rose. The follower wrote an alert for a rise of 1.16 m in 10 s,
+and the gate said `alert` 36 times. The upgrade had no part in it: 34 of that logger's readings raise the same alert in a new follower, under a rule on a rise of 1 m in 10 s with `silent_after = "30s"`.
+
+- The level falls from 877.7 m at 0 s to 874.7 m at 15 s.
+- A sample of three hours ago, 900 m, is sent again after the reading of 11 s, and again after that of 12 s.
+- Last, the reading of 5.5 s is sent again. That raises the alert.
+
+## The cause
+
+It was not traced in the source. The figure is no difference of two readings, so it comes from a level that was interpolated at a window's start, after the jumps back had started a new window.
+It is of the kind of [A7](bug-a3-a7-k3-history-sent-again.md), whose known remainder named a false alert only for an agreement.
+
+## The fix
+
+None was made for it. `8d11b2c` changed how the rules follow a jump back in time, and raises no alert on those 34 readings, nor on all 346 of the run. `01c2cc0` raises four false alerts on the 346.
+
+## The test
+
+`gate-true` and `true-alerts` in the plans `field` and `upgrade` fail when the loggers' histories fall so, which they did in that one run.
+
+## Attempts to break it
+
+Only those replays, and the later runs of these plans.
+
+## What it cost
+
+Nothing of its own.
