@@ -146,7 +146,8 @@ func (j *Judge) list(e *Event) {
 	whole := len(got) == len(e.Answer.Readings) && len(got) <= limit && slices.Equal(got, own[len(own)-min(len(got), len(own)):])
 	j.need(whole && (len(got) == len(own) || e.Answer.Next != nil), "true-lists", e, "%d readings listed, of %d", len(e.Answer.Readings), len(own))
 	j.need(e.Answer.Size >= j.known(e), "not-stale", e, "a list from a log of %d, where it had %d", e.Answer.Size, j.known(e))
-	j.need(e.Answer.Size >= j.current(e), "not-old", e, "a list from a log of %d, where %d had been saved 5.5 s before", e.Answer.Size, j.current(e))
+	_, last := j.latest(sensor, e.Answer.Size) // nothing can be added among the numbers that the log has passed
+	j.need(e.Answer.Size >= j.current(e) || last >= before-1, "not-old", e, "a list from a log of %d, where %d had been saved 5.5 s before", e.Answer.Size, j.current(e))
 }
 
 func (j *Judge) outcomes(e *Event, crowded func(int) bool) {
