@@ -32,6 +32,8 @@ impl Machine {
         let (dag, round, now) = (&self.dag, self.ledger.speculated() + 1, self.cx.now);
         // A closed round may wait for a vertex of its own, for its anchor's, or for the seal that its anchor names.
         let is_lacking = self.fetch.target().is_some() || dag.is_closed(round);
+        // A log that is backed up waits for its own disk, and not for its peers.
+        let is_lacking = is_lacking && !self.storage.is_backed_up();
         let lacking = is_lacking.then(|| Impasse { log_size: self.storage.frontier().size(), round });
         let since =
             self.impasse.lacking.filter(|&(earlier, _)| Some(earlier) == lacking).map_or(now, |(_, at)| at);
