@@ -48,6 +48,19 @@ a salvaged node that has pruned its journal is lost, so they were beyond the bou
 ## What is left
 
 A receipt does not wait for the sync of its seal. A node that loses power in that moment has only its own vote for the head, which may be a wrong guess and so proves nothing, and it follows the rival.
-To close this, every receipt would wait for one more sync, and a node with a slow disk would stop serving. `known_issue_a_node_that_lost_its_seal_in_a_power_cut_stops_at_a_rival` shows it.
+`known_issue_a_node_that_lost_its_seal_in_a_power_cut_stops_at_a_rival` shows it.
+
+Nothing that the node does after the power cut can cure this. Take two histories, in both of which it has synced its vote for a head. In the first that head is sealed, the node gives a receipt, and the power fails before the next sync.
+In the second the head was a wrong guess, and the power fails at the same point. The disks are alike, and then the same seal of another head arrives. The first node must stop. The second is in a valley within its bound, and must go on.
+
+So the only cure is to sync a seal before its entries are shown. That was built, and taken back. A node with a slow disk then shows its log late, though the quorum does not need it:
+
+| Simulated, seed 1: p99 until a follower sees a reading | Now | With the cure |
+|---|--:|--:|
+| Two of seven nodes with syncs of 2 s, and 10% loss. The limit is 1 s | 189 ms | 9,882 ms |
+| `slow-quorum`. The limit is 4.8 s | 4,553 ms | 5,326 ms |
+
+That makes gates late within the fault bound, which is worse than a fork beyond it that one node fails to notice. Every node that kept the seal still stops, and the receipt proves the fork.
+To wait for the sync only briefly would narrow the gap on quick disks, and leave it on slow ones. That was not tried.
 
 A node whose log was salvaged without any seal appends nothing of a rival, but has no seal of its own to name, and stays in `catching_up`.
