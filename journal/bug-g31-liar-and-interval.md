@@ -25,6 +25,9 @@ They go to the same nodes each time. A reading that only liars had would hold up
 At 1,200 bytes a second, the copies and an interval's receipts crowded each other out: a gauge settled 14 readings of 100, where it had settled 68. On a thin link the copies now wait while old receipts are collected.
 It then settled 86 of 115, against 93 before the fix.
 
+With 20% loss and 18 seeds, one liar among four left 3 readings of 450 out of the log for 3 s, and 1 on a link of 300 ms. Four liars in a row among 16 left none, but 14 on the slow link.
+Only one node that has the reading is correct then, and there is time for few tries.
+
 ## What it cost
 
 With 16 simulated nodes and 20% loss, a reading takes 2,250 bytes, where it took 1,155. With four scripted nodes and no loss it takes about 170 more.

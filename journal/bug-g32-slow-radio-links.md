@@ -28,7 +28,7 @@ In `crates/firmware/tests/firmware/link.rs` are `a_further_node_cannot_have_a_re
 - **The first form ended at 3 s, and asked two nodes a round.** A late reading then held up the next ones. With a third of the nodes censoring on the slow link, 15 seeds of 18 missed.
 - **It choked thin links.** At 1,200 bytes a second and no loss, a gauge settled 22 readings of 100, where it had settled all. At 8,000, one that reports five times a second had 58 late readings of 115, where it had none.
   To tell a thin link from a long one by its round trips would let one liar turn hedges off, by answering before it is asked. So the gauge is now told the link's rate, and hedges only where there is room. Both cases are as before.
-- **[K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) were run again,** with slow links, slow seals and slow disks added. In 1,560 runs no reading was falsely called saved or dropped, and no gauge was stuck.
+- **[K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) were run again,** with slow links, slow seals and slow disks added. In 2,340 runs no reading was falsely called saved or dropped, and no gauge was stuck.
   Readings were doubled only where the spool was set back three times or more.
 
 ## What it cost
@@ -47,12 +47,15 @@ These are simulated, with seeds 1 to 18. Each link loses 20% each way unless it 
 | 30 to 70 ms, and 2 nodes of 7 die | 1.6 to 2.1 s | 1.6 to 1.7 s | 732 | 742 |
 | 30 to 70 ms, and 5 nodes of 16 censor | 1.5 to 2.4 s | 1.6 to 1.7 s | 735 | 747 |
 
+One run of `radio-gauges` on 1,000 simulated nodes for 40 s had a p99 of 1.73 s and 1,126 bytes, within its 1,200. An earlier one had 1.87 s and 1,096.
+`radio-deaths` passed on seven real nodes with 300 gauges, at 1.70 s.
 With scripted nodes that all take 2.2 s for a seal, a reading takes 5,400 bytes, where it took 3,500. The library takes 116 kB of flash, where it took 109, and a gauge 4,504 bytes of RAM, where it took 3,864.
 `Settings` and `tw_config` have a new field, `bytes_per_s`, so firmware must be built again. C code that leaves it at 0 gets no hedges.
 
 ## What is left
 
 - A gauge that reports five times a second still misses on the slow link. Its readings share a request, so most need a second round trip for their own receipts, and each waits for all before it.
-  It would take a request and a hedge for each reading. `known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link` shows it.
+  A request for each reading at once, with old receipts asked for twice, took the p50 from 3.7 to 1.4 s in six seeds, but the p99 only to 3.8 to 6.2 s. Quicker repeats did no better. Neither was kept.
+  It would take a hedge for each reading too. `known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link` shows it.
 - A link of under 8,000 bytes a second, or with an `answer_wait` of over 1.2 s, has no hedges. Loss, or three liars in a row, can make a reading late there as before.
   `known_issue_on_a_thin_link_three_liars_in_a_row_delay_a_receipt_by_3_s_at_most` shows it.

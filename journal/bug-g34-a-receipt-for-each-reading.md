@@ -32,7 +32,7 @@ This was not run with real slow disks.
 
 ## What it cost
 
-After slow disks or an outage, a liar can hold an old receipt for 5.4 s, where it had 1.2 s. Nodes that are not upgraded ignore the option.
+After slow disks or an outage, a liar can hold an old receipt for over 5 s, where it had 1.5 s, and for longer while it gives others, until it has needed 64 repeats too many. Nodes that are not upgraded ignore the option.
 
 ## What is left
 
