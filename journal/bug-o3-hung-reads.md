@@ -46,14 +46,24 @@ since after an outage thousands of gauges need their old receipts. Over CoAP, `/
 
 ## Attempts to break it
 
-The outside check's plan `hung`, unchanged, with four nodes, 150 gauges and seed 5, had broken `in-time` and `coap-in-time`. Now every check held, with 53,396 answers timed.
+The outside check's plan `hung`, unchanged, with four nodes, 150 gauges and seed 5, had broken `in-time` and `coap-in-time`. Now every check held, with 53,396 answers timed, and again with seed 106.
+`audit/run -power`, cut down to four nodes, 300 sensors and faults of 3 s, passed all 27 checks that had cases. These runs, and those below, were the author's, on a development build.
+
+| Four real nodes, one of which hangs in the log's files alone | Result |
+|---|---|
+| Its writes hang while 64,000 readings are saved | Its log stopped at 16,613 entries, and it went to `catching_up`, in 41 MB. It was level a second after the writes went on |
+| Its reads hang while a wiped peer catches up | The peer was `healthy` after 8 s, and after 10 s with no hang |
+| Both hang, and it gets SIGTERM | It exited with its message after 40 s. Restarted, it was level, and its log passed the audit |
+| Nothing hangs, and a wiped node fetches 120,000 entries | 0.4 to 0.5 s, and 0.7 s before this fix |
+
+Reading turned up one new fault, which is mended: a node that trusts its lost journal took its own backed-up log for entries that no peer has. `a_trusted_node_whose_log_is_backed_up_does_not_give_up_on_its_peers` covers it.
 
 The first script, unchanged, still freezes the node by way of `/proc`. To read that file with another call would only have hidden it from the script.
 A second reader tried the first fix's limits, on [paused nodes and slow disks](bug-n4-hung-disk.md#attempts-to-break-it), and found no false alarm.
 
 ## What it cost
 
-A node has three more threads, and a read for a peer takes one more step. One read that hangs for five minutes now stops a node that could still have voted.
+A node has three more threads, and a read for a peer takes one more step. Those reads are done in the order asked, so on a slow disk each liar can put eight ahead of a correct peer's. One read that hangs for five minutes now stops a node that could still have voted.
 Firmware from before this fix takes the node's word for silence, and leaves when its own time is up. The simulator still writes and reads pieces at once, so only the tests above and real nodes run the new jobs.
 
 `tidewatch_disk_free_bytes` can be 2 s old, and stands still while the scrub's read hangs. A node that is paused in the middle of a turn for over 5 s refuses clients until that turn has ended.
