@@ -81,7 +81,7 @@ impl FirstMemory {
             let track = Track::new(window.upgrade(None), down_since, is_low);
             // If it was in a history or had only just started, its window must fill once it is past `heard_ms`.
             let measured_ms = if track.newest_ms() < heard_ms { 0 } else { heard_ms.min(now_ms) };
-            let tracks = Tracks::new(track, Vec::new());
+            let tracks = Tracks::new(track, Vec::new(), heard_ms);
             Gauge { tracks, heard_ms, measured_ms, whole_ms, is_timely, ..Gauge::default() }
         };
         self.convert(gauge, |(since, figure, evidence), gauge| {
@@ -123,7 +123,7 @@ impl SecondGauge {
             None => {}
         }
         Gauge {
-            tracks: Tracks::new(track, left),
+            tracks: Tracks::new(track, left, heard_ms),
             heard_ms,
             measured_ms,
             whole_ms,

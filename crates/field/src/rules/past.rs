@@ -60,6 +60,11 @@ impl Novelty {
     pub(super) fn is_copy(self) -> bool {
         matches!(self, Self::Copy { .. })
     }
+
+    /// Whether it is taken for a copy, wherever that is the safe side.
+    pub(super) fn is_doubted(self) -> bool {
+        self.is_copy() || self == Self::Unsure
+    }
 }
 
 impl Flood {
@@ -84,8 +89,7 @@ impl Past {
         }
         let spans = self.spans.iter().filter(|(first, last)| (*first..=*last).contains(&print.0));
         // From new readings, a clock that was set back does not leap ahead to times that it gave long ago.
-        let is_leap = self.recent.back().is_some_and(|newest| newest.0 == trusted_ms)
-            && print.0.saturating_sub(trusted_ms) > rule.silent_after_ms;
+        let is_leap = self.ends_at(trusted_ms) && print.0.saturating_sub(trusted_ms) > rule.silent_after_ms;
         match spans.map(|(_, last)| last - print.0).min() {
             Some(back_ms) if is_leap || back_ms <= DAY_MS + rule.window_ms + rule.hold_ms => {
                 return Novelty::Unsure;
@@ -115,6 +119,11 @@ impl Past {
     pub(super) fn flood_at(&self, print: Print, has_jumped: bool) -> Option<Flood> {
         let is_within = |flood: &Flood| has_jumped && flood.explains(print.0, flood.peak);
         self.floods.iter().rev().copied().find(|flood| flood.first == print || is_within(flood))
+    }
+
+    /// Whether the last reading that was new has this time.
+    pub(super) fn ends_at(&self, time_ms: u64) -> bool {
+        self.recent.back().is_some_and(|newest| newest.0 == time_ms)
     }
 
     pub(super) fn is_newest(&self, print: Print) -> bool {

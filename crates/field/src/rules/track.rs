@@ -29,6 +29,8 @@ pub(super) struct Tracks {
     pub(super) past: Past,
     /// The time of the last reading that was not taken for a copy.
     trusted_ms: u64,
+    /// The window as it was before a silence emptied it, until a reading in order shows that no wild timestamp made that.
+    before_silence: Option<Box<Window>>,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -79,9 +81,10 @@ pub(super) struct Verdict {
 }
 
 impl Tracks {
-    pub(super) fn new(present: Track, left: Vec<Track>) -> Self {
-        let past = Past::until(left.first().unwrap_or(&present).newest_ms());
-        Self { trusted_ms: present.newest_ms(), present, left, past }
+    /// For a gauge whose earlier readings are not known. Times after `heard_ms` may be wild, and cover nothing.
+    pub(super) fn new(present: Track, left: Vec<Track>, heard_ms: u64) -> Self {
+        let past = Past::until(left.first().unwrap_or(&present).newest_ms().min(heard_ms));
+        Self { trusted_ms: present.newest_ms(), present, left, past, before_silence: None }
     }
 
     /// Notes that readings are missing, whichever track is the true one.
@@ -94,18 +97,16 @@ impl Tracks {
         let noted = self.past.note(rule, print, self.trusted_ms);
         // A gauge can give many readings within one timestamp, and they can be alike.
         let novelty = if at.time_ms == newest_ms && !self.present.is_doubted { Novelty::New } else { noted };
-        let (is_new, is_doubted) = (novelty == Novelty::New, novelty.is_copy() || novelty == Novelty::Unsure);
+        let (is_new, is_doubted) = (novelty == Novelty::New, novelty.is_doubted());
         let is_out_of_order = is_new && self.trusted_ms.saturating_sub(at.time_ms) > bucket_ms(rule);
         // But a level that repeats an earlier one of its timestamp need not be the last of them.
         let is_superseded =
             is_new && noted.is_copy() && !self.past.is_newest(print) && rule.take != Take::Sum;
-        self.change_track(rule, at.time_ms, is_new, is_doubted);
+        self.change_track(rule, at.time_ms, novelty);
         if is_superseded {
-            self.present.doubt_with(
-                rule,
-                Ceiling::default(),
-                at.time_ms.saturating_add(rule.silent_after_ms),
-            );
+            // It bears on a rise until the window's start has passed the next reading.
+            let next_by_ms = at.time_ms.saturating_add(rule.silent_after_ms);
+            self.present.doubt_with(rule, Ceiling::default(), next_by_ms);
         } else if let Novelty::Copy { is_in_turn } = novelty
             && (!is_in_turn || self.past.has_shared_times())
         {
@@ -122,14 +123,16 @@ impl Tracks {
         // A reading that is a little late belongs in the window that was left.
         let late_ms = at.time_ms..=at.time_ms.saturating_add(rule.silent_after_ms);
         let near = self.left.iter_mut().rfind(|left| late_ms.contains(&left.newest_ms()));
-
         let is_old = is_doubted || is_superseded || near.is_some();
         track.has_own_clock |= is_out_of_order && near.is_none();
         if let Some(left) = near.filter(|_| !novelty.is_copy() && !track.has_own_clock) {
             figure = figure.or_higher(left.window.add_late(rule, at, value, is_new));
         }
+        let is_replayed = track.replayed.is_some_and(|flood| flood.explains(at.time_ms, figure.least));
+        let is_unexplained = novelty == Novelty::Unsure && figure.most > rule.above && !is_replayed;
         // A new reading out of order shows that times are wrong, its own perhaps, or that readings were missing.
-        if is_out_of_order {
+        // A flood at a time that had none is new too.
+        if is_out_of_order || is_unexplained {
             self.break_off();
             self.present.unbroken_since = (rule.window_ms + rule.hold_ms == 0).then_some(at.time_ms);
         }
@@ -137,7 +140,6 @@ impl Tracks {
         let is_held = track.weigh(rule, figure.most, !is_superseded);
         track.is_low |= is_held && !is_old;
 
-        let is_replayed = track.replayed.is_some_and(|flood| flood.explains(at.time_ms, figure.least));
         Verdict {
             is_above: figure.least > rule.above && (is_new || !novelty.is_copy() && !is_replayed),
             is_surely_low: track.is_low && (is_new || self.left.iter().all(|left| left.is_low)),
@@ -150,9 +152,14 @@ impl Tracks {
     }
 
     /// Makes present the track that a reading of this time belongs to.
-    fn change_track(&mut self, rule: &Rule, time_ms: u64, is_new: bool, is_doubted: bool) {
-        // After a clock was set back, a copy can be dated ahead of the gauge's present.
-        if time_ms < self.present.newest_ms() || is_doubted && !self.present.is_doubted {
+    fn change_track(&mut self, rule: &Rule, time_ms: u64, novelty: Novelty) {
+        let (is_new, is_doubted, last_ms) = (novelty == Novelty::New, novelty.is_doubted(), self.trusted_ms);
+        // After a clock was set back, a copy can be dated ahead of the gauge's present. But a track that goes on
+        // from distant readings to those of the last day is still the same.
+        let goes_on = time_ms.saturating_sub(self.trusted_ms) <= rule.silent_after_ms
+            && !self.past.ends_at(self.trusted_ms)
+            && !self.left.is_empty();
+        if time_ms < self.present.newest_ms() || is_doubted && !self.present.is_doubted && !goes_on {
             self.split(rule, time_ms, is_new);
         }
         // So what may be a copy never moves on a track that was sure of its readings.
@@ -168,7 +175,29 @@ impl Tracks {
             self.present.join(rule, side, time_ms);
         }
         self.present.is_doubted = is_doubted;
-        self.trusted_ms = if is_doubted { self.trusted_ms } else { time_ms };
+        self.trusted_ms = if is_doubted { last_ms } else { time_ms };
+        if is_new && rule.take != Take::Latest {
+            self.bridge_silence(rule, last_ms, time_ms);
+        }
+        // The readings that it jumps back from may have been copies too, and then nothing is known of its window.
+        if novelty == Novelty::Distant
+            && last_ms.saturating_sub(time_ms) > rule.silent_after_ms.max(rule.window_ms)
+        {
+            self.present.break_off();
+        }
+    }
+
+    /// If a new reading goes back to where a silence began, its figure is also taken with the window of that time.
+    fn bridge_silence(&mut self, rule: &Rule, last_ms: u64, time_ms: u64) {
+        let kept = self.before_silence.take();
+        if time_ms.saturating_sub(last_ms) > rule.silent_after_ms.max(rule.window_ms) {
+            self.before_silence =
+                (self.present.window.len() > 0).then(|| Box::new(self.present.window.clone()));
+        } else if let Some(window) = kept.filter(|it| (it.newest_ms()..last_ms).contains(&time_ms)) {
+            let doubt = self.present.doubt_with(rule, Ceiling::default(), time_ms);
+            doubt.rivals.insert(0, *window);
+            doubt.rivals.truncate(RIVALS_MAX);
+        }
     }
 
     /// Leaves the present track to wait, and goes on with one like it that ends no later than `time_ms`.
@@ -277,10 +306,11 @@ impl Track {
     }
 
     /// Allows for the figure of `other` too, until a window has passed since `since_ms`.
-    fn doubt_with(&mut self, rule: &Rule, mut other: Ceiling, since_ms: u64) {
+    fn doubt_with(&mut self, rule: &Rule, mut other: Ceiling, since_ms: u64) -> &mut Doubt {
         other.join(rule, self.ceiling(rule), 0);
         let doubt = self.doubt.get_or_insert_default();
         (doubt.ceiling, doubt.since_ms) = (other, doubt.since_ms.max(since_ms));
+        doubt
     }
 
     fn ceiling(&self, rule: &Rule) -> Ceiling {

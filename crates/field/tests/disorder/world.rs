@@ -102,9 +102,10 @@ fn events(
     logger: Logger,
 ) -> Vec<Event> {
     let (mut log, mut made, mut now) = (Vec::new(), Vec::<Event>::new(), 0);
-    let (wrong_by, overlap) = (rng.random_range(2..90), [2, 3, 8][rng.random_range(0..3)]);
+    let (wrong_by, overlap) =
+        (rng.random_range(2..90), [2, 3, 8, 2, 3, 8, 2, 3, 8, 50][rng.random_range(0..10)]);
     let (turn, has_gaps) = (rng.random_range(3..count - 10), rng.random_bool(0.4));
-    let (calm, end) = ([0.0, 0.7][rng.random_range(0..2)], count * step + 720);
+    let (calm, end) = ([0.0, 0.7][rng.random_range(0..2)], count * step + 900);
     for number in 0.. {
         let is_dry = number >= count;
         now += if is_dry { 10 } else { rng.random_range(1..=step) };
@@ -113,7 +114,7 @@ fn events(
             Clock::SetBack if number >= turn => now - wrong_by,
             Clock::SetRight if number < turn + 8 => now + wrong_by / if number < turn { 1 } else { 2 },
             Clock::MonthAhead if number < turn => now + MONTH,
-            Clock::Wild if !is_dry && rng.random_bool(0.05) => {
+            Clock::Wild if (1..count).contains(&number) && rng.random_bool(0.05) => {
                 now + rng.random_range(2 * step..300) * [-1, 1][rng.random_range(0..2)]
             }
             _ => now,
