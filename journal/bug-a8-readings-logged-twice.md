@@ -6,50 +6,50 @@ Status: partly fixed.
 
 At `01c2cc0`, 16 mm of rain that were logged twice gave "above 30 mm (32 mm)". And one old reading of a falling river, sent again, gave "The river is rising fast".
 
+The first fix left more. A history raised its old floods again. A rise at the moment when a clock was set back had no alert, so that an agreement could get its all-clear too soon. And `verify` refused true documents of older followers.
+
 ## The cause
 
-A reading that was dated before the newest was counted at the newest time, and every reading counted in full.
+A reading that was dated before the newest was counted at the newest time, and every reading counted in full. The first fix knew a copy only while it was in the window, and took every other late reading for one that had been held back.
 
 ## The fix
 
-A late level is tested only against readings that are dated before it, and takes its own place in the window. One that the window holds already is passed over.
+[The rules now tell copies from new readings](bug-a3-a7-k3-history-sent-again.md#the-fix). A copy raises nothing, but counts against `clear`, since a fresh reading can look alike. A new reading that is a little late counts both at its own
+place and as if it followed the newest. A history from further back than the last 40 readings raises no flood that it enters by that flood's very first reading, or in the middle, as long as its figure is no higher than it was.
+A window outlives one timestamp that is far ahead.
 
-Rain cannot simply be passed over, since a bucket can tip twice within one timestamp, and the two readings are then alike. So a sum has two figures, without the readings that may be copies and with them.
-An alert needs the first, and `clear` needs the second. In between, the answer is `unknown`, which is the truth. A reading may be a copy if it comes late, at a time for which its bucket holds as much already.
-Of those that repeat the reading just before them, only the window's largest is doubted.
+A bucket can tip twice within one timestamp, and the two readings are then alike. Of those that repeat the reading just before them, only the window's largest is doubted. An alert needs the sum without it, and `clear` the sum with it.
+
+`verify` also runs the rules of `01c2cc0`, which are kept in `rules/earlier.rs`. It refuses a document of theirs that a copy tipped. It passes an all-clear that the present rules could give too, and an alert that they cannot rule out.
+Of the rest it says `UNVERIFIED`, with exit code 3.
 
 ## The test
 
-`a_reading_that_is_logged_twice_raises_no_alert` in `field/tests/rules.rs` fails without the fix. `rain_that_comes_late_or_in_tips_that_look_alike_is_counted` is for honest gauges.
-The first case was run again on four real nodes: the program of `01c2cc0` raised both alerts, and the new one neither.
+In `field/tests/rules.rs`, `a_reading_that_is_logged_twice_raises_no_alert` fails with the rules of `01c2cc0`. `history_that_is_sent_again_raises_no_old_flood`, the two `a_rise_at_the_moment_when_a_clock_is_set_back_…` and the two
+`an_older_followers_…_is_verified` were expected failures. The last two now get what is derived from `verify`'s own `Deriver`, with the same logs and assertions. `an_older_followers_false_documents_are_not_verified`,
+`a_long_history_raises_no_old_flood_…` and `a_logger_that_sends_all_its_history_each_time_…` are new.
+
+The first case of rain was run again on four real nodes. The program of `01c2cc0` raised the alert, and the new one said `unknown`. The new `verify` refused the old program's false all-clear of A7.
+It passed that alert of 32 mm, whose log is also that of two true tips.
 
 ## Attempts to break it
 
-Its author searched 30,000 logs in which 15% of the readings were followed by a random part of the history, against the same readings in order. A sum raised an alert that the ordered log did not in 1,150 of 10,000;
-the shortest of these have two readings that are each doubled at once. A rise did so in 44 of 10,000, where the level was taken to move evenly over readings that the history had skipped. A level never did under a present date.
+The [search of A3](bug-a3-a7-k3-history-sent-again.md#attempts-to-break-it) counts false and missing alerts too. With a right clock, history or overlap, no flood lacked its `alert`, and 403 of 4,000 logs had a false alert, where `65501da` had 1,816
+and `01c2cc0` 2,540. Those that were read are of an agreement with a gauge that was kept high for safety. In 36,000 logs of an earlier run, every document that `earlier.rs` gave was the one that the source of `01c2cc0` gives.
 
 Doubting every repeat was weighed and not taken. At 30 mm an hour, a bucket of 0.2 mm with timestamps in minutes would never have an alert.
 
-A second reader looked for a `clear` that the doubt brings in, in 30,000 logs with readings that share a timestamp, and found none: from the doubted tip on the gate says `unknown`, until the rain has drained to the clearing level.
-`rain_that_is_too_much_only_with_tips_that_look_alike_is_not_clear_until_it_has_drained` now holds that. The same search did find false all-clears where a late reading took "its own place" after a clock was set back. They are mended, and told under
-[A3](bug-a3-a7-k3-history-sent-again.md).
-
 ## What it cost
 
-A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. After a clock is set back by a few minutes, rain may give `unknown` where it would have given `alert`.
+A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. So it does if a clock is set back and the flood's reading repeats an earlier one exactly,
+or if it is set back into a forgotten flood and the new one is no higher. A reading of a falling river that was held back for some minutes can raise a false rise, as at `01c2cc0`: its log is that of a rise when the clock is set back.
 
 ## What is left
 
-Both of these err toward an alert, and each has a `known_issue_` test in `rules.rs`.
+Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear in a flood.
 
-- Two readings of one window that are each logged twice in a row can raise a false alert. The log is the same as that of four true tips, so only the gauge can prevent it.
-- History that holds an old flood raises it again, and its all-clear too, under their old dates. The gate says `alert` meanwhile. That log is the same as that of a true flood after the clock was set back, which must have its alert.
-  Remembering the exact times of past alerts would catch a history that includes a flood's first reading. That was not tried.
-
-One errs the other way, though the gate goes only as far as `unknown`. Rain that passes the threshold by no more than the doubted tip has no alert document (`known_issue_rain_that_is_one_tip_too_much_…`). The search found the same for a short rise or rain
-at the moment when a clock is set back. Each log is the same as one with a copy or a late reading, which must raise nothing. The fix was kept, since a gate that treats `unknown` as a flood is safe.
-For the documents, such a gauge stays low, so an agreement can get its all-clear while it and another are rising. Both have a `known_issue_a_rise_at_the_moment_when_a_clock_is_set_back_…` test.
-
-Followers of `01c2cc0` did raise those alerts, and the present rules do not derive them, so `verify` refuses those true documents. It also refuses their all-clear of an agreement after two floods, which refers to the first alert and not the last
-([A9](bug-a9-second-flood-has-no-alert.md)). To pass these, `verify` would need the older rules, which also derive false all-clears.
-The two `known_issue_an_older_followers_…` tests show both. The alerts in them were compared with those that the rules of `01c2cc0` give for logs of the same form.
+- **Tips that look alike.** 0:12 0:12 15:12 15:12 is 24 mm from a logger that doubles, which must raise nothing, and 48 mm from a bucket that tips twice, which must. Likewise 30.2 mm in like tips is 30 mm with one of them doubled.
+  The log is the same, so no rule is right in both (`two_readings_that_are_each_logged_twice_…`, `rain_that_is_one_tip_too_much_…`). Only the gauge can prevent it, by giving each reading its own time.
+- **Rain that is dated hours wrong** has no alert (`rain_that_is_dated_hours_wrong_…`). Its log is that of rain which did fall hours ago and was held back. The gate says `unknown`.
+- **A history of more than 16 floods** raises the oldest again (`a_history_of_seventeen_floods_…`), and so can one that leaves out a flood's first reading. Any bounded memory forgets, and a flood that is not remembered must have its alert.
+- **`verify` can refuse a true document of a follower between `01c2cc0` and this fix,** on readings out of order (`an_alert_that_only_the_rules_of_65501da_gave_…`). It would have to keep those rules too, which was not done.

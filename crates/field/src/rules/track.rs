@@ -230,6 +230,8 @@ impl Tracks {
 
 impl Track {
     pub(super) fn new(window: Window, down_since: Option<u64>, is_low: bool) -> Self {
+        // Earlier rules ended a hold only at the reading after a gap.
+        let down_since = down_since.filter(|_| window.unbroken_since.is_some());
         Self { unbroken_since: window.unbroken_since, window, down_since, is_low, ..Self::default() }
     }
 
@@ -325,4 +327,9 @@ impl Track {
 /// The time that is as long before `to_ms` as this one is before `from_ms`.
 fn moved(time_ms: u64, from_ms: u64, to_ms: u64) -> u64 {
     to_ms.saturating_sub(from_ms.saturating_sub(time_ms))
+}
+
+#[test]
+fn a_hold_does_not_run_through_a_gap_at_which_an_earlier_bookmark_ends() {
+    assert_eq!(Track::new(Window::default(), Some(5), false).down_since, None);
 }
