@@ -13,7 +13,19 @@ The nodes must ask a quorum, [fetch what they lack](bug-t4-needed-laggard.md), w
 
 ## What was tried
 
-[The earlier attempts](regrouping.md) stand. Nothing new was tried.
+[The earlier attempts](regrouping.md) stand. A trace of the slowest seed showed one plain fault. A laggard asks for its first pieces before it has measured a round trip, and guesses 60 ms. So every peer timed out before it could answer,
+and was then left alone for eight of the true retries, or 4.5 s. Until a round trip is known, a peer now gets 2 s. `a_node_on_a_long_link_waits_for_its_first_piece_until_it_knows_the_round_trip` tests that.
+
+These are the seconds to the first reading, in 18 seeds of `far-regroup`.
+
+| Each on top of the last | Least | Median | Most | Seeds over 9 s | |
+|---|--:|--:|--:|--:|---|
+| Before | 5.1 | 7.4 | 11.4 | 6 | |
+| A peer gets 2 s until a round trip is known | 5.1 | 6.5 | 11.4 | 1 | Kept |
+| The first window grows with the round trip | 4.9 | 6.6 | 13.3 | 1 | No gain |
+| First requests go twice, and so do those for a piece's last 12 fragments | 4.7 | 5.9 | 11.1 | 1 | Not kept: it still misses in 15 seeds, and sends more on the thin links that are often the long ones |
+
+What is left is a chain of round trips, each of which a lost datagram can double: the hello, three or four for a piece, the echo, the seal, and the gauge's own. That is over 3 s before any dead author is replaced, and [a change of author](bug-t5-long-round-trips.md) takes several more.
 
 ## The test
 
