@@ -53,3 +53,7 @@ X starts on the same disk in both, and the others can send it the same messages,
 needs X's vote in that round or a later one. The slot can close only with X's vote, and its author may now show vertex B, or be dead. So X votes for B or for nil, and in the second run that is a second vote.
 To skip the slot's round altogether would not help: X cannot know how many rounds its disk has forgotten, and the next ones need this one closed. Only a counter outside the disk could tell the runs apart.
 `known_issue_a_node_with_an_old_disk_does_not_vote_twice` is the second run.
+
+That argument speaks of this protocol's slots, so we asked whether another could let X abstain. None can. Call the other nodes that are up A and B, where B is f of them, and the f that are down C. In a third run, B lies, C is only cut off,
+and X, B and C have saved a reading that A never heard of. X's disk is then put back, and B acts as in the first run. A and X see just what they see in the first run, where they must go on with B, so they save another reading in the same place.
+It takes f liars and the old disk, which is why that disk counts toward f.

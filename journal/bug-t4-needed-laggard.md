@@ -12,8 +12,16 @@ A vote for a seal signs the root of the whole log, so the node must first fetch 
 
 ## What was tried
 
-Nothing was built. No timer helps, as the wait is the link's. A node could vote from the tree's peaks and each sensor's last number, and fetch the entries later. But a seal would then no longer show that a quorum holds the log,
-on which promise 1 rests, and the user asked that a node catch up before it votes.
+Nothing was built, because two of the user's demands conflict here, and we keep the safe one: a node with an old disk catches up before it votes.
+
+Take a valley of four in which X has been away while B bytes were saved, and another node dies as X returns. No reading can be saved without X's vote. X may not vote until it holds those bytes, and signatures, which are most of them, do not compress.
+So on a link of r bytes a second nothing is saved for B / r seconds, whatever the protocol. B grows with the absence, so no limit can hold. In the test, 80,000 signatures alone are 5.1 MB. The link carries 1.1 MB/s after its losses,
+and the whole entries keep it busy for over 6 s, of which 2 s pass before the death. The measured stall of 8.6 s is not all of that kind: the node also fetches what was sealed in those 2 s, and an author must be replaced.
+
+We looked again at voting from the tree's peaks, and fetching the entries later. An earlier version of this file said that promise 1 forbids it. It does not, since the old entries last by their own seal's signers. But the node would also need each sensor's last number,
+which no seal covers. It could only take the word of f + 1 peers, and the one correct peer that a bare quorum is sure to share with the last seal is too few. So it takes a new format for seals, in every gauge's firmware, as well as leave to vote before catching up.
+
+The node errs on the safe side. It signs nothing while it fetches, readings wait at their gauges, and all are saved afterwards, as the test checks.
 
 ## The test
 
