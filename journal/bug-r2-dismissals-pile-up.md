@@ -41,6 +41,7 @@ Each row is 18 seeds of four real machines on a network in memory, half of them 
 | The same, with them | 94 to 97 | 121 to 124 | 2.0 to 2.9 s |
 | Signs all but seals, and stands and fails | 77 or 78 | 80 or 81 | 2.0 to 2.1 s |
 
+With two liars of seven the pile reached 162 to 181 rounds, and with three of ten 246 to 257, in four seeds each. Those valleys resumed in 2.0 to 4.7 s.
 The limit itself is 67 rounds, and 2 s of each resumption are the returning node's fence. None of the drills' liars plays this, so it was not run on real processes.
 
 The danger is a slot that needs a dismissal, and that no node appeals against. So the rule was applied at all times, and not only at the limit, with the vote after 20 s taken out. All of 600 seeds of the swarm passed so.
