@@ -1,6 +1,6 @@
 # Every run of the outside check
 
-[`outside-check`](../outside-check/README.md) was written, and is run, by people who have not read the node's source. So each cause below is inferred from the record,
+[`outside-check`](../outside-check/README.md) was written, and is run, by people who have not read the node's source, but for [two lookups](#at-65501da-with-wider-plans). So each cause below is inferred from the record,
 unless a bug's own file confirms it. [The list of promises](../docs/promise-list.md) has the verdicts.
 
 Before it came into the project it ran 40 times at `01c2cc0`, on 4 to 130 nodes, and found O1 to O6. No run lost a saved reading, forked a log or logged a forgery.
@@ -138,12 +138,106 @@ The doctor's lies were all caught: 61 in each `short`, and 8 in each `field`. Th
 **The refusals of run 66 were true, though the check failed.** Nodes 3 and 4 had shown round 15, with 3 entries, and were then split off and paused. At 17.16 s, just after the split had changed, they refused eight reads as "catching up".
 Others had by then shown round 25, with 8 entries, and the first entry that these two lacked had been seen 4.3 s before. Both showed round 25 some 40 ms later.
 So they were catching up, as P42 asks. But the check wants 16 rounds or 4.5 s, and a node counts from when it lost touch, which may be before that entry was saved.
-The check was not changed and the run was not repeated, so it stands as failed, and `lull` can fail so again.
+The check was not changed and the run was not repeated, so it stands as failed. The check has [since been replaced](#the-refusals-in-lull).
+
+## At `65501da`, with wider plans
+
+A third person repeated the check, and widened it. They read two things in the node's source: how a node's key is derived, which the fronts need, and the change for N1, when run 109 had failed.
+**No run of `65501da` or later lost a saved reading, forked a log or logged a forgery.** The new plans found two bugs: the C example signed half a row ([O7](bug-o7-c-example-signs-half-a-row.md)),
+and a falling river raised an alert for a rise ([O8](bug-o8-false-rise-after-old-samples.md)).
+
+Each run was made once. Three to five at a time shared eight cores, on a machine whose load was mostly 40 to 180. The run on 49 nodes had those cores to itself after its first 80 s.
+`65501da` and `01c2cc0` were release builds. The later commits were debug builds with less load, run to find faults in new fixes early. Runs 72 to 88 used the check as it was at `65501da`.
+
+| | Commit | `-plan` | Nodes | Seed | Verdict | Cause |
+|--:|---|---|--:|--:|---|---|
+| 72 | `65501da` | `relapse` | 4 | 7 | passed |  |
+| 73 | `65501da` | `dry -wire` | 4 | 7 | passed |  |
+| 74 | `65501da` | `field -gauges 40 -doctor` | 4 | 7 | passed |  |
+| 75 | `65501da` | `chaos -gauges 100 -wire` | 7 | 7 | passed |  |
+| 76 | `65501da` | `known` | 7 | 7 | broke coap-in-time, in-time, old-receipts | **T12:** answers up to 0.6 s later than promised, and old receipts at 3.01 s, with the cores 0 to 4% idle and the checker up to 0.3 s late. Five valleys and a build shared the eight cores |
+| 77 | `65501da` | `behind` | 4 | 7 | passed |  |
+| 78 | `65501da` | `disks -gauges 100` | 7 | 7 | passed |  |
+| 79 | `65501da` | `lull` | 7 | 7 | broke true-refusals | The check's fault, as in run 66: see below |
+| 80 | `65501da` | `wayout -gauges 60` | 7 | 7 | passed |  |
+| 81 | `65501da` | `twins -gauges 150` | 13 | 7 | passed |  |
+| 82 | `65501da` | `control` | 13 | 7 | passed |  |
+| 83 | `65501da` | `hung -gauges 150` | 4 | 7 | broke coap-in-time, in-time | **O3,** as in run 62. The cores were 39 to 52% idle |
+| 84 | `65501da` | `rest` | 7 | 7 | broke coap-in-time, in-time, timely | **T12:** 4,000 gauges at once took 3.05 s, and answers were late, with the cores 3 to 10% idle and the checker up to 0.4 s late |
+| 85 | `65501da` | `far -gauges 100` | 7 | 7 | broke timely | **T2:** four stages of nine |
+| 86 | `65501da` | `handover -gauges 100` | 13 | 7 | passed |  |
+| 87 | `65501da` | `jitter` | 4 | 7 | passed |  |
+| 88 | `65501da` | `known` | 49 | 7 | broke coap-in-time | One acknowledgement of 20,838 cases took 552 ms, where 500 are allowed, with the cores 1% idle. The worst timely p99 was 2.4 s, with 16 twins among the faults |
+| 89 | `65501da` | `upgrade -gauges 40 -earlier 01c2cc0` | 4 | 7 | passed |  |
+| 90 | `65501da` | `chaos -gauges 60 -slow` | 7 | 7 | passed |  |
+| 91 | `65501da` | `liars -gauges 40 -doctor` | 4 | 7 | broke tool-keeps | **[O7](bug-o7-c-example-signs-half-a-row.md).** The fronts did not yet speak HTTP/2, so only Python and the firmware heard their lies |
+| 92 | `65501da` | `liars -gauges 40` | 4 | 8 | broke tool-keeps, true-tools | **O7,** seven times. `true-tools` was the check's fault: it wanted `audit` to pass a liar |
+| 93 | `65501da` | `liars -gauges 40 -doctor` | 7 | 9 | broke whole-rows | **O7,** seven times |
+| 94 | `65501da` | `mistakes -doctor` | 4 | 7 | the valley did not finish | The check's fault: a mistake in a rule for `nft` |
+| 95 | `65501da` | `mistakes -doctor` | 4 | 7 | broke refuses | The check's fault: it gave a second follower 3 s to refuse a state file, which is just how long that waits for the lock. It now has 6 s |
+| 96 | `65501da` | `mistakes -doctor` | 7 | 7 | passed |  |
+| 97 | `65501da` | `short -doctor` | 4 | 7 | passed |  |
+| 98 | `65501da` | `behind -gauges 100` | 4 | 8 | broke not-old | **N1:** 180 old answers, by the check that was new here |
+| 99 | `65501da` | `liars -gauges 30` | 4 | 10 | broke not-old, whole-rows | **N1, O7** |
+| 100 | `65501da` | `liars -gauges 20` | 4 | 10 | broke not-old, stays-up, tool-keeps, whole-rows | A control, in which half of the tools' syncs did nothing. The firmware lost a reading and the follower could not start, which were both caught. `tidewatch gauge` lost none. N1, O7 |
+| 101 | `01c2cc0` | `liars -gauges 30` | 4 | 10 | broke coap-403, coap-form, coap-stale, never-back, not-old, says-unwell, stays-up, tool-keeps, tool-serves | A control. The gauge lost 69 rows, and the firmware, which needs `/l`, was stuck. The rest is O1, O2, N1, and the newer formats. No gate was misled, so this does not show that the fronts can do that |
+| 102 | `f6a33f3` | `upgrade -gauges 30 -earlier 65501da` | 4 | 11 | broke gate-true, true-alerts | **[O8](bug-o8-false-rise-after-old-samples.md),** in the rules of `65501da` |
+| 103 | `f6a33f3` | `liars -gauges 30` | 4 | 11 | broke not-old, whole-rows | **N1, O7** |
+| 104 | `8d11b2c` | `field -gauges 30` | 4 | 12 | broke not-old | **N1** |
+| 105 | `8d11b2c` | `upgrade -gauges 30 -earlier 01c2cc0` | 4 | 12 | passed |  |
+| 106 | `8d11b2c` | `upgrade -gauges 30 -earlier 65501da` | 4 | 13 | passed |  |
+| 107 | `8d11b2c` | `hung -gauges 100` | 4 | 12 | passed |  |
+| 108 | `ee08f9a` | `short -gauges 100 -doctor` | 4 | 14 | passed |  |
+| 109 | `ee08f9a` | `behind -gauges 60` | 4 | 14 | broke not-old | The check's fault: five lists ended before a number that the old log had passed, so they were complete. The mended check passes this record, and still fails that of the run of `behind` at `65501da` |
+| 110 | `ee08f9a` | `liars -gauges 30 -doctor` | 4 | 14 | broke not-old | The same fault of the check's. The mended one passes this record |
+| 111 | `ee08f9a` | `lull -slow` | 7 | 14 | passed |  |
+| 112 | `ee08f9a` | `dry -wire` | 4 | 14 | passed |  |
+| 113 | `ee08f9a` | `chaos -gauges 40 -wire` | 7 | 14 | passed |  |
+| 114 | `6d8804f` | `control -gauges 40` | 7 | 15 | passed |  |
+| 115 | `6d8804f` | `wayout -gauges 40` | 7 | 15 | passed |  |
+| 116 | `6d8804f` | `upgrade -gauges 30 -earlier 65501da -slow` | 4 | 15 | passed |  |
+| 117 | `6d8804f` | `known -gauges 40` | 7 | 15 | passed |  |
+| 118 | `6d8804f` | `disks -gauges 40 -slow` | 7 | 15 | passed |  |
+| 119 | `6d8804f` | `relapse` | 4 | 15 | passed |  |
+| 120 | `6d8804f` | `field -gauges 20 -slow` | 4 | 15 | passed |  |
+| 121 | `6d8804f` | `mistakes -doctor` | 4 | 15 | passed |  |
+| 122 | `6d8804f` | `liars -gauges 20 -slow` | 7 | 15 | passed |  |
+| 123 | `6107ec2` | `twins -gauges 40` | 13 | 16 | passed |  |
+| 124 | `6107ec2` | `upgrade -gauges 20 -earlier 01c2cc0` | 7 | 16 | passed |  |
+| 125 | `6107ec2` | `lull` | 7 | 16 | passed |  |
+| 126 | `6107ec2` | `behind -gauges 60` | 4 | 16 | passed |  |
+
+| `audit/run` | Verdict |
+|---|---|
+| `-power -seed 7`, at `65501da` | 27 of 27 passed. The worst p99 was 2.1 s, and the slowest resumption 3.3 s |
+| `-power -untimed -sensors 800 -seed 15`, on a debug build of `6d8804f` | 22 of 22 passed |
+
+The doctor's lies were all caught: 65 in each `short`, 8 in `field`, 19 or 20 in each `liars`, and 8 or 9 in each `mistakes`. CI's step ran once, on a debug build, and passed in 77 s.
+
+### The refusals in `lull`
+
+**The check was wrong, and not the node.** P42 allows `not_ready` of a node that is catching up. The documents say when a node must refuse, which is 5 s behind, and do not forbid it sooner.
+A seal bears no time, so a node that gets back in touch cannot know how old the entries are that it lacks. It can only know how long it was away.
+
+- In run 66 two nodes had had no seal for 6.4 s, and lacked five entries, of which the oldest was 4.3 s old. They refused for 40 ms, and then showed those entries.
+- In run 79 a node had been paused 5.2 s before, and had since had only the seals that waited at its socket. It lacked four entries, of which the oldest was 4.1 s old, and refused for 50 ms.
+
+The first replacement allowed only for the first case, and failed the record of the second. The present one passes both records.
+
+### Checks that were changed since
+
+These still need a second reader.
+
+| Check | It was | It is |
+|---|---|---|
+| `true-refusals`, for `not_ready` of a node that has served | True if the node was 16 rounds behind, even if those were empty, or had lacked an entry for 4.5 s | **Never true unless the node lacks a saved entry.** Then it is true as before, or if the node has had no new seal for 4.5 s while it was paused or missed a round for a second. `health_test.go` has eleven histories, of which six are false refusals |
+| `not-old` | There was none | A last number, a list of newest readings or an empty page must hold all that was saved 5.5 s before, unless the request took an old log |
+| `true-refusals` and `coap-in-time`, for a log that may be old | `/l` had to be answered at once. A 503 over HTTP with other words than "catching up" was not judged | Since N1's fix, `/l` may wait 1.5 s and then refuse, and HTTP may say "may be old". Both are false of a node that has kept level for 3 s, on a new seal in each second. P55 does not name `/l` |
+| The readers of `rest`, `lull` and `relapse` | They asked at any time | They send `Cache-Control: max-stale`, and ask `/l` only within 2 s of a reading. Otherwise a node would now call rounds for them, and the valley would never rest. `dry` asks as before |
 
 ## What it still lacks
 
-- Liars other than twins: so no seal that is withheld from a follower (A1), no pile of rounds (K5, R2), and no liar before a gauge (G1, G2, G8).
-- The firmware and Python as clients; CSV headers, SenML and full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks.
-- Slow disks (S2), upgrades (K8), hostile crowds (N5, N9 to N11), and a reader that is cut off with a third of the nodes (K6).
-- A backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`. The loggers' histories did not hit on A3's three patterns at `01c2cc0`.
-- Any run above 31 nodes since the fixes began, or of the whole set by one command. `behind -gauges 1300` was not repeated.
+- Liars among the nodes' votes, other than twins: so no pile of rounds (K5, R2), and no forgery or false history that is offered to a peer.
+- CSV headers, SenML, torn spools and full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks at gauges and followers, and clocks that run fast or slow.
+- Hostile crowds (N5, N9 to N11), and a backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`, which was not repeated.
+- P22, P23, P52 and P93 to P96, any run above 49 nodes since the fixes began, and a run of the whole set by one command.
