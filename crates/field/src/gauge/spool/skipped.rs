@@ -8,17 +8,19 @@ use std::path::Path;
 
 pub(in crate::gauge) const FILE: &str = "skipped";
 /// About two million rows. Noise on a line must not take the room of good readings, so it gets no more than this,
-/// and no more than a quarter of the disk.
+/// and no more than a quarter of the room that would be free without it.
 const BYTES_MAX: u64 = 64 << 20;
+/// It may always have this much, so that a few rows wait for room on a full disk, as good ones do.
+const BYTES_MIN: u64 = 16 << 10;
 
 /// Returns once these lines would survive a power cut.
 pub(in crate::gauge) fn append(folder: &Path, lines: &str) -> io::Result<()> {
     let mut file = File::options().read(true).append(true).create(true).open(folder.join(FILE))?;
     let (length, disk) = (file.metadata()?.len(), rustix::fs::statvfs(folder)?);
     // A file system without a size says 0.
-    let share = Some(disk.f_blocks * disk.f_frsize / 4).filter(|&share| share > 0);
-    if length >= share.map_or(BYTES_MAX, |share| share.min(BYTES_MAX)) {
-        return Err(io::Error::other("it has reached its limit, so move it away"));
+    let free = if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail * disk.f_frsize };
+    if !may_grow(length, lines.len() as u64, free) {
+        return Err(io::Error::other("it has had its share of the free room, so move it away"));
     }
     let mut last = [b'\n'];
     if length > 0 {
@@ -30,4 +32,33 @@ pub(in crate::gauge) fn append(folder: &Path, lines: &str) -> io::Result<()> {
     written.inspect_err(|_| _ = file.set_len(length))?;
     file.sync_data()?;
     if length == 0 { File::open(folder)?.sync_all() } else { Ok(()) }
+}
+
+fn may_grow(length: u64, more: u64, free: u64) -> bool {
+    length + more <= (free.saturating_add(length) / 4).clamp(BYTES_MIN, BYTES_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nothing deletes it, so the gauge would never store a reading again.
+    #[test]
+    fn noise_leaves_most_of_the_free_room_to_readings() {
+        for (room, lot) in [(2 << 20, 4096), (2 << 20, 3 << 20), (50 << 20, 250_000)] {
+            let mut length = 0;
+            while may_grow(length, lot, room - length) {
+                length += lot;
+            }
+            assert!(length <= room / 4 && length + lot > room / 4, "{length} of {room}");
+        }
+        assert!(may_grow(100, 100, 0));
+    }
+
+    #[test]
+    fn one_lot_of_rows_cannot_take_it_past_its_limit() {
+        let folder = tempfile::tempdir().unwrap();
+        assert!(append(folder.path(), &"1".repeat(BYTES_MAX as usize + 1)).is_err());
+        append(folder.path(), "1\n").unwrap();
+    }
 }
