@@ -142,6 +142,39 @@ fn known_issue_a_serial_ports_rows_are_lost_with_the_gauge_once_the_disk_and_the
     assert_eq!(logged(&site, 2)[1], "2", "a row that found no room is lost");
 }
 
+/// Stands in for a disk whose syncs hang for as long as the file `hang` exists.
+const HANGING_SYNC: &str = r#"
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    while (access("hang", F_OK) == 0) usleep(10000);
+    return syscall(SYS_fdatasync, file);
+}
+"#;
+
+/// Otherwise its rows get the time at which the disk came back, or overflow the port.
+#[test]
+fn a_serial_port_is_read_while_a_sync_hangs() {
+    let (site, (port, mut logger)) = (Site::start(), serial_port());
+    site.write("hang.c", HANGING_SYNC);
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "hang.so", "hang.c"]).current_dir(site.path(""));
+    assert!(compile.status().unwrap().success());
+    site.run(GAUGE, "");
+    let _gauge = Program::spawn_on(site.command(GAUGE).env("LD_PRELOAD", site.path("hang.so")), port);
+    for (count, line) in (1..).zip(["# The gauge has started.", "1", "2", "3"]) {
+        writeln!(logger, "{line}").unwrap();
+        let is_past =
+            |it: &str| it.contains(&format!(r#""lines":{count}"#)) && it.contains(r#""pending":null"#);
+        let is_taken =
+            || fs::read_to_string(site.path("spool/input")).ok()?.lines().any(is_past).then_some(());
+        eventually(|| format!("line {count} to be taken"), is_taken);
+        site.write("hang", "");
+    }
+    fs::remove_file(site.path("hang")).unwrap();
+    assert_eq!(logged(&site, 3), counted(3));
+}
+
 #[test]
 fn a_port_that_hangs_up_keeps_its_header() {
     let (site, (port, mut logger)) = (Site::start(), serial_port());

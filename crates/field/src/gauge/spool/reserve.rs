@@ -1,9 +1,11 @@
 //! Room that is taken while there is some, for rows that must leave their input before they can be stored.
 
 use std::fs::File;
-use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::{io, thread};
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
@@ -17,7 +19,9 @@ const BYTES_MAX: u64 = 4 << 20;
 
 /// Records, then zeros. It is only ever written in place, which a full disk allows.
 pub(in crate::gauge) struct Reserve {
-    file: Option<File>,
+    file: Option<Arc<File>>,
+    /// Asks another thread for a sync. The reserve is for when the disk is slow, so its owner must not wait for one.
+    sync: SyncSender<()>,
     used_bytes: u64,
 }
 
@@ -28,8 +32,12 @@ impl Reserve {
         let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
         let messages = records::decode::<(Origin, Rows)>(&bytes[..used]).into_iter();
         let messages = messages.map(|(origin, rows)| (Origin { is_repeat: true, ..origin }, rows)).collect();
-        let file = take_room(&folder.join(FILE), BYTES_MAX, 8).ok();
-        Ok((Self { file, used_bytes: used as u64 }, messages))
+        let file = take_room(&folder.join(FILE), BYTES_MAX, 8).ok().map(Arc::new);
+        let (sync, requests) = sync_channel(1);
+        if let Some(file) = file.clone() {
+            thread::spawn(move || requests.iter().for_each(|()| _ = file.sync_data()));
+        }
+        Ok((Self { file, sync, used_bytes: used as u64 }, messages))
     }
 
     pub(in crate::gauge) fn count(folder: &Path) -> io::Result<u64> {
@@ -41,7 +49,8 @@ impl Reserve {
         self.used_bytes == 0
     }
 
-    /// Returns once this message would survive a power cut.
+    /// Returns once this message would survive a kill. It survives a power cut as soon as the disk has synced it,
+    /// which is no later than if it had stayed in its input.
     pub(in crate::gauge) fn put(&mut self, origin: Origin, rows: &Rows) -> io::Result<()> {
         let (file, at) = (self.file.as_ref().ok_or(io::ErrorKind::NotFound)?, self.used_bytes);
         let bytes = records::encode([(origin, rows)])?;
@@ -50,7 +59,9 @@ impl Reserve {
         }
         self.used_bytes += bytes.len() as u64;
         file.write_all_at(&bytes, at)?;
-        file.sync_data()
+        // If a request is waiting already, its sync has yet to begin.
+        self.sync.try_send(()).ok();
+        Ok(())
     }
 
     /// Once all that it holds is stored.
