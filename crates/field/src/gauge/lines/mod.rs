@@ -209,8 +209,9 @@ impl Lines {
         }
         self.stream.consume(bytes.len())?;
         (self.bookmark.place, self.bookmark.pending) = (after, None);
-        // A logger on a serial port may outlast a power cut here, and does not print its header again.
-        self.write_bookmark(has_header && !self.stream.is_unbroken);
+        // A logger on a serial port may outlast a power cut here, and does not print its header again. And a file
+        // outlasts one, so its rows would be logged again from an older place.
+        self.write_bookmark(has_header && !self.stream.is_unbroken || self.stream.is_file());
         Ok(true)
     }
 
