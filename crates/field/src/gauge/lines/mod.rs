@@ -231,9 +231,10 @@ impl Lines {
             if self.is_stalled() {
                 let may_read_on = !self.stream.is_file() && self.ahead < AHEAD_MAX;
                 let reserved = copy.take_if(|_| may_read_on).map(|rows| self.reserve.put(origin, &rows));
+                // Rows that stay in a pipe are lost too if the gauge gives up, since it usually ends with its reader.
+                self.has_let_go.fetch_or(reserved.is_some(), Ordering::Relaxed);
                 // Without room in the reserve, a pipe keeps its rows and holds its logger back. A device would drop them.
                 if reserved.is_some_and(|reserved| reserved.is_ok() || self.stream.is_device()) {
-                    self.has_let_go.store(true, Ordering::Relaxed);
                     break;
                 }
                 if *self.stop.borrow() {
@@ -300,4 +301,28 @@ impl Lines {
 
 fn new_origin(bytes: &[u8]) -> Origin {
     Origin { key: Key::Lines(rand::random()), digest: digest(&[bytes]), is_repeat: false }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::fd::OwnedFd;
+
+    use super::*;
+
+    /// The spool of an earlier version has no reserve, if the disk is full at the first start.
+    #[test]
+    fn a_pipe_that_is_held_back_for_lack_of_a_reserve_has_the_gauge_wait_for_room() {
+        let (spool, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+        std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
+        let ((gauge, _deliveries), (_stop, stopped)) = (mpsc::channel(8), watch::channel(false));
+        let must_wait = spawn(OwnedFd::from(pipe).into(), Columns::default(), spool.path(), gauge, stopped);
+        let (must_wait, start) = (must_wait.unwrap(), Instant::now());
+        logger.write_all(b"1\n").unwrap();
+        while !must_wait.load(Ordering::Relaxed) {
+            assert!(start.elapsed() < 12 * STORE_PATIENCE, "the gauge would give up, and the pipe with it");
+            thread::sleep(POLL_PERIOD);
+        }
+        assert_eq!(rustix::io::ioctl_fionread(&logger), Ok(2));
+    }
 }
