@@ -317,6 +317,17 @@ fn a_row_that_was_on_its_way_when_a_serial_port_was_opened_is_not_signed() {
     assert!(site.read("spool/skipped").ends_with(": 250\n"));
 }
 
+/// So it is with an instrument that answers at once when the port is opened.
+#[test]
+#[should_panic(expected = "a whole row was set aside")]
+fn known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_set_aside() {
+    let (site, (logger, port)) = (Site::start(), serial_port());
+    let mut logger = File::from(logger);
+    logger.write_all(b"250\n251\n").unwrap();
+    let _gauge = Program::spawn_on(&mut site.command(GAUGE), port);
+    assert_eq!(logged(&site, 1)[0], "250", "a whole row was set aside");
+}
+
 /// So it is if another program opens a serial port in the middle of a row. Nothing shows that `250` had a beginning.
 #[test]
 #[should_panic(expected = "half a row was signed")]

@@ -230,3 +230,24 @@ fn a_twin_is_not_taken_for_the_copy_of_a_reading_whose_move_was_cut_short() {
     spool.append(&entries(2..=2)).unwrap();
     assert!(spool.begin_move(1, &sample).unwrap());
 }
+
+#[test]
+fn a_kill_while_the_spare_is_spent_costs_no_reading_and_the_next_start_takes_it_again() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=50)).unwrap();
+    spool.learn(100).unwrap();
+    spool.spend_spare().unwrap();
+    let refusal = spool.append_marked(&entries(101..=101), Changes::default(), false).unwrap_err();
+    assert!(is_full(&refusal), "a new reading took the spare's room");
+    // These fill more than a page, which is given back.
+    for from in 1..=30 {
+        assert!(spool.begin_move(from, &spool.sample(from).unwrap().unwrap()).unwrap());
+        spool.append(&entries(100 + from..=100 + from)).unwrap();
+        spool.end_move(from).unwrap();
+    }
+    assert!(!folder.path().join(SPARE).exists());
+    drop(spool);
+    assert_eq!(backlog(&open(&folder)), "31-50 101-130");
+    assert_eq!(fs::metadata(folder.path().join(SPARE)).unwrap().len(), SPARE_BYTES);
+}
