@@ -30,20 +30,13 @@ impl Scripted {
 
     /// It says that it has the gauge's session.
     fn accept(listener: &TcpListener) -> Self {
-        Self::accept_with(listener, &[1, 0, 0]).0
-    }
-
-    /// With the gauge's first request to subscribe.
-    fn accept_with(listener: &TcpListener, answer: &[u8]) -> (Self, Vec<u8>) {
         let mut broker = Self(listener.accept().expect("a gauge").0);
         broker.0.set_read_timeout(Some(PATIENCE)).expect("a socket");
         broker.packet();
-        broker.send(0x20, answer);
+        broker.send(0x20, &[1, 0, 0]);
         let id = broker.expect(SUBSCRIBE);
-        // Every topic here has one letter, so its part of the request has four bytes.
-        let granted = id[3 + usize::from(id[2])..].chunks(4).map(|filter| filter[3] & 3);
-        broker.send(0x90, &Vec::from_iter([id[0], id[1], 0].into_iter().chain(granted)));
-        (broker, id)
+        broker.send(0x90, &[id[0], id[1], 0, 1]);
+        broker
     }
 
     fn publish(&mut self, id: u8, is_repeat: bool, text: &str) {
@@ -189,69 +182,42 @@ fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
     eventually(|| "the new topic to be noted".into(), || is_noted().then_some(()));
 }
 
-/// The broker does what the standard asks of it for each topic in the gauge's request.
-#[test]
-fn a_message_in_the_instant_of_a_change_of_topic_is_logged_once() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    site.write("spool/topic", "+");
-    let mut gauge = site.spawn(&command);
-    let (mut broker, request) = Scripted::accept_with(&listener, &[1, 0, 0]);
-    let (properties, filters) = request[2..].split_at(1 + usize::from(request[2]));
-    let terms = |topic| {
-        let filter = filters.chunks(4).find(|filter| filter[2] == topic);
-        filter.map_or((1, &[0][..]), |filter| (filter[3] & 3, properties))
-    };
-    // The broker has yet to read the request to leave, so it sends a copy for each topic.
-    let mut id = 0;
-    let mut publish = |published_qos: u8, topics: [u8; 2]| {
-        for (qos, properties) in topics.map(terms) {
-            id += 1;
-            let (qos, id) = (qos.min(published_qos), [0, id]);
-            let body = [&[0, 1, b't'], &id[..2 * usize::from(qos)], properties, TIP.as_bytes()].concat();
-            broker.send(0x30 | qos << 1, &body);
-            if qos == 1 {
-                assert_eq!(broker.expect(PUBACK)[..2], id);
-            }
-        }
-    };
-    publish(0, *b"+t");
-    publish(1, *b"t+");
-    publish(1, *b"+t");
-    assert_eq!(
-        logged_in_all(&site, &mut broker, &mut gauge),
-        ["1"; 3],
-        "a message was logged for both topics"
-    );
-}
-
-#[test]
-fn an_earlier_topic_is_not_asked_for_again_if_the_broker_hangs_up_on_it() {
-    let site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    site.write("spool/topic", "+");
-    let _gauge = site.spawn(&command);
-    let mut broker = Scripted(listener.accept().unwrap().0);
-    broker.packet();
-    broker.send(0x20, &[1, 0, 0]);
-    assert!(broker.expect(SUBSCRIBE).contains(&b'+'));
-    drop(broker);
-    let (mut broker, request) = Scripted::accept_with(&listener, &[1, 0, 0]);
-    assert!(!request.contains(&b'+') && broker.expect(UNSUBSCRIBE).ends_with(b"+"));
-}
-
-/// The broker says that it has no subscription identifiers, and its two copies are then just like two true tips.
 #[test]
 #[should_panic(expected = "a message was logged for both topics")]
-fn known_issue_a_broker_without_subscription_identifiers_doubles_a_message_at_a_change_of_topic() {
+fn known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     site.write("spool/topic", "+");
-    let mut gauge = site.spawn(&command);
-    let mut broker = Scripted::accept_with(&listener, &[1, 0, 2, 0x29, 0]).0;
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    // The broker has yet to read the request to leave, so it sends a copy for each topic.
     broker.deliver(1, false, TIP);
     broker.deliver(2, false, TIP);
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"], "a message was logged for both topics");
+}
+
+/// To ask for the earlier topic again makes rumqttd drop what it has kept for it. And a copy at QoS 0 may be the only one.
+#[test]
+fn a_change_of_topic_asks_for_no_earlier_topic_and_drops_no_message() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    site.write("spool/topic", "+");
+    let mut gauge = site.spawn(&command);
+    // The first connection breaks with both requests unanswered, and they must not come twice on the next.
+    let connect = || {
+        let mut broker = Scripted(listener.accept().unwrap().0);
+        broker.packet();
+        broker.send(0x20, &[1, 0, 0]);
+        assert_eq!(broker.expect(SUBSCRIBE)[2..6], [0, 0, 1, b't']);
+        assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"));
+        broker
+    };
+    drop(connect());
+    let mut broker = connect();
+    broker.send(0x30, &[0, 1, b't', 2, 0x0b, 1, b'1']);
+    broker.publish(1, false, "2");
+    let next = std::iter::repeat_with(|| broker.packet().0).find(|&kind| kind != PINGREQ);
+    assert_eq!(next, Some(PUBACK));
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(2));
 }
 
 /// Otherwise the broker keeps both, and sends two copies of every message that fits both.

@@ -5,10 +5,6 @@
 //! to another message, perhaps one that looks alike, as soon as it has the acknowledgement. So the spool must forget
 //! the first message then. MQTT confirms no acknowledgement, but a broker answers requests in order. So the
 //! acknowledgements are followed by a request to leave a topic that was never asked for, and its answer confirms them.
-//!
-//! Nor can MQTT swap two topics in one step, and while a session holds both, a message that fits both comes twice. But
-//! one request can take the new topic and lower the old one to QoS 0, under a subscription identifier. So a copy with
-//! that identifier and QoS 0 is a needless one, however long it was queued.
 
 mod topics;
 mod trim;
@@ -23,7 +19,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
 use rumqttc::mqttbytes::QoS;
-use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeProperties, SubscribeReasonCode};
+use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeReasonCode};
 use rumqttc::{
     AckMode, AsyncClient, ConnectionError, Event, EventLoop, ManualAck, MqttOptions, Outgoing,
     PersistedAckMode, PersistedSession, SessionStore, SessionStoreError, SessionStoreKey,
@@ -41,8 +37,6 @@ const SESSION_EXPIRY_S: u32 = 30 * 24 * 3600;
 /// The most messages that the broker may send ahead of their acknowledgements.
 const UNACKNOWLEDGED_MAX: u16 = 32;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// The subscription identifier of the old topics and the new, during a change.
-const CHANGE_ID: usize = 1;
 
 /// Which messages to take.
 pub struct Subscription {
@@ -70,8 +64,6 @@ struct Listener {
     connection: Option<Connection>,
     is_lost: bool,
     is_stopping: bool,
-    /// Whether a connection has ended during a change of topic. Some brokers hang up on a topic that they forbid.
-    has_failed_change: bool,
 }
 
 /// What is known of packet identifiers on one connection.
@@ -88,9 +80,6 @@ struct Connection {
     new_messages: u64,
     /// How many answers the broker has yet to give before the gauge says that it listens.
     answers_due: usize,
-    /// The digest of the last message, if that was dropped as an earlier topic's copy, and how many like it were.
-    dropped: Option<(u64, usize)>,
-    has_had_qos_1: bool,
 }
 
 pub(super) async fn listen(
@@ -121,7 +110,6 @@ pub(super) async fn listen(
         connection: None,
         is_lost: false,
         is_stopping: false,
-        has_failed_change: false,
     };
     if let Err(why) = listener.run(events, stop).await {
         listener.gauge.send(Delivery::Failed(why.to_string())).await.ok();
@@ -179,9 +167,7 @@ impl Listener {
         let topic = &self.subscription.topic;
         match packet {
             Packet::ConnAck(answer) => {
-                let has_ids =
-                    answer.properties.is_none_or(|it| it.subscription_identifiers_available != Some(0));
-                let answers_due = self.subscribe(has_ids)?;
+                let answers_due = self.subscribe()?;
                 (self.connection, self.is_lost) =
                     (Some(Connection { answers_due, ..Connection::default() }), false);
                 if !answer.session_present {
@@ -189,7 +175,7 @@ impl Listener {
                 }
             }
             Packet::SubAck(answer) => {
-                let [SubscribeReasonCode::Success(_), ..] = answer.return_codes[..] else {
+                let [SubscribeReasonCode::Success(_)] = answer.return_codes[..] else {
                     return Err(
                         format!("the broker refuses the topic {topic}: {:?}", answer.return_codes).into()
                     );
@@ -215,28 +201,17 @@ impl Listener {
     }
 
     /// Asks for the topic, and to leave any earlier ones. It gives the number of requests.
-    fn subscribe(&self, has_ids: bool) -> Result<usize, Failure> {
+    fn subscribe(&self) -> Result<usize, Failure> {
         // A retained message is an old value, which would be signed anew at every start.
-        let filter = |topic: &str, qos| {
-            SubscribeFilterInput::new(topic, qos).retain_forward_rule(RetainForwardRule::Never)
-        };
-        let (own, earlier) = (|| filter(&self.subscription.topic, QoS::AtLeastOnce), &self.topics.earlier);
+        let filter = SubscribeFilterInput::new(&self.subscription.topic, QoS::AtLeastOnce);
+        self.client.try_subscribe_many([filter.retain_forward_rule(RetainForwardRule::Never)])?;
         if !self.topics.is_changing {
-            self.client.try_subscribe_many([own()])?;
             return Ok(1);
         }
-        // To leave the earlier ones first would lose what is published in between.
-        if !has_ids || self.has_failed_change {
-            self.client.try_subscribe_many([own()])?;
-            self.client.try_unsubscribe_many(earlier.clone())?;
-            return Ok(2);
-        }
-        let all = [own()].into_iter().chain(earlier.iter().map(|topic| filter(topic, QoS::AtMostOnce)));
-        let properties = SubscribeProperties { id: Some(CHANGE_ID), user_properties: Vec::new() };
-        self.client.try_subscribe_many_with_properties(all, properties)?;
-        self.client.try_unsubscribe_many(earlier.clone())?;
-        self.client.try_subscribe_many([own()])?;
-        Ok(3)
+        // A message that fits both an earlier topic and this one would come twice. To leave that first would
+        // lose what is published in between.
+        self.client.try_unsubscribe_many(self.topics.earlier.clone())?;
+        Ok(2)
     }
 
     async fn on_answer(&mut self) -> Result<(), Failure> {
@@ -248,23 +223,6 @@ impl Listener {
             return Ok(());
         }
         self.send(Delivery::Notice(Notice::Listening(self.subscription.topic.clone()))).await
-    }
-
-    /// Whether an earlier topic has brought this message, which the gauge's own topic brings too or does not ask for.
-    fn is_needless_copy(&mut self, message: &Publish, digest: u64) -> bool {
-        let Some(connection) = &mut self.connection else { return false };
-        let name = String::from_utf8_lossy(&message.topic);
-        let is_marked = message.qos == QoS::AtMostOnce
-            && message.properties.as_ref().is_some_and(|it| it.subscription_identifiers == [CHANGE_ID]);
-        let needless =
-            self.topics.earlier.iter().filter(|topic| is_marked && is_asked_for(&name, topic)).count();
-        // What was published at QoS 0 has that in all of its copies, so the one that is left over is taken. But
-        // while messages wait for acknowledgements, the needless copies of two twins can come side by side too.
-        connection.has_had_qos_1 |= message.qos != QoS::AtMostOnce;
-        let dropped = connection.dropped.filter(|(last, _)| *last == digest).map_or(0, |(_, count)| count);
-        connection.dropped =
-            (dropped < needless || needless > 0 && connection.has_had_qos_1).then_some((digest, dropped + 1));
-        connection.dropped.is_some()
     }
 
     fn on_sent(&mut self, packet: &Outgoing) {
@@ -281,7 +239,7 @@ impl Listener {
     async fn on_lost(&mut self, error: &ConnectionError) -> Result<(), Failure> {
         // On the next connection, their packet identifiers may come to mean other messages.
         self.storing.clear();
-        self.has_failed_change |= self.connection.take().is_some() && self.topics.is_changing;
+        self.connection = None;
         if std::mem::replace(&mut self.is_lost, true) {
             tokio::time::sleep(RETRY_PAUSE).await;
             return Ok(());
@@ -292,9 +250,6 @@ impl Listener {
     async fn on_message(&mut self, message: Publish) -> Result<(), Failure> {
         let (id, is_kept) = (message.pkid, message.qos != QoS::AtMostOnce);
         let digest = digest(&[&message.topic, &message.payload]);
-        if self.is_needless_copy(&message, digest) {
-            return Ok(());
-        }
         if let Some(connection) = self.connection.as_mut().filter(|_| is_kept) {
             // Whatever had this identifier before is done with, and no answer may have this message forgotten.
             connection.confirming.values_mut().for_each(|ids| _ = ids.remove(&id));
