@@ -20,12 +20,16 @@ A broker may give an identifier to a new message once it has the acknowledgement
 leave a topic that it never asked for, and takes the answer as proof. Marks also go when the broker has no session, and when 32 new messages have come on a connection without their repeat.
 A clean stop takes no more messages, stores those in hand, and waits up to 5 s for that answer.
 
+A message that has the identifier and the bytes of one of the last 33 on its connection shows that this broker and publisher do make such twins. Its mark is forgotten on disk before its acknowledgement leaves.
+So a repeat is still known while the identifier cannot be free, and after that a doubt doubles the message and loses none.
+
 ## The test
 
 `a_gauge_that_is_stopped_or_killed_logs_no_message_twice` and `a_message_that_waits_for_the_disk_while_the_broker_restarts_is_logged_once` fail with `01c2cc0`. `cli/gauge_brokers.rs` has a
 scripted broker, and these fail with the first fix too: `a_message_without_a_time_that_comes_again_is_logged_once`, `true_readings_that_look_alike_are_all_logged`,
 `a_gauge_that_is_stopped_waits_until_the_broker_has_its_acknowledgements`, `the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once`, and, with Mosquitto,
 `a_backlog_of_equal_messages_without_a_time_is_logged_once_through_stops_and_kills`. The first reproduction now gives 3,000 mm of 3,000, with stops and with kills.
+`a_twin_is_not_lost_once_twins_have_come_under_one_identifier` fails without the rule for twins.
 
 ## Attempts to break it
 
@@ -49,11 +53,15 @@ A further reader checked those two tests. They are as strict as before: each dem
 still demands 0. With Mosquitto, a retained message that was ignored gave 0 too. `deploy/` has no unit for a gauge. That reader only read the synced forgetting and the marks of readings that are signed again, and found nothing,
 but found that [a segment kept for its bad sector](bug-g18-bad-sector.md) misled the marks. With Mosquitto, 6,000 messages through 30 stops and kills were each logged once, in two runs.
 
+The author of the rule for twins gave real gauges a scripted broker that broke the connection 60 times, each time just behind an acknowledgement. With equal messages all under identifier 1, and the next one lost with the connection,
+`65501da` logged 287 of 347, and the new gauge all 347. With the acknowledgement lost instead, `65501da` logged each of 287 once, and the new gauge doubled 60. With identifiers that count up, or messages that differ,
+both logged each once. Nobody else has yet tried to break that rule.
+
 ## What it cost
 
 Each batch of messages takes a second sync, and each batch of acknowledgements one more exchange with the broker. The spool has a new file, which was 117 kB after that run.
 A stop can take 5 s if the broker is silent.
-Each confirmation takes a sync too.
+Each confirmation takes a sync too. A twin under the same identifier takes one more, and is logged twice if its acknowledgement is lost.
 
 ## What is left
 
@@ -61,6 +69,7 @@ At QoS 1, two pairs of histories look the same to a subscriber, so no rule is ri
 
 - The broker gets an acknowledgement, gives the identifier to a message with the same bytes, and the connection breaks before the gauge has that message or the confirmation. It comes
   with the DUP flag and is dropped. Mosquitto counts through all 65,535 identifiers, so it takes a broker that does not.
+  It also takes a message that was not itself such a twin on its connection, as the first one never is.
   The test is `known_issue_a_twin_under_the_same_identifier_is_lost_if_the_connection_breaks_between_them`.
 - A broker that crashes back to an old state sends again what was acknowledged, and a publisher may send a message twice. Both look like a new message with the same values, and are logged again.
   The test is `known_issue_a_broker_that_goes_back_to_an_old_state_has_messages_logged_twice`.
@@ -68,5 +77,5 @@ At QoS 1, two pairs of histories look the same to a subscriber, so no rule is ri
 The first pair is in the tests as it stands: `a_message_without_a_time_that_comes_again_is_logged_once` and the expected failure both send a message, lose the connection after its acknowledgement, and send it again with the
 DUP flag, and they need different logs. The gauge drops it, since the other choice would double every message that is in flight at each lost connection, on every broker.
 
-Two ways out were weighed, and not built. A subscription at QoS 2 is of no use, since a broker lowers it to the publisher's QoS 1. A new subscription identifier ahead of each acknowledgement would tell a twin that is published later
+Two other ways out were weighed, and not built. A subscription at QoS 2 is of no use, since a broker lowers it to the publisher's QoS 1. A new subscription identifier ahead of each acknowledgement would tell a twin that is published later
 from a repeat, but not one that is queued already, so the pair above remains. It would also double messages on any broker that gives a repeat the newest identifier.

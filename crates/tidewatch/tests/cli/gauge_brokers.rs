@@ -236,6 +236,27 @@ fn a_topic_that_was_taken_just_before_a_kill_is_left_at_the_next_change() {
     assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"), "the topic in between is never left");
 }
 
+/// The broker gives each message the lowest identifier that is free.
+#[test]
+fn a_twin_is_not_lost_once_twins_have_come_under_one_identifier() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    // No acknowledgement is confirmed. The third message's first sending is lost with the connection.
+    (0..2).for_each(|_| broker.deliver(1, false, TIP));
+    drop(broker);
+    let mut broker = Scripted::accept(&listener);
+    broker.deliver(1, true, TIP);
+    broker.deliver(1, false, TIP);
+    // A message that has had no twin is still known again, here after a kill.
+    broker.deliver(2, false, "2");
+    drop(gauge);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(2, true, "2");
+    broker.deliver(1, true, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "1", "1", "1", "2", "1"]);
+}
+
 /// To the gauge, this is just what a broker does that missed the acknowledgement and repeats the first message.
 #[test]
 #[should_panic(expected = "a true reading was taken for a repeat")]

@@ -5,19 +5,21 @@
 //! to another message, perhaps one that looks alike, as soon as it has the acknowledgement. So the spool must forget
 //! the first message then. MQTT confirms no acknowledgement, but a broker answers requests in order. So the
 //! acknowledgements are followed by a request to leave a topic that was never asked for, and its answer confirms them.
+//! If the connection breaks before that answer, a twin would still be taken for a repeat. So where twins are seen to
+//! come under one identifier, each is forgotten before it is acknowledged, and a doubt doubles it instead.
 
 mod topics;
 mod trim;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesOrdered;
-use futures_util::{FutureExt, StreamExt};
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::{Packet, Publish, RetainForwardRule, SubscribeReasonCode};
 use rumqttc::{
@@ -78,8 +80,20 @@ struct Connection {
     is_asking: bool,
     /// How many messages have come that were no repeats.
     new_messages: u64,
+    /// The identifiers and digests of the last few messages.
+    recent: VecDeque<(u16, u64)>,
     /// How many answers the broker has yet to give before the gauge says that it listens.
     answers_due: usize,
+}
+
+impl Connection {
+    /// Notes a message, and tells whether one just like it has lately come under its identifier.
+    fn note_twin(&mut self, id: u16, digest: u64) -> bool {
+        let is_twin = self.recent.contains(&(id, digest));
+        self.recent.truncate(usize::from(UNACKNOWLEDGED_MAX));
+        self.recent.push_front((id, digest));
+        is_twin
+    }
 }
 
 pub(super) async fn listen(
@@ -278,7 +292,15 @@ impl Listener {
         let origin = is_kept.then_some(Origin { key: Key::Packet(id), digest, is_repeat: message.dup });
         let room = self.room.clone().acquire_many_owned(rows.weight() as u32).await?;
         let ((report, on_disk), acknowledgement) = (oneshot::channel(), self.client.prepare_ack(&message));
-        self.storing.push_back(on_disk.map(|stored| stored.map(|()| acknowledgement)).boxed());
+        let is_twin = is_kept && self.connection.as_mut().is_some_and(|it| it.note_twin(id, digest));
+        let gauge = self.gauge.clone();
+        self.storing.push_back(Box::pin(async move {
+            on_disk.await?;
+            if is_twin {
+                forget_on_disk(&gauge, id).await?;
+            }
+            Ok(acknowledgement)
+        }));
         let stored = Box::new(move || drop((room, report.send(()))));
         self.send(Delivery::Message(Message { origin, rows, stored })).await
     }
@@ -290,6 +312,17 @@ impl Listener {
     async fn send(&mut self, delivery: Delivery) -> Result<(), Failure> {
         self.gauge.send(delivery).await.or(Err("the gauge has stopped".into()))
     }
+}
+
+/// Returns once the spool has forgotten the message with this identifier.
+async fn forget_on_disk(gauge: &mpsc::Sender<Delivery>, id: u16) -> Result<(), oneshot::error::RecvError> {
+    let (report, on_disk) = oneshot::channel();
+    let behind = Message { origin: None, rows: Rows::default(), stored: Box::new(|| _ = report.send(())) };
+    for delivery in [Delivery::Forget(Box::new(move |key| key == Key::Packet(id))), Delivery::Message(behind)]
+    {
+        gauge.send(delivery).await.ok();
+    }
+    on_disk.await
 }
 
 /// The library matches no name that starts with `$`, and knows no shared subscriptions.
