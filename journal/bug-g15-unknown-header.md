@@ -18,7 +18,7 @@ names, such as `Stamp,Stage`, unless one names another kind. The header is [kept
 
 No rule about words can always be right, so a refusal no longer costs the row. It is synced to the spool's file `skipped`, behind its time, before it is taken from the input or acknowledged, and
 [can be logged from there](../docs/gauges.md#skipped-rows). A first line that names only the instrument, as `Weir gauge 7` does, says nothing of what is measured, and is no header.
-One word between rows is a header if it names only a quantity, as `precipitation` does. A name such as `rain_time` is excused only if rain is read.
+One word between rows is a header if it names only another quantity, as `precipitation` does over levels. A name such as `rain_time` is excused only if rain is read.
 
 ## The test
 
@@ -48,9 +48,17 @@ By reading, a message such as `COLD_START,WATCHDOG` under `time,level` has becom
 A second reader of that mend gave ten headers to real gauges with `--columns`, before it and after it. `rain_time,rain_mm` and `level_timestamp,level_m` keep their rows. The rows under `rain_time,level_cm`, `rain_time,mm` and `rain_time,value`
 are still not signed as levels, nor those under `rain_time,rain_in` as rain. But under `time,level`, those under `rain_time,Tot`, `Flow_Date,Avg` and `rain_to_date,level_m` are signed again, as at `01c2cc0`. Just before the mend they were refused.
 
+A second reader found that the list of quantities cost the rows under another word for the column's own kind, which `65501da` logged: `Precipitation` under `rain`, `Discharge` under `flow`, `Water depth` between levels, and three more.
+All six are logged again (`another_word_for_a_columns_own_kind_costs_no_row`). A message such as `BATT` or `Snow` between levels still has the later rows set aside. That was left, since it may head other values.
+
+That reader also sent noise to a gauge on a disk of 16 MiB with 2 MiB free. The limit of `skipped` went by the whole disk, so the file took all the room, and the gauge logged 180 of 500 good rows and then no more. `65501da` logged all.
+The limit now goes by the free room and counts the lot that is to be written, and all 500 were logged. `noise_leaves_most_of_the_free_room_to_readings` and `one_lot_of_rows_cannot_take_it_past_its_limit` cover that.
+
+The changed tests are as strict as before. The old inputs of the two expected failures are in ordinary tests with their old assertions, and the new inputs fail for the same reasons. That shows that the edge has moved, and not that the bug is gone.
+
 ## What it cost
 
-Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to 64 MiB or a quarter of the disk. Past that they are only named, and the gauge says so.
+Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to 64 MiB or a quarter of the free room. Past that, or past 16 KiB on a full disk, they are only named, and the gauge says so.
 
 ## What is left
 

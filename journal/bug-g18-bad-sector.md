@@ -41,6 +41,10 @@ A further reader found two holes in that mend, each with a test of the spool. A 
 
 A last reader read these two mends and ran the spool's tests, but made no new attack. By that reading, a slot that could not be blanked is logged twice if the note is lost as well.
 
+A second reader made each sync take 15 s with `strace`. The reader of the input then waited for the reserve's own sync, so rows were dated up to 15.5 s late on a pseudo-terminal and 16.6 s on a pipe, where `65501da` gave 0.01 s and 4.5 s.
+Another thread now syncs the reserve, and the same runs gave 0.5 s and 4.6 s. `a_serial_port_is_read_while_a_sync_hangs` fails without that. The reader still waits for the one sync that empties the reserve, just after the disk has stored all of it.
+The test that was an expected failure has its old input and assertion.
+
 ## What it cost
 
 Each bad stretch holds up the backlog for 5 s. One that never recovers keeps its segment of 768 KiB, and can hold the gauge up for a second, or one read, each minute.

@@ -71,6 +71,14 @@ with 20,512 different rows and 240 restarts, and with 20,731 mostly equal rows a
 and on a file that grew to 21,243 dated rows, with 150. No real serial port was tried. By reading, the first form lost a dated tip whose file was written anew with the same row
 in the same second. A file that is written anew with the same contents is now a new input.
 
+A second reader added to a file of dated rows, also by half rows, and rotated, truncated, rewrote and touched it, in 279 random steps with kills and stops, on a spool of `65501da`. None of 22,128 rows was lost.
+14 half rows at the file's end were signed, which the guide warns of, and by reading `65501da` does the same. A pipe and a socket that `65501da` had begun were each logged once through 125 and 130 restarts.
+
+That reader also cut the power, by shutting an ext4 down without a flush and giving the next gauge a new boot identifier. A growing file lost no row, but 46 cuts turned its 9,200 rows into 41,724 readings, since the gauge's place was never synced.
+It is now synced after each read of a file, and 45 cuts turned 9,000 rows into 9,456. That needs a mount, so it has no test in CI.
+
+The rule of 500 ms was only read, and given an expected failure. It sets aside true rows that `65501da` logged, but it was kept, since a false level is worse. The two tests that were expected failures have their old inputs and assertions.
+
 ## What it cost
 
 `printf 1.25 | tidewatch gauge` is refused, since it cannot be told from a logger's death. Each read costs a few small writes that are not synced. In one run each, 30,000 rows
@@ -78,12 +86,13 @@ took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` 
 If that fails, the gauge exits with 1 and hands in nothing, until it is given another input or none.
 
 The page takes `unsafe` code, and the spool has three more files. A true first row from a serial port is set aside if it is a bare number and comes within 500 ms of the start.
-A file of dated rows that is given again untouched is no longer logged again, and is parsed twice more to learn that. A port's rows take a second sync.
+A file of dated rows that is given again untouched is no longer logged again, and is parsed twice more to learn that. A port's rows take a second sync, and each read of a file two more.
 
 ## What is left
 
-No rule is right for both histories of either pair.
+No rule is right for both histories of any pair.
 
+- `250` at the opening of a port may be a whole row, or the end of `1.250`. It is set aside: `known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_set_aside`.
 - On a pipe, `250` and `1.251` may be two true rows, or what another program passed on after it opened a port in the middle of `1.250`. The bytes and their times are the same. To refuse each first row would refuse
   `echo 1.25 | tidewatch gauge`. So it is on a port whose logger pauses for 500 ms within a row, and if a second logger goes on after a dead one's half row.
   The test is `known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed`.

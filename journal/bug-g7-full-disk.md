@@ -16,7 +16,7 @@ If the note finds no room, saved segments are deleted first and it is written th
 and tries again each second. It stops with the error only if the backlog is gone and there is still no room, and its input still has those rows.
 
 A row that cannot be stored leaves its input only for the file `reserve`, whose room is taken in advance and which is written in place. The next start delivers all of it again, and the marks show what was stored.
-At a stop, or when the gauge gives up, what is in the pipe goes there too. With the reserve full, rows stay in a pipe or socket.
+At a stop, or when the gauge gives up, what is in the pipe goes there too. With the reserve full, rows stay in a pipe or socket, and the gauge waits for room.
 
 A reading that must be signed again gets its room from the file `spare`, of 64 KiB, which is deleted for it. The pages of its old slots are then given back to the file system, so that room serves a backlog of any length,
 and new rows wait until that is done. A note of progress that finds no room is written in place, within one sector.
@@ -28,7 +28,7 @@ and new rows wait until that is done. A note of progress that finds no room is w
 The first reproduction now ends with 0 waiting. On a real file system of 2 MB, with the nodes paused for 12 s, all of 20,000 rows were logged once and in order, where `01c2cc0` stopped.
 
 `lines_that_wait_for_room_are_not_lost_with_the_gauge` and `readings_that_must_be_signed_again_are_handed_in_on_a_full_disk` were expected failures at `65501da`, and have the same assertions.
-`what_a_pipe_holds_when_a_gauge_is_stopped_on_a_full_disk_is_logged_once` covers the stop and the repeat. The spare and the pages are shown only by the run below, since it must mount a file system.
+`what_a_pipe_holds_when_a_gauge_is_stopped_on_a_full_disk_is_logged_once` covers the stop and the repeat. `a_kill_while_the_spare_is_spent_costs_no_reading_and_the_next_start_takes_it_again` covers the spare. That it makes room enough is shown only by the runs below, since they must mount a file system.
 
 ## Attempts to break it
 
@@ -45,6 +45,13 @@ also when SIGTERM came at the same moment. With no room, SIGTERM ended it at onc
 The author of the reserve filled and freed a real file system of 4 MiB at random, while gauges were killed and stopped for 50 s. On a pipe, a socket and a pseudo-terminal, with about 1,030 rows and 30 restarts each, every row was logged once and in order.
 An old copy with 5,000 readings to sign again, on a full file system of 3 MiB, logged each once, and 499 new rows too. With `65501da` it stopped after one.
 On a full ext4, 2,000 were signed again and saved. The 499 new rows then waited in the reserve until room was made, and each was logged once.
+
+A second reader started the new gauge on a spool of `65501da` on a full disk, so that it had no reserve. Once its backlog was saved it gave up, and 63 of 102 rows ended with its pipe, where `65501da` waited and logged all.
+It now waits too, and logged all 102. `a_pipe_that_is_held_back_for_lack_of_a_reserve_has_the_gauge_wait_for_room` fails without that.
+
+That reader shut down a filling ext4 without a flush 19 times under a gauge on a pseudo-terminal. No row was changed or doubled, and none was lost that had come over 1.5 s before the cut.
+An old copy with 2,000 readings to sign again was killed 25 times on a full tmpfs and on a full ext4, once each with the spare spent, and logged all 2,251 rows once. By reading, only the kernel touches the mapped page, so a full disk gives no signal.
+No copy-on-write file system was tried. The two tests that were expected failures have their old inputs and assertions.
 
 ## What it cost
 
