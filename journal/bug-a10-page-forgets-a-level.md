@@ -31,6 +31,8 @@ The test has 95 readings without a level, a gap of 8,900 numbers, and 697 more r
 Before the sweep, a second reader ran it on one node with 4,000 gauges of 30 readings each. Half had no level at all, and the rest had one, up to 29 readings back. Each request took 0.1 s, but found only 30 to 70 levels, so after 25 requests 905 of the 2,000
 were still missing. The page's tests in the browser pass.
 
+With the sweep, its author found a level behind 120,000 readings in the second request, after 89 ms in all, on a disk in memory. The 4,000 gauges were not run again.
+
 ## What it cost
 
 Up to about 0.1 s of a disk thread for each request while searches are unfinished, and 56 bytes a sensor. The age that the page shows is that of the level, and no longer that of the last entry.

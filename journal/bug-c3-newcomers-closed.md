@@ -18,7 +18,7 @@ that a reading has vouched for. So a gauge that connects again is safe from stra
 
 ## The test
 
-`a_gauge_that_connects_again_gets_past_strangers_with_any_number_of_addresses`, in `crates/node/tests/api/limits.rs`.
+`a_gauge_that_connects_again_gets_past_strangers_with_any_number_of_addresses`, in `crates/node/tests/api/limits.rs`, fails without it.
 
 ## Attempts to break it
 

@@ -54,18 +54,29 @@ impl Pages {
 
     /// Whether pages have had to stay small, as they do on a thin link.
     pub(crate) fn is_slow(&self) -> bool {
-        self.pace.slow_pages > 0 && self.size() <= PAGE_ENTRIES_FEW
+        self.pace.is_slow()
     }
 
     /// The first of these entries: all of them, or a whole page.
     pub async fn read(&mut self, indices: Range<u64>) -> Result<Vec<Entry>, ReadError> {
+        let end = indices.end.min(indices.start.saturating_add(self.size()));
+        let mut entries = self.read_some(indices.start..end).await?;
+        while indices.start + (entries.len() as u64) < end {
+            entries.extend(self.read_some(indices.start + entries.len() as u64..end).await?);
+        }
+        Ok(entries)
+    }
+
+    /// One page of these entries, which is a smaller one after a failure.
+    async fn read_some(&mut self, indices: Range<u64>) -> Result<Vec<Entry>, ReadError> {
         sleep(self.rest).await;
-        let (asked, end) = (Instant::now(), indices.end.min(indices.start.saturating_add(self.size())));
-        let alone = timeout(ONE_NODE_FOR, self.reader.asking_only_one().entries(indices.start..end)).await;
+        let page = |size| indices.start..indices.end.min(indices.start.saturating_add(size));
+        let asked = Instant::now();
+        let alone = timeout(ONE_NODE_FOR, self.reader.asking_only_one().entries(page(self.size()))).await;
         let Ok(Ok(entries)) = alone else {
-            // The node has failed, or the link has become too thin for such a page.
+            // The node has failed, or the link has become too thin for such a page. Several nodes may now send one.
             (self.reader, self.pace) = (self.reader.clone().asking_the_next(), Pace::default());
-            return self.reader.entries(indices.start..end).await;
+            return self.reader.entries(page(self.size())).await;
         };
         self.rest = self.pace.rest_after(asked.elapsed());
         if self.pace.is_new() {
@@ -86,14 +97,21 @@ impl Pace {
         self.round_trip == Duration::MAX
     }
 
+    fn is_slow(&self) -> bool {
+        self.slow_pages > 0 && self.entries <= PAGE_ENTRIES_FEW
+    }
+
     /// Takes the time of a page, and gives the time to rest before the next.
     fn rest_after(&mut self, took: Duration) -> Duration {
         self.round_trip = self.round_trip.min(took);
         let on_the_wire = took - self.round_trip;
         self.slow_pages += u32::from(on_the_wire >= PAGE_QUICK && self.entries <= PAGE_ENTRIES_FEW);
+        // On a thin link most of what passes for the round trip is the smallest page's own time on the wire. So the
+        // reader then rests for a little longer than the whole page took.
+        let rest_min = if self.is_slow() { took * 9 / 8 } else { Duration::ZERO };
         let entries = if on_the_wire < PAGE_QUICK { 2 * self.entries } else { self.entries * 3 / 4 };
         self.entries = entries.clamp(PAGE_ENTRIES_MIN, PAGE_ENTRIES_MAX.into());
-        let rest = (2 * on_the_wire.saturating_sub(PAGE_QUICK)).min(REST_MAX);
+        let rest = (2 * on_the_wire.saturating_sub(PAGE_QUICK)).max(rest_min).min(REST_MAX);
         self.spent += took + rest;
         if self.slow_pages == SLOW_PAGES_MAX || self.spent >= TURN_MAX {
             *self = Self::default();
@@ -135,8 +153,7 @@ fn a_node_that_answers_just_in_time_holds_a_reader_for_little_over_a_minute() {
 
 /// The log and the witnesses take about half of 256 kbit/s at 20 readings a second.
 #[test]
-#[should_panic(expected = "pages take over half of the link")]
-fn known_issue_pages_leave_half_of_a_thin_link_to_the_log() {
+fn pages_leave_half_of_a_thin_link_to_the_log() {
     let (mut pace, mut busy, mut idle) = (Pace::default(), Duration::ZERO, Duration::ZERO);
     for _ in 0..100 {
         let on_the_wire = Duration::from_millis(6 * pace.entries);
