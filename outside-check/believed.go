@@ -81,13 +81,11 @@ func (j *Judge) believed() {
 	j.sameAlerts()
 }
 
-// keptOnce wants each value in the log once, but for those that a power cut found in the pipe. The C example takes a row from its pipe before it stores it,
-// so of its values only as many are wanted as it said that it had recorded.
+// keptOnce wants each value in the log once, but for those that a power cut found in the pipe. The C example syncs a row only in its spool,
+// so the cut may also take the one that was on its way there, unless the gauge had said that it was recorded.
 func (j *Judge) keptOnce(name string, given int) {
-	times, wanted := map[int32]int{}, given
-	if name == "firmware" {
-		wanted = len(slices.DeleteFunc(slices.Clone(j.events), func(e Event) bool { return e.Kind != name || !strings.HasPrefix(e.Text, "recorded") }))
-	}
+	times, wanted, unsynced := map[int32]int{}, given, map[bool]int{true: 1}[name == "firmware"]
+	recorded := len(slices.DeleteFunc(slices.Clone(j.events), func(e Event) bool { return e.Kind != name || !strings.HasPrefix(e.Text, "recorded") }))
 	for _, index := range j.bySensor[toolSensor(name)] {
 		if j.log[index][0] == 1 {
 			value := sampleOf(j.log[index]).value - million
@@ -99,12 +97,17 @@ func (j *Judge) keptOnce(name string, given int) {
 			j.need(times[value] == 1 && int(value) <= given, "tool-keeps", theEnd, "the %s gauge's value %d is at index %d once more, or was never given", name, value, index)
 		}
 	}
+	inPipe, last := 0, 0
 	for _, e := range j.events {
-		for value := e.Code - e.Line + 1; e.Kind == "spilt" && e.Text == name && name != "firmware" && value <= e.Code; value++ {
-			wanted -= 1 - min(1, times[int32(value)])
+		for value := max(last+1, e.Code-e.Line+1-unsynced); e.Kind == "spilt" && e.Text == name && value <= e.Code; value++ {
+			if last = value; times[int32(value)] == 0 {
+				wanted--
+				inPipe += map[bool]int{true: 1}[value > e.Code-e.Line]
+			}
 		}
 	}
-	j.note(fmt.Sprintf("the %s gauge was given %d values, took %d, and logged %d", name, given, wanted, len(times)))
+	wanted = max(wanted, recorded)
+	j.note(fmt.Sprintf("the %s gauge was given %d values, left %d in the pipe at power cuts, took %d, and logged %d", name, given, inPipe, wanted, len(times)))
 	j.need(len(times) >= wanted && wanted > 0, "tool-keeps", theEnd, "the %s gauge took %d values, and the log has %d", name, wanted, len(times))
 }
 
