@@ -1,6 +1,6 @@
 # O7. The C example signs the rest of a row after a kill
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -14,23 +14,42 @@ A row that is whole and not yet stored was lost in the same way. `tidewatch gaug
 
 ## The fix
 
-The example looks at its input without taking it, and leaves half a row where it is. It takes a whole row in one step. From a pipe, the kernel moves the row into the file `SPOOL.line`,
-after a note of the time and of the spool's last place. At a start, a row in that file is recorded unless the spool has moved on. So a kill at any moment leaves each row in just one of the pipe, that file and the spool.
+The example looks at its input without taking it, and leaves half a row where it is. It takes a whole row in one step, and a terminal's one byte at a time, since that cannot be looked at.
+The kernel reads straight into the mapped file `SPOOL.line`, after a note of the time and of the spool's last place. At a start, a whole row in that file is recorded unless the spool has moved on.
+So a kill at any moment leaves each byte in just one of the input, that file and the spool.
+
+Half a row in that file goes on only if it is from the same pseudo-terminal, which keeps what comes while no gauge runs. A true port drops that, so there the row is skipped up to the next newline, with a warning.
+So is the first row of a port that has something to read within 500 ms of the start, as in `tidewatch gauge`.
+
+The first fix moved only a pipe's row in one step. A terminal still had the rest of a row signed, and a socket or a file lost the row.
 
 ## The test
 
 The case "a kill in the middle of a row" in `crates/firmware-c/check` expected the false 333, and now expects 1333. It waited up to 30 s for the gauge to take the half row from the pipe. No gauge does that now, so it waits 1 s.
+A second reader found that as strict. No outcome of the mended example depends on that wait, and the case held in twelve runs side by side on one core.
+
+The case on a pseudo-terminal was an expected failure too. Three more have a port that is opened in mid-row, one that drops bytes after a kill, and a kill between reading a file's row and storing it. All four fail with the first fix.
 
 ## Attempts to break it
 
-The example was given 3,000 rows in pieces of 1 to 12 bytes, and was killed at random. With 280 kills on a pipe, and with 310 where all rows were alike, the spool held each row once, in order.
-With 323 kills on a socket it lacked 10 rows, and with 60 on a file one. None was false or doubled.
+The first fix was given 3,000 rows in pieces of 1 to 12 bytes, and was killed at random. With 280 kills on a pipe, and with 310 where all rows were alike, the spool held each row once, in order.
+
+A second reader did the same with 65 to 257 kills a run, and added rows of over 2,048 bytes and rows with a zero byte. The port was the master of a pseudo-terminal, of which up to 20 bytes were dropped after half the kills. No true port was tried.
+
+| Input | First fix | Now |
+|---|---|---|
+| Pipe | each row once | each row once |
+| Socket | 54 rows lost | each row once |
+| File | 51 rows lost | each row once |
+| Pseudo-terminal | 81 false levels | each row once |
+| Port | 71 false levels | none false, and 218 rows skipped or dropped in 211 kills |
+
+With the first fix, the plan `liars` logged 1,474 of 1,495 rows. The check now accounts for each: it wants every row but those that a power cut found in the pipe or on their way to the spool.
+Of 1,515 rows in a new run, 19 were in the pipe and one was on its way, and all others were logged once.
 
 ## What it cost
 
-The example needs Linux's `tee` and `splice`, and one more file. While half a row waits, it wakes every 20 ms.
+The example needs Linux's `tee`, and one more file, which it must be able to map. While half a row waits, it wakes every 20 ms. On a true port, a start takes up to 500 ms longer, and can skip one true row.
+A row is synced only in the spool, so a power cut can take the one that has not yet been called recorded.
 
-## What is left
-
-A serial port cannot be looked at, so it is still read a byte at a time, and a kill in mid-row has the rest signed. The last case of `crates/firmware-c/check` shows that, and goes red once it is gone.
-Only a pipe's row is moved in one step, so on other inputs a kill can lose one row. The end of a line of over 2,048 bytes can be signed after a kill too.
+A row whose beginning was lost before it reached the gauge's pipe, or whose logger pauses for 500 ms in mid-row as the port is opened, looks like a whole one. [G5](bug-g5-half-a-line.md#what-is-left) shows that no gauge can tell.
