@@ -206,13 +206,15 @@ Each run was made once. Three to five at a time shared eight cores, on a machine
 | 124 | `6107ec2` | `upgrade -gauges 20 -earlier 01c2cc0` | 7 | 16 | passed |  |
 | 125 | `6107ec2` | `lull` | 7 | 16 | passed |  |
 | 126 | `6107ec2` | `behind -gauges 60` | 4 | 16 | passed |  |
+| 127 | `662cbe7` | `field -gauges 20` | 4 | 17 | passed |  |
+| 128 | `662cbe7` | `upgrade -gauges 20 -earlier 65501da` | 4 | 11 | passed |  |
 
 | `audit/run` | Verdict |
 |---|---|
 | `-power -seed 7`, at `65501da` | 27 of 27 passed. The worst p99 was 2.1 s, and the slowest resumption 3.3 s |
 | `-power -untimed -sensors 800 -seed 15`, on a debug build of `6d8804f` | 22 of 22 passed |
 
-The doctor's lies were all caught: 65 in each `short`, 8 in `field`, 19 or 20 in each `liars`, and 8 or 9 in each `mistakes`. CI's step ran once, on a debug build, and passed in 77 s.
+The doctor's lies were all caught: 65 in each `short`, 8 in `field`, 19 or 20 in each `liars`, and 8 or 9 in each `mistakes`. CI's step passed in 77 s, and again three times side by side at `662cbe7`.
 
 ### The refusals in `lull`
 
