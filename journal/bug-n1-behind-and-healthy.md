@@ -62,6 +62,7 @@ A third reader stepped the rule alone through 5,000 random histories of two minu
 
 The rule for old logs was run on four real nodes, beside `65501da`. A node was cut off by a packet filter, and a reading was saved. The old program gave the old last number and a 404 throughout. The new one gave the old number for 5 s, then 503,
 and still served its receipt. It gave the new number within 2 s of the cut's end. A request that had waited at a paused node got the old number from the old program, and the new one from the new. After a rest of 7 s an answer took 27 ms.
+The outside check's plan `behind` then passed once on four nodes, with 66 such refusals.
 `without_a_quorum_nothing_is_saved_and_the_node_says_so` had asked a stale node for a last number. It now demands a 503 for that, and the same number with `max-stale`.
 
 ## What it cost
