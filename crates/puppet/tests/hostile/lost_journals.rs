@@ -75,7 +75,6 @@ fn recover(v: &mut Valley, kept: usize) -> bool {
     nodes.iter().for_each(|&node| v.kill(node));
     v.run(Time::from_secs(1));
     v.cut.clear();
-    v.withholds = Box::new(|_, _| false);
     // What only the lost disks knew is beyond any promise.
     v.heads.clear();
     for (place, &node) in nodes.iter().enumerate() {
@@ -87,7 +86,11 @@ fn recover(v: &mut Valley, kept: usize) -> bool {
     }
     v.run(Time::from_millis(100));
     let logged = nodes[..kept].iter().map(|&node| v.last_number(node, 0)).max().unwrap();
-    for _ in 0..60 {
+    for second in 0..60 {
+        // For a moment after its start a node asks for vertices anyway.
+        if second == 2 {
+            v.withholds = Box::new(|_, _| false);
+        }
         v.run(Time::from_secs(1));
         v.seen.clear();
         if v.nodes.iter().any(|node| node.impasse.is_some()) {
