@@ -43,6 +43,8 @@ In 600 seeds of the search, on four and seven nodes, none hung. About one in nin
 On four real processes, a firewall kept large datagrams from one node, all were killed, and the other three lost their folders. Both trusted nodes stopped with those words. With one of the folders put back they started again,
 and an audit found every reading on all four. In two other such runs the remaining node had fetched the entries in time, and the valley went on, with the old program and with the new.
 
+The plan `wayout` of the outside check passes on four real nodes, without its promises of time. Each of the three planted bugs was put in by hand, and its test failed.
+
 ## What it cost
 
 The way out takes 3 s longer. A node on which the line is left stops if, while it starts, it is cut off for 25 s in the middle of a fetch. If it has found q sound peers and one of them then dies, it must be restarted before it is trusted.
