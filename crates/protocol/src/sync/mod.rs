@@ -5,4 +5,5 @@ pub(crate) mod behind;
 pub(crate) mod fetch;
 pub(crate) mod probe;
 pub(crate) mod rejoin;
+pub(crate) mod retention;
 pub(crate) mod seals;
