@@ -1,9 +1,9 @@
 //! Getting a client's entries to an author.
 //!
 //! A sensor keeps to one lane, so that its entries travel in order. An entry moves to another lane only when its author
-//! has been dismissed, or has shown a vertex that leaves it out. The node then shuns that author for a while. An entry
-//! never moves because a vertex is slow: the log waits for that vertex anyway, and two lanes would carry the entry
-//! just when the valley is busiest. Only the log tells the node that it is done.
+//! has been dismissed, has timed out with no sign of its vertex, or has shown a vertex that leaves it out. The node then
+//! shuns that author for a while. An entry never moves because a vertex is slow: the log waits for that vertex anyway, and
+//! two lanes would carry the entry just when the valley is busiest. Only the log tells the node that it is done.
 //!
 //! An author can carry no entry before its predecessor. So only a run's first entry chooses an author
 //! and judges it. The rest follow, and one lost datagram costs one repeat, not a change of lane.
@@ -32,6 +32,8 @@ pub(crate) struct Forwarder {
     /// When the last review was, plus a pause for its work.
     rested_at: Time,
     shunned: BTreeMap<NodeId, Time>,
+    /// The lanes whose authors have timed out here with no sign of their vertices.
+    deserted: Vec<Lane>,
     /// The entries that may be offered again, as of when.
     repeats: f64,
     repeats_at: Time,
@@ -60,6 +62,11 @@ impl Forwarder {
     /// Has all waiting entries looked at now, since a lane has a new author.
     pub(crate) fn review(&mut self) {
         self.rested_at = Time::ZERO;
+    }
+
+    /// Takes the lanes whose entries should go to others at once, while those still have vertices to write.
+    pub(crate) fn set_deserted(&mut self, lanes: Vec<Lane>) {
+        self.deserted = lanes;
     }
 
     pub(crate) fn on_taken(
@@ -187,6 +194,11 @@ impl Forwarder {
         else {
             return self.lane_for(cx, pass, held);
         };
+        if self.deserted.contains(&offer.lane)
+            && let Some(way) = self.lane_for(cx, pass, held).filter(|(lane, _)| !self.deserted.contains(lane))
+        {
+            return Some(way);
+        }
         let vertex_in = |round| pass.dag.likely_vertex(Slot { round, lane: offer.lane });
         let round = offer.taken_for.unwrap_or(offer.due);
         let Some(vertex) = vertex_in(round) else {
@@ -240,8 +252,9 @@ impl Forwarder {
             let shunned_until = author
                 .and_then(|author| self.shunned.get(&author))
                 .map_or(cx.now, |&until| until.max(cx.now));
-            let is_overdue =
-                pass.awaited.iter().any(|slot| slot.lane == lane) || pass.entered + 1 >= election.end();
+            let is_overdue = self.deserted.contains(&lane)
+                || pass.awaited.iter().any(|slot| slot.lane == lane)
+                || pass.entered + 1 >= election.end();
             let is_crowded = has_choice && pass.crowded[usize::from(lane)];
             (shunned_until, is_overdue, is_crowded, election.office().start.max(pass.entered + 1))
         };

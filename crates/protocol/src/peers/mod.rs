@@ -4,6 +4,7 @@
 //! at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
 pub(crate) mod congestion;
+pub(crate) mod contact;
 pub(crate) mod outbox;
 pub mod schedule;
 pub(crate) mod shares;

@@ -1,0 +1,63 @@
+//! Which peers this node can reach. A signature in a certificate shows only that a peer lived a while ago, so here
+//! nothing counts but its own datagrams.
+//!
+//! A node *hails* an author whose vertex is overdue: it probes that author until any datagram comes from it. No liar can
+//! keep a correct author from answering, so one that stays silent needs no more time.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::NodeId;
+
+use crate::Time;
+
+pub(crate) struct Contact {
+    received_at: Vec<Option<Time>>,
+    hails: BTreeMap<NodeId, Hail>,
+}
+
+/// When the first and the latest of the unanswered probes were sent.
+struct Hail {
+    first_at: Time,
+    last_at: Time,
+}
+
+impl Contact {
+    pub(crate) fn new(nodes: usize) -> Self {
+        Self { received_at: vec![None; nodes], hails: BTreeMap::new() }
+    }
+
+    /// Notes a datagram from a peer.
+    pub(crate) fn received(&mut self, peer: NodeId, now: Time) {
+        self.received_at[peer.index()] = Some(now);
+        self.hails.remove(&peer);
+    }
+
+    pub(crate) fn received_at(&self, peer: NodeId) -> Option<Time> {
+        self.received_at[peer.index()]
+    }
+
+    /// Hails these peers and no others, once in each `pause`. Returns those whose turn it is.
+    pub(crate) fn hail(&mut self, peers: &[NodeId], pause: Time, now: Time) -> Vec<NodeId> {
+        self.hails.retain(|peer, _| peers.contains(peer));
+        let mut due = Vec::new();
+        for &peer in peers {
+            let hail = self.hails.get(&peer);
+            if hail.is_none_or(|hail| now >= hail.last_at + pause) {
+                let first_at = hail.map_or(now, |hail| hail.first_at);
+                self.hails.insert(peer, Hail { first_at, last_at: now });
+                due.push(peer);
+            }
+        }
+        due
+    }
+
+    /// When a hail was last sent to the peer that has waited longest for its next.
+    pub(crate) fn hailed_at(&self) -> Option<Time> {
+        self.hails.values().map(|hail| hail.last_at).min()
+    }
+
+    /// Since when a peer has been hailed in vain.
+    pub(crate) fn unanswered_since(&self, peer: NodeId) -> Option<Time> {
+        self.hails.get(&peer).map(|hail| hail.first_at)
+    }
+}
