@@ -6,7 +6,7 @@ use super::tally::Tally;
 use crate::context::Context;
 use crate::peers::schedule::Route;
 use crate::peers::wariness::Check;
-use crate::tuning::MISSING_SHARE_MAX;
+use crate::tuning::{MISSING_SHARE_MAX, SHORTCUT_NODES_MAX, VOTE_REPEAT_PAUSE};
 use crate::wire::message::Message;
 use crate::wire::vote::{Aggregate, Certificate, Statement};
 use crate::{Rejected, Time};
@@ -116,13 +116,22 @@ impl Track {
     /// that seem dead, since after an outage they all do.
     fn attempt(&mut self, cx: &mut Context, statement: &Statement, signature: VoteSignature) {
         let aggregators = self.route.aggregators(cx.me, self.attempts);
-        let aggregators = Vec::from_iter(aggregators.filter(|&peer| self.attempts > 0 || cx.is_active(peer)));
+        let mut aggregators =
+            Vec::from_iter(aggregators.filter(|&peer| self.attempts > 0 || cx.is_active(peer)));
         let is_one_level = self.route.groups() == 1;
         if aggregators.contains(&cx.me) {
             self.add_vote(cx.now, cx.me, signature);
             // An aggregate takes so many paths to the root aggregators that the second attempt is left to look for lost
             // votes.
             self.owes_repeat = self.sent.is_some() && (self.attempts > 1 || is_one_level);
+        }
+        // A distant peer that holds the votes can make the certificate a hop before an aggregator's could reach it.
+        let is_distant = |&peer: &NodeId| cx.is_worth_a_shortcut(peer) && cx.is_active(peer);
+        let distant = Vec::from_iter(cx.peers.all().take(SHORTCUT_NODES_MAX).filter(is_distant));
+        if !distant.is_empty() {
+            self.tally.add_vote(cx.me, signature);
+            aggregators.retain(|peer| !distant.contains(peer));
+            aggregators.extend(distant);
         }
         let vote = Message::Vote(statement.clone(), signature);
         // An aggregator that must make the certificate alone needs nearly every vote. A quiet valley saves the copy if
@@ -137,7 +146,12 @@ impl Track {
 
     /// How long an attempt gets: a little more than a certificate takes, and after some failures a few times that.
     fn patience(&self, cx: &Context) -> Time {
-        let usual = if self.route.groups() == 1 { cx.timers.retry() * 2 } else { cx.timers.retry() * 7 / 2 };
+        let retry = cx.timers.retry();
+        let usual = match self.route.groups() {
+            1 if cx.congestion.has_headroom() => (retry * 2).min(VOTE_REPEAT_PAUSE + retry / 4),
+            1 => retry * 2,
+            _ => retry * 7 / 2,
+        };
         usual * (self.attempts as u32 / 2).clamp(1, 4)
     }
 

@@ -7,7 +7,7 @@ use tidewatch_proof::NodeId;
 use crate::broadcast::assembly::Assembly;
 use crate::context::Context;
 use crate::peers::schedule::Group;
-use crate::tuning::FIRST_RELAYS;
+use crate::tuning::{FIRST_RELAYS, SHORTCUT_SENDING_MAX};
 use crate::wire::message::{Hop, Message};
 use crate::wire::vertex::Header;
 
@@ -32,6 +32,24 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
             Hop::FirstRelay,
             Vec::from_iter(relays).repeat(1 + usize::from(is_doubled)),
         );
+    }
+    bypass(cx, assembly);
+}
+
+/// Also hands everyone the shards whose relays are distant, if that is quick. They go as repairs, which nobody passes on.
+fn bypass(cx: &mut Context, assembly: &Assembly) {
+    let Header { slot, shape, .. } = assembly.signed.header;
+    let layout = cx.schedule.layout(slot.round);
+    let is_peer = |it| it != cx.me && cx.is_active(it);
+    let relays = (0..shape.total).map(|index| (index, layout.group_of(cx.me).relay(slot, index, is_peer)));
+    let distant = Vec::from_iter(relays.filter(|&(_, relay)| cx.is_worth_a_shortcut(relay)));
+    let Some(trip) = distant.iter().map(|&(_, relay)| cx.timers.trip_to(relay)).min() else { return };
+    let peers = Vec::from_iter(cx.peers.all().filter(|&it| is_peer(it)));
+    let bytes = peers.len().saturating_sub(1) * distant.len() * shape.shard_bytes();
+    if bytes as f64 <= cx.congestion.rate() * SHORTCUT_SENDING_MAX.min(trip / 4).as_secs_f64() {
+        for (index, relay) in distant {
+            send(cx, assembly, index, Hop::Repair, peers.iter().copied().filter(|&it| it != relay).collect());
+        }
     }
 }
 
