@@ -97,6 +97,11 @@ impl Peers {
         peer == self.me || self.heard_at[peer.index()] >= self.stale_before && !self.is_banned(peer, now)
     }
 
+    /// Whether a sign of life at this moment still counts.
+    pub(crate) fn is_recent(&self, at: Option<Time>) -> bool {
+        at >= self.stale_before
+    }
+
     pub(crate) fn is_heard_since(&self, peer: NodeId, since: Time) -> bool {
         self.heard_at[peer.index()] >= Some(since)
     }
