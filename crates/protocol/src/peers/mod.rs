@@ -1,7 +1,7 @@
 //! What a node knows of its peers and of its own link. It steers whom to send to, and never what to believe.
 //!
 //! Nothing here judges how well a peer behaves. Traffic passes over a peer only if it has shown no sign of life
-//! at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
+//! at all, has asked for that, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
 pub(crate) mod congestion;
 pub(crate) mod contact;
@@ -16,12 +16,16 @@ use rand::Rng;
 use tidewatch_proof::{NodeId, Signers};
 
 use crate::Time;
-use crate::tuning::{BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR};
+use crate::tuning::{
+    BANNED_FOR, DRAWS_MAX, HUSH_HONOURED_FOR, HUSH_LULL_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR,
+};
 
 pub(crate) struct Peers {
     me: NodeId,
     heard_at: Vec<Option<Time>>,
     banned_until: Vec<Time>,
+    /// Until when each has asked to be passed over.
+    hushed_until: Vec<Time>,
     /// When the latest certificates came, newest first.
     certified_at: VecDeque<Time>,
     /// What a peer did before this no longer counts.
@@ -38,6 +42,7 @@ impl Peers {
             me,
             heard_at: vec![None; nodes],
             banned_until: vec![Time::ZERO; nodes],
+            hushed_until: vec![Time::ZERO; nodes],
             certified_at: VecDeque::new(),
             stale_before: None,
             active: nodes,
@@ -94,7 +99,17 @@ impl Peers {
     /// Whether to send to a peer, and through it. Silence counts only while certificates come, since without
     /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
     pub(crate) fn is_active(&self, peer: NodeId, now: Time) -> bool {
-        peer == self.me || self.heard_at[peer.index()] >= self.stale_before && !self.is_banned(peer, now)
+        peer == self.me || self.heard_at[peer.index()] >= self.stale_before && !self.is_shut_out(peer, now)
+    }
+
+    /// Notes that a peer asks to be passed over. A liar gains nothing by that, since it could as well drop what it gets.
+    pub(crate) fn hush(&mut self, peer: NodeId, now: Time) {
+        self.hushed_until[peer.index()] = now + HUSH_HONOURED_FOR;
+    }
+
+    fn is_shut_out(&self, peer: NodeId, now: Time) -> bool {
+        let is_spared = || self.certified_at.front().is_some_and(|&at| now < at + HUSH_LULL_MAX);
+        self.is_banned(peer, now) || now < self.hushed_until[peer.index()] && is_spared()
     }
 
     /// Whether a sign of life at this moment still counts.

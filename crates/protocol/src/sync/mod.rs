@@ -3,6 +3,7 @@
 
 pub(crate) mod behind;
 pub(crate) mod fetch;
+pub(crate) mod hush;
 pub(crate) mod probe;
 pub(crate) mod rejoin;
 pub(crate) mod retention;
