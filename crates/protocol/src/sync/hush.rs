@@ -58,3 +58,31 @@ impl Hush {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::NodeId;
+
+    use super::*;
+
+    /// Whether a node ever hushes in two seconds of fetching. One peer may reply promptly, and seals may stop.
+    fn hushes(has_prompt_peer: bool, are_seals_coming: bool) -> bool {
+        let (ms, start) = (Time::from_millis, Time::from_secs(10));
+        let (mut cx, mut prober, mut hush) =
+            (Context::first_of_seven(start), Prober::default(), Hush::default());
+        (1..200).any(|step| {
+            cx.now = start + ms(10 * step);
+            if has_prompt_peer {
+                cx.timers.measured(NodeId(1), ms(20), ms(20), cx.now);
+            }
+            let sealed_at = if are_seals_coming { cx.now } else { Time::ZERO };
+            hush.step(&mut cx, &mut prober, true, sealed_at);
+            hush.is_on(cx.now)
+        })
+    }
+
+    #[test]
+    fn a_slow_fetch_hushes_no_node_that_one_peer_answers_promptly_or_that_the_quorum_may_need() {
+        assert_eq!([hushes(false, true), hushes(true, true), hushes(false, false)], [true, false, false]);
+    }
+}

@@ -14,7 +14,7 @@ const OFTEN: u64 = 31;
 const SOMETIMES: u64 = 127;
 const RARELY: u64 = 4095;
 
-fn shipped(name: &str) -> Scenario {
+pub(super) fn shipped(name: &str) -> Scenario {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     Scenario::read(&file, &Overrides::default()).unwrap()
 }
@@ -23,7 +23,7 @@ fn shipped(name: &str) -> Scenario {
 const BATCH_MAX: u64 = 16;
 
 /// Whether a promise of time was missed. A violation that is not `known` fails the test in words that are not expected.
-fn is_late(report: &Report, known: &[&str]) -> bool {
+pub(super) fn is_late(report: &Report, known: &[&str]) -> bool {
     let is_known = |what: &String| what.starts_with("timely: ") && known.iter().any(|it| what.contains(it));
     assert!(report.violations.iter().all(is_known), "this is no known issue: {report}");
     !report.passed

@@ -1,5 +1,6 @@
 mod breakdown;
 mod known_issues;
+mod long_paths;
 mod quiet;
 mod radio;
 mod regressions;
