@@ -69,19 +69,19 @@ fn known_issue_jitter_that_is_yet_to_be_measured_is_no_queue() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_quorum_that_comes_to_need_a_far_node_is_timely() {
-    assert_timely("satellite-one", SOMETIMES);
+    assert_timely("satellite-one", RARELY);
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_quorum_that_always_needs_a_far_node_is_timely() {
-    assert_timely("satellite-three", OFTEN);
+    assert_timely("satellite-three", SOMETIMES);
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_squall_that_kills_the_authors_is_weathered_in_time() {
-    assert_timely("deadly-squall", OFTEN);
+    assert_timely("deadly-squall", SOMETIMES);
 }
 
 #[test]
@@ -117,7 +117,7 @@ fn known_issue_an_attacker_with_foresight_delays_no_reading() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_sniper_delays_no_reading() {
-    assert_timely("small-sniper", OFTEN);
+    assert_timely("small-sniper", SOMETIMES);
 }
 
 #[test]
@@ -135,7 +135,7 @@ fn known_issue_a_backlog_on_thin_links_delays_no_later_reading() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_all_gauges_at_once_are_timely_on_thin_links() {
-    assert_timely("flood-at-once", OFTEN);
+    assert_timely("flood-at-once", SOMETIMES);
 }
 
 #[test]
@@ -177,19 +177,19 @@ fn known_issue_a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_far_n
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_five_nodes_on_radio_modems_are_timely_under_a_rising_load() {
-    assert_timely("rising-hamlet", SOMETIMES);
+    assert_timely("rising-hamlet", RARELY);
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_node_that_loses_its_bandwidth_serves_readings_in_time() {
-    assert_timely("flapping", OFTEN);
+    assert_timely("flapping", RARELY);
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_an_author_that_dies_as_a_storm_ends_is_replaced_in_time() {
-    assert_timely("end-of-a-storm", OFTEN);
+    assert_timely("end-of-a-storm", SOMETIMES);
 }
 
 #[test]
