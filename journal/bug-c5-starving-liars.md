@@ -42,4 +42,4 @@ Nothing. The protocol is unchanged, and only names the allowance for the liars t
 
 On cellular delays the new liars break promise 4, within its terms. [`lean-starve`](../scenarios/known-issues/lean-starve.toml) and [`lean-padding`](../scenarios/known-issues/lean-padding.toml) are expected failures.
 On 13 nodes, the seeds in which no lane changed hands took under 2 s, and each seed that missed had three changes of author or more. So the cause is probably [the slow change of author](bug-t5-long-round-trips.md), on top of seals that wait for repair.
-No cure was tried. The new liars have not been run on more than 31 nodes. One run of seven real nodes, with one liar of each kind and the usual delays, took 0.6 s.
+[That change is now shorter](bug-t5-long-round-trips.md), but with a near form of its fix each still missed in 6 of 12 seeds, since these liars answer probes. The new liars have not been run on more than 31 nodes. One run of seven real nodes, with one liar of each kind and the usual delays, took 0.6 s.

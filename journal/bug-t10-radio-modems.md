@@ -1,6 +1,6 @@
 # T10. A few nodes on radio modems miss now and then when one is away
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -11,11 +11,14 @@ A second reader ran 200 seeds, of which 13 missed, at up to 5 s. That is one in 
 
 ## The cause
 
-[The traces](hamlet.md#what-is-left) show a node that [had not caught up](bug-t4-needed-laggard.md) when the next one died, and elections in which a better ticket came late. The five nodes were not traced.
+[The traces](hamlet.md#what-is-left) show a node that [had not caught up](bug-t4-needed-laggard.md) when the next one died, and elections in which a better ticket came late. The five nodes' tail is mostly the spreading of vertices, on links that a returning node's fetch has filled, and the wait for that node when the next one dies.
 
 ## What was tried
 
 [Many cures](hamlet.md#options) were tried earlier, and two were kept, which halved the misses. [Keeping more rounds](bug-t2-far-nodes.md#what-is-left) made the five nodes no better.
+
+[The shorter change of author and the earlier repairs](bug-t5-long-round-trips.md) help here too. `rising-hamlet` now misses in 1 of 18 seeds, against 3, and its median p99 fell from 2.7 to 2.2 s. The one miss took 5.5 s.
+With 280 gauges, which send 237 readings a second at the end, 10 of 24 seeds still missed with a near form of that fix, against 14. Those links are [all but full](bug-t8-backlogs-on-thin-links.md). None of this was run on real nodes.
 
 ## The test
 

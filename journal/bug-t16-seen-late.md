@@ -1,21 +1,46 @@
-# T16. A node that loses most of its links or bandwidth serves readings late
+# T16. A node that lost most of its links or bandwidth served readings late
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
-On 13 simulated nodes a stretch is cut off every 4 s, and the two busiest nodes fall to 1 Mbit/s for 6 s at a time. Readings are saved in 0.9 s at p99, but take 5.4 s to be seen, in all of six seeds.
-If those nodes lose 70% of their links instead, 3 seeds of 18 miss, at about 4 s. Slow disks did no such harm.
+On 13 simulated nodes a stretch is cut off every 4 s, and the two busiest nodes fall to 1 Mbit/s for 6 s at a time. Readings were saved in time, but seen late. Slow disks did no such harm.
+
+| The busiest nodes lose: seeds that missed; median p99, seen; worst | `65501da` | Now |
+|---|--:|--:|
+| Their bandwidth | 18 of 18; 5.5 s; 5.9 s | **1** of 31; 2.4 s; 3.4 s |
+| The same in three real runs, side by side on a busy machine | 5.3, 4.5 and 1.5 s | 2.7, 2.3 and 2.2 s |
+| 70% of their links | 3 of 18; 1.2 s; 4.5 s | 2 of 18; 0.9 s; 4.5 s |
+
+We traced one of those last two seeds. Its node heard of no seal while the links were cut, so it had probably lost them all.
 
 ## The cause
 
-Peers push shards and votes at their own rates, which here is more than the node's link takes, so it falls behind until the link is back. That is by reading.
-With links cut, a trace showed a node that learned of every seal, while its log stood still for 5 s. A peer counts as active when it signs certificates, though it may be out of this node's reach.
+Peers push shards, votes and certificates at their own rates, about 200 kB/s here for 30 kB/s of log. That overran the node's link, so its fetch got no more through than they did. Its own requests for repair added to the flood,
+and its relaying filled its uplink. With links cut, it asked one unreachable peer after another for a piece, since a peer counts as active while it signs certificates.
 
-## What was tried
+## The fix
 
-A piece that had failed was asked first of peers that had lately sent this node a datagram. Over those 18 seeds the median fell by a third or more, but as many seeds missed, and liars can always send datagrams. It was not kept.
+A node that is fetching, and whose whole panel fails to answer promptly, [*hushes*](../docs/protocol.md#gossip). It asks its peers to pass over it, leaves the rounds, and only fetches the log, for as long as the valley seals without it.
+A fetch also prefers peers whose own datagrams arrive.
 
 ## The test
 
-[`flapping`](../scenarios/known-issues/flapping.toml) is an expected failure. A follower asks several nodes, so one late node does not delay a gate.
+`a_node_that_loses_its_bandwidth_usually_serves_readings_in_time`, `a_piece_is_asked_first_of_a_peer_whose_own_datagrams_arrive`, and `a_slow_fetch_hushes_no_node_that_one_peer_answers_promptly_or_that_the_quorum_may_need`.
+`mutants/timing.toml` takes out each part.
+
+## Attempts to break it
+
+A hushed author is dismissed, so liars must not be able to hush a node by keeping vertices from it. Any correct peer's prompt reply prevents that. By reading, a liar that asks to be passed over gains nothing, since it could as well drop what it gets.
+
+The first form took a link that had just turned far for an overrun one, and such nodes then served readings 4 to 7 s late. A delay that nearly the whole panel shows alike now counts as the path's, and so does one that outlasts a second of hush.
+A far link with much jitter can still be hushed for that second. A hush that went on for 2 s after the fetches had turned quick gained nothing.
+
+## What it cost
+
+Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs a hushed node waits up to 0.5 s for it, and for its fetch.
+
+## What is left
+
+[`flapping`](../scenarios/known-issues/flapping.toml) is still an expected failure, in about one seed of thirty. Valleys of over 128 nodes have neither part of the fix, since a node there hears from few peers, and would have to ask a thousand.
+A follower asks several nodes, so one late node does not delay a gate.

@@ -58,12 +58,31 @@ The planted bug `author-gets-three-strikes` was re-aimed at the changed line, an
 
 The reply to a probe has two more bytes, in version 1 of the wire. Far nodes are never authors, so near liars win a larger share of elections. The time for living authors took the median with three far nodes of seven from 3.2 to 3.7 s.
 
+## The second fix
+
+That left the last two rows of the first table, and far nodes that served readings late. Traces showed three causes beside [the slow change of author](bug-t5-long-round-trips.md), which is now shorter too.
+
+- **A far node was nearly always fetching.** Peers kept 16 rounds, which in a small valley last less than its round trip, so one lost shard could not be repaired. The first fix had also put its wait for repair on the near nodes' timers.
+  A node that fetches votes for no seal. Peers now also keep the rounds that they saw sealed in the last 3 s, while those are small, and a far node gives repair its own round trips.
+- **A far node timed out on a term before its ticket could come,** when it had made the certificate and so began the term first. It now gives a term with no author the time of a living one.
+- **A node that had just turned far stood in elections** for the 4 s that it takes to be sure. It now stands last meanwhile.
+
+Earlier tries kept 64 rounds, by count. A node that returned to [five nodes on radio modems](bug-t10-radio-modems.md) then tried to repair rounds that it should have fetched. Rounds that are kept by the clock change nothing where rounds are slow.
+
+| Far nodes: seeds that missed; median p99, saved; worst | `65501da` | Now |
+|---|--:|--:|
+| One of four | 9 of 18; 2.7 s; 5.5 s | **1** of 31; 2.6 s; 3.3 s |
+| Three of seven | 18 of 18; 3.5 s; 6.6 s | **6** of 18; 2.9 s; 5.2 s |
+| Two of seven, the rest on a local network: the worst 10 s or stretch, saved or seen | 18 of 18; 5.2 s; 9.5 s | none of 4; 2.7 s; 2.7 s |
+| The same in three real runs, side by side on a busy machine | 3.7, 5.2 and 5.4 s | 2.3, **5.4** and 2.2 s |
+
+The test is `far_nodes_keep_up_with_a_valley_that_seals_many_rounds_in_their_round_trip`. The last two causes have no test of their own. A node holds up to 512 KiB more of entries, and the certificates of up to 112 more rounds.
+To have a far author resign was tried, and made all three valleys worse, since that is one more change of author.
+
+Whether the first fixes had made the outside check's `far` worse was not settled, and that plan has not been run again. The first cause above is one way in which they could have.
+
 ## What is left
 
-The last two rows of the first table, which are [`satellite-one`](../scenarios/known-issues/satellite-one.toml) and [`satellite-three`](../scenarios/known-issues/satellite-three.toml). In 2 of 18 seeds with two far nodes, readings were saved in time but seen late, in up to 4.4 s.
-
-Peers keep 16 rounds, which at the pace of a small valley last less than the far node's round trip, so it is often fetching when it is needed. Keeping 64 cut the misses with one far node of four from 5 of 12 to 1.
-That was not kept, since liars could then make a node hold four times as many old vertices.
-We then kept the further rounds only while their vertices took under 256 kB. That cut the misses from 10 of 18 to 2. But a node that returns also goes by those rounds when it chooses between repair and a fetch,
-and [five nodes on radio modems](bug-t10-radio-modems.md) then missed in all of 18 seeds. With only far nodes choosing so, the misses were 5 of 18, and 8 of 36 on the modems, against 4 with no change. Neither form was kept.
-Where every quorum needs a far node, [a change of author takes too many round trips](bug-t5-long-round-trips.md).
+[`satellite-one`](../scenarios/known-issues/satellite-one.toml) and [`satellite-three`](../scenarios/known-issues/satellite-three.toml) are still expected failures. The first authors are public and may be far, which adds a hop to each round.
+Where every quorum needs a far node, a change of author takes nearly all of the 3 s even with no misstep.
+In the real run that took 5.4 s, readings were saved in 2.0 s and seen late. It was not traced. A link that has just turned far, and has some jitter, can be [taken for an overrun one](bug-t16-seen-late.md#attempts-to-break-it), which would look like that.

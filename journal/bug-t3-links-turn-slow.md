@@ -40,7 +40,19 @@ Two other changes gained nothing there: to cap the round trip by the newest repl
 A timeout vote can come up to 1 s later, if no peer answers quickly. With a dead author the survey usually ends before the timeout.
 In `last-quorum`, whose links turn foul as f nodes die, the median p99 of six seeds rose from 0.5 to 0.7 s, probably for that reason.
 
+## The second fix
+
+[`deadly-squall`](../scenarios/known-issues/deadly-squall.toml) still missed in 16 of 18 seeds, with 3.7 s in its worst window at the median, and 6.7 s at worst. It now misses in 7, with 2.9 s and 3.6 s. It was not run on real nodes.
+Traces showed three causes beside [the slow change of author](bug-t5-long-round-trips.md).
+
+- **The first survey waited for the dead too.** It often ended with no answer, so the cut of the rate came with a later one, just as the new authors wrote. While a vertex is overdue, a survey now allows for a third of the panel having died.
+- **The new authors' vertices were small.** They were sized for the rate that a quiet valley had proved, and for rounds shorter than the round trip. They are now sized for a round trip at least, and for twice the rate while the link has shown no queue.
+- **A candidate that lost one lane stood late for another,** and split its echoes, which took 3 s to end. One that has let its turn pass now stands only if nobody else has.
+
+The tests are `a_squall_that_kills_the_authors_is_usually_weathered_in_time` and `a_node_that_loses_its_lane_shows_no_late_ticket_for_another`.
+By reading, liars with false clocks now need fewer places on a panel to feign a queue while a vertex is overdue: 6 of 15, where they needed 8. Three prompt replies still end the survey.
+
 ## What is left
 
-[`deadly-squall`](../scenarios/known-issues/deadly-squall.toml) missed in all of six seeds, with 3.7 s in its worst window at the median, and 4.0 s at worst. With no misstep, the first seal comes 2.6 s after the deaths.
-The new authors' vertices are then small, since their links proved little while the valley was quiet. `squall` itself was not run again on 100 real nodes, where one seed of three had taken 3.7 s.
+`deadly-squall` is still an expected failure. The estimate of the round trip lags by seconds, since the dead peers' quick samples hold it down, and an election that splits all the same costs 3 s.
+`squall` itself was not run again on 100 real nodes, where one seed of three had taken 3.7 s.

@@ -1,20 +1,50 @@
-# T5. On long round trips, a change of author takes more than 3 s
+# T5. On long round trips, a change of author took more than 3 s
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
-With a round trip of 300 ms everywhere, 20% loss and f deaths, 14 of 18 simulated seeds of `01c2cc0` missed, with a median of 3.4 s, and a real run took 3.2 s. At 600 ms, 20% loss alone brought seven nodes to 3.0 s.
-With two dead authors at 600 ms, six seeds now take 6.0 to 7.0 s. A round trip of 140 ms held in nearly all runs.
+With a round trip of 300 ms everywhere, 20% loss and f deaths, 14 of 18 simulated seeds of `01c2cc0` missed, with a median of 3.4 s, and a real run took 3.2 s. A round trip of 140 ms held in nearly all runs.
+Here seven nodes lose a fifth, and two authors die. The simulated figures are of 18 seeds: those that missed, the median p99, and the worst.
+
+| Round trip | `65501da` | Now |
+|---|--:|--:|
+| 300 ms | 17; 4.0 s; 5.1 s | none; 2.6 s; 2.8 s |
+| The same in three real runs, side by side on a busy machine | 4.0, 3.8 and 4.5 s | 2.5, 2.4 and 2.4 s |
+| 600 ms | 18; 7.1 s; 8.7 s | **18**; 5.1 s; 6.4 s |
 
 ## The cause
 
-A change of author takes about ten round trips: four and a half for the timeout, and the rest for its certificate, the election, the offers and the new vertex. Loss adds repeats to each.
+A change of author took over ten round trips. A dead author got four and a half, which is what a living one may need for a late start, two hops and a repair. Each of the five later stages took two hops, through a relay or an aggregator.
+A lost vote was repeated after two and a half round trips, and a lost vertex was asked for after nearly four. The dead author's readings stayed with it until its dismissal, while the other lanes wrote their last vertices.
 
-## What was tried
+## The fix
 
-Nothing new. At 600 ms the promise leaves five round trips, and at 20% loss the median reading takes over four. Shorter timeouts [let liars dismiss correct authors](bug-t2-far-nodes.md#attempts-to-break-it).
+- A node probes an author of whom it has seen nothing. One that answers no probe times out after 1.6 round trips.
+- Readings leave an author as soon as it has timed out at their node with no sign of its vertex.
+- In a valley of up to 16, votes and small vertices also go the direct way to distant peers, which saves a hop at each stage.
+- Lost votes and shards are made up for sooner.
+
+[The protocol](../docs/protocol.md#timers) has the details. None of this changes what a node may sign. In 12 seeds at 300 ms, the changes to votes, those to shards and the probes each left all 12 missing, so it takes them together.
 
 ## The test
 
-[`all-far`](../scenarios/known-issues/all-far.toml) is an expected failure.
+`authors_change_in_time_on_round_trips_of_300_ms`. `mutants/timing.toml` takes out the probes and the direct ways. The moving of readings and the earlier repeats have no test of their own.
+
+## Attempts to break it
+
+Shorter timeouts once [let liars dismiss correct authors](bug-t2-far-nodes.md#attempts-to-break-it). This one is short only for an author that sends the node no datagram at all, and no liar can bring that about short of jamming a link.
+`far_nodes_do_not_help_liars_to_dismiss_correct_authors` still passes. Of 18 seeds, `far-ouster` missed in 6, against 8 before, and `small-lurk` in 8, against 7.
+
+The first form spent its further bytes on any link. On full ones, `thin-backlog` and `full-false-clock` then took about twice as long, in eight seeds. So the direct ways and the earlier votes now need a link that has shown no queue for a while.
+
+These gained too little to keep: a shorter wait for offers, and a round trip that follows only the newest replies, which also unsettled the timers beside far nodes.
+
+## What it cost
+
+At 300 ms a node sends 72 kB/s, where it sent 47. Little changes where round trips are under 50 ms. An author whose process pauses for 0.4 s or more is dismissed sooner on long paths than it was.
+
+## What is left
+
+At 600 ms the promise leaves five round trips. It takes 1.6 to find the author silent, and each of the dismissal, the nil, the ticket, the vertex, its echo and its seal needs a hop at least, before any loss or wait for offers.
+[`all-far`](../scenarios/known-issues/all-far.toml) is an expected failure. Valleys of over 16 nodes take no direct ways, and those of over 128 probe no author.

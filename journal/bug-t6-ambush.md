@@ -15,7 +15,11 @@ Five censors that all carry the same readings count as crowded, which slows the 
 
 A round was made to count as busy only if it logs as much as all its lanes could. That cut the misses on 22 nodes from 11 of 20 to 3, and the median from 3.0 to 2.5 s. It was not kept: censors with more readings to carry
 pass that bar too, and `backlog` on seven nodes, which has no liar, then missed in one seed of nine. [The mend of the gauges' policy](bug-u4-o6-gauges-told-of-a-stall.md) cut the longest wait from 26 to 15 s.
-Nothing new was tried against `lurk`; [the earlier attempts](slow-authors.md) stand.
+
+Later, crowded rounds were counted in full at a node whose other readings were mostly logged at once, since an honest backlog delays them all alike. That took six seeds of `small-ambush` from three misses to two, and their median from 3.1 to 2.9 s.
+The worst window stayed at 4.4 s, so it was not kept. We did not trace why it gained so little.
+
+[The shorter change of author](bug-t5-long-round-trips.md) does nothing against `lurk`: 8 of 18 seeds miss, against 7. A lurker shows its header, so it gets the longest timeout, and the tail is still its dismissal and the anchor. [The earlier attempts](slow-authors.md) stand.
 
 ## The test
 

@@ -16,6 +16,8 @@ The liars' votes are always there, so two correct nodes that time out are enough
 
 Only [the part that the fix of T2 had added](bug-t2-far-nodes.md#attempts-to-break-it) is mended. Timers that followed the slowest node that a quorum needs would let late liars stretch them.
 
+With [the shorter change of author](bug-t5-long-round-trips.md), 6 of 18 seeds miss, at up to 5.3 s, against 8 at up to 7.3 s. In the one that we traced, an election split in the first second, before the far node knew that it was far.
+
 ## The test
 
 [`far-ouster`](../scenarios/known-issues/far-ouster.toml) is an expected failure.

@@ -35,7 +35,14 @@ Under liars that vote in spells beside far nodes, 7 of 130 runs missed with it, 
 
 Nothing that was measured.
 
+## The second fix
+
+If the author dies just as the storm ends, no quick rounds come first. [`end-of-a-storm`](../scenarios/known-issues/end-of-a-storm.toml) missed in 16 seeds of 18, with a median of 6.1 s and a worst of 12 s.
+
+Doubled waits are for vertices and votes that take longer than probes show. A ticket is no slower than a probe, so the waits of an election now double only up to twice the slowest reply or vote.
+And [an author that answers no probe](bug-t5-long-round-trips.md) gets 0.8 s, however far the waits have doubled. Now 4 seeds of 31 miss, with a median of 1.5 s. It was not run on real nodes.
+The test is `an_author_that_dies_as_a_storm_ends_is_usually_replaced_in_time`.
+
 ## What is left
 
-If the author dies just as the storm ends, no quick rounds come first. [`end-of-a-storm`](../scenarios/known-issues/end-of-a-storm.toml) missed in 11 seeds of 18 in a slightly longer form, with a median of 5.2 s and a worst of 11 s, and is an expected failure.
-The storm's own last change of author can also outlast it by 6 s, which is the one seed above. To double the waits only as far as the slowest probes and votes justify has not been tried.
+Those four seeds take up to 11 s, and `end-of-a-storm` is still an expected failure. They were not traced. By reading, an author that stops after part of its vertex has left still gets the doubled waits, and so does a slot whose echoes are split.

@@ -18,3 +18,5 @@ That reader ran the test of a fork and that of jitter, and no other.
 The second reader also simulated 29 of the 39 shipped scenarios beside `01c2cc0`, in two or three seeds each. Those of over 16 nodes were cut to 10 or 13, with fewer gauges, and some were shortened. None that passed before missed.
 `bad-gear`, `churn` and `idle` miss in both at that size. [`hamlet`](bug-t10-radio-modems.md) misses in a few seeds of many, as before. The longest stall of `last-quorum` rose from 0.3 to 1.3 s, which fits [a known cost](bug-t3-links-turn-slow.md#what-it-cost).
 `soak`, `catch-up`, `radio-minute`, `one-machine`, `rejoin-surge`, `storm` and the four attacks that are known to succeed were not run.
+
+Later fixes made several misses rare, so their tests may run more seeds, which begin with the same ones. `flapping`, `satellite-one` and `rising-hamlet` have up to 4,095, and `end-of-a-storm`, `deadly-squall`, `satellite-three`, `flood-at-once` and `small-sniper` up to 127.
