@@ -56,11 +56,12 @@ Its author ran the three versions on the same 36,000 logs. These are the logs wi
 |---|--:|--:|--:|
 | `clear` in a flood | 1,536 | 346 | 0 |
 | An all-clear in a flood | 6,362 | 905 | 3 |
-| A flood with no `alert` | 8,868 | 3,524 | 2,505 |
-| A false alert | 15,625 | 12,155 | 4,967 |
+| A flood with no `alert` | 8,868 | 3,524 | 2,497 |
+| A false alert | 15,625 | 12,155 | 4,961 |
 | Not `clear` after 15 dry hours | 3,306 | 3,761 | 0 |
 
 The three all-clears are the dip within one timestamp, below. Every flood with no `alert` had a clock that was wrong or coarse, and the gate said `unknown`. A false alert there is any alert while the true river is not in flood, so it includes an agreement with a gauge that is kept high for safety, and clocks that are wrong unseen.
+A last run of 144,000 logs had no `clear` in a flood, and 29 all-clears, all with coarse times and overlap.
 In 8,000 logs in order, with no timestamp twice, every alert and state was that of `65501da`. The search broke the first forms of the design in these ways, all of which are mended:
 
 | How | What it gave | The mend |
@@ -71,6 +72,7 @@ In 8,000 logs in order, with no timestamp twice, every alert and state was that 
 | A level is sent again within the timestamp of a flood | An all-clear | It cannot bring the gauge down or begin a hold |
 | A tip looks like the last one, and follows a history | `clear` | It also counts as new, unless the history is whole and the gauge has not lately shared a timestamp |
 | A wild reading among forgotten ones, and then a history | A short hold | A flood at a time that had none counts as a gap |
+| A wild reading repeats an old one exactly, and a history follows at once | `clear`, in one of 216,000 logs | A copy that is out of turn begins a new stretch |
 | A logger sends all of its history each time | Never `clear` after two days | Its track goes on into the last day |
 | An earlier bookmark ends at a gap | A hold ran through it | The hold is ended as it is read |
 
@@ -99,4 +101,4 @@ Each has a `known_issue_` test in `rules.rs`, and is a log that two histories sh
   With a bounded one, the only safe choice is to believe no low reading until the gauge is past its old time, which may be a year. The line was drawn at a day. In 1,200 such logs, of three days each and with a clock 37 hours ahead,
   2 had a false `clear` and 10 a false all-clear, where `65501da` had 2 and 111, and `01c2cc0` 76 and 337.
 
-Two more need an exact coincidence, and have no test. A fresh reading with the very time and value of an earlier one can be missed by the ceiling if a history follows it at once, or if it ends a whole history of a gauge that has not shared a timestamp before.
+Two more need an exact coincidence, and have no test. A fresh reading with the very time and value of an earlier one can be missed by the ceiling if a history goes on at once from that very reading, or if it ends a whole history of a gauge that has not shared a timestamp before.

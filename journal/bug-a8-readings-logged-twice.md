@@ -34,7 +34,7 @@ It passed that alert of 32 mm, whose log is also that of two true tips.
 
 ## Attempts to break it
 
-The [search of A3](bug-a3-a7-k3-history-sent-again.md#attempts-to-break-it) counts false and missing alerts too. With a right clock, history or overlap, no flood lacked its `alert`, and 403 of 4,000 logs had a false alert, where `65501da` had 1,816
+The [search of A3](bug-a3-a7-k3-history-sent-again.md#attempts-to-break-it) counts false and missing alerts too. With a right clock, history or overlap, no flood lacked its `alert`, and 404 of 4,000 logs had a false alert, where `65501da` had 1,816
 and `01c2cc0` 2,540. Those that were read are of an agreement with a gauge that was kept high for safety. In 36,000 logs of an earlier run, every document that `earlier.rs` gave was the one that the source of `01c2cc0` gives.
 
 Doubting every repeat was weighed and not taken. At 30 mm an hour, a bucket of 0.2 mm with timestamps in minutes would never have an alert.

@@ -154,6 +154,11 @@ impl Tracks {
     /// Makes present the track that a reading of this time belongs to.
     fn change_track(&mut self, rule: &Rule, time_ms: u64, novelty: Novelty) {
         let (is_new, is_doubted, last_ms) = (novelty == Novelty::New, novelty.is_doubted(), self.trusted_ms);
+        if novelty == (Novelty::Copy { is_in_turn: false }) && self.present.is_all_copies {
+            // A history may begin here, and what came before may have been fresh. So that must not age with it.
+            let waiting = self.left.iter_mut().filter(|left| !left.is_doubted && left.newest_ms() == last_ms);
+            waiting.for_each(|left| left.allow_for(rule, &self.present));
+        }
         // After a clock was set back, a copy can be dated ahead of the gauge's present. But a track that goes on
         // from distant readings to those of the last day is still the same.
         let goes_on = time_ms.saturating_sub(self.trusted_ms) <= rule.silent_after_ms
@@ -305,6 +310,15 @@ impl Track {
         let earlier = [side.doubt, self.doubt.take()].into_iter().flatten().flat_map(|doubt| doubt.rivals);
         let rivals = own.into_iter().chain(earlier).take(RIVALS_MAX).collect();
         self.doubt = Some(Box::new(Doubt { since_ms, ceiling, rivals }));
+    }
+
+    /// Allows for the readings of `side` to have been made at its own newest time.
+    fn allow_for(&mut self, rule: &Rule, side: &Self) {
+        let (from_ms, to_ms, mut theirs) = (side.newest_ms(), self.newest_ms(), side.ceiling(rule));
+        theirs.shift(|time_ms| moved(time_ms, from_ms, to_ms));
+        self.doubt_with(rule, theirs, to_ms);
+        self.down_since = self.down_since.filter(|_| side.down_since.is_some());
+        self.is_low &= side.is_low;
     }
 
     /// Allows for the figure of `other` too, until a window has passed since `since_ms`.
