@@ -36,7 +36,9 @@ A lost vote was repeated after two and a half round trips, and a lost vertex was
 Shorter timeouts once [let liars dismiss correct authors](bug-t2-far-nodes.md#attempts-to-break-it). This one is short only for an author that sends the node no datagram at all, and no liar can bring that about short of jamming a link.
 `far_nodes_do_not_help_liars_to_dismiss_correct_authors` still passes. Of 18 seeds, `far-ouster` missed in 6, against 8 before, and `small-lurk` in 8, against 7.
 
-The first form spent its further bytes on any link. On full ones, `thin-backlog` and `full-false-clock` then took about twice as long, in eight seeds. So the direct ways and the earlier votes now need a link that has shown no queue for a while.
+The first form spent its further bytes on any link. On full ones, `thin-backlog` then took about twice as long, in eight seeds. So the direct ways and the earlier votes now need a link that has shown no queue for a while.
+It now misses in 5 of those seeds, against 6 before, with a median of 6.1 s in both. A liar can hide a queue, but `full-false-clock` is much as it was: 21 of 24 seeds miss, with a median of 7.2 s, against 18 and 8.4 s.
+With all these fixes, 4,000 seeds of the swarm and 4,000 resting ones passed.
 
 These gained too little to keep: a shorter wait for offers, and a round trip that follows only the newest replies, which also unsettled the timers beside far nodes.
 
