@@ -195,6 +195,33 @@ fn known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"], "a message was logged for both topics");
 }
 
+/// As rumqttd 0.20 does, this broker ignores a request to leave a topic that was not asked for on the same connection.
+#[test]
+#[should_panic(expected = "the earlier topic still doubles messages")]
+fn known_issue_a_broker_that_never_lets_the_earlier_topic_be_left_has_messages_logged_twice() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    site.write("spool/topic", "+");
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    // All that the gauge asks before its first acknowledgement is done long before the tip.
+    broker.publish(1, false, "# no reading");
+    let (mut is_asked_again, mut is_left) = (false, false);
+    loop {
+        match broker.packet() {
+            (SUBSCRIBE, request) => is_asked_again |= request[2..].contains(&b'+'),
+            (UNSUBSCRIBE, request) => is_left |= is_asked_again && request[2..].contains(&b'+'),
+            (PINGREQ, _) => broker.send(0xd0, &[]),
+            _ => break,
+        }
+    }
+    broker.deliver(2, false, TIP);
+    if !is_left {
+        broker.deliver(3, false, TIP);
+    }
+    let logged = logged_in_all(&site, &mut broker, &mut gauge);
+    assert_eq!(logged, ["1"], "the earlier topic still doubles messages");
+}
+
 /// To ask for the earlier topic again makes rumqttd drop what it has kept for it. And a copy at QoS 0 may be the only one.
 #[test]
 fn a_change_of_topic_asks_for_no_earlier_topic_and_drops_no_message() {
@@ -255,6 +282,17 @@ fn a_twin_is_not_lost_once_twins_have_come_under_one_identifier() {
     broker.deliver(2, true, "2");
     broker.deliver(1, true, TIP);
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "1", "1", "1", "2", "1"]);
+}
+
+/// A broker may repeat a message on the same connection if the gauge is slow, as MQTT 3 allowed.
+#[test]
+fn a_repeat_on_the_same_connection_is_no_twin() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    // No acknowledgement reaches the broker in time.
+    [false, true, true].into_iter().for_each(|is_repeat| broker.deliver(1, is_repeat, TIP));
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"]);
 }
 
 /// To the gauge, this is just what a broker does that missed the acknowledgement and repeats the first message.

@@ -293,6 +293,8 @@ impl Listener {
         let room = self.room.clone().acquire_many_owned(rows.weight() as u32).await?;
         let ((report, on_disk), acknowledgement) = (oneshot::channel(), self.client.prepare_ack(&message));
         let is_twin = is_kept && self.connection.as_mut().is_some_and(|it| it.note_twin(id, digest));
+        // A twin's first sending on this connection would have no DUP flag, so with one it is the same message.
+        let is_twin = is_twin && !message.dup;
         let gauge = self.gauge.clone();
         self.storing.push_back(Box::pin(async move {
             on_disk.await?;
