@@ -142,6 +142,30 @@ fn known_issue_a_serial_ports_rows_are_lost_with_the_gauge_once_the_disk_and_the
     assert_eq!(logged(&site, 2)[1], "2", "a row that found no room is lost");
 }
 
+/// The disk may be full by the first start on a port. A kill would then cost its last rows, and its header.
+#[test]
+fn a_gauge_on_a_pipe_or_a_file_leaves_the_room_that_a_port_needs() {
+    let site = Site::start();
+    let has_room = |name| fs::metadata(site.path(name)).is_ok_and(|file| file.len() > 0);
+    site.run(GAUGE, "1\n");
+    assert!(has_room("spool/input") && has_room("spool/input-read"));
+    site.write("rows.csv", "2\n");
+    let rows = File::open(site.path("rows.csv")).unwrap();
+    assert_eq!(Program::spawn_on(&mut site.command(GAUGE), rows).exit_code(), Some(0));
+    assert!(has_room("spool/input") && has_room("spool/input-read"));
+}
+
+/// A gauge in which the functions of this C source take the place of the system's.
+fn gauge_with(site: &Site, source: &str) -> Command {
+    site.write("disk.c", source);
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "disk.so", "disk.c"]).current_dir(site.path(""));
+    assert!(compile.status().expect("a C compiler").success());
+    let mut gauge = site.command(GAUGE);
+    gauge.env("LD_PRELOAD", site.path("disk.so"));
+    gauge
+}
+
 /// Stands in for a disk whose syncs hang for as long as the file `hang` exists.
 const HANGING_SYNC: &str = r#"
 #include <sys/syscall.h>
@@ -156,12 +180,8 @@ int fdatasync(int file) {
 #[test]
 fn a_serial_port_is_read_while_a_sync_hangs() {
     let (site, (port, mut logger)) = (Site::start(), serial_port());
-    site.write("hang.c", HANGING_SYNC);
-    let mut compile = Command::new("cc");
-    compile.args(["-shared", "-fPIC", "-o", "hang.so", "hang.c"]).current_dir(site.path(""));
-    assert!(compile.status().unwrap().success());
     site.run(GAUGE, "");
-    let _gauge = Program::spawn_on(site.command(GAUGE).env("LD_PRELOAD", site.path("hang.so")), port);
+    let _gauge = Program::spawn_on(&mut gauge_with(&site, HANGING_SYNC), port);
     for (count, line) in (1..).zip(["# The gauge has started.", "1", "2", "3"]) {
         writeln!(logger, "{line}").unwrap();
         let is_past =
@@ -173,6 +193,39 @@ fn a_serial_port_is_read_while_a_sync_hangs() {
     }
     fs::remove_file(site.path("hang")).unwrap();
     assert_eq!(logged(&site, 3), counted(3));
+}
+
+/// Keeps in the file `synced` what a power cut would leave of the gauge's place.
+const RECORDING_SYNC: &str = r#"
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    struct stat own, place;
+    if (!fstat(file, &own) && !stat("spool/input", &place) && own.st_ino == place.st_ino
+        && system("cat spool/input > copy && mv copy synced")) abort();
+    return syscall(SYS_fdatasync, file);
+}
+"#;
+
+#[test]
+fn a_power_cut_does_not_have_a_file_logged_again() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    site.nodes.fill_with(|| None);
+    site.write("rows.csv", "1\n2\n3\n");
+    let rows = File::open(site.path("rows.csv")).unwrap();
+    let gauge = Program::spawn_on(&mut gauge_with(&site, RECORDING_SYNC), rows);
+    let synced = || fs::read_to_string(site.path("synced")).ok().filter(|it| it.contains(r#""position":6"#));
+    let place = eventually(|| "the place to be synced".into(), synced);
+    drop(gauge);
+    site.write("spool/input", &place);
+    restart_nodes(&mut site);
+    let rows = File::open(site.path("rows.csv")).unwrap();
+    assert_eq!(Program::spawn_on(&mut site.command(GAUGE), rows).exit_code(), Some(0));
+    site.run(GAUGE, "4\n");
+    assert_eq!(logged(&site, 4), counted(4));
 }
 
 #[test]

@@ -95,7 +95,13 @@ pub(super) fn spawn(
 
 /// Notes that the file with this bookmark is saved to its end.
 pub(super) fn mark_saved(bookmark: &Path) {
-    fs::rename(bookmark, bookmark.with_file_name(SAVED_FILE)).or_else(|_| fs::remove_file(bookmark)).ok();
+    fs::rename(bookmark, bookmark.with_file_name(SAVED_FILE)).ok();
+    blank(bookmark);
+}
+
+/// Forgets a bookmark but keeps its room, since the disk may be full when the next input begins.
+fn blank(bookmark: &Path) {
+    fs::write(bookmark, "\n").or_else(|_| fs::remove_file(bookmark)).ok();
 }
 
 /// Gives a gauge with another source the lines that an earlier one left in the reserve.
@@ -174,7 +180,7 @@ impl Lines {
                 // Whatever is written to a named pipe next is a new input. But the logger on a port that was
                 // unplugged goes on under its header, and a file's place is needed until its rows are saved.
                 if !self.stream.is_device() && !self.stream.is_file() {
-                    fs::remove_file(self.spool.join(FILE)).ok();
+                    blank(&self.spool.join(FILE));
                 }
                 return Ok(());
             }

@@ -73,6 +73,8 @@ impl Stream {
         let open =
             || File::options().write(true).create(true).truncate(false).open(spool.join(TAKEN_FILE)).ok();
         let taken = matches!(kind, Kind::Pipe(..)).then(open).flatten();
+        // Whatever the input is, since the disk may be full at the first start on a device.
+        Page::open(&spool.join(READ_FILE)).ok();
         let page = match kind {
             Kind::Socket => Some(spool.join(RECEIVED_FILE)),
             Kind::Device => Some(spool.join(READ_FILE)),
