@@ -370,6 +370,22 @@ fn a_row_that_was_on_its_way_when_a_serial_port_was_opened_is_not_signed() {
     assert!(site.read("spool/skipped").ends_with(": 250\n"));
 }
 
+/// A port gives no byte before the end of its line, unless it is set to raw. `/dev/tty` stands in for one.
+#[test]
+fn half_a_row_that_is_slow_to_come_from_a_serial_port_is_not_signed() {
+    let (site, (port, mut logger)) = (Site::start(), serial_port());
+    let script = format!("stty 50 && exec \"$0\" {GAUGE} --columns level,- < /dev/tty");
+    let mut command = Command::new("setsid");
+    command.args(["--ctty", "sh", "-c", &script, env!("CARGO_BIN_EXE_tidewatch")]);
+    command.current_dir(site.path("")).env("TIDEWATCH_ROSTER", "roster.toml");
+    let _gauge = Program::spawn_on(&mut command, port);
+    eventually(|| "the gauge to start".into(), || site.path("spool/input").exists().then_some(()));
+    // At this speed the rest of the row takes minutes, so a longer wait would do no harm.
+    thread::sleep(Duration::from_secs(1));
+    logger.write_all(&format!("1.250,{}\n1.251,x\n", "x".repeat(900)).as_bytes()[2..]).unwrap();
+    assert_eq!(logged(&site, 1)[0], "1.251", "half a row was signed");
+}
+
 /// So it is with an instrument that answers at once when the port is opened.
 #[test]
 #[should_panic(expected = "a whole row was set aside")]

@@ -38,7 +38,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 const STORE_PATIENCE: Duration = Duration::from_secs(5);
 /// The same on a device, which would overflow, and after a stop.
 const SHORT_PATIENCE: Duration = Duration::from_secs(1);
-/// A port that is silent for this long after it was opened is between two rows. That is 15 bytes at 300 baud.
+/// A port that is silent for this long after it was opened is between two rows. An adapter may hold bytes back for half of it.
 const QUIET_MIN: Duration = Duration::from_millis(500);
 
 struct Lines {
@@ -150,11 +150,28 @@ impl Lines {
         }
         if !self.stream.is_unbroken && self.bookmark.pending.is_none() {
             self.bookmark.place.tear();
-            self.bookmark.place.is_headless |=
-                self.stream.is_port && self.stream.is_ready(QUIET_MIN).unwrap_or(true);
+            if self.stream.is_port {
+                let Some(quiet) = self.wait_for_port()? else { return Ok(false) };
+                // Unless it is set to raw, a port shows no byte of a line before the last.
+                self.bookmark.place.is_headless |=
+                    quiet + POLL_PERIOD <= QUIET_MIN + self.stream.sending_time();
+            }
             self.write_bookmark(false);
         }
         Ok(true)
+    }
+
+    /// How long the port surely had nothing to read. `None` if the gauge is stopped before it has something.
+    fn wait_for_port(&mut self) -> io::Result<Option<Duration>> {
+        let mut quiet = Duration::ZERO;
+        while !self.stream.is_ready(POLL_PERIOD).unwrap_or(true) {
+            quiet += POLL_PERIOD;
+            self.hear_gauge(Duration::ZERO)?;
+            if *self.stop.borrow() || self.gauge.is_closed() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(quiet))
     }
 
     fn read_on(&mut self) -> io::Result<()> {

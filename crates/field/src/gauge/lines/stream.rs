@@ -11,7 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{SpliceFlags, splice, tee};
-use rustix::termios::{isatty, tcgetsid};
+use rustix::termios::{isatty, tcgetattr, tcgetsid};
 
 use super::page::Page;
 
@@ -135,6 +135,12 @@ impl Stream {
     /// The bytes that have come, and might be lost if they were left.
     pub(super) fn queued_bytes(&self) -> usize {
         if self.is_file() { 0 } else { self.held.len() + ioctl_fionread(&self.input).unwrap_or(0) as usize }
+    }
+
+    /// How long those bytes took on a serial port's wire, at the most bits that a character can have.
+    pub(super) fn sending_time(&self) -> Duration {
+        let baud = tcgetattr(&self.input).map_or(0, |port| port.output_speed());
+        Duration::from_secs(12 * self.queued_bytes() as u64).checked_div(baud).unwrap_or_default()
     }
 
     /// The next bytes, which are none at the end of the input, or `None` if they do not come within `wait`.
