@@ -195,19 +195,44 @@ fn a_serial_port_is_read_while_a_sync_hangs() {
     assert_eq!(logged(&site, 3), counted(3));
 }
 
-/// Keeps in the file `synced` what a power cut would leave of the gauge's place.
+/// Keeps in the file `synced` what a power cut would leave of the file `WATCHED`. The first `SLOW` syncs never end.
 const RECORDING_SYNC: &str = r#"
 #include <stdlib.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int fdatasync(int file) {
-    struct stat own, place;
-    if (!fstat(file, &own) && !stat("spool/input", &place) && own.st_ino == place.st_ino
-        && system("cat spool/input > copy && mv copy synced")) abort();
+    static _Atomic int count;
+    struct stat own, watched;
+    if (!fstat(file, &own) && !stat(WATCHED, &watched) && own.st_ino == watched.st_ino) {
+        if (count++ < SLOW) for (;;) pause();
+        if (system("cat " WATCHED " > copy && mv copy synced")) abort();
+    }
     return syscall(SYS_fdatasync, file);
 }
 "#;
+
+fn gauge_with_recorded_syncs(site: &Site, watched: &str, slow: u32) -> Command {
+    gauge_with(site, &format!("#define WATCHED {watched:?}\n#define SLOW {slow}\n{RECORDING_SYNC}"))
+}
+
+/// The sync that was under way at the end may have begun before the last rows came.
+#[test]
+fn a_gauge_syncs_its_reserve_before_it_ends() {
+    let (site, (pipe, mut logger)) = (Site::start(), io::pipe().unwrap());
+    let mut gauge = Program::spawn_on(&mut gauge_with_recorded_syncs(&site, "spool/reserve", 1), pipe);
+    feed(&mut logger, "1\n");
+    gauge.wait_for("saved number 1 ");
+    fs::rename(site.path("spool/messages"), site.path("messages")).unwrap();
+    symlink("/dev/full", site.path("spool/messages")).unwrap();
+    logger.write_all(b"2\n").unwrap();
+    assert_eq!(gauge.exit_code(), Some(1));
+    fs::rename(site.path("messages"), site.path("spool/messages")).unwrap();
+    let cut_power = || fs::rename(site.path("synced"), site.path("spool/reserve")).ok();
+    eventually(|| "the reserve to be synced".into(), cut_power);
+    site.run(GAUGE, "3\n");
+    assert_eq!(logged(&site, 3), counted(3));
+}
 
 #[test]
 fn a_power_cut_does_not_have_a_file_logged_again() {
@@ -216,7 +241,7 @@ fn a_power_cut_does_not_have_a_file_logged_again() {
     site.nodes.fill_with(|| None);
     site.write("rows.csv", "1\n2\n3\n");
     let rows = File::open(site.path("rows.csv")).unwrap();
-    let gauge = Program::spawn_on(&mut gauge_with(&site, RECORDING_SYNC), rows);
+    let gauge = Program::spawn_on(&mut gauge_with_recorded_syncs(&site, "spool/input", 0), rows);
     let synced = || fs::read_to_string(site.path("synced")).ok().filter(|it| it.contains(r#""position":6"#));
     let place = eventually(|| "the place to be synced".into(), synced);
     drop(gauge);

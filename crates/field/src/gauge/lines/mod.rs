@@ -126,6 +126,7 @@ impl Lines {
         while self.ahead > 0 && !(*self.stop.borrow() && self.is_stalled()) {
             self.hear_gauge(POLL_PERIOD)?;
         }
+        self.reserve.flush().ok();
         Ok(())
     }
 

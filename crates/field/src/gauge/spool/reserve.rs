@@ -64,6 +64,11 @@ impl Reserve {
         Ok(())
     }
 
+    /// Returns once all that it holds would survive a power cut. The other thread ends with the process.
+    pub(in crate::gauge) fn flush(&self) -> io::Result<()> {
+        self.file.as_ref().filter(|_| !self.is_empty()).map_or(Ok(()), |file| file.sync_data())
+    }
+
     /// Once all that it holds is stored.
     pub(in crate::gauge) fn clear(&mut self) -> io::Result<()> {
         if !self.is_empty() {
