@@ -56,6 +56,9 @@ The limit now goes by the free room and counts the lot that is to be written, an
 
 The changed tests are as strict as before. The old inputs of the two expected failures are in ordinary tests with their old assertions, and the new inputs fail for the same reasons. That shows that the edge has moved, and not that the bug is gone.
 
+A third reader put 19 names of quantities and units under a header of one column. Rows were signed only under `Depth` over levels, `mm` and `Precip_Tot` over rain, and `Speed` over velocity, where `65501da` signed them under all 19.
+Noise on a nearly full disk cost none of 500 good rows. But once `skipped` has 16 KiB, it takes no more while the disk is full, even for a moment: 10 rows under a banner were not kept, and the gauge said so. That was left, since to wait for room would hold up good rows.
+
 ## What it cost
 
 Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to 64 MiB or a quarter of the free room. Past that, or past 16 KiB on a full disk, they are only named, and the gauge says so.

@@ -49,6 +49,10 @@ With Mochi 2.7.9 and no change of topic, every version lost from 1 to 27 of abou
 That reader checked the changed tests. The scripted broker's answer with one code for each filter was right, and the new test of the instant was fair to its mechanism. But that test was no replacement for the expected failure, since its broker
 had only one conforming behaviour. All went with the try, and the scripted broker and the expected failure are again as at `65501da`.
 
+A third reader ran rumqttd 0.20 again, through 4 changes: none of 322 messages was lost, and 206 were doubled. That reader weighed dropping a copy only when its twin is known to be stored, and did not build it. A subscription identifier shows which topic
+a copy came by, but not which message it is a copy of. A tip that was published before the new topic was taken comes by the old topic alone, and an equal tip after the old one was left comes by the new one alone. The broker's answers can overtake
+messages that wait for the limit of 32, so both tips may arrive side by side, just as the two copies of one tip do. A rule that goes by their order would lose readings on a broker that keeps a queue for each topic, as rumqttd does.
+
 ## What it cost
 
 The spool has a new file. A subscription that `01c2cc0` made is not in it, so start the new program once with the old topic before changing it.
@@ -56,4 +60,4 @@ The spool has a new file. A subscription that `01c2cc0` made is not in it, so st
 ## What is left
 
 The two copies of a message in the instant of a change look just like two true tips of a rain bucket, so both are logged: `known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice`.
-With rumqttd 0.20 that instant lasts as long as the session, and the gauge never says that it listens.
+With rumqttd 0.20 that instant lasts as long as the session, and the gauge never says that it listens: `known_issue_a_broker_that_never_lets_the_earlier_topic_be_left_has_messages_logged_twice`.

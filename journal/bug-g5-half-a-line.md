@@ -23,7 +23,7 @@ A last row with no newline is refused on a pipe, with exit code 1, and signed in
 
 - **A socket or a serial port** is read into a mapped page of a file in the spool (`lines/page.rs`), so its bytes leave the input and reach the file in one system call. For a socket the page
   shows that a read was taken. For a port it holds the read until that is stored, and the next start delivers it again. After a reboot, or with another port, the page proves nothing, so its bytes are kept as a comment in `skipped`.
-- **A serial port that has something to read within 500 ms of the start** may have been opened in mid-row. Its first line is then refused if it begins with a bare number that is read. A pseudo-terminal drops nothing, and is exempt.
+- **A serial port that has something to read within 500 ms of the start** may have been opened in mid-row. The time that those bytes took on the wire, by the port's speed, is added to that. Its first line is then refused if it begins with a bare number that is read. A pseudo-terminal drops nothing, and is exempt.
 - **A file that has grown** is read on from the gauge's place, if a hash shows that it still begins with what was read, and every row of that has its own time. The place is kept in `input-saved` once all is saved.
 
 ## The test
@@ -75,9 +75,18 @@ A second reader added to a file of dated rows, also by half rows, and rotated, t
 14 half rows at the file's end were signed, which the guide warns of, and by reading `65501da` does the same. A pipe and a socket that `65501da` had begun were each logged once through 125 and 130 restarts.
 
 That reader also cut the power, by shutting an ext4 down without a flush and giving the next gauge a new boot identifier. A growing file lost no row, but 46 cuts turned its 9,200 rows into 41,724 readings, since the gauge's place was never synced.
-It is now synced after each read of a file, and 45 cuts turned 9,000 rows into 9,456. That needs a mount, so it has no test in CI.
+It is now synced after each read of a file, and 45 cuts turned 9,000 rows into 9,456. `a_power_cut_does_not_have_a_file_logged_again` records what is synced through a preloaded library, and fails without that.
 
 The rule of 500 ms was only read, and given an expected failure. It sets aside true rows that `65501da` logged, but it was kept, since a false level is worse. The two tests that were expected failures have their old inputs and assertions.
+
+A third reader broke that rule. Unless it is set to raw, a port shows no byte of a line before its last, so the end of a long row on a slow line came after the 500 ms. A terminal outside `/dev/pts` stood in for a port, and was given paced characters.
+With rows of 38 bytes at 300 baud, and of 108 at 1,200, all 5 half rows were signed in each run. The time on the wire is now taken off the silence, to the nearest 100 ms below. Then none was signed, and none of 10 whole rows was set aside that came after 1.2 s of silence.
+Runs in raw mode and at 9,600 baud gave the same before and after. `half_a_row_that_is_slow_to_come_from_a_serial_port_is_not_signed` fails without that. Nobody else has yet tried to break it.
+
+That reader weighed a silence of a few characters in place of the 500 ms, so that fewer whole rows are set aside, and did not build it. The gauge sees when bytes leave the driver, and not when they were on the wire. A USB adapter may hold them for up to 255 ms,
+and a radio modem for a packet's time, whatever the port's speed. So `250` after 100 ms of silence is a whole row in one history, and the end of `1.250` in another.
+
+That reader also cut the power 86 times under a growing file, and each of 17,200 rows was logged once. So was each row on a socket and on a pseudo-terminal, through 101 and 97 restarts.
 
 ## What it cost
 

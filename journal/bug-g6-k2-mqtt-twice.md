@@ -20,7 +20,7 @@ A broker may give an identifier to a new message once it has the acknowledgement
 leave a topic that it never asked for, and takes the answer as proof. Marks also go when the broker has no session, and when 32 new messages have come on a connection without their repeat.
 A clean stop takes no more messages, stores those in hand, and waits up to 5 s for that answer.
 
-A message that has the identifier and the bytes of one of the last 33 on its connection shows that this broker and publisher do make such twins. Its mark is forgotten on disk before its acknowledgement leaves.
+A message without the DUP flag that has the identifier and the bytes of one of the last 33 on its connection shows that this broker and publisher do make such twins. Its mark is forgotten on disk before its acknowledgement leaves.
 So a repeat is still known while the identifier cannot be free, and after that a doubt doubles the message and loses none.
 
 ## The test
@@ -55,7 +55,12 @@ but found that [a segment kept for its bad sector](bug-g18-bad-sector.md) misled
 
 The author of the rule for twins gave real gauges a scripted broker that broke the connection 60 times, each time just behind an acknowledgement. With equal messages all under identifier 1, and the next one lost with the connection,
 `65501da` logged 287 of 347, and the new gauge all 347. With the acknowledgement lost instead, `65501da` logged each of 287 once, and the new gauge doubled 60. With identifiers that count up, or messages that differ,
-both logged each once. Nobody else has yet tried to break that rule.
+both logged each once.
+
+A second reader of that rule had Mosquitto send 70,000 equal messages, so that its identifiers wrapped, through 22 kills and 18 stops. Each was logged once. But a scripted broker that repeats a message on the same connection, as MQTT 3 allowed, had its repeat
+taken for a twin, and the next repeat logged again. A twin's first sending has no DUP flag, so the rule now demands that. `a_repeat_on_the_same_connection_is_no_twin` fails without it, and the run of 347 equal messages still logged all.
+
+That reader also sent messages in one TCP segment with the end of the connection. The MQTT library drops those, in `65501da` too. They are not acknowledged, so at QoS 1 a broker that keeps its session sends them again. At QoS 0 they are gone.
 
 ## What it cost
 

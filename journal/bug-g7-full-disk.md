@@ -53,6 +53,16 @@ That reader shut down a filling ext4 without a flush 19 times under a gauge on a
 An old copy with 2,000 readings to sign again was killed 25 times on a full tmpfs and on a full ext4, once each with the spare spent, and logged all 2,251 rows once. By reading, only the kernel touches the mapped page, so a full disk gives no signal.
 No copy-on-write file system was tried. The two tests that were expected failures have their old inputs and assertions.
 
+One run on a pseudo-terminal and a filling disk, begun by `65501da`, had lost 57 rows. Its records were gone, so a third reader made six such runs, and put each lost row down to the gauge that had read it. Four lost 3, 6, 51 and 150 rows.
+In three, `65501da` itself had them all in memory when it ended on the full disk. In the fourth it lost 20, and the new gauge 130, in four starts that found the disk still full and so had no reserve. None was lost after a start with room.
+
+Two runs of the new gauge alone lost 9 and 11 rows, which was a new finding. Their spools had begun on a pipe, so the port's page and bookmark found no room, and a kill lost what had not reached the reserve. The page is now made whatever the input is,
+and a bookmark is blanked and not deleted. With the page alone, two runs still missed 3 rows each. With both, four runs with 70 restarts logged every row once, in order. `a_gauge_on_a_pipe_or_a_file_leaves_the_room_that_a_port_needs` checks the two files.
+`a_gauge_that_is_stopped_keeps_the_lines_that_it_has_read` waited for the bookmark to exist, and now waits for it not to be blank, which is the same moment.
+
+Since the reserve is synced by another thread, a gauge could end with its last rows there unsynced. It now syncs them first, and `a_gauge_syncs_its_reserve_before_it_ends` fails without that. That test and `a_serial_port_is_read_while_a_sync_hangs`
+passed in six runs side by side on two cores of a busy machine. The run with a spool of `65501da` and no reserve again logged all 102 rows from a pipe. Nobody else has yet tried to break these mends.
+
 ## What it cost
 
 Up to 65,536 rows wait in memory. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
@@ -64,4 +74,4 @@ A serial port cannot hold its logger back. Once the disk and the reserve are bot
 `known_issue_a_serial_ports_rows_are_lost_with_the_gauge_once_the_disk_and_the_reserve_are_full`.
 
 The reserve and the spare need a start with some room, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,
-a pipe keeps its rows, and an old copy stops the gauge with nothing lost, as before.
+a pipe keeps its rows, and an old copy stops the gauge with nothing lost, as before. A port's rows then wait in memory, as in the test above. A gauge that began on a full disk takes no reserve until its next start.
