@@ -18,25 +18,39 @@ pub(super) struct Ceiling {
 impl Ceiling {
     /// Takes a reading that is dated no earlier than the others, and returns the highest that its figure can be.
     pub(super) fn add(&mut self, rule: &Rule, time_ms: u64, Millionths(value): Millionths) -> Millionths {
-        let depth = value.saturating_neg();
+        if rule.take == Take::Latest {
+            return Millionths(value);
+        }
+        self.extend(rule, [(time_ms, value)].into_iter());
+        let worst = self.steps.iter().map(|(_, worst)| *worst).max().unwrap_or(0);
+        Millionths(if rule.take == Take::Sum { worst } else { worst.saturating_add(value) })
+    }
+
+    /// Takes times and values in order, all in one pass: a stolen key can make the rules do so at every reading.
+    pub(super) fn extend(&mut self, rule: &Rule, readings: impl Iterator<Item = (u64, i64)>) {
+        let known = self.steps.len();
         match rule.take {
-            Take::Latest => return Millionths(value),
-            Take::Rise => {
+            Take::Latest => return,
+            Take::Rise => readings.for_each(|(time_ms, level)| {
+                let depth = level.saturating_neg();
                 let deeper = self.last.unwrap_or(depth).max(depth);
                 let is_same_moment = self.steps.last().is_some_and(|last| last.0 == time_ms);
                 self.last = Some(if is_same_moment { deeper } else { depth });
                 self.steps.push((time_ms, deeper));
-            }
+            }),
             Take::Sum => {
-                self.steps.push((time_ms, 0));
-                self.steps.iter_mut().for_each(|(_, rain)| *rain = rain.saturating_add(value));
+                self.steps.extend(readings);
+                let mut since = 0;
+                for (place, (_, rain)) in self.steps.iter_mut().enumerate().rev() {
+                    *rain = rain.saturating_add(since);
+                    since = if place < known { since } else { *rain };
+                }
             }
         }
-        let start = time_ms.saturating_sub(rule.window_ms + self.slack_ms + self.step_ms(rule));
-        self.steps.retain(|(time_ms, _)| *time_ms >= start);
+        let end = self.steps.last().map_or(0, |last| last.0);
+        let start = end.saturating_sub(rule.window_ms + self.slack_ms + self.step_ms(rule));
         self.compact(rule);
-        let worst = self.steps.iter().map(|(_, worst)| *worst).max().unwrap_or(0);
-        Millionths(if rule.take == Take::Sum { worst } else { worst.saturating_add(value) })
+        self.steps.retain(|(time_ms, _)| *time_ms >= start);
     }
 
     pub(super) fn shift(&mut self, moved: impl Fn(u64) -> u64) {
