@@ -15,7 +15,7 @@ use super::past::{Flood, Novelty, Past, Print};
 use super::window::{Figure, Window, bucket_ms};
 use super::{Millionths, Moment, Rule, Take};
 
-/// The most tracks that wait. Past it, the shortest is dropped, and that counts as a gap.
+/// The most tracks that wait. Past it, the least useful is dropped, and that counts as a gap.
 const LEFT_MAX: usize = 4;
 /// The most windows that are kept beside a track's own.
 const RIVALS_MAX: usize = 2;
@@ -120,12 +120,14 @@ impl Tracks {
         track.replayed = self.past.flood_at(print, at.time_ms < newest_ms).or(track.replayed);
         let mut figure = track.add(rule, at, value);
 
-        // A reading that is a little late belongs in the window that was left.
-        let late_ms = at.time_ms..=at.time_ms.saturating_add(rule.silent_after_ms);
-        let near = self.left.iter_mut().rfind(|left| late_ms.contains(&left.newest_ms()));
-        let is_old = is_doubted || is_superseded || near.is_some();
-        track.has_own_clock |= is_out_of_order && near.is_none();
-        if let Some(left) = near.filter(|_| !novelty.is_copy() && !track.has_own_clock) {
+        // A reading that is a little late belongs in each window that was left, since any may be the true one.
+        let is_near = |left: &Track| left.is_just_after(rule, at.time_ms);
+        let is_late = self.left.iter().any(is_near);
+        let is_old = is_doubted || is_superseded || is_late;
+        track.has_own_clock |= is_out_of_order && !is_late;
+        for left in
+            self.left.iter_mut().filter(|it| is_near(it) && !novelty.is_copy() && !track.has_own_clock)
+        {
             figure = figure.or_higher(left.window.add_late(rule, at, value, is_new));
         }
         let is_replayed = track.replayed.is_some_and(|flood| flood.explains(at.time_ms, figure.least));
@@ -226,7 +228,13 @@ impl Tracks {
         left.replayed = None;
         self.left.insert(self.left.partition_point(|other| other.newest_ms() >= from_ms), left);
         if self.left.len() > LEFT_MAX {
-            let worth = |place: &usize| (!self.left[*place].is_doubted, self.left[*place].window.len());
+            // Readings that come newest first each leave a track, and the one that they all went back from has them too.
+            let worth = |place: &usize| {
+                let (track, later) = (&self.left[*place], &self.left[..*place]);
+                let is_late =
+                    later.iter().any(|it| !it.is_doubted && it.is_just_after(rule, track.newest_ms()));
+                (!track.is_doubted, !is_late, track.window.len())
+            };
             self.left.remove((0..self.left.len()).min_by_key(worth).unwrap_or(0));
             self.break_off();
         }
@@ -242,6 +250,11 @@ impl Track {
 
     pub(super) fn newest_ms(&self) -> u64 {
         self.window.newest_ms()
+    }
+
+    /// Whether a reading of this time is only a little late for it.
+    fn is_just_after(&self, rule: &Rule, time_ms: u64) -> bool {
+        self.newest_ms().checked_sub(time_ms).is_some_and(|late_ms| late_ms <= rule.silent_after_ms)
     }
 
     pub(super) fn break_off(&mut self) {
