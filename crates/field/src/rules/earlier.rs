@@ -99,7 +99,7 @@ impl EarlierRule {
 }
 
 impl RuleMemory {
-    /// An all-clear must be one that could be given now. An alert must be one that the log does not rule out.
+    /// An all-clear must be one that could be given now. An alert may rest on tips that look alike, but on no history.
     fn bears_out(&self, rule: &Rule, sensor: SensorId, alert: &Alert) -> bool {
         let is_down = |sensor| self.low.contains(sensor) && !self.high.contains_key(sensor);
         let may_be_high = |sensor| self.high.contains_key(sensor) || self.gauges[sensor].may_be_high;
