@@ -22,4 +22,4 @@ With 280 gauges, which send 237 readings a second at the end, 10 of 24 seeds sti
 
 ## The test
 
-`known_issue_every_seed_of_hamlet_is_timely` and `rising-hamlet` are expected failures. Each runs seeds until one misses.
+`known_issue_four_nodes_on_radio_modems_are_timely` and `rising-hamlet` are expected failures. Each runs seeds until one misses.

@@ -19,4 +19,17 @@ The second reader also simulated 29 of the 39 shipped scenarios beside `01c2cc0`
 `bad-gear`, `churn` and `idle` miss in both at that size. [`hamlet`](bug-t10-radio-modems.md) misses in a few seeds of many, as before. The longest stall of `last-quorum` rose from 0.3 to 1.3 s, which fits [a known cost](bug-t3-links-turn-slow.md#what-it-cost).
 `soak`, `catch-up`, `radio-minute`, `one-machine`, `rejoin-surge`, `storm` and the four attacks that are known to succeed were not run.
 
-Later fixes made several misses rare, so their tests may run more seeds, which begin with the same ones. `flapping`, `satellite-one` and `rising-hamlet` have up to 4,095, and `end-of-a-storm`, `deadly-squall`, `satellite-three`, `flood-at-once` and `small-sniper` up to 127.
+Later fixes made several misses rare, and their tests were first given more seeds, up to 4,095, which begin with the same ones. A further reader found that as strict, but slow, and slower with each gain.
+No test now has more than 127 seeds. Those whose files seldom miss make them harsher, with no more than a fifth lost and no more nodes away. The files, their limits and their first seeds are unchanged.
+
+| File | Seeds that miss as it is | Its test changes | Seeds that then miss |
+|---|--:|---|--:|
+| `first-jitter` | rare | 20% loss, and 300 ms of jitter | 3 of 7 |
+| `satellite-one` | 0 of 9 | 20% loss | 4 of 7 |
+| `flood-at-once` | 0 of 9 | hops of 60 to 100 ms | 5 of 7 |
+| `hamlet` | rare | 20% loss, and 400 gauges | 4 of 9 |
+| `rising-hamlet` | 1 of 18 | 280 gauges | 4 of 7 |
+| `flapping` | 1 of 31 | 0.5 Mbit/s for the two nodes | 7 of 7 |
+
+So these tests no longer show the rare miss of the file itself. `sim/tests/long_paths.rs` guards what was gained on each of those files but `first-jitter`, and on `satellite-three`.
+Its tests of `deadly-squall` and `end-of-a-storm` took the median of five seeds. With one seed in six over the limit, that fails once in thirty times that the seeds are dealt anew, so they now take eleven.

@@ -2,17 +2,16 @@
 //! issues lead to their causes.
 //!
 //! Any change of timing deals the seeds anew. So each test has enough seeds that one is all but sure to miss, and stops
-//! at the first batch in which one does.
+//! at the first batch in which one does. Where a file seldom misses, its test makes it harsher, within the promise's terms.
 
 use std::path::Path;
 
 use super::*;
 use crate::report::Report;
 
-/// Enough seeds where most miss, where one in five does, and where one in a hundred does.
+/// Enough seeds where a third or more miss, and where one in eight does.
 const OFTEN: u64 = 31;
 const SOMETIMES: u64 = 127;
-const RARELY: u64 = 4095;
 
 pub(super) fn shipped(name: &str) -> Scenario {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
@@ -47,6 +46,12 @@ fn assert_timely(name: &str, seeds: u64) {
     assert_timely_with(&shipped(&format!("known-issues/{name}")), &Options::default(), seeds);
 }
 
+fn assert_timely_if(name: &str, harshen: impl Fn(&mut Scenario)) {
+    let mut scenario = shipped(name);
+    harshen(&mut scenario);
+    assert_timely_with(&scenario, &Options::default(), SOMETIMES);
+}
+
 #[test]
 #[should_panic(expected = "this is no known issue")]
 fn a_fork_does_not_pass_for_a_late_reading() {
@@ -63,13 +68,15 @@ fn a_fork_does_not_pass_for_a_late_reading() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_jitter_that_is_yet_to_be_measured_is_no_queue() {
-    assert_timely("first-jitter", RARELY);
+    assert_timely_if("known-issues/first-jitter", |it| {
+        (it.network.loss, it.network.jitter_ms) = (0.2, 300.0)
+    });
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_quorum_that_comes_to_need_a_far_node_is_timely() {
-    assert_timely("satellite-one", RARELY);
+    assert_timely_if("known-issues/satellite-one", |it| it.network.loss = 0.2);
 }
 
 #[test]
@@ -135,7 +142,7 @@ fn known_issue_a_backlog_on_thin_links_delays_no_later_reading() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_all_gauges_at_once_are_timely_on_thin_links() {
-    assert_timely("flood-at-once", SOMETIMES);
+    assert_timely_if("known-issues/flood-at-once", |it| it.network.delay_ms = [60.0, 100.0]);
 }
 
 #[test]
@@ -177,13 +184,16 @@ fn known_issue_a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_far_n
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_five_nodes_on_radio_modems_are_timely_under_a_rising_load() {
-    assert_timely("rising-hamlet", RARELY);
+    assert_timely_if("known-issues/rising-hamlet", |it| it.load.sensors = 280);
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_node_that_loses_its_bandwidth_serves_readings_in_time() {
-    assert_timely("flapping", RARELY);
+    assert_timely_if("known-issues/flapping", |it| {
+        let Effect::Weather(weather) = &mut it.events[1].effect else { unreachable!() };
+        weather.uplink_mbit = Some(0.5);
+    });
 }
 
 #[test]
@@ -210,10 +220,10 @@ fn known_issue_a_bare_quorum_with_laggards_resumes_in_time() {
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
-fn known_issue_every_seed_of_hamlet_is_timely() {
-    let mut hamlet = shipped("hamlet");
-    hamlet.expect.sent_kb_per_s = None;
-    assert_timely_with(&hamlet, &Options::default(), RARELY);
+fn known_issue_four_nodes_on_radio_modems_are_timely() {
+    assert_timely_if("hamlet", |it| {
+        (it.network.loss, it.load.sensors, it.expect.sent_kb_per_s) = (0.2, 400, None);
+    });
 }
 
 /// The file itself allows 4.8 s, which is six of its syncs.

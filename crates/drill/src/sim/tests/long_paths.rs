@@ -1,19 +1,28 @@
-//! Misses of the 3 s on long or thin paths that have been mended. Each test takes the median of five seeds, since single
-//! seeds can still [miss](super::known_issues).
+//! Misses of the 3 s on long or thin paths that have been mended. Single seeds can still [miss](super::known_issues), so each
+//! test takes so many that its verdict holds when a change of timing deals them anew.
 
 use super::known_issues::{is_late, shipped};
 use super::*;
 use crate::report::Report;
 
-fn usual_ms(scenario: &Scenario, figure: fn(&Report) -> u32) -> u32 {
-    let run = |seed| {
-        let report = simulate(&Scenario { seed, ..scenario.clone() }, &Options::default()).report;
-        is_late(&report, &["over the limit"]);
-        figure(&report)
-    };
-    let mut figures = Vec::from_par_iter((1..=5).into_par_iter().map(run));
+fn reports(scenario: &Scenario, seeds: u64) -> Vec<Report> {
+    let run = |seed| simulate(&Scenario { seed, ..scenario.clone() }, &Options::default()).report;
+    let reports = Vec::from_par_iter((1..=seeds).into_par_iter().map(run));
+    reports.iter().for_each(|report| _ = is_late(report, &["over the limit"]));
+    reports
+}
+
+/// The median of a figure.
+fn usual_ms(scenario: &Scenario, seeds: u64, figure: fn(&Report) -> u32) -> u32 {
+    let mut figures = Vec::from_iter(reports(scenario, seeds).iter().map(figure));
     figures.sort_unstable();
-    figures[2]
+    figures[figures.len() / 2]
+}
+
+fn assert_misses_of_nine(name: &str, most: usize) {
+    let late =
+        Vec::from_iter(reports(&shipped(name), 9).into_iter().filter(|report| report.saved_ms.p99 > 3000));
+    assert!(late.len() <= most, "{} seeds miss, such as {}", late.len(), late[0]);
 }
 
 /// Each stage took two hops, each loss whole round trips, and a dead author got as long as a slow one.
@@ -23,7 +32,7 @@ fn authors_change_in_time_on_round_trips_of_300_ms() {
         load = { sensors = 200 }
         network = { loss = 0.2, delay_ms = [150, 150], jitter_ms = 20 }
         event = [{ at = 5, do = 'kill', nodes = 'key:2' }]";
-    let worst_ms = usual_ms(&scenario(7, 20, rest), |report| report.worst_p99_ms);
+    let worst_ms = usual_ms(&scenario(7, 20, rest), 5, |report| report.worst_p99_ms);
     assert!(worst_ms < 3000, "{worst_ms} ms");
 }
 
@@ -37,24 +46,47 @@ fn far_nodes_keep_up_with_a_valley_that_seals_many_rounds_in_their_round_trip() 
             { at = 0, do = 'weather', nodes = 'reach:0-0.28', delay_ms = [300, 300] },
             { at = 10, do = 'kill', nodes = 'key:1', for = 5 },
         ]";
-    let worst_ms = usual_ms(&scenario(7, 20, rest), |report| report.worst_p99_ms);
+    let worst_ms = usual_ms(&scenario(7, 20, rest), 5, |report| report.worst_p99_ms);
     assert!(worst_ms < 3000, "{worst_ms} ms");
 }
 
 #[test]
 fn a_squall_that_kills_the_authors_is_usually_weathered_in_time() {
-    let p99_ms = usual_ms(&shipped("known-issues/deadly-squall"), |report| report.saved_ms.p99);
+    let p99_ms = usual_ms(&shipped("known-issues/deadly-squall"), 11, |report| report.saved_ms.p99);
     assert!(p99_ms < 3000, "{p99_ms} ms");
 }
 
 #[test]
 fn an_author_that_dies_as_a_storm_ends_is_usually_replaced_in_time() {
-    let p99_ms = usual_ms(&shipped("known-issues/end-of-a-storm"), |report| report.saved_ms.p99);
+    let p99_ms = usual_ms(&shipped("known-issues/end-of-a-storm"), 11, |report| report.saved_ms.p99);
     assert!(p99_ms < 3000, "{p99_ms} ms");
 }
 
 #[test]
 fn a_node_that_loses_its_bandwidth_usually_serves_readings_in_time() {
-    let p99_ms = usual_ms(&shipped("known-issues/flapping"), |report| report.seen_ms.p99);
+    let p99_ms = usual_ms(&shipped("known-issues/flapping"), 5, |report| report.seen_ms.p99);
     assert!(p99_ms < 3000, "{p99_ms} ms");
+}
+
+/// Half of all seeds missed.
+#[test]
+fn a_quorum_that_comes_to_need_a_far_node_is_usually_timely() {
+    assert_misses_of_nine("known-issues/satellite-one", 2);
+}
+
+/// Every seed missed.
+#[test]
+fn a_quorum_that_always_needs_a_far_node_is_often_timely() {
+    assert_misses_of_nine("known-issues/satellite-three", 6);
+}
+
+#[test]
+fn all_gauges_at_once_are_usually_timely_on_thin_links() {
+    assert_misses_of_nine("known-issues/flood-at-once", 3);
+}
+
+#[test]
+fn nodes_on_radio_modems_are_usually_timely() {
+    assert_misses_of_nine("hamlet", 3);
+    assert_misses_of_nine("known-issues/rising-hamlet", 4);
 }
