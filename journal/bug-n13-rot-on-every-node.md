@@ -49,6 +49,10 @@ By reading, `Mend` is served from the same allowance as `Fetch`, so it gives a l
 
 A third reader took out those two mends, and both tests failed. On 1,500 stores of twelve pieces, with up to 39 flipped bits in the log's files, and a fifth without one index file, the index never ruled out a piece's true entries.
 
+A fourth reader went through the proof of a single copy by reading, and found no way to pass a false one. The hashing that a liar can cause holds up only other mends, and a stop for 10 s at most. It was not timed on a full volume.
+The line `can_prove = true` leaves the former expected failure with its assertion, but the puppet's disk then grants the proof, so that test now shows only that the last copy reaches the store.
+The store's test and the one with real nodes do the rest, and the three together are as strict. The helper in `cli/rot.rs` rots the same bytes as before for the old test.
+
 ## What it cost
 
 A new message, in version 1 of the wire. A piece that nobody can prove is fetched f + 1 times. And f + 1 liars, which is beyond the bound, could now put false entries in a piece that has rotted, on a node that has lost its index too. Their proofs would not verify.

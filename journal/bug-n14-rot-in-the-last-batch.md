@@ -56,6 +56,10 @@ It ran no real processes.
 
 Both changed tests are as strict as they were. The last line of `the_last_batch_needs_…` still demands a sound journal, and one record more. The former expected failure has the same seeds and the same assertion.
 
+A further reader checked the former expected failure for a long batch. Its seeds and assertion are the same, but with the wider gap its batch no longer reaches the twin, so by itself it is weaker than it was.
+`rot_in_the_last_batch_is_seen_however_long_the_next` does reach it, cuts the power at each step, and tears every sector, so together they are stricter.
+Four real nodes were then killed and started in turn in `01c2cc0`, the new program, `65501da` and the new program, twice round, with 32,000 readings in each life. Segments of all three sizes lay side by side, and no journal or entry was lost.
+
 ## What it cost
 
 The journal's bytes double, and no vote waits for a further sync. For each byte logged the store now writes 3.24, where it wrote 2.18. In a run of a million entries 4.67 left the kernel, where 2.38 was recorded before.
@@ -72,3 +76,7 @@ No design with one sync before a vote can cure this, however many copies it writ
 In the second, the power fails during that sync, and tears the same sectors to the same bytes. The disks are alike. The first node must report a loss. The second must not, or one blackout would lose every journal, and the valley would stand until an operator came.
 
 A second sync does cure it, and is the last row of the table above. It makes readings late in a valley that is within its fault bound, whenever the quorum needs a slow disk. That is worse than the bug, which takes three faults at once, and then makes one node count toward f.
+
+A second reader judged that choice again, since a fix that only costs speed is to be kept. This one breaks a promise that holds without it. In `slow-quorum` with syncs of 0.4 s, four simulated seeds had a p99 of 2.1 to 2.2 s,
+and 4.0 to 4.4 s with the second sync, where 3 s is promised. That is a new bug, and no better design can mend it: the two histories above differ only if one sync has ended before another begins, and both before the vote.
+Nor can the votes alone be spared, since they are what the sync protects. The old bug by itself breaks none of the four promises, because it takes f further faults to fork the log. So the second sync stays out.
