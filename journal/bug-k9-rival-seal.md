@@ -44,6 +44,9 @@ A second reader tried for a false stop, and got none. `no_order_of_seals_pieces_
 The fuzzer of liars ran 595 seeds in which one node's power cuts also flipped bits in its log, and in most of them ruined both checkpoints, so that the log was salvaged. Five stalled, all among the 188 that did this beside f liars:
 a salvaged node that has pruned its journal is lost, so they were beyond the bound. The test with real processes passed twelve times, six at once on four cores.
 
+Only its author has tried the holding of receipts. On four real nodes, `audit/run -power` with 600 sensors passed with it, and so did the outside check's plans `hung`, and `disks` with `-slow`.
+With the authors' disks slow, the audit's p99 was 1,040 ms, and 46 ms before. With f syncs hung, that of `hung` was 543 ms, and 44 ms before. The later runs shared their cores with other tests, so not all of that is the fix's.
+
 ## What it cost
 
 - A quiet valley has one more sync for each round with entries, and so has a busy one at each node where a submission waits.

@@ -61,6 +61,17 @@ Reading turned up one new fault, which is mended: a node that trusts its lost jo
 The first script, unchanged, still freezes the node by way of `/proc`. To read that file with another call would only have hidden it from the script.
 A second reader tried the first fix's limits, on [paused nodes and slow disks](bug-n4-hung-disk.md#attempts-to-break-it), and found no false alarm.
 
+Another reader tried the jobs, and broke nothing:
+
+- The simulator was made to run writes, reads and mends as late jobs, for this trial only, with one to four pieces as the limit and one or two in memory. It ran 351 valleys of four or seven nodes at 800 readings a second, with slow disks,
+  on all nodes in about half, and kills, power cuts, full disks, rot and wipes. Logs backed up in 333 of them. None stalled for good, lost a reading or served a false one. 1,631 seeds of the swarm passed in the same way.
+- On four real nodes, `audit/run -power` passed with 600 sensors and seed 77, and so did the plans `disks` with `-slow` and seed 31, and `hung` with seed 32.
+- By reading, a checkpoint cannot pass a write that waits or has failed, and the journal is pruned only after that checkpoint. The word "in the log" over CoAP speaks of the number alone, as documented.
+  So it is also said of a reading whose number another holds, but no firmware, old or new, settles a reading by it.
+- The test for a blocked write has the same assertion. Its store has the threads that a real node's has, and the test beside it keeps the store without them. The rig's checkpoint is skipped only while one is under way, which takes those threads. Both are as strict.
+
+Liars that fill the queue of reads on a slow disk were not tried.
+
 ## What it cost
 
 A node has three more threads, and a read for a peer takes one more step. Those reads are done in the order asked, so on a slow disk each liar can put eight ahead of a correct peer's. One read that hangs for five minutes now stops a node that could still have voted.
