@@ -73,7 +73,8 @@ pub fn run(options: &Options) -> Result<()> {
     let gauges = Arc::new(Gauges::new(&scenario, valley, http.clone(), seals.clone()));
     let mut mischief = Mischief::start(&scenario, fleet, gauges.clone())?;
     let (orders, mut given) = mpsc::channel(1);
-    let page = runtime.block_on(server::spawn(options.port, http.clone(), orders))?;
+    // The page asks for old readings in an outage, and its headers are not passed on.
+    let page = runtime.block_on(server::spawn(options.port, http.clone().taking_old_answers(), orders))?;
     terminal::welcome(options, &scenario, page, &folder)?;
     runtime.spawn(gauges.run());
     let narrator = runtime.spawn(terminal::narrate(Reader::new(http.clone(), seals, NodeId(0))));

@@ -52,6 +52,7 @@ def test_the_controls_harm_the_valley_and_the_page_shows_it(demo, page):
     expect(margin).to_contain_text("−")
     eventually(lambda: "STALE" in demo.printed())
     stuck_at = entries(page)
+    assert page.request.get(page.url + "page/levels.json", headers={"Cache-Control": "max-stale"}).ok
 
     press(page, "Heal everything")
     expect(banner).to_be_hidden()
