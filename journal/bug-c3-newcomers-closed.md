@@ -22,11 +22,14 @@ that a reading has vouched for. So a gauge that connects again is safe from stra
 
 ## Attempts to break it
 
-Only its author has tried, by reading. A stranger at the gauge's own address can take the expected place. A stolen key now holds one vouched and one expected connection, so half as many keys as connections can have a gauge closed that connects again.
+Its author tried by reading. A stranger at the gauge's own address can take the expected place. A stolen key now holds one vouched and one expected connection, so half as many keys as connections can have a gauge closed that connects again.
+
+A second reader found that the fix had opened a worse way in. One stranger at the address of 2,048 gauges, as behind a carrier's NAT, could fill every place with expected connections, and have all followers and new gauges closed first.
+The expected may now hold only half of all, and those of the addresses that hold least are spared first. `a_hoarder_at_the_address_of_many_gauges_keeps_no_newcomer_out` fails without that.
 
 ## What it cost
 
-Nothing.
+Strangers who also hold the expected half need only half as many addresses to have a newcomer closed.
 
 ## What is left
 

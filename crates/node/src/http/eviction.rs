@@ -3,7 +3,6 @@
 //! A newcomer is never the one refused, since that would reward whoever came first and stayed. Instead, each sensor
 //! that vouches for a connection covers an allowance, and the address that holds most beyond its allowances loses first.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -26,7 +25,8 @@ pub(super) struct Holding {
 ///
 /// Within an address, the first to go has held most for longest. So a gauge that shares an address with a hoarder
 /// has time to hand in its first reading. Connections that are within their allowances go last of all, and those that
-/// are expected just before them.
+/// are expected just before them. A stranger at the address of many gauges is expected as often, so the expected may
+/// hold only half of all, or it could have every other newcomer closed.
 pub(super) fn order(mut holdings: Vec<Holding>) -> Vec<ConnectionId> {
     let excess = |holding: &Holding| holding.amount.saturating_sub(holding.allowance);
     let burden = |holding: &Holding| (excess(holding) as u128 * holding.age.as_micros(), holding.age);
@@ -34,16 +34,21 @@ pub(super) fn order(mut holdings: Vec<Holding>) -> Vec<ConnectionId> {
 
     // Each is ranked by what its address would still hold once the address's worse connections are gone.
     let mut by_address = BTreeMap::<IpAddr, usize>::new();
-    let rank = |holding: &Holding| {
+    let mut rank = |holding: &Holding| {
         let held = by_address.entry(holding.address).or_default();
         *held += excess(holding);
-        let is_uncovered = excess(holding) > 0;
-        let held = if is_uncovered { *held } else { 0 };
-        Reverse((is_uncovered && !holding.is_expected, held, burden(holding), holding.id))
+        (if excess(holding) == 0 { 0 } else { *held }, burden(holding), holding.id)
     };
-    let mut ranked: Vec<_> = holdings.iter().map(rank).collect();
-    ranked.sort_unstable();
-    ranked.into_iter().map(|Reverse((.., id))| id).collect()
+    let mut ranked: Vec<_> = holdings.iter().map(|holding| (rank(holding), holding)).collect();
+    ranked.sort_unstable_by_key(|&(rank, _)| rank);
+
+    let mut room = holdings.iter().map(|holding| holding.amount).sum::<usize>() / 2;
+    let (spared, others): (Vec<_>, Vec<_>) = ranked.into_iter().map(|(_, it)| it).partition(|holding| {
+        let fits = holding.is_expected && holding.amount <= room;
+        room -= if fits { holding.amount } else { 0 };
+        fits || excess(holding) == 0
+    });
+    spared.into_iter().chain(others).rev().map(|holding| holding.id).collect()
 }
 
 #[cfg(test)]

@@ -103,6 +103,19 @@ fn a_gauge_that_connects_again_gets_past_strangers_with_any_number_of_addresses(
 }
 
 #[test]
+fn a_hoarder_at_the_address_of_many_gauges_keeps_no_newcomer_out() {
+    let rig = Rig::with(Limits { connections: NonZeroU32::new(4).unwrap(), ..Limits::default() });
+    let body = submission(&Vec::from_iter((0..3).map(|sensor| rig.reading(sensor, 1, 0))));
+    let (mut gateway, head) = (connect_from(&rig, 2), format!("content-length: {}", body.len()));
+    write!(gateway, "POST /v1/entries?wait_ms=30000 HTTP/1.1\r\nconnection: close\r\n{head}\r\n\r\n{body}")
+        .unwrap();
+    assert!(until_closed(gateway).starts_with("HTTP/1.1 200"));
+
+    let _hoard = [2; 3].map(|host| connect_from(&rig, host));
+    assert!(gets_past(&rig, 2, 0..0), "one address has had a newcomer closed");
+}
+
+#[test]
 fn a_request_that_cannot_be_parsed_is_told_why_in_json() {
     let rig = Rig::serving();
     let long = |start: &str| format!("{start}{}", "x".repeat((16 << 10) - start.len()));
