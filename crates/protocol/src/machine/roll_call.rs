@@ -73,6 +73,8 @@ impl RollCall {
             }
             let is_missing = !self.has_seen(peer, TURNOUT_WINDOW, now);
             let question = &mut self.peers[peer.index()].question;
+            // A roll call that ended before this question had had its tries has shown nothing.
+            question.take_if(|it| it.repeat_at < it.asked_at + ROLL_CALL_WAIT && it.repeat_at + wait <= now);
             if room > 0 && question.is_none_or(|question| question.repeat_at <= now) {
                 let new = || Question { nonce: cx.rng.random(), asked_at: now, repeat_at: now };
                 let Question { nonce, repeat_at, .. } = question.get_or_insert_with(new);
