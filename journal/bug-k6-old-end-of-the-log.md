@@ -60,6 +60,10 @@ were silent or answered at once, since it then never timed an answer with no pla
 At 0.6 s of the link for each answer, which is about 32 kbit/s, it came in 97 of 100 cases, though one late answer of 667 is enough to fail. At 0.9 s it failed in half. To go by the quickest answer was not built, since one node may be next door.
 A new spool behind `tc tbf` at 32 kbit/s, among 100 real nodes of which five were dead, saved its first reading after 25 s. `65501da` took 33 s on that link, which slowed only the way to the gauge, so that run does not show the failure in the table.
 
+A fourth reader gave Python's window 100 nodes behind a simulated link that all answers share. At 0.6 s of the link for each answer, with a third of the nodes silent, 6 answers came in time, where all 67 had with twelve places.
+While the first answers crept in, a place was added every quarter second, until all were late. Each further place in one lull now takes twice as long, in Rust too. All 67 then came, and 66 with slow liars among the first asked, against 59 with twelve places.
+On Rust's virtual clock a quorum of 1,000 now comes at 1.2 s for each answer, where it could fail at 1 s. On long links it takes up to a fifth longer. `the_wait_for_the_first_answers_does_not_flood_a_thin_link` is the test, in both languages.
+
 ## What it cost
 
 These commands need a quorum within reach, where above 24 nodes they needed as few as 16, and they open as many connections. In a busy valley they wait for about one seal more.

@@ -154,6 +154,22 @@ def test_the_window_opens_on_a_link_where_no_answer_is_quick():
     assert max(most) > 16
 
 
+def test_the_wait_for_the_first_answers_does_not_flood_a_thin_link():
+    window, asked, answered = Window(quick_s=0.04), [], Event()
+
+    def ask(node):
+        with window.place():
+            asked.append(node)
+            answered.wait()
+
+    with ThreadPoolExecutor(60) as pool:
+        pool.map(ask, range(60))
+        time.sleep(0.5)
+        under_way = len(asked)
+        answered.set()
+    assert under_way <= 16
+
+
 def test_an_end_of_the_log_that_is_not_signed_for_this_question_is_not_believed(roster, vectors, answers):
     del roster.verify_word
     answers.update(

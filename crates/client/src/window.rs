@@ -4,7 +4,8 @@
 //! fill any fixed number of places. So each quick answer adds a place, and each slow one takes one away again.
 //!
 //! An answer may be slow because the link is long, and then more at once cost nothing. So it is held against those that
-//! were asked for while the window was at its smallest. And while no answers come at all, the link has room for one more.
+//! were asked for while the window was at its smallest. And while no answers come at all, the link may have room for one
+//! more. But the answers under way may be sharing a thin link, so each further place takes twice as long.
 
 use std::pin::pin;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -33,13 +34,13 @@ struct State {
     unqueued: Vec<Duration>,
     /// When the last answer came, or a place was added for want of one.
     stirred_at: Instant,
-    last_took: Duration,
+    /// For how long after that no place is added.
+    lull: Duration,
 }
 
 impl Window {
     pub(crate) fn new() -> Self {
-        let state =
-            State { added: 0, unqueued: Vec::new(), stirred_at: Instant::now(), last_took: Duration::ZERO };
+        let state = State { added: 0, unqueued: Vec::new(), stirred_at: Instant::now(), lull: LULL_MIN };
         Self { places: Semaphore::new(PLACES_MIN), state: Mutex::new(state) }
     }
 
@@ -56,7 +57,7 @@ impl Window {
             }
         };
         let (took, mut state) = (asked.elapsed(), self.state());
-        (state.stirred_at, state.last_took) = (Instant::now(), took);
+        (state.stirred_at, state.lull) = (Instant::now(), took.max(LULL_MIN));
         if is_unqueued || state.unqueued.is_empty() {
             let at = state.unqueued.partition_point(|&other| other < took);
             state.unqueued.insert(at, took);
@@ -74,15 +75,14 @@ impl Window {
     /// Adds a place if all are taken, and no answer has come for as long as the last one took. Returns when to look again.
     fn widen_in_a_lull(&self) -> Instant {
         let (now, mut state) = (Instant::now(), self.state());
-        let lull = state.last_took.max(LULL_MIN);
-        if now >= state.stirred_at + lull {
+        if now >= state.stirred_at + state.lull {
             state.stirred_at = now;
             if self.places.available_permits() == 0 {
-                state.added += 1;
+                (state.added, state.lull) = (state.added + 1, 2 * state.lull);
                 self.places.add_permits(1);
             }
         }
-        state.stirred_at + lull
+        state.stirred_at + state.lull
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -152,6 +152,19 @@ mod tests {
             for _ in 0..10 {
                 let _turn = link.lock().await;
                 sleep(Duration::from_millis(60)).await;
+            }
+        };
+        assert!(time_for_a_quorum(answer).await.is_some());
+    }
+
+    /// The first four answers take 5 s together. A place for each half second of that would make them all late.
+    #[tokio::test(start_paused = true)]
+    async fn the_wait_for_the_first_answers_does_not_flood_a_thin_link() {
+        let link = tokio::sync::Mutex::new(());
+        let answer = async |_| {
+            for _ in 0..10 {
+                let _turn = link.lock().await;
+                sleep(Duration::from_millis(120)).await;
             }
         };
         assert!(time_for_a_quorum(answer).await.is_some());

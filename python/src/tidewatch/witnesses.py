@@ -71,7 +71,8 @@ class Window:
     number of places. So each quick answer adds a place, and each slow one takes one away again.
 
     On a long link no answer comes within `quick_s`, so each is also held against those that were asked for
-    while the window was at its smallest. And while no answers come at all, there is room for one more.
+    while the window was at its smallest. And while no answers come at all, there may be room for one
+    more. But the answers under way may be sharing a thin link, so each further place takes twice as long.
     """
 
     def __init__(self, quick_s: float) -> None:
@@ -106,6 +107,7 @@ class Window:
                     self._changed.wait(left_s)
                 else:
                     self._places, self._stirred_at = self._places + 1, time.monotonic()
+                    self._lull_s *= 2
             require(self._is_open, "its answer is no longer needed")
             self._taken += 1
             return self._places == _PLACES_MIN
