@@ -228,7 +228,7 @@ The first replacement allowed only for the first case, and failed the record of 
 
 ### Checks that were changed since
 
-These still need a second reader.
+A second reader's verdicts follow the table.
 
 | Check | It was | It is |
 |---|---|---|
@@ -236,6 +236,17 @@ These still need a second reader.
 | `not-old` | There was none | A last number, a list of newest readings or an empty page must hold all that was saved 5.5 s before, unless the request took an old log |
 | `true-refusals` and `coap-in-time`, for a log that may be old | `/l` had to be answered at once. A 503 over HTTP with other words than "catching up" was not judged | Since N1's fix, `/l` may wait 1.5 s and then refuse, and HTTP may say "may be old". Both are false of a node that has kept level for 3 s, on a new seal in each second. P55 does not name `/l` |
 | The readers of `rest`, `lull` and `relapse` | They asked at any time | They send `Cache-Control: max-stale`, and ask `/l` only within 2 s of a reading. Otherwise a node would now call rounds for them, and the valley would never rest. `dry` asks as before |
+
+The second reader, who wrote neither the checks nor the fixes:
+
+- **`not_ready`.** The old rule was wrong both ways: it allowed a refusal by a node that lacked nothing, and forbade the documented one after a pause. The new one let a pause of any length excuse a refusal, where the node goes by 1 s.
+  It now takes 0.5 s. The records of both runs still pass.
+- **A log that may be old.** `/l` must be allowed to wait and refuse, or it would have to give old numbers. But the rule excused any 5.03 to `/l`, whatever its words, and any refusal at rest.
+  Now the words must fit, and a lack of time needs 1.5 s. "May be old" and "catching up" are false if nothing was amiss for 10 s: no start, signal, bad disk, twin, loss, delay or cut.
+- **The resting readers.** With the header they are the workload that they were. But then `not-old` judged no HTTP answer in these plans. So `rest` now ends with a plain reader after a rest, and one that asks a node which is cut off.
+  `rest` and `dry` passed once each on four nodes with these rules, and so did the records of runs 109 and 110.
+- **The corrections to new checks,** by reading. A list before a number that the log has passed is complete, so `not-old` is as strict. A follower waits 3 s for a lock, so 3 s could not be met, and no time is promised for it.
+  `audit` is not meant to pass nodes that lie, and `whole-rows` only moves a breach to a name of its own.
 
 ## What it still lacks
 

@@ -89,7 +89,7 @@ func (j *Judge) answers() {
 			j.note(fmt.Sprintf("%d, was serving %v: %s", e.Code, j.wasServing(e), digits.ReplaceAllString(a.Error, "N")))
 			j.need(e.Code != 404, "never-back", e, "404 for what it had shown") // polls ask only for that
 			j.need(!strings.Contains(a.Error, "catching up") || j.unready(e), "true-refusals", e, "it says that it is catching up")
-			j.need(!strings.Contains(a.Error, "may be old") || !e.TakesOld && j.mayBeOld(e), "true-refusals", e, "it says that its log may be old")
+			j.need(!strings.Contains(a.Error, "may be old") || !e.TakesOld && j.mayBeOld(e) && !j.calm(e), "true-refusals", e, "it says that its log may be old")
 			j.need(e.Code == 404 || e.Code == 503, "well-formed", e, "code %d to a sound request", e.Code)
 		} else if e.Kind == "last" {
 			var sensor int
@@ -331,7 +331,8 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	case 503:
 		behind := strings.Contains(string(reply.payload), "catching up") && j.unready(e)
 		late := strings.Contains(string(reply.payload), "time") && e.At-e.From >= 995
-		cause := !j.wasServing(e) || j.rotten(e) || crowded(sensor) || reach < to || behind || doubts
+		old := doubts && (late && e.At-e.From >= 1495 || strings.Contains(string(reply.payload), "catching up") && !j.calm(e))
+		cause := !j.wasServing(e) || j.rotten(e) || crowded(sensor) || reach < to || behind || old
 		j.need(cause || late, "true-refusals", e, "5.03 %q for numbers %d to %d, where the last was %d", reply.payload, first, to, last)
 		if !cause && late && j.undisturbed(e, e.At-e.From) { // that may be true, but it owed a receipt or its word
 			j.need(false, "coap-in-time", e, "it ran out of time, with no pause, at %s", j.busy(e.From, e.At))

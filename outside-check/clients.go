@@ -53,6 +53,12 @@ func ask(c *http.Client, p int, kind, path string) (Answer, int) {
 	return exchange(c, e, request, false)
 }
 
+// askPlainly asks for the loner's last number as a client does that has never heard of max-stale.
+func askPlainly(p int) {
+	path := fmt.Sprint("/v1/sensors/", loner)
+	exchange(&http.Client{Timeout: 5 * time.Second}, Event{Kind: "last", Proc: p, Text: path}, must(http.NewRequest("GET", "http://"+addr(p)+":7700"+path, nil)), false)
+}
+
 // submit gives the node 2 s more than it may take, so that a late answer is seen to be late.
 func submit(c *http.Client, p int, kind string, wait int, lines bool, entries ...Hex) Answer {
 	url := fmt.Sprintf("http://%s:7700/v1/entries?wait_ms=%d", addr(p), wait)

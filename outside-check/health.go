@@ -3,6 +3,7 @@ package main
 // Whether a node that calls itself healthy is so, and whether one that says it is catching up is behind.
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ func (j *Judge) unready(e *Event) bool {
 }
 
 // outOfTouch says whether a node has had no new seal for lateMs, and that not for a rest alone: it has missed a round for a second,
-// or it was paused. Seals bear no time, so all that such a node can know is that its log may be that far behind.
+// or it was paused for about a second or more. Seals bear no time, so all that such a node can know is that its log may be that far behind.
 // Seals that waited for it through a pause do not count, as docs/operating.md says.
 func (j *Judge) outOfTouch(p int, at float64) bool {
 	round, before, pausedAt := newest(j.rounds[p], at), newest(j.rounds[p], at-lateMs+slack), math.Inf(1)
@@ -37,7 +38,7 @@ func (j *Judge) outOfTouch(p int, at float64) bool {
 		if strings.HasPrefix(h.Text, "stopped") {
 			pausedAt = min(pausedAt, h.At)
 		} else if h.Text == "continued" || h.Kind == "start" {
-			if pausedAt < h.At && h.At < at && newest(j.rounds[p], pausedAt) <= before && round <= newest(j.rounds[-1], h.At) {
+			if pausedAt < h.At-1000+slack && h.At < at && newest(j.rounds[p], pausedAt) <= before && round <= newest(j.rounds[-1], h.At) {
 				return true
 			}
 			pausedAt = math.Inf(1)
@@ -57,6 +58,25 @@ func (j *Judge) mayBeOld(e *Event) bool {
 	disturbed := slices.ContainsFunc(j.history[e.Proc], func(h *Event) bool { return h.At > e.From-lateMs && h.At < e.At })
 	steady := round(3000) < round(2000) && round(2000) < round(1000) && round(1000) < round(0) && j.shownBy(e.Proc, e.From) >= j.shownBy(-1, e.From-1000)
 	return !steady || disturbed || j.delayed(e.From) > 1000
+}
+
+// calm says whether nothing was amiss in the valley from 10 s before a request to its end. A round is then quick, even after a rest.
+func (j *Judge) calm(e *Event) bool {
+	during := func(all []*Event, amiss func(*Event) bool) bool {
+		for i, it := range all {
+			if it.At <= e.At && (i+1 == len(all) || all[i+1].At > e.From-10000) && amiss(it) {
+				return true
+			}
+		}
+		return false
+	}
+	for _, history := range j.history {
+		if slices.ContainsFunc(history, func(h *Event) bool { return h.At <= e.At && h.At > e.From-10000 }) {
+			return false
+		}
+	}
+	return j.undisturbed(e, e.At-e.From) && len(j.twinAt) == 0 && !hanging && !during(j.stageList, func(s *Event) bool { return s.Code != timely }) &&
+		!during(j.weathers, func(w *Event) bool { return w.Text != fmt.Sprintf("%+v", Weather{}) })
 }
 
 // delayed is the longest that the wire was holding a datagram back, in the 20 s before some time.

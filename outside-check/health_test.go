@@ -39,5 +39,22 @@ func TestOnlyANodeThatIsBehindMaySaySo(t *testing.T) {
 		if j.unready(&Event{From: 17160, At: 17161}) != h.isTrue {
 			t.Errorf("%s: the refusal should be judged %v", name, h.isTrue)
 		}
+		if name == "paused in a rest, and lacking an entry now" {
+			if j.history[0][1].At = 14300; j.unready(&Event{From: 17160, At: 17161}) {
+				t.Error("a pause of 0.1 s should excuse nothing")
+			}
+		}
+	}
+}
+
+func TestARestAloneExcusesNoRefusal(t *testing.T) {
+	start := &Event{Kind: "start", At: 400}
+	j := &Judge{history: map[int][]*Event{0: {start}}, served: map[*Event]float64{start: 2000}, stageList: []*Event{{Code: timely}}}
+	request := &Event{From: 30000, At: 33000}
+	if !j.calm(request) {
+		t.Error("nothing was amiss")
+	}
+	if j.weathers = []*Event{{At: 25000, Text: "Cut:true"}}; j.calm(request) {
+		t.Error("there was a cut")
 	}
 }

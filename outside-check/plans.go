@@ -324,6 +324,15 @@ func restPlan() {
 		start(nodes...)
 	}
 	stage("all back", timely, 0, mended)
+	stage("a plain reader after a rest", timely, 0, func() { sleep(11000); askPlainly(v[0]); sleep(6000); askPlainly(dice.IntN(n)) })
+	stage("a plain reader of a node that is cut off", timely, 0, func() {
+		weather(Weather{Side: v, Cut: true})
+		lone(pick(dice, without(nodes, v...)...))
+		sleep(6000)
+		askPlainly(v[0])
+		weather(Weather{})
+		mended()
+	})
 }
 
 // chaosPlan draws spells of faults, and after each leaves exactly a quorum of correct nodes, which must go on.
