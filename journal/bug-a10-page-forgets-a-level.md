@@ -33,6 +33,8 @@ were still missing. The page's tests in the browser pass.
 
 With the sweep, its author found a level behind 120,000 readings in the second request, after 89 ms in all, on a disk in memory. The 4,000 gauges were not run again.
 
+A third reader only read the sweep, and found no fault. Its memory is one record for each gauge and the stretches that are left, and a read that hangs holds only its own copy. No very long log was tried.
+
 ## What it cost
 
 Up to about 0.1 s of a disk thread for each request while searches are unfinished, and 56 bytes a sensor. The age that the page shows is that of the level, and no longer that of the last entry.

@@ -55,6 +55,9 @@ leaves it after a minute, and so meets liars that it might never have met.
 The first mend of that learned the round trip again from every smallest page. On the thin link it seemed to do harm, and it was undone. The runs also showed that paced pages alone did not always keep
 the view fresh, so the single node and the giving way were added. Those two have no test of their own, only the runs above.
 
+A last reader timed the export's test, which allows 120 questions to the gate. It needed up to 82 with three runs on three cores of a busy machine, and up to 92 with six runs and twelve busy loops on them. All nine passed.
+In each about 4,300 entries came from memory, and the link set the pace of the rest, so the test was left as it is. The first case was not run again.
+
 ## What it cost
 
 An export catches up more slowly on a slow link, and reading a long stretch starts with six small pages.
