@@ -65,6 +65,25 @@ and still served its receipt. It gave the new number within 2 s of the cut's end
 The outside check's plan `behind` then passed once on four nodes, with 66 such refusals.
 `without_a_quorum_nothing_is_saved_and_the_node_says_so` had asked a stale node for a last number. It now demands a 503 for that, and the same number with `max-stale`.
 
+A fourth reader tried that rule with real nodes, and found these.
+
+- **One honest peer can still make an old log pass for current,** as told below. Three of ten nodes were cut off a second apart. The first then heard the second again, and for 1.5 s gave a last number of 2, where 6 had been saved over 10 s before.
+- The demo's page got 503 for its levels once the valley was cut, since the demo passed on no header. `test_the_controls_harm_the_valley_…` now asks for them in the cut.
+- A reader that waited at the end of an old log got 503, though its entry had come meanwhile. It now gets the entry at once: `a_reader_that_waits_at_the_end_of_an_old_log_…`.
+- A request's wait began anew whenever the log's date moved on, so a scripted node that stayed just 5 s behind never answered. Each request now has one deadline: `a_node_that_stays_just_5_s_behind_…`.
+
+These held. On four resting nodes at 20% loss, readers without `max-stale` polled the log's end for 18 readings from the `submit` of `01c2cc0`. None was refused, and each saw each reading within 0.1 s of a reader with that header.
+After three outages and four cuts of one node, in which a request had been refused, the next was answered within 50 ms. A stranger that asked all of 13 resting nodes for last numbers caused 6 rounds in 20 s, and one that asked for the status 13.
+By reading, the Rust reader and Python send what they sent before but for the header, and so get the answers that they got before. Slow disks, firmware and crowds of waiting requests were not tried.
+
+That reader also checked the tests that were changed with the fix.
+
+- `a_node_that_hears_no_seal_…` was wrong: it took leaving `Serving` for giving no last number, and a node that did so in an outage would refuse proven entries and new readings, which are promised.
+  Its replacement was laxer in two ways, both mended. It had dropped the old history, which it has again. And the node's tests aged the log by 10 s, so any limit below that would have passed them. They now age it by 5.001 s.
+- `without_a_quorum_nothing_is_saved_…` demanded an answer that a node cannot know to be right, since its own cut looks the same. The new one is as strict: it demands the same 0 of the same log, and the refusal too.
+- The quiet audit and the drills' readers are as strict. With the header a node treats their requests just as it did before the fix, so workload, limits and checks are the same, and without it the valley would not rest.
+  No scenario was changed. But they say nothing of readers without the header at rest, for which the outside check's plan `rest` now has two stages.
+
 ## What it cost
 
 A node that is 5 s behind sends gauges and readers elsewhere, and one that keeps falling that far behind goes on doing so. One that was paused during a rest may do so for a moment at the next seal.
@@ -78,5 +97,9 @@ For the first 5 s of a cut, a node still gives old last numbers and 404s. `known
 Take two histories in which a node hears nothing after a seal. In one the valley rests, and in the other the node is cut off and a reading is saved. Its input is the same, and the right last number is not.
 So it can be sure only by hearing from a quorum after each request has come, which is a round for each read. Liars can hold a seal back from that too, or hand a node that hears nobody else old seals one by one.
 A shorter bound would shorten the harm and not end it. The whole cure is [in the clients](bug-k6-old-end-of-the-log.md), which ask a quorum.
+
+It takes no liar to hand over an old seal. A node that has just called a round takes that round's seal for new, and any node takes the second of two seals for as new as the first one's arrival. Peers that were cut off a moment later have such seals.
+Each makes the log pass for current for up to 5 s. `known_issue_a_peer_that_is_cut_off_too_cannot_make_an_old_log_current` shows it. Answers to a nonce from a quorum, after each gap in the seals, would end that among correct nodes.
+That was not built. It would cost a resting node of a large valley 667 probes for every 5 s in which it is asked.
 
 `too_far_ahead`, and CoAP's word on which entries are missing, are still given from an old log. They say what this node needs to be sent, and to send it again is harmless.

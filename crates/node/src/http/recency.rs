@@ -46,11 +46,16 @@ impl Api {
 
     /// The newest seal, if the client may be told that the log ends there.
     pub(super) async fn end(&self, recency: Recency) -> Result<Seal, Failure> {
-        let mut seals = self.bridge.sealed_round.subscribe();
-        while recency == Recency::Current && !self.is_current() {
-            self.seal()?;
+        self.reach(u64::MAX, recency).await
+    }
+
+    /// The newest seal, if it covers `size` entries or the client may be told that the log ends there.
+    pub(super) async fn reach(&self, size: u64, recency: Recency) -> Result<Seal, Failure> {
+        let (mut seals, mut given_up_at) = (self.bridge.sealed_round.subscribe(), None);
+        while recency == Recency::Current && !self.is_current() && self.seal()?.head.size < size {
             self.bridge.want_seal();
-            let wait = self.patience();
+            let wait =
+                given_up_at.get_or_insert_with(|| self.wait_ends_at()).saturating_sub(self.clock.now());
             if wait.is_zero() {
                 return Err(Failure::old_log());
             }
@@ -59,12 +64,12 @@ impl Api {
         self.seal()
     }
 
-    /// What is left of the wait for a seal. All clients share one, so a node that is cut off soon refuses at once.
-    fn patience(&self) -> Duration {
+    /// When the wait for a seal ends. All clients share one, so a node that is cut off soon refuses at once.
+    fn wait_ends_at(&self) -> Duration {
         let (now, wait) = (self.clock.now(), Duration::from_millis(WAKING_MS));
         let mut doubted_at = self.doubted_at.lock().unwrap_or_else(PoisonError::into_inner);
         let since = doubted_at.filter(|&at| at >= self.bridge.current_until()).unwrap_or(now);
         *doubted_at = Some(since);
-        (since + wait).saturating_sub(now)
+        since + wait
     }
 }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use tidewatch_client::api::{
     Consistency, Fresh, FreshV1, Outcome, Page, Problem, Readings, Reason, SensorLast,
 };
@@ -117,10 +119,10 @@ fn nothing_from_the_log_is_served_before_the_node_is_level() {
     }
 }
 
-/// Stops the seals, and waits until the node has noticed that its log is 10 s old.
+/// Stops the seals, and waits until the node has noticed that its log is just over 5 s old.
 pub(crate) fn age_the_log(rig: &Rig) {
     let mut script = rig.script();
-    (script.sealing, script.is_called, script.log_age) = (false, false, std::time::Duration::from_secs(10));
+    (script.sealing, script.is_called, script.log_age) = (false, false, Duration::from_millis(5_001));
     drop(script);
     until(|| rig.get_however_old("/v1/log").headers().contains_key("tidewatch-may-be-old"));
 }
@@ -168,6 +170,31 @@ fn a_node_that_has_rested_calls_a_round_and_answers_from_its_seal() {
             until(|| decode::<Page>(rig.get_however_old("/v1/log")).1.seal.head.size == size);
             rig.script().log_age = Default::default();
             assert_eq!(last.join().unwrap(), number);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_stays_just_5_s_behind_refuses_and_holds_no_reader_for_ever() {
+    let rig = Rig::serving();
+    age_the_log(&rig);
+    rig.script().log_age = Duration::from_secs(5);
+    assert_eq!(rig.get("/v1/sensors/0").status(), 503);
+}
+
+/// On a slow link, seals can be too old to tell where the log ends. What they prove needs no such word.
+#[test]
+fn a_reader_that_waits_at_the_end_of_an_old_log_gets_an_entry_as_soon_as_it_is_there() {
+    for path in ["/v1/log?from=1", "/v1/receipts/1", "/v1/consistency?from=1&to=2"] {
+        let rig = Rig::serving();
+        rig.fill(1);
+        age_the_log(&rig);
+        rig.script().waiting.push(rig.reading(0, 2, 0));
+        std::thread::scope(|scope| {
+            let code = scope.spawn(|| rig.get(path).status());
+            until(|| rig.script().is_called);
+            rig.script().sealing = true;
+            assert_eq!(code.join().unwrap(), 200, "{path}");
         });
     }
 }
