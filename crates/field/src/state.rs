@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use hmac::{Hmac, KeyInit, Mac};
 use rumqttc::mqttbytes::QoS;
 use rumqttc::mqttbytes::v5::{Packet, Publish};
-use rumqttc::{AsyncClient, Event};
+use rumqttc::{AsyncClient, Event, PublishOptions};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use tidewatch_proof::{Hash, SensorId};
@@ -40,6 +40,9 @@ pub struct State {
     pub issued: Clocks,
     /// For how long after that it may be believed.
     pub valid_ms: u64,
+    /// The nonces that gates had lately sent when it was written.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub challenges: Vec<String>,
     /// Why the follower may have missed readings. Every rule's answer is then unknown.
     pub stale: Option<String>,
     /// By name.
@@ -84,6 +87,32 @@ pub struct Clocks {
 #[derive(Clone)]
 pub struct Secret(Hmac<Sha256>);
 
+/// A gate's demand for a state that is issued from now on.
+pub(crate) struct Challenge {
+    pub(crate) nonce: String,
+    /// By the gate's clock.
+    pub(crate) time_ms: u64,
+}
+
+impl Challenge {
+    pub(crate) fn topic(prefix: &str) -> String {
+        format!("{prefix}/challenge")
+    }
+
+    /// What is under the MAC does not begin with a brace, so it is no state.
+    fn sealed(&self, Secret(mac): &Secret) -> String {
+        let body = format!("challenge {} {}", self.nonce, self.time_ms);
+        format!("{body} {}", hex::encode(mac.clone().chain_update(&body).finalize().into_bytes()))
+    }
+
+    pub(crate) fn open(message: &[u8], Secret(mac): &Secret) -> Option<Self> {
+        let (body, tag) = str::from_utf8(message).ok()?.rsplit_once(' ')?;
+        let (nonce, time_ms) = body.strip_prefix("challenge ")?.split_once(' ')?;
+        mac.clone().chain_update(body).verify_slice(&hex::decode(tag).ok()?).ok()?;
+        Some(Self { nonce: nonce.into(), time_ms: time_ms.parse().ok()? })
+    }
+}
+
 impl Clocks {
     /// Reads them.
     pub fn now() -> Self {
@@ -91,6 +120,14 @@ impl Clocks {
         let uptime = fs::read_to_string("/proc/uptime").ok();
         let uptime = uptime.and_then(|text| text.split(' ').next()?.parse::<f64>().ok());
         Self { time_ms: wall_ms(), boot: id.zip(uptime.map(|seconds| (seconds * 1e3) as u64)) }
+    }
+
+    /// The time since an earlier moment on the same machine.
+    fn ms_since(&self, earlier: &Self) -> u64 {
+        match (&earlier.boot, &self.boot) {
+            (Some((_, then)), Some((_, now))) => now.abs_diff(*then),
+            _ => self.time_ms.abs_diff(earlier.time_ms),
+        }
     }
 }
 
@@ -133,21 +170,40 @@ impl State {
     }
 
     /// Waits for the next message that can be believed. One that the broker has kept is passed over.
-    pub async fn listen(broker: &Broker, prefix: &str, secret: &Secret) -> Result<Self, String> {
+    ///
+    /// With `challenges`, it must also name a nonce that is sent now. No clock can then make an old message pass.
+    pub async fn listen(
+        broker: &Broker,
+        prefix: &str,
+        secret: &Secret,
+        challenges: bool,
+    ) -> Result<Self, String> {
         let (mut options, mut why) = (broker.options(""), "no follower is publishing there");
         options.set_max_packet_size(Some(MESSAGE_BYTES_MAX));
-        let (client, mut events) = AsyncClient::builder(options).capacity(1).build();
+        let (client, mut events) = AsyncClient::builder(options).capacity(2).build();
         let topic = format!("{prefix}/state");
         client.try_subscribe(topic, QoS::AtMostOnce).map_err(|_| "a malformed --prefix")?;
+        let (nonce, asked) = (hex::encode(rand::random::<[u8; 12]>()), Clocks::now());
+        if challenges {
+            let challenge = Challenge { nonce: nonce.clone(), time_ms: asked.time_ms }.sealed(secret);
+            let sent =
+                client.try_publish(Challenge::topic(prefix), challenge, PublishOptions::at_most_once());
+            sent.map_err(|_| "a malformed --prefix")?;
+        }
         let listen = async {
             loop {
                 let event = events.poll().await.map_err(|error| format!("the broker: {error}"))?;
                 let Event::Incoming(Packet::Publish(Publish { payload, retain: false, .. })) = event else {
                     continue;
                 };
-                match Self::believe(&String::from_utf8_lossy(&payload), Some(secret), &Clocks::now()) {
+                let now = Clocks::now();
+                match Self::believe(&String::from_utf8_lossy(&payload), Some(secret), &now) {
                     Ok(state) if state.prefix.as_ref().is_some_and(|theirs| theirs != prefix) => {
                         why = "the message is from a follower with another --prefix";
+                    }
+                    Ok(state) if challenges && !state.answers(&nonce, now.ms_since(&asked)) => {
+                        why = "no message answers the challenge: is the follower down, or without --challenge, \
+                               or does the broker not pass it on?";
                     }
                     Ok(state) => return Ok(state),
                     Err(error) => why = error,
@@ -155,6 +211,11 @@ impl State {
             }
         };
         tokio::time::timeout(LISTEN, listen).await.unwrap_or_else(|_| Err(why.into()))
+    }
+
+    /// Whether it was issued since this nonce was made, and cannot have expired in that time.
+    fn answers(&self, nonce: &str, elapsed_ms: u64) -> bool {
+        self.challenges.iter().any(|it| it == nonce) && elapsed_ms < self.valid_ms
     }
 }
 

@@ -31,6 +31,9 @@ pub(crate) struct Args {
     /// A copy of the follower's --secret, which MQTT needs
     #[arg(long, value_name = "FILE", required_unless_present = "state", conflicts_with = "state")]
     secret: Option<PathBuf>,
+    /// Believe only a state that is made after this command began, even if the clock here is wrong. The follower needs --challenge too
+    #[arg(long, conflicts_with = "state")]
+    challenge: bool,
 }
 
 impl Args {
@@ -68,7 +71,8 @@ impl Args {
             }
             (None, Some(broker), Some(secret)) => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                let state = runtime.block_on(State::listen(broker, &self.prefix, &load_secret(secret)?));
+                let secret = load_secret(secret)?;
+                let state = runtime.block_on(State::listen(broker, &self.prefix, &secret, self.challenge));
                 // A name that is still being looked up must not hold back the answer.
                 runtime.shutdown_background();
                 state.map_err(|why| anyhow!(why))
