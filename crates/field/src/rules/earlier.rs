@@ -1,18 +1,19 @@
 //! The documents that followers wrote before the rules told copies from new readings. Only `verify` needs them.
 //!
-//! Those rules counted every reading in full, and a late one at the newest time. Some of their documents were false,
-//! so each is set against what the present rules know.
+//! The first rules counted every reading in full, and a late one at the newest time. Some of their documents were false,
+//! and some of [the second rules'](super::second) too, so each is set against what the present rules know.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_proof::{Entry, Payload, SensorId};
 
+use super::second::SecondRule;
 use super::window::{Figure, Window};
 use super::{Alert, High, Memory, Millionths, Moment, Rule, RuleMemory, Rules, raise_together};
 
 /// What the earlier rules remember of the log so far, by each rule's place in its file.
 #[derive(Default)]
-pub(crate) struct Earlier(BTreeMap<usize, EarlierRule>);
+pub(crate) struct Earlier(BTreeMap<usize, (EarlierRule, SecondRule)>);
 
 #[derive(Default)]
 struct EarlierRule {
@@ -24,7 +25,7 @@ struct EarlierRule {
 }
 
 impl Earlier {
-    /// Takes the entry that `present` has just taken. Returns the alerts that they gave for it, unless it may be a
+    /// Takes the entry that `present` has just taken. Returns the alerts that they gave for it, unless it is a
     /// copy, and whether the present rules bear each out.
     pub(crate) fn apply(
         &mut self,
@@ -36,21 +37,29 @@ impl Earlier {
         let (sensor, payload) = (entry.sensor(), entry.payload());
         let watching = (0..).zip(&rules.rules).filter(|(_, rule)| rule.gauges.contains_key(&sensor));
         let apply = |(place, rule): (usize, &Rule)| {
-            let memory = self.0.entry(place).or_default();
+            let (first, second) = self.0.entry(place).or_default();
             let Payload::Reading(reading) = &payload else {
-                memory.gauges.entry(sensor).or_default().0.unbroken_since = None;
-                memory.low.remove(&sensor);
+                first.gauges.entry(sensor).or_default().0.unbroken_since = None;
+                first.low.remove(&sensor);
+                second.break_off(sensor);
                 return None;
             };
-            let measured = reading.measurements.iter().find(|measured| measured.kind == rule.kind)?;
+            let value =
+                Millionths::of(reading.measurements.iter().find(|measured| measured.kind == rule.kind)?);
             let at = Moment { index, time_ms: reading.time_ms };
-            let alert = memory.read(place, rule, sensor, at, Millionths::of(measured))?;
-            let present =
-                present.rules.get(&place).filter(|it| !it.gauges[&sensor].tracks.present.is_doubted)?;
-            let is_borne_out = present.bears_out(rule, sensor, &alert);
-            Some((alert, is_borne_out))
+            let alerts =
+                [first.read(place, rule, sensor, at, value), second.read(place, rule, sensor, at, value)];
+            let present = present.rules.get(&place)?;
+            let tracks = &present.gauges[&sensor].tracks;
+            let is_doubted = tracks.present.is_doubted;
+            let judge = |alert| {
+                let is_borne_out = !is_doubted && present.bears_out(rule, sensor, &alert);
+                (alert, is_borne_out)
+            };
+            (!is_doubted || !tracks.past.has_just_copied())
+                .then(|| Vec::from_iter(alerts.into_iter().flatten().map(judge)))
         };
-        watching.filter_map(apply).collect()
+        watching.filter_map(apply).flatten().collect()
     }
 }
 

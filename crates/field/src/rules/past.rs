@@ -126,6 +126,11 @@ impl Past {
         self.recent.back().is_some_and(|newest| newest.0 == time_ms)
     }
 
+    /// Whether the last reading had the time and the value of one that is remembered.
+    pub(super) fn has_just_copied(&self) -> bool {
+        self.copied.is_some()
+    }
+
     pub(super) fn is_newest(&self, print: Print) -> bool {
         self.recent.back() == Some(&print)
     }
