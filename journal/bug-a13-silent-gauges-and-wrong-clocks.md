@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-A follower whose clock is behind no longer believes a dead gauge. For a gauge that falls silent, and for a dead one whose own clock was ahead, no fix is possible.
+A follower whose clock is behind no longer believes a dead gauge, and a gate that runs with `--challenge` believes no old state. For a gauge that falls silent, and for a dead one whose own clock was ahead, no fix is possible.
 
 ## How it showed
 
@@ -24,22 +24,32 @@ A reading then ages by that clock as well as by the follower's, with the minute'
 Nodes have never needed right clocks, so a view is not called stale when they differ. A reading that the follower sees come into the log is current by its own clock, and from then on only a *growth* of the difference counts.
 So nodes that are ahead cost the wait for a gauge's next reading after a start, and nothing else. A follower whose clock is set back while it runs is covered too.
 
+A gate on another machine can now challenge its follower. With `--challenge` it publishes a nonce under the secret's MAC, and believes only a state that names it, for no longer than that state's life from the moment when it asked.
+The follower needs the option too. It answers a challenge only while that is dated within 5 s of its own clock, so a stranger can make its states no longer.
+
 ## The test
 
 `a_follower_whose_clock_is_behind_believes_no_dead_gauge` in `field/tests/rules.rs` was the expected failure. It has the same log and assertion, and one line more, which gives the rules the nodes' time:
 with nothing but the log they cannot pass it. `nodes_whose_clocks_are_ahead_cost_only_the_wait_for_the_next_reading` is for honest users, and for a clock that is set back.
 `a_follower_whose_clock_is_behind_the_nodes_believes_a_gauge_only_once_it_has_seen_it_report` in `cli/gates.rs` has real nodes, with one and then all of them dated ahead.
+`a_gate_that_challenges_believes_no_old_state_though_its_clock_is_behind` has a real broker, which is restarted once. It dates an old `clear` as a slow clock would see it, and sends that in a flood.
 
 The first case was run on four real nodes, with a follower whose system clock was put back an hour, and a gauge that had died an hour before. The programs of `01c2cc0` and `65501da` said `clear`, and the new one `unknown`.
 
 ## Attempts to break it
 
 `liars_can_neither_raise_what_is_vouched_for_nor_lower_it` has a third of the witnesses lie either way. Its first form, with 60 answers from a sample of 1,000 nodes, failed: liars who answer make a sample small,
-and the correct nodes in it are then too few to be believed. So with `--witnesses`, liars can hide a wrong clock. With the default quorum they cannot. No second reader has tried it yet.
+and the correct nodes in it are then too few to be believed. So with `--witnesses`, liars can hide a wrong clock. With the default quorum they cannot.
+
+A second reader read the use of `Date`, and ran no lying nodes. It can only turn `clear` into `unknown`, so no header opens a gate. But one correct node that is ahead lets f liars choose the difference, which is below.
+That reader also checked the line that was added to the old expected failure. It is an input that the rules did not have, and the assertion is the same. The test no longer shows that a follower finds the difference, and the one in `cli/gates.rs` does.
+The challenge is that reader's work, and nobody else has tried it yet. It added an empty field to a state that one test builds.
 
 ## What it cost
 
 Nothing on the wire. If more than a third of the nodes are ahead by over a minute, a gauge counts as silent that much sooner, until the follower has seen it report.
+
+With `--challenge` there is a new topic, a third connection of the follower's, and about 27 bytes in the state for each question of the last 5 s. Without it nothing changes.
 
 ## What is left
 
@@ -47,5 +57,8 @@ Nothing on the wire. If more than a third of the nodes are ahead by over a minut
   Until 12:15 every node and follower has seen the very same in both. So a rule that never says `clear` in the second never says it in the first. Set `silent_after` just above the time between readings.
 - **A dead gauge whose clock was ahead** (`known_issue_a_follower_that_starts_late_believes_no_dead_gauge_whose_clock_was_ahead`). In one history a reading dated 13:00 is made and logged at noon, and in the other at 13:00.
   A follower that starts at 13:01 reads the same log, since seals bear no time. To refuse both would close every gate at each restart until its gauges report again, which is what `--from end` does. Times in seals were not tried.
-- **A gate on another machine whose clock is behind,** to which somebody sends an old state again. It would have to challenge the follower, and that was not tried. It has no test.
+- **A gate without `--challenge` whose clock is behind** (`known_issue_a_gate_that_only_listens_…`). If its clock is an hour behind and all messages are held up for an hour, it sees just what it sees when all is well.
+  So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
+- **Liars who side by turns with a correct node that is ahead** (`known_issue_liars_and_one_node_…`). They give the right time until a reading is in the log, and then that node's, and the gate says `unknown`. This came with the fix, and errs on the safe side.
+  To the follower it looks like its own machine being paused. Never letting the nodes' time go back would bound it, and was not tried.
 - The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before.

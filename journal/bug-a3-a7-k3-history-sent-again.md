@@ -76,7 +76,31 @@ In 8,000 logs in order, with no timestamp twice, every alert and state was that 
 | A logger sends all of its history each time | Never `clear` after two days | Its track goes on into the last day |
 | An earlier bookmark ends at a gap | A hold ran through it | The hold is ended as it is read |
 
-The search itself was mended once: it let a gauge's very first timestamp be wild, which leaves the log in order. No second reader has tried the design yet.
+The search itself was mended once: it let a gauge's very first timestamp be wild, which leaves the log in order.
+
+A second reader wrote another model, whose truth is the logged readings at the times when they were made. It has gauges that report every 2 s to 5 minutes, five kinds of clock and eight of logger, four of which hold readings back.
+In order and with a right clock, 1,500 logs gave every document and state of `65501da`. Restarts from the stored memory at every reading changed no document, nor did the follower's clock, and 3,000 logs of extreme times and values caused no panic.
+It broke the design in these ways, which are mended:
+
+| How | What it gave | The mend |
+|---|---|---|
+| The clock is right, and readings that were held back come newest first | No alert, where both earlier versions had one | A late reading joins each waiting track that it is near, and the track that they went back from is not the one dropped |
+| A wild time ahead, and then held-back readings | `clear` in a flood | If no track ends at the last current reading, the state waits for a window and the hold |
+| A clock is set right into forgotten times, and a history from before that ages the fresh rain | `clear` in a flood, where `65501da` had none | The same |
+| A stolen key gives times that jump about | 20 to 50 µs a reading for each rise or sum, where `65501da` took 1 to 3 | A ceiling is built in one pass, and it is 7 to 10 µs |
+
+The first three have tests in `rules.rs` that fail without the mend. The memory of one such gauge reached 62 kB. `memory_and_evidence_are_bounded` is unchanged, and has only readings in order.
+After the first mends, these were the logs among 12,000 with such an answer:
+
+| | `01c2cc0` | `65501da` | Now |
+|---|--:|--:|--:|
+| `clear` in a flood | 335 | 260 | 215 |
+| An all-clear in a flood | 1,817 | 708 | 632 |
+| A flood with no `alert` | 1,667 | 535 | 448 |
+| A false alert | 379 | 270 | 283 |
+
+This model's clocks also step forward, or are coarser than the window, which no log shows. With a right clock 2 of 2,400 logs had a false `clear`, as many as under `65501da`. In both a reading was still held back, and the next one's rain was spread evenly over the pause, as the rules define it.
+With a right clock, readings that come newest first gave a false alert in 57 of 1,500 logs, where `65501da` had 32 and `01c2cc0` 51, and lacked an alert in 15, where they had 77 and 166.
 
 ## What it cost
 
@@ -92,7 +116,8 @@ The bookmark has a third format. The first two are still read, and an older prog
 Each has a `known_issue_` test in `rules.rs`, and is a log that two histories share.
 
 - **A flood that was dated ahead has no all-clear document until that date** (`a_flood_that_was_dated_ahead_gets_…`). A high reading at noon and then low ones from ten o'clock are the same log whether the clock was set back,
-  or the logger filled in its morning during a flood. This errs on the safe side.
+  or the logger filled in its morning during a flood. This errs on the safe side. If that date is within a day, the gate is held too (`a_flood_that_was_dated_hours_ahead_…`).
+  `65501da` let it go, and so gave `clear` in a flood when the low readings were a history.
 - **A timestamp that is ahead by up to `silent_after`** can bring an all-clear that much too soon (`a_timestamp_that_is_a_little_ahead_…`). Up to that reading, the log is that of a sound gauge that paused, which must have its all-clear.
   The gate is safe, since the follower's clock shows that the reading is from the future.
 - **A dip that is sent again within the timestamp at which the river rose anew** (`a_dip_that_is_sent_again_…`), if both levels repeat exactly. It is the log of a river that dipped twice. The gate says `unknown`.
@@ -101,4 +126,5 @@ Each has a `known_issue_` test in `rules.rs`, and is a log that two histories sh
   With a bounded one, the only safe choice is to believe no low reading until the gauge is past its old time, which may be a year. The line was drawn at a day. In 1,200 such logs, of three days each and with a clock 37 hours ahead,
   2 had a false `clear` and 10 a false all-clear, where `65501da` had 2 and 111, and `01c2cc0` 76 and 337.
 
-Two more need an exact coincidence, and have no test. A fresh reading with the very time and value of an earlier one can be missed by the ceiling if a history goes on at once from that very reading, or if it ends a whole history of a gauge that has not shared a timestamp before.
+Two more need an exact coincidence, and can give `clear` (`rain_that_looks_like_a_copy_is_not_aged_by_a_history_that_goes_on_…`, `a_tip_that_looks_like_the_end_of_a_whole_history_…`). Each is also the log of a plain history, which must leave a dry day `clear`.
+A fresh reading with the very time and value of an earlier one can be missed by the ceiling if a history goes on at once from that very reading, or if it ends a whole history of a gauge that has not shared a timestamp before.

@@ -20,7 +20,8 @@ A window outlives one timestamp that is far ahead.
 
 A bucket can tip twice within one timestamp, and the two readings are then alike. Of those that repeat the reading just before them, only the window's largest is doubted. An alert needs the sum without it, and `clear` the sum with it.
 
-`verify` also runs the rules of `01c2cc0`, which are kept in `rules/earlier.rs`. It refuses a document of theirs that a copy tipped. It passes an all-clear that the present rules could give too, and an alert that they cannot rule out.
+`verify` also runs the rules of `01c2cc0` and `65501da`, which are kept in `rules/earlier.rs` and `rules/second.rs`. It refuses a document of theirs that a copy tipped. It passes an all-clear that the present rules could give too,
+and an alert if they find the gauge high, or would with tips that look alike.
 Of the rest it says `UNVERIFIED`, with exit code 3.
 
 ## The test
@@ -39,6 +40,17 @@ and `01c2cc0` 2,540. Those that were read are of an agreement with a gauge that 
 
 Doubting every repeat was weighed and not taken. At 30 mm an hour, a bucket of 0.2 mm with timestamps in minutes would never have an alert.
 
+A second reader set `verify` against the sources of both earlier versions, and broke it in three ways, which are mended:
+
+- It passed an alert of `01c2cc0` for 36 mm, of which 12 were a history. That is now `UNVERIFIED` (`an_older_followers_alert_that_rests_on_a_history_…`).
+- It refused an earlier follower's true alert at a reading that only *may* be a copy. That is `UNVERIFIED` too (`an_older_followers_alert_among_forgotten_times_…`).
+- It refused documents that only `65501da` gave (`an_alert_that_only_the_rules_of_65501da_gave_…`, which was an expected failure).
+
+On 6,000 logs of one gauge it then derived every document of both versions whose reading repeated no earlier one, and none that no version gives. So it did for those of `65501da` on 5,400 logs of the author's model, which has gaps and agreements.
+
+That reader also checked the changed tests. The 13 former expected failures have their logs and assertions. The helper `verdict` is as strict, since it now takes only what `verify` itself would pass.
+The moved mutant still takes out the demand for a whole window.
+
 ## What it cost
 
 A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. So it does if a clock is set back and the flood's reading repeats an earlier one exactly,
@@ -52,4 +64,6 @@ Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear
   The log is the same, so no rule is right in both (`two_readings_that_are_each_logged_twice_…`, `rain_that_is_one_tip_too_much_…`). Only the gauge can prevent it, by giving each reading its own time.
 - **Rain that is dated hours wrong** has no alert (`rain_that_is_dated_hours_wrong_…`). Its log is that of rain which did fall hours ago and was held back. The gate says `unknown`.
 - **A history of more than 16 floods** raises the oldest again (`a_history_of_seventeen_floods_…`), and so can one that leaves out a flood's first reading. Any bounded memory forgets, and a flood that is not remembered must have its alert.
-- **`verify` can refuse a true document of a follower between `01c2cc0` and this fix,** on readings out of order (`an_alert_that_only_the_rules_of_65501da_gave_…`). It would have to keep those rules too, which was not done.
+- **Rain that was held back for longer than `silent_after`** does not count with the rain before it (`rain_that_was_held_back_for_longer_…`). That is the log of a clock that was set back. The gate says `unknown`.
+- **A new flood that is dated within a forgotten one, and is no higher,** has no alert until it is past that one's end (`a_flood_has_its_alert_though_the_clock_…`). The gate says `unknown`. Both earlier versions raised it, as they raised every old flood that was sent again.
+  Only a memory of each of the old flood's readings could tell the two apart.

@@ -13,7 +13,9 @@ and the gate said `alert` 36 times. The upgrade had no part in it: 34 of that lo
 
 ## The cause
 
-It was not traced in the source. The figure is no difference of two readings, so it comes from a level that was interpolated at a window's start, after the jumps back had started a new window.
+The old sample began a second window, which went on beside the true one. Both showed a rise of 0, and at a tie they changed places with each reading. When the reading of 5.5 s came again, the second window was in front.
+It did not hold that reading, and so took it for a late one. It had nothing between the old sample and the reading of 11.5 s, and the level at its start was interpolated between those two, at 875.44 m.
+So 876.6 m was set against a level that the river reached only six seconds later. Run through the source of `65501da`, the alert cites just those three readings, and gives 1.164 m.
 It is of the kind of [A7](bug-a3-a7-k3-history-sent-again.md), whose known remainder named a false alert only for an agreement.
 
 ## The fix
