@@ -23,6 +23,8 @@ pub(super) struct Spread {
     /// How many rounds the present errand has had, and when its next is due.
     rounds: u32,
     round_at: Option<Duration>,
+    /// Whether no node answered the last errand. The next then has only its first reading, to spare the link.
+    is_unheard: bool,
 }
 
 impl<K: Keys, S: Spool> Gauge<K, S> {
@@ -63,20 +65,25 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             self.others.finish(node);
         }
         if self.others.count_done() >= self.copies() && self.spread.round_at.take().is_some() {
-            self.spread.done = *self.others.numbers().end();
+            (self.spread.done, self.spread.is_unheard) = (*self.others.numbers().end(), false);
         }
     }
 
     fn begin_round(&mut self, now: Duration, scratch: &mut [u8]) {
         if self.spread.round_at.is_none() {
-            let (end, _) = self.write_copies(self.queue.last(), scratch);
+            let goal = if self.spread.is_unheard { self.spread.done + 1 } else { self.queue.last() };
+            let (end, _) = self.write_copies(goal, scratch);
             self.begin_errand(self.spread.done + 1..=end);
             // The same nodes each time: a reading that only liars had would hold up all later ones.
             (self.others.cursor, self.spread.rounds) = (self.retry.node(), 0);
             self.spread.next_at.take_if(|_| end == self.queue.last());
         } else if self.spread.rounds == TRIES_TRUSTED {
-            // If its own node fails it too, the link is down, and the gauge starts afresh. If not, too few others are alive.
-            if self.retry.failures() == 0 {
+            // If none has answered, or its own node fails it too, the link may be down, and the gauge starts afresh.
+            // If not, too few others are alive.
+            self.spread.is_unheard = self.others.count_done() == 0;
+            if self.spread.is_unheard {
+                self.spread.next_at = Some(now + head_start(self.settings.answer_wait));
+            } else if self.retry.failures() == 0 {
                 self.spread.done = *self.others.numbers().end();
             }
             return self.spread.round_at = None;
