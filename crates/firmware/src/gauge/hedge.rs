@@ -24,9 +24,13 @@ const SPAN_PER_NODE: Duration = Duration::from_millis(200);
 const WAITING_MAX: u64 = 16;
 /// A link must carry this for each reading that waits, or it has no room for hedges beside their own receipts.
 const BYTES_PER_S_EACH: u32 = 3_000;
-/// Each settled reading pays for one round, and so many can be saved up. So where every reading is late, as in an
-/// overloaded valley or on a link that is too thin, hedges do not multiply the load.
+/// Each reading that is settled in time pays for one round, and so many can be saved up.
 const ROUNDS_MAX: u32 = 12;
+/// It takes so many late readings to pay for one. Where all are late, as in an overloaded valley, a round for each would
+/// keep them so. With none at all, a liar could keep a gauge on a slow link late for good.
+const SHARES_PER_ROUND: u32 = 4;
+/// Once so many readings in a row have been slow, the valley is taken to be so, and not some of its nodes.
+const SLOW_RUN_MIN: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Hedge {
@@ -35,8 +39,12 @@ pub(super) struct Hedge {
     seen: u64,
     /// When the oldest reading's next round is due, if it has had one.
     round_at: Duration,
-    /// The rounds that have not been paid for.
+    /// When it became the oldest.
+    oldest_at: Duration,
+    /// The shares of rounds that have not been paid for.
     debt: u32,
+    /// How many readings in a row have taken over half the promised time.
+    slow_run: u32,
 }
 
 /// How long a reading may be left to the gauge's own node, on a link with this wait for an answer.
@@ -51,8 +59,17 @@ impl Hedge {
     }
 
     /// The oldest reading is settled.
-    pub(super) fn settle(&mut self) {
-        (self.round_at, self.debt) = (Duration::ZERO, self.debt.saturating_sub(1));
+    pub(super) fn settle(&mut self, now: Duration, number: u64) {
+        let seen_at =
+            (self.seen < number + WAITING_MAX).then_some(self.seen_at[(number % WAITING_MAX) as usize]);
+        let is_within = |span| seen_at.is_some_and(|seen_at| now <= seen_at + span);
+        self.debt = self.debt.saturating_sub(if is_within(PROMISE) { SHARES_PER_ROUND } else { 1 });
+        self.slow_run = if is_within(PROMISE / 2) { 0 } else { self.slow_run.saturating_add(1) };
+        (self.round_at, self.oldest_at) = (Duration::ZERO, now);
+    }
+
+    pub(super) fn is_valley_slow(&self) -> bool {
+        self.slow_run >= SLOW_RUN_MIN
     }
 }
 
@@ -65,13 +82,14 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             && (oldest..oldest + WAITING_MAX).contains(&self.hedge.seen)
             && self.hedge.seen - oldest < u64::from(self.settings.bytes_per_s / BYTES_PER_S_EACH)
             && self.verdicts[slot(oldest)].is_none()
-            && self.hedge.debt < ROUNDS_MAX
+            && self.hedge.debt <= (ROUNDS_MAX - 1) * SHARES_PER_ROUND
             && 2 * wait + SEAL_WAIT <= PROMISE;
         // On a slow link the head start is short, so the gauge waits for the first answer that is missing.
         let is_acknowledged = self.retry.is_acknowledged() || oldest <= self.session.proved;
         let answer_due = (if is_acknowledged { wait + SEAL_WAIT } else { wait }).min(PROMISE / 2);
         let seen_at = self.hedge.seen_at[(oldest % WAITING_MAX) as usize];
-        let due = self.hedge.round_at.max(seen_at + head_start(wait).max(answer_due));
+        let due =
+            self.hedge.round_at.max(self.hedge.oldest_at).max(seen_at + head_start(wait).max(answer_due));
         (is_wanted && due < seen_at + 2 * PROMISE && !self.retry.is_in_outage()).then_some(due)
     }
 
@@ -89,7 +107,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             if self.hedge.round_at.is_zero() {
                 self.begin_errand(oldest..=oldest);
             }
-            (self.hedge.round_at, self.hedge.debt) = (now + self.settings.answer_wait, self.hedge.debt + 1);
+            self.hedge.round_at = now + self.settings.answer_wait;
+            self.hedge.debt += SHARES_PER_ROUND;
             self.others.deal_again();
             let width = 2.max(self.settings.answer_wait.as_millis() / SPAN_PER_NODE.as_millis());
             (0..width).for_each(|_| self.others.deal(self.retry.node(), self.settings.addresses));

@@ -208,7 +208,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         let echo = self.session.echo.filter(|_| wants_receipt || self.session.always_needs_echo);
         self.retry.send(now, number);
-        self.copy_to = self.retry.spare_node().filter(|_| wants_receipt);
+        // Each node checks each copy, so in a slow valley the copies would keep it slow. With an interval all readings seem slow.
+        let is_copied = wants_receipt && (self.has_interval() || !self.hedge.is_valley_slow());
+        self.copy_to = self.retry.spare_node().filter(|_| is_copied);
         let receipt = ReceiptRequest {
             question: Question::Receipt,
             token: number as u16,
@@ -270,7 +272,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (Verdict::Lost, Some(_)) => return self.ask_again_later(now),
         };
         self.doubt = None;
-        self.hedge.settle();
+        self.hedge.settle(now, number);
         if self.queue.release(number) {
             self.begin_run();
         }

@@ -208,6 +208,13 @@ fn gauges_on_slow_radio_links_are_timely() {
 }
 
 #[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_radio_gauges_let_slow_processors_recover_from_a_pause() {
+    let options = Options { cpu_factor: 46.0, ..Options::default() };
+    assert_timely_with(&shipped("known-issues/radio-pause"), &options, OFTEN);
+}
+
+#[test]
 fn radio_gauges_are_timely_soon_after_an_outage() {
     assert_timely_with(&shipped("radio-outage"), &Options::default(), OFTEN);
 }

@@ -1,0 +1,54 @@
+# G35. Radio gauges' retries keep a busy valley slow
+
+Status: partly fixed.
+
+## How it showed
+
+A second reader of [G32's hedges](bug-g32-slow-radio-links.md) overloaded simulated valleys. Four nodes at 46 times a server's processor time serve 1,000 radio gauges with a p99 of 1.5 s.
+After a pause of 3 s, the p50 stayed near 9 s for as long as the run lasted. At 44 times that was two minutes, and `65501da` did the same. Wired gauges were timely again within 50 s. Nothing was lost.
+
+Hedges made it easier to get there. At 60 times, on links of 300 ms, the p50 was 1.8 s without them and 8.4 s with them, with no pause at all.
+
+## The cause
+
+A gauge leaves a node that has no receipt after 0.6 s, and sends a copy of each further request to one more node. Once seals take longer than that, all gauges do so, and every node has to take every reading from its gauge.
+That work keeps the seals slow. With the copies taken out, the same valley recovered, with hedges or without.
+
+Each settled reading paid for a round of hedges, however late it was. And hedges did not end after 6 s, as the guide said: a reading of any age had one round when it became the oldest.
+
+## The fix
+
+- A gauge sends no such copies while its last three readings have each taken over 1.5 s. It still goes from node to node, so one quick reading from a correct node brings them back.
+- A late reading pays for only a quarter of a round.
+- A reading that is 6 s old when it becomes the oldest is not hedged.
+
+## The test
+
+In `crates/firmware/tests/firmware/link.rs`, these fail without the fix: `in_a_slow_valley_a_gauge_that_looks_for_a_node_soon_sends_no_more_copies`,
+`where_hedges_save_no_reading_in_time_few_are_made` and `a_reading_that_is_twice_too_late_when_its_turn_comes_is_not_hedged`.
+
+## Attempts to break it
+
+These are p50s of the last 12 s of simulated runs with 1,000 gauges and 20% loss on their links, after a pause of 3 s. The middle column has the last two mends and not the first.
+
+| Valley | `65501da` | Hedges and copies | Now |
+|---|--:|--:|--:|
+| 4 nodes, 42 times as slow | 0.6 s | 5.8 s | 0.6 s |
+| 44 times, in three seeds | 4.7 to 7.5 s | 8.2 to 9.7 s | 0.8 to 1.6 s |
+| 46 times | 9.9 s | 11.6 s | 1.1 s |
+| 50 times | 13.0 s | 17.5 s | 9.1 s |
+| 60 times, on links of 300 ms | 1.7 s | 8.7 s | 3.1 s |
+| 7 nodes on 2 Mbit/s, in five seeds | 0.4 to 8.3 s | 1.8 to 10.2 s | 0.5 to 13.6 s |
+
+Liars gain little from the missing copies. With 5 of 16 nodes censoring, the p99 after an outage was 1.6 to 2.0 s in twelve seeds, where it was 1.5 to 2.4 s. At five readings a second it stayed at 1.8 to 2.1 s.
+The two mends to hedges left G32's slow links as they were in 18 seeds. None of this was run on real nodes.
+
+## What it cost
+
+A gauge takes 16 bytes more, so C code must be built again with the new header. `radio-outage` has a p99 of 1.4 to 1.7 s in six seeds, where it had 1.2 to 1.5 s.
+
+## What is left
+
+The valley now settles where the copies come and go, with a p99 of 3 to 5 s, and one with less to spare stays slower than that. On slow links, hedges still cost such a valley about a second at p50.
+`known_issue_radio_gauges_let_slow_processors_recover_from_a_pause` shows it. A gauge with a `receipt_interval` still sends its copies.
+It would take a gauge that waits longer for a seal when all nodes are slow. A fixed wait of 6 s ended the overload, but had a p99 of 6.7 s through loss.
