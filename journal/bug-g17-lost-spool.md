@@ -63,6 +63,9 @@ A gap can take the number of a waiting reading, but that reading's own receipt t
 A fourth reader looked for a gauge that the fresh count leaves stuck before a true wide gap. In 576 runs on 1 to 10 nodes, with as few as one that works, outages, 20% loss and slow disks, each reading was logged once.
 Of 80 outages of 0 to 20 s just after one liar among four had shown the gap, those of 2 and 2.25 s doubled the reading. They cover just the honest nodes' turns. The count of nodes that show the gap has since ended that.
 
+A fifth reader found no way, by reading, for one node to be counted twice in a lap, and the test that was an expected failure unchanged but for its name.
+The `gauge.c` of `01c2cc0` and that of `65501da` each had 30 readings saved by new nodes, and the new one took up 20 more from each one's spool.
+
 ## What it cost
 
 `Spool::append` has one more argument, and a spool must keep its last entry readable and one place free. Nodes must be upgraded before the firmware: one without `/l` refuses the request, and the reading waits in the spool.

@@ -28,13 +28,25 @@ The node's half is `the_disk_has_5_s_for_an_old_receipt_if_the_gauge_asks`.
 
 With 20% loss and disks of 3 s, the first form fell behind, since a receipt that is lost takes the disk's time again. Each receipt now renews the time for the others.
 Six seeds with an interval then settled 132 to 158 of 170 readings at 3 and 4.9 s, where prompt disks had 145. Without an interval, as few as 92 were settled at 4.9 s, though the scripted nodes keep no receipt in memory, which real ones do.
-This was not run with real slow disks.
+
+A second reader slowed every read of four real nodes, and started `gauge.c` on 30 readings that only their disks had. A real disk serves one search at a time, where the scripted ones serve all at once.
+
+| Each read | A lone receipt | First settled after | Settled |
+|--:|--:|--:|---|
+| 50 ms | 0.9 s | 0.9 s | all in 7 s |
+| 200 ms | 1.6 s | 34 s | all in 68 s |
+| 400 ms | 3.2 s | 53 s | 15 in 150 s |
+
+So the stall is gone on real nodes too, but a gauge does not keep up with disks that slow, as it does in the scripted test. The test that was an expected failure is unchanged but for its name.
 
 ## What it cost
 
 After slow disks or an outage, a liar can hold an old receipt for over 5 s, where it had 1.5 s, and for longer while it gives others, until it has needed 64 repeats too many. Nodes that are not upgraded ignore the option.
 
 ## What is left
+
+A gauge cannot tell a node that searches its disk from one that drops its readings. So it goes round about fourteen nodes before it waits for a disk, and does so again for each datagram of logged readings in its spool.
+That takes 10 s each time, and without an interval new readings wait behind those. `known_issue_after_a_restart_new_readings_do_not_wait_for_slow_disks` shows it.
 
 The aim of 250 bytes cannot be met with this log. After an interval, the gauge must tell a log that holds its reading N from one that holds a rival N of an earlier life, which a liar handed in. All its later readings can be the same in both,
 so no chain of hashes in them helps. Only the path from that leaf to a sealed root differs, and in a busy valley two readings of one gauge share none of its twelve lowest hashes, which take 384 bytes.

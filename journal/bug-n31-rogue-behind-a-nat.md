@@ -35,6 +35,9 @@ The first fix gave all of an address's known gauges one second allowance. A seco
 
 The earned allowance mends both. By reading, its first form could be stolen: a gauge's request waits for the seal, so a copy from a quicker node was answered first. The order of arrival now counts. It has not been run against a rogue on real nodes.
 
+A later reader did so, with four real nodes and `gauge.c` at two readings a second on one of them. The rogue sent about 950 forgeries a second of the gauge's next entry for 15 s, and in a second run also copies of its newest true ones.
+Nine in ten of the rogue's requests were refused, and the gauge had all 30 readings saved within 0.03 s each time. The two tests that were expected failures are unchanged but for their names.
+
 ## What it cost
 
 The node keeps an address and three numbers for each sensor. A rogue that brought every sensor's entries first could cause nine times their work.

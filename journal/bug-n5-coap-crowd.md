@@ -28,6 +28,8 @@ The second test fails with that fix. The path `/l` and [the checks of O1](bug-o1
 
 A second reader found that a flood at `/l` gets no more answers than one at `/w`. The first test was moved to a shared bench, where each request has its own port. Its 3,000 requests and its assertions are the same, so it is as strict.
 
+A later reader found the test with a hundred addresses unchanged but for its name. By reading, the table of known gauges and their places have at most one entry for each sensor in the roster.
+
 ## What it cost
 
 Gauges behind one NAT get at most 256 old receipts at once from a node, and further ones must try another. They meet that limit if hundreds collect an interval's receipts at the same time. Known gauges have more.
