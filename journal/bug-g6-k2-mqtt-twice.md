@@ -60,7 +60,14 @@ both logged each once.
 A second reader of that rule had Mosquitto send 70,000 equal messages, so that its identifiers wrapped, through 22 kills and 18 stops. Each was logged once. But a scripted broker that repeats a message on the same connection, as MQTT 3 allowed, had its repeat
 taken for a twin, and the next repeat logged again. A twin's first sending has no DUP flag, so the rule now demands that. `a_repeat_on_the_same_connection_is_no_twin` fails without it, and the run of 347 equal messages still logged all.
 
-That reader also sent messages in one TCP segment with the end of the connection. The MQTT library drops those, in `65501da` too. They are not acknowledged, so at QoS 1 a broker that keeps its session sends them again. At QoS 0 they are gone.
+That reader also sent messages in one TCP segment with the end of the connection. The MQTT library dropped those, in `65501da` too, and at QoS 0 nobody sends them again.
+
+A later reader mended that. The library reads packets in batches, and clears a whole batch if the connection ends within it. It now reads one at a time, and `messages_that_come_with_the_end_of_the_connection_are_logged` fails without that.
+The first reproduction went from 0 of 30 messages to all 30, also with a DISCONNECT at the end. A sibling case remained: a write to a connection that was gone made the library drop what it had not yet read.
+The connection now ends only on its reading side (`mqtt/trim.rs`). Without that, `a_write_that_fails_costs_no_message_that_has_come` got 4 of 100. Nobody else has yet tried to break these two mends.
+
+That reader also tried the demand that a twin has no DUP flag. A scripted broker sent 60 equal messages under one identifier, repeated twins 11 times on their own connection, and lost 15 first sendings with the connection. The log had 60,
+and again after the two mends. By reading, that is a doubled twin and a lost one that cancel out, in each round with a repeat. They have the same bytes.
 
 ## What it cost
 

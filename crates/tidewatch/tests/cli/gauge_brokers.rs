@@ -107,6 +107,18 @@ fn a_message_without_a_time_that_comes_again_is_logged_once() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(3));
 }
 
+/// Nobody repeats a message at QoS 0.
+#[test]
+fn messages_that_come_with_the_end_of_the_connection_are_logged() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    let message = |value| [0x30, 5, 0, 1, b't', 0, value];
+    // The last packet says that the broker is shutting down.
+    broker.0.write_all(&[&message(b'1')[..], &message(b'2'), &[0xe0, 2, 0x8b, 0]].concat()).unwrap();
+    assert_eq!(logged_in_all(&site, &mut Scripted::accept(&listener), &mut gauge), counted(2));
+}
+
 #[test]
 fn true_readings_that_look_alike_are_all_logged() {
     let site = Site::start();

@@ -110,6 +110,8 @@ pub(super) async fn listen(
         .set_session_store(NothingInFlight)
         .set_ack_mode(AckMode::Manual)
         .set_receive_maximum(Some(UNACKNOWLEDGED_MAX))
+        // The library drops the whole of a batch in which the connection ends.
+        .set_read_batch_size(1)
         .set_socket_connector(trim::connect)
         .set_unlimited_incoming_packet_size();
     let (client, events) = connect(options);
@@ -376,6 +378,37 @@ mod tests {
     use std::net::TcpListener;
 
     use super::*;
+
+    /// The gauge is slow to take the messages, so its acknowledgement meets a connection that is long gone.
+    #[tokio::test]
+    async fn a_write_that_fails_costs_no_message_that_has_come() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let broker = listener.local_addr().unwrap().to_string().parse().unwrap();
+        let (gone, is_gone) = oneshot::channel();
+        std::thread::spawn(move || {
+            let (mut stream, mut bytes) = (listener.accept().unwrap().0, [0; 512]);
+            stream.set_nodelay(true).unwrap();
+            assert!(stream.read(&mut bytes).unwrap() > 0);
+            stream.write_all(&[0x20, 3, 1, 0, 0]).unwrap();
+            assert!(stream.read(&mut bytes).unwrap() > 0);
+            let rest = [0x30, 5, 0, 1, b't', 0, b'2'].repeat(99);
+            stream.write_all(&[&[0x32, 7, 0, 1, b't', 0, 1, 0, b'1'][..], &rest].concat()).unwrap();
+            drop(stream);
+            gone.send(())
+        });
+        let (gauge, mut deliveries) = mpsc::channel(1);
+        let subscription = Subscription { broker, client_id: "gauge".into(), topic: "t".into() };
+        let (spool, (_stop, stopped)) = (tempfile::tempdir().unwrap(), watch::channel(false));
+        tokio::spawn(listen(subscription, Columns::default(), spool.path().into(), gauge, stopped));
+        is_gone.await.unwrap();
+
+        let mut count = 0;
+        while let Some(Delivery::Message(message)) = deliveries.recv().await {
+            (message.stored)();
+            count += 1;
+        }
+        assert_eq!(count, 100);
+    }
 
     /// If each message waited for its own sync, a slow disk would keep acknowledgements and pings from the broker.
     /// It would hang up and send the same messages again, and the gauge would sign them again, without end.

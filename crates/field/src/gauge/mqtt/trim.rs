@@ -14,20 +14,29 @@ use crate::gauge::source::INPUT_BYTES_MAX;
 const PACKET_BYTES_MAX: u64 = 2 * INPUT_BYTES_MAX as u64;
 const PUBLISH: u8 = 3;
 
-/// A connection to the broker, on which no packet is much over [`PACKET_BYTES_MAX`].
+/// A connection to the broker, on which no packet is much over [`PACKET_BYTES_MAX`]. It ends only once all that
+/// came has been read. At a failed write the library would drop the rest, and nobody repeats a message at QoS 0.
 pub(super) async fn connect(
     host: String,
     options: NetworkOptions,
 ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> {
-    let (from_broker, to_broker) = rumqttc::default_socket_connect(host, options).await?.into_split();
+    let (from_broker, mut to_broker) = rumqttc::default_socket_connect(host, options).await?.into_split();
     let (library, ours) = tokio::io::duplex(INPUT_BYTES_MAX);
     tokio::spawn(async move {
-        let (mut hang_up, mut to_library) = tokio::io::split(ours);
+        let (mut from_library, mut to_library) = tokio::io::split(ours);
         let mut from_broker = BufReader::new(from_broker);
-        let pump = async { while pass_packet(&mut from_broker, &mut to_library).await.is_ok() {} };
-        tokio::select! { () = pump => {}, _ = hang_up.read_u8() => {} }
+        let pump = async {
+            while pass_packet(&mut from_broker, &mut to_library).await.is_ok() {}
+            to_library.shutdown().await.ok();
+            std::future::pending().await
+        };
+        let until_hang_up = async {
+            tokio::io::copy(&mut from_library, &mut to_broker).await.ok();
+            tokio::io::copy(&mut from_library, &mut tokio::io::sink()).await
+        };
+        tokio::select! { () = pump => {}, _ = until_hang_up => {} }
     });
-    Ok(tokio::io::join(library, to_broker))
+    Ok(library)
 }
 
 /// A long message keeps its topic and identifier, and loses its properties and all but one byte too many of its payload.
