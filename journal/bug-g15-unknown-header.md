@@ -57,13 +57,22 @@ The limit now goes by the free room and counts the lot that is to be written, an
 The changed tests are as strict as before. The old inputs of the two expected failures are in ordinary tests with their old assertions, and the new inputs fail for the same reasons. That shows that the edge has moved, and not that the bug is gone.
 
 A third reader put 19 names of quantities and units under a header of one column. Rows were signed only under `Depth` over levels, `mm` and `Precip_Tot` over rain, and `Speed` over velocity, where `65501da` signed them under all 19.
-Noise on a nearly full disk cost none of 500 good rows. But once `skipped` has 16 KiB, it takes no more while the disk is full, even for a moment: 10 rows under a banner were not kept, and the gauge said so. That was left, since to wait for room would hold up good rows.
+Noise on a nearly full disk cost none of 500 good rows. But once `skipped` has 16 KiB, it took no more while the disk was full, even for a moment: 10 rows under a banner were not kept, and the gauge said so.
+
+A later reader mended that. A disk that takes no page has no room for good rows either, so to wait for it holds none up. Past its share, the file is lengthened by a page and cut back. If that finds no room, the refused rows are held as good ones are.
+`rows_past_the_least_share_wait_for_room_on_a_full_disk` fails without that, and `noise_past_its_share_takes_no_room_and_holds_up_no_reading` guards the other side. On a full tmpfs the gauge ended with the error and the 10 rows in its reserve,
+and the next start kept all 10. With 3 MB of noise on a disk of 2 MiB, all 500 good rows were logged. Nobody else has yet tried to break this mend.
 
 ## What it cost
 
-Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to 64 MiB or a quarter of the free room. Past that, or past 16 KiB on a full disk, they are only named, and the gauge says so.
+Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to 64 MiB or a quarter of the free room. Past that they are only named, and the gauge says so.
+On a full disk a refused row can end the gauge, as [a good one can](bug-g7-full-disk.md).
 
 ## What is left
+
+On a disk that is nearly full but still takes a page, refused rows past the file's share are only named, even if room comes back a moment later. To write them lets noise take the room of good readings, which was tried, and cost 320 of 500.
+To wait holds up the good rows behind them. To hold some in memory until there is room would narrow the loss, and was not built.
+The test is `known_issue_refused_rows_past_their_share_of_a_nearly_full_disk_are_not_kept`.
 
 The rule goes by lists of English words, and longer lists only move its edge. To a program that knows neither word, the inputs of each pair below are the same.
 

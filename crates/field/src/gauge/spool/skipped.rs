@@ -6,6 +6,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use super::records::PAGE_BYTES;
+
 pub(in crate::gauge) const FILE: &str = "skipped";
 /// About two million rows. Noise on a line must not take the room of good readings, so it gets no more than this,
 /// and no more than a quarter of the room that would be free without it.
@@ -15,11 +17,20 @@ const BYTES_MIN: u64 = 16 << 10;
 
 /// Returns once these lines would survive a power cut.
 pub(in crate::gauge) fn append(folder: &Path, lines: &str) -> io::Result<()> {
-    let mut file = File::options().read(true).append(true).create(true).open(folder.join(FILE))?;
-    let (length, disk) = (file.metadata()?.len(), rustix::fs::statvfs(folder)?);
+    let disk = rustix::fs::statvfs(folder)?;
     // A file system without a size says 0.
     let free = if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail * disk.f_frsize };
+    append_with_room(folder, lines, free)
+}
+
+fn append_with_room(folder: &Path, lines: &str, free: u64) -> io::Result<()> {
+    let mut file = File::options().read(true).append(true).create(true).open(folder.join(FILE))?;
+    let length = file.metadata()?.len();
     if !may_grow(length, lines.len() as u64, free) {
+        // A disk that takes no page has no room for good rows either, so these hold none up by waiting for it.
+        // Only a write can tell, since some room is kept for root alone.
+        let tried = file.write_all(&[b'#'; PAGE_BYTES]);
+        tried.and(file.set_len(length))?;
         return Err(io::Error::other("it has had its share of the free room, so move it away"));
     }
     let mut last = [b'\n'];
@@ -40,7 +51,33 @@ fn may_grow(length: u64, more: u64, free: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use super::super::is_full;
     use super::*;
+
+    /// That error has the gauge hold the rows, and try again.
+    #[test]
+    fn rows_past_the_least_share_wait_for_room_on_a_full_disk() {
+        let (folder, lines) = (tempfile::tempdir().unwrap(), "1\n".repeat(BYTES_MIN as usize));
+        std::os::unix::fs::symlink("/dev/full", folder.path().join(FILE)).unwrap();
+        assert!(is_full(&append_with_room(folder.path(), &lines, 0).unwrap_err()));
+    }
+
+    #[test]
+    fn noise_past_its_share_takes_no_room_and_holds_up_no_reading() {
+        let (folder, lines) = (tempfile::tempdir().unwrap(), "1\n".repeat(BYTES_MIN as usize));
+        append(folder.path(), &lines).unwrap();
+        assert!(!is_full(&append_with_room(folder.path(), "2\n", 0).unwrap_err()));
+        assert_eq!(std::fs::read_to_string(folder.path().join(FILE)).unwrap(), lines);
+    }
+
+    #[test]
+    #[should_panic(expected = "a refused row was given up")]
+    fn known_issue_refused_rows_past_their_share_of_a_nearly_full_disk_are_not_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        append(folder.path(), &"1\n".repeat(BYTES_MIN as usize)).unwrap();
+        let result = append_with_room(folder.path(), "2\n", 4 * BYTES_MIN);
+        assert!(result.err().is_none_or(|error| is_full(&error)), "a refused row was given up");
+    }
 
     /// Nothing deletes it, so the gauge would never store a reading again.
     #[test]
