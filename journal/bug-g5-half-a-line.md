@@ -81,7 +81,11 @@ The rule of 500 ms was only read, and given an expected failure. It sets aside t
 
 A third reader broke that rule. Unless it is set to raw, a port shows no byte of a line before its last, so the end of a long row on a slow line came after the 500 ms. A terminal outside `/dev/pts` stood in for a port, and was given paced characters.
 With rows of 38 bytes at 300 baud, and of 108 at 1,200, all 5 half rows were signed in each run. The time on the wire is now taken off the silence, to the nearest 100 ms below. Then none was signed, and none of 10 whole rows was set aside that came after 1.2 s of silence.
-Runs in raw mode and at 9,600 baud gave the same before and after. `half_a_row_that_is_slow_to_come_from_a_serial_port_is_not_signed` fails without that. Nobody else has yet tried to break it.
+Runs in raw mode and at 9,600 baud gave the same before and after. `half_a_row_that_is_slow_to_come_from_a_serial_port_is_not_signed` fails without that.
+
+A fourth reader tried that mend on such a terminal, raw and not. A stop on a silent port ended within 0.1 s, and a whole row after a kill in that silence was logged. A torn row stayed refused through a start that saw no byte,
+and so did a half row that came while the gauge was frozen. But short pauses add up on a port that is not raw: with 150 ms before each character at 9,600 baud, `250` was signed. In raw mode it was not.
+The gauge then sees just what it sees of a whole row after a silence, so that is the second pair below. The test's `setsid` and `stty` are in packages that Debian 12 marks as essential.
 
 That reader weighed a silence of a few characters in place of the 500 ms, so that fewer whole rows are set aside, and did not build it. The gauge sees when bytes leave the driver, and not when they were on the wire. A USB adapter may hold them for up to 255 ms,
 and a radio modem for a packet's time, whatever the port's speed. So `250` after 100 ms of silence is a whole row in one history, and the end of `1.250` in another.
@@ -103,7 +107,7 @@ No rule is right for both histories of any pair.
 
 - `250` at the opening of a port may be a whole row, or the end of `1.250`. It is set aside: `known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_set_aside`.
 - On a pipe, `250` and `1.251` may be two true rows, or what another program passed on after it opened a port in the middle of `1.250`. The bytes and their times are the same. To refuse each first row would refuse
-  `echo 1.25 | tidewatch gauge`. So it is on a port whose logger pauses for 500 ms within a row, and if a second logger goes on after a dead one's half row.
+  `echo 1.25 | tidewatch gauge`. So it is on a port whose logger pauses for 500 ms within a row, at once or, unless the port is raw, in all, and if a second logger goes on after a dead one's half row.
   The test is `known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed`.
 - A file held `1` and `2`, and now holds `1`, `2` and `3`. It was added to, or it was truncated and written anew with three new readings. Both leave the same inode, times and bytes. The gauge reads it all, since a doubled
   reading is better than a lost one: `known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once`.

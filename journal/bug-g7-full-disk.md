@@ -61,7 +61,14 @@ and a bookmark is blanked and not deleted. With the page alone, two runs still m
 `a_gauge_that_is_stopped_keeps_the_lines_that_it_has_read` waited for the bookmark to exist, and now waits for it not to be blank, which is the same moment.
 
 Since the reserve is synced by another thread, a gauge could end with its last rows there unsynced. It now syncs them first, and `a_gauge_syncs_its_reserve_before_it_ends` fails without that. That test and `a_serial_port_is_read_while_a_sync_hangs`
-passed in six runs side by side on two cores of a busy machine. The run with a spool of `65501da` and no reserve again logged all 102 rows from a pipe. Nobody else has yet tried to break these mends.
+passed in six runs side by side on two cores of a busy machine. The run with a spool of `65501da` and no reserve again logged all 102 rows from a pipe.
+
+A fourth reader gave `01c2cc0`, `65501da` and the new gauge a spool whose bookmark was blank, or as a power cut may leave it: empty, all zeros, or an earlier file's. With new rows from pipes and files, each logged all 16 once and in order.
+A blank bookmark holds no record, and so reads as none. No power was cut. The last sync of the reserve was only read. It is left out when the reader ends with an error, and a stop waits only about 5 s for it. The other thread's sync is all there is then.
+
+That reader checked the two changed tests, and both are as strict as before. `a_gauge_that_is_stopped_keeps_the_lines_that_it_has_read` waits for the same write of the bookmark, which precedes the first read, and still demands both rows.
+Its old wait would now be met by the blank bookmark of the run before. `a_serial_port_is_read_while_a_sync_hangs` has the same library, rows, waits and assertion, and only compiles the library through a shared function.
+The `cc` that such tests need is the C compiler that the README asks for, without which nothing builds.
 
 ## What it cost
 
