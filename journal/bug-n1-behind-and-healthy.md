@@ -74,7 +74,8 @@ A fourth reader tried that rule with real nodes, and found these.
 
 These held. On four resting nodes at 20% loss, readers without `max-stale` polled the log's end for 18 readings from the `submit` of `01c2cc0`. None was refused, and each saw each reading within 0.1 s of a reader with that header.
 After three outages and four cuts of one node, in which a request had been refused, the next was answered within 50 ms. A stranger that asked all of 13 resting nodes for last numbers caused 6 rounds in 20 s, and one that asked for the status 13.
-By reading, the Rust reader and Python send what they sent before but for the header, and so get the answers that they got before. Slow disks, firmware and crowds of waiting requests were not tried.
+By reading, the Rust reader and Python send what they sent before but for the header, and so get the answers that they got before. Firmware and crowds of waiting requests were not tried.
+With the mends, the outside check's plans `behind` and `lull` passed once each on four nodes with slow disks, the first with 58 such refusals.
 
 That reader also checked the tests that were changed with the fix.
 

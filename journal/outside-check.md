@@ -244,7 +244,7 @@ The second reader, who wrote neither the checks nor the fixes:
 - **A log that may be old.** `/l` must be allowed to wait and refuse, or it would have to give old numbers. But the rule excused any 5.03 to `/l`, whatever its words, and any refusal at rest.
   Now the words must fit, and a lack of time needs 1.5 s. "May be old" and "catching up" are false if nothing was amiss for 10 s: no start, signal, bad disk, twin, loss, delay or cut.
 - **The resting readers.** With the header they are the workload that they were. But then `not-old` judged no HTTP answer in these plans. So `rest` now ends with a plain reader after a rest, and one that asks a node which is cut off.
-  `rest` and `dry` passed once each on four nodes with these rules, and so did the records of runs 109 and 110.
+  `rest` and `dry` passed once each on four nodes with these rules, and so did `behind -slow`, `lull -slow`, `short -doctor` and the records of runs 109 and 110.
 - **The corrections to new checks,** by reading. A list before a number that the log has passed is complete, so `not-old` is as strict. A follower waits 3 s for a lock, so 3 s could not be met, and no time is promised for it.
   `audit` is not meant to pass nodes that lie, and `whole-rows` only moves a breach to a name of its own.
 
