@@ -41,7 +41,9 @@ These are p50s of the last 12 s of simulated runs with 1,000 gauges and 20% loss
 | 7 nodes on 2 Mbit/s, in five seeds | 0.4 to 8.3 s | 1.8 to 10.2 s | 0.5 to 13.6 s |
 
 Liars gain little from the missing copies. With 5 of 16 nodes censoring, the p99 after an outage was 1.6 to 2.0 s in twelve seeds, where it was 1.5 to 2.4 s. At five readings a second it stayed at 1.8 to 2.1 s.
-The two mends to hedges left G32's slow links as they were in 18 seeds. None of this was run on real nodes.
+The two mends to hedges left G32's slow links as they were in 18 seeds. With all three, twelve seeds of a slow link among censors had a p99 of 2.6 to 2.7 s, as before. None of this was run on real nodes.
+
+[K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) were run again. In 480 runs no reading was falsely called saved or dropped, and no gauge was stuck. Five runs doubled readings, each after the spool was set back at least twice.
 
 ## What it cost
 
