@@ -89,7 +89,8 @@ It broke the design in these ways, which are mended:
 | A clock is set right into forgotten times, and a history from before that ages the fresh rain | `clear` in a flood, where `65501da` had none | The same |
 | A stolen key gives times that jump about | 20 to 50 µs a reading for each rise or sum, where `65501da` took 1 to 3 | A ceiling is built in one pass, and it is 7 to 10 µs |
 
-The first three have tests in `rules.rs` that fail without the mend. The memory of one such gauge reached 62 kB. `memory_and_evidence_are_bounded` is unchanged, and has only readings in order.
+The first three have tests in `rules.rs` that fail without the mend. The second and third mends go by the follower's clock, and guard only the state: a track can still age such readings.
+The author's search still passed afterwards, with `TIDEWATCH_WORLDS=2000`. The memory of one such gauge reached 62 kB. `memory_and_evidence_are_bounded` is unchanged, and has only readings in order.
 After the first mends, these were the logs among 12,000 with such an answer:
 
 | | `01c2cc0` | `65501da` | Now |
