@@ -46,6 +46,8 @@ a salvaged node that has pruned its journal is lost, so they were beyond the bou
 
 Only its author has tried the holding of receipts. On four real nodes, `audit/run -power` with 600 sensors passed with it, and so did the outside check's plans `hung`, and `disks` with `-slow`.
 With the authors' disks slow, the audit's p99 was 1,040 ms, and 46 ms before. With f syncs hung, that of `hung` was 543 ms, and 44 ms before. The later runs shared their cores with other tests, so not all of that is the fix's.
+The three new tests fail with the waits taken out. One run of `lull` with `-slow`, four nodes and seed 1 broke `true-refusals`, and was not repeated. A node that had shown no new seal for 8 s, and lacked ten entries,
+said `not_ready` for about 0.1 s and then showed them. The record shows that refusal to be true, and a held receipt is never answered with it.
 
 ## What it cost
 
