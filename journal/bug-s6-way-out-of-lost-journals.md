@@ -28,7 +28,7 @@ A run on real processes showed one more way to fork. The remaining node had lear
 - **A fetch that has brought nothing for 8 s** no longer keeps a node from asking for vertices. That ends the fourth case.
 - **A node whose log has been stuck for 1 s syncs the seals** that it learns of.
 - **In the other cases the trusted node stops** after 25 s, and says why, and what to do. It changes nothing on its disk, so it goes on at its next start if the missing disk is back.
-  The rule names no cause: the node is not yet serving, and it either has a fetch that brings nothing, or a closed round that it cannot order.
+  The node is not yet serving, and it either has a fetch that brings nothing, or a closed round that it cannot order while a certified vertex or a sealed round's entries are missing.
 - The words "Too many journals are lost" now say that the count is the nodes' own word.
 
 ## The test
@@ -44,6 +44,11 @@ On four real processes, a firewall kept large datagrams from one node, all were 
 and an audit found every reading on all four. In two other such runs the remaining node had fetched the entries in time, and the valley went on, with the old program and with the new.
 
 The plan `wayout` of the outside check passes on four real nodes, without its promises of time. Each of the three planted bugs was put in by hand, and its test failed.
+
+A second reader made an honest node stop, with nothing lost. The node had a sound disk and the line left in, and restarted while another was away. A liar had a slot passed and then held back its readies, so a closed round waited for its anchor.
+In six seeds of six the node stopped, and told its operator that entries were gone. It now waits if only votes are missing, as `a_liar_that_stalls_the_valley_stops_no_node_that_may_trust_its_journal` checks. With that, 240 seeds of the search still end without a hang.
+
+The same reader found the two former expected failures as strict as they were. The hostile valley notes this stop where it used to panic. Any other error still panics, and so now does this one from a node without the setting.
 
 ## What it cost
 

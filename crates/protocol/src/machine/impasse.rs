@@ -9,6 +9,7 @@ use std::io;
 use tidewatch_proof::Round;
 
 use super::Machine;
+use crate::safety::dag::Dag;
 use crate::tuning::{IMPASSE_AFTER, STUCK_AFTER};
 use crate::{Impasse, Time};
 
@@ -31,7 +32,9 @@ impl Machine {
     pub(super) fn watch_impasse(&mut self) -> io::Result<()> {
         let (dag, round, now) = (&self.dag, self.ledger.speculated() + 1, self.cx.now);
         // A closed round may wait for a vertex of its own, for its anchor's, or for the seal that its anchor names.
-        let is_lacking = self.fetch.target().is_some() || dag.is_closed(round);
+        // It may also wait for votes, which liars can hold back. That is no reason to stop.
+        let is_lacking = self.fetch.target().is_some()
+            || dag.is_closed(round) && (!self.rejoin.is_rescuing() || lacks_more_than_votes(dag, round));
         // A log that is backed up waits for its own disk, and not for its peers.
         let is_lacking = is_lacking && !self.storage.is_backed_up();
         let lacking = is_lacking.then(|| Impasse { log_size: self.storage.frontier().size(), round });
@@ -51,4 +54,12 @@ impl Machine {
             _ => Ok(()),
         }
     }
+}
+
+/// Whether a round has been sealed, as far as a seal or a later vertex tells, or a certified vertex from there on is missing.
+fn lacks_more_than_votes(dag: &Dag, round: Round) -> bool {
+    let slots = (round..=dag.top()).flat_map(|later| dag.slots(later));
+    let mut vertices =
+        slots.filter(|&slot| dag.certified(slot).is_some()).map(|slot| dag.certified_vertex(slot));
+    dag.sealed() >= round || vertices.any(|vertex| vertex.is_none_or(|it| it.body.edges.base >= round))
 }
