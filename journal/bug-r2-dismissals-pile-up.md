@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-One liar now adds rounds only with the logarithm of an outage's length, and the valley resumes in 2 to 3 s. An attacker on the correct nodes' own links can still pile them up.
+One liar now adds about 25 rounds a minute, and after five minutes the valley resumes in 2 to 4.3 s. An attacker on the correct nodes' own links can still pile them up.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ That overlooked that these dismissals are of no use. Every correct node had echo
 
 ## The fix
 
-At the limit, a node votes against an author by itself only if it is such an **accuser**. It then sends an **appeal**, and the others vote too. Liars can appeal without cause, so the time between a peer's granted appeals doubles, for each lane,
+At the limit, a node votes against an author by itself only if it is such an **accuser**. It then sends an **appeal**, and the others vote too. Liars can appeal without cause, so the time between a peer's granted appeals doubles up to 10 s, for each lane,
 until a seal covers their rounds. Nodes wait before they give up a round, and not before they begin one. So when the absent node returns, a round is open and needs only its echo. [The protocol](../docs/protocol.md#bounds) has the rule.
 
 Our own attacks on that found four more things, which are mended too:
@@ -38,7 +38,8 @@ Each row is 18 seeds of four real machines on a network in memory, half of them 
 | The liar | Rounds after one minute | After five | The valley resumes in |
 |---|--:|--:|--:|
 | Holds back echoes and appeals, with the rules on appeals and standing taken out | 164 to 169 | 421 to 423 | 2.0 to 19 s, and over 5 s in 11 seeds |
-| The same, with them | 94 to 97 | 121 to 124 | 2.0 to 2.9 s |
+| The same, with them, but with no cap on the time between appeals | 94 to 97 | 121 to 124 | 2.0 to 2.9 s |
+| The same, with the cap of 10 s, as it is now (six seeds) | 97 to 99 | 187 to 189 | 2.1 to 4.3 s |
 | Signs all but seals, and stands and fails | 77 or 78 | 80 or 81 | 2.0 to 2.1 s |
 
 With two liars of seven the pile reached 162 to 181 rounds, and with three of ten 246 to 257, in four seeds each. Those valleys resumed in 2.0 to 4.7 s.
@@ -46,12 +47,27 @@ The limit itself is 67 rounds, and 2 s of each resumption are the returning node
 
 The danger is a slot that needs a dismissal, and that no node appeals against. So the rule was applied at all times, and not only at the limit, with the vote after 20 s taken out. All of 600 seeds of the swarm passed so.
 
+A second reader broke the first version with no liar. A bare quorum of three needed a node that could neither send nor get vertices, so it alone appealed, term after term. In the last term it missed the tickets too, and echoed a vertex of its own.
+Then the links were mended, and the valley waited for that node's next appeal. The time between appeals now stops doubling at 10 s, and `a_long_storm_does_not_use_up_the_appeals_of_a_correct_node` is that run.
+
+| The storm's length in seconds, one seed each | 500 | 600 | 700 | 800 | 900 | 1,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Seconds to resume, with no rule on appeals | 11 | 10 | 21 | 7 | 10 | 10 |
+| With no cap | 17 | 18 | 37 | 2 | over 120 | over 120 |
+| With the cap | 6 | 10 | 12 | 11 | 12 | 10 |
+
+The same reader wrote `a_bare_quorum_resumes_after_a_storm_at_the_limit_on_rounds`, a search with cut links, withheld vertices, power cuts that make nodes forget appeals, and liars. No seed stalled: 32 on four and seven nodes resumed within 3.7 s.
+The former expected failure has kept its liar, seed and assertion. The test of the appealing liar has kept its limits and lost the words "ever fewer" from its name. Nothing was run on real processes.
+
 ## What it cost
 
 The wire has a new message, within version 1. A node of `65501da` drops a datagram that holds one and sends none, so in a mixed valley a dismissal at the limit can take 20 s.
-If links are so bad that a correct node has to appeal again and again with no seal between, its appeals too are granted later, by up to the time that this has lasted. Any other accuser's appeal will do meanwhile.
+If links are so bad that a correct node has to appeal again and again with no seal between, its appeals too are granted later, by up to 10 s. Any other accuser's appeal will do meanwhile.
 
 ## What is left
+
+A liar that keeps appealing has a dismissal in each lane every 10 s, as `known_issue_a_liar_that_keeps_appealing_piles_up_no_rounds` shows. Its appeal looks just like that of a correct node whose slot is split while the absent node is dead,
+so a longer wait for the one is a longer stall for the other.
 
 Each liar has its own appeals, and nine rounds for a lost journal. So 333 liars that a quorum needs can still add thousands of rounds, which slow down as before. That was not run.
 

@@ -6,7 +6,7 @@
 //! vertex, has echoed another, or has caught the author lying.
 //!
 //! So only an accuser votes by itself. It *appeals* to all, and they vote too. Liars can appeal without cause, so a peer's
-//! appeals are granted ever more seldom, until a seal covers the rounds that they brought.
+//! appeals are granted ever more seldom, down to a least rate, until a seal covers the rounds that they brought.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use tidewatch_proof::{NodeId, Round};
 
 use crate::context::Context;
 use crate::safety::dag::Dag;
-use crate::tuning::{APPEAL_PAUSE, APPEAL_PEERS, APPEAL_SPACING, HEARTBEAT};
+use crate::tuning::{APPEAL_PAUSE, APPEAL_PEERS, APPEAL_SPACING, APPEAL_SPACING_MAX, HEARTBEAT};
 use crate::wire::message::Message;
 use crate::wire::vote::{Lane, Term};
 use crate::{Rejected, Time};
@@ -79,7 +79,10 @@ impl Appeals {
         docket.grants.retain(|_, grants| grants.round > dag.sealed());
         let count = |node| docket.grants.get(&node).map_or(0, |grants| grants.count);
         let due_at = |peer| {
-            docket.grants.get(&peer).map_or(Time::ZERO, |it| it.at + doubled(APPEAL_SPACING, it.count))
+            docket
+                .grants
+                .get(&peer)
+                .map_or(Time::ZERO, |it| it.at + doubled(APPEAL_SPACING, it.count).min(APPEAL_SPACING_MAX))
         };
         let peers =
             docket.heard.iter().filter(|&(_, &heard)| heard == term).map(|(&peer, _)| (due_at(peer), peer));
