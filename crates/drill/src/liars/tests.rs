@@ -31,6 +31,9 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::Overwork,
         Act::Burst,
         Act::Restless,
+        Act::InTurn,
+        Act::FalseBase,
+        Act::FarCall,
         Act::Worst,
     ])
 }

@@ -171,6 +171,24 @@ fn known_issue_padding_within_the_allowance_delays_no_reading_on_cellular_links(
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
+fn known_issue_liars_that_strike_in_turn_delay_no_reading() {
+    assert_timely("in-turn", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_vertices_based_on_an_unsealed_round_delay_no_reading() {
+    assert_timely("false-base", RARELY);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_calls_far_ahead_delay_no_reading() {
+    assert_timely("far-call", RARELY);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_false_clock_delays_no_reading_on_full_links() {
     assert_timely("full-false-clock", SOMETIMES);
 }
