@@ -4,10 +4,11 @@
 use rand::seq::IteratorRandom;
 use tidewatch_proof::NodeId;
 
+use crate::Time;
 use crate::broadcast::assembly::Assembly;
 use crate::context::Context;
 use crate::peers::schedule::Group;
-use crate::tuning::{FIRST_RELAYS, SHORTCUT_SENDING_MAX};
+use crate::tuning::{FIRST_RELAYS, SHARD_HOPS_MAX, SHORTCUT_SENDING_MAX};
 use crate::wire::message::{Hop, Message};
 use crate::wire::vertex::Header;
 
@@ -60,7 +61,7 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     let layout = cx.schedule.layout(slot.round);
     let relay_of = |group: Group| group.relay(slot, index, |it| it != author && cx.is_active(it));
     let relay = relay_of(layout.group_of(cx.me));
-    let is_timely = cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness();
+    let is_timely = cx.now <= assembly.first_at + cx.timers.retry() * 2 + cx.timers.lateness() + queueing(cx);
     if hop == Hop::Push && from == relay && is_timely {
         assembly.pushed.insert(index);
     }
@@ -74,6 +75,12 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
         send(cx, assembly, index, Hop::GroupRelay, relays);
     }
     push(cx, assembly, index);
+}
+
+/// How long a shard may wait in the queues on its way, if other links are as full as this node's. Such a shard must not
+/// count as lost, since more parity would only lengthen those queues.
+pub(super) fn queueing(cx: &Context) -> Time {
+    cx.outbox.shard_delay() * SHARD_HOPS_MAX
 }
 
 /// Hands this node's group the shards that it would have relayed, of a vertex that has reached it by another way.

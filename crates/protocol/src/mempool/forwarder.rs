@@ -283,7 +283,7 @@ fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {
     for chunk in entries.chunks(per_datagram) {
         let offer = Message::Offer(chunk.to_vec());
         cx.outbox.send(author, &offer);
-        if cx.lossy && entries.len() <= per_datagram {
+        if cx.lossy && entries.len() <= per_datagram && cx.outbox.shard_delay() < COPIES_SHARD_DELAY_MAX {
             cx.outbox.send_copy([author], &offer);
         }
     }

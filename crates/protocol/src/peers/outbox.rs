@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{NodeId, Round};
 
 use crate::peers::congestion::Congestion;
 use crate::tuning::{DATAGRAM_EXPIRY, HISTORY_SHARE, LINK_QUEUE_MAX, REPLIES_MAX};
@@ -23,13 +23,15 @@ pub(crate) struct Outbox {
     /// The messages that leave at once, and second copies of some, which are no use in the datagram of the first.
     urgent: Vec<(NodeId, Arc<[u8]>)>,
     copies: Vec<(NodeId, Arc<[u8]>)>,
-    shards: VecDeque<Datagram>,
+    /// The oldest round goes first. The log waits for it, and so do the timers that began first.
+    shards: BTreeMap<Round, VecDeque<Datagram>>,
     offers: VecDeque<Datagram>,
     /// In the order of their places in the [fair queue](crate::peers::shares).
     replies: BTreeMap<(Time, NodeId, Reply), VecDeque<Datagram>>,
     /// When the outbox was last flushed, which is as good as the present for telling what is stale.
     flushed_at: Time,
     is_backlogged: bool,
+    shard_delay: Time,
     /// From when history has had less than its part of the link.
     history_at: Time,
 }
@@ -60,6 +62,7 @@ impl Outbox {
             replies,
             flushed_at: now,
             is_backlogged: false,
+            shard_delay: Time::ZERO,
             history_at: now,
         }
     }
@@ -75,7 +78,9 @@ impl Outbox {
         let letters = to.into_iter().filter(|&to| to != me).map(|to| (to, payload.clone()));
         let datagram = |(to, payload)| Datagram { to, payload, queued_at: Time::MAX };
         match message {
-            Message::Shard(..) => self.shards.extend(letters.map(datagram)),
+            Message::Shard(_, signed, _) => {
+                self.shards.entry(signed.header.slot.round).or_default().extend(letters.map(datagram))
+            }
             Message::Offer(_) => self.offers.extend(letters.map(datagram)),
             _ => self.urgent.extend(letters),
         }
@@ -122,6 +127,11 @@ impl Outbox {
         self.is_backlogged
     }
 
+    /// How long shards have lately waited here for the link.
+    pub(crate) fn shard_delay(&self) -> Time {
+        self.shard_delay
+    }
+
     /// Whether offers are waiting for the link.
     pub(crate) fn is_offering(&self) -> bool {
         !self.offers.is_empty()
@@ -136,6 +146,7 @@ impl Outbox {
         link: &mut Congestion,
         wire: &mut dyn Wire,
     ) -> Option<Time> {
+        self.time_shards(now);
         self.flushed_at = now;
         for letters in [&mut self.urgent, &mut self.copies] {
             letters.sort_by_key(|&(to, _)| to);
@@ -157,8 +168,8 @@ impl Outbox {
                 wire.send(to, &payload);
             }
         }
-        let queues = [(&mut self.shards, shard), (&mut self.offers, offer)];
-        let queues = queues.into_iter().chain(self.replies.values_mut().map(|queue| (queue, reply)));
+        let queues = self.shards.values_mut().map(|queue| (queue, shard)).chain([(&mut self.offers, offer)]);
+        let queues = queues.chain(self.replies.values_mut().map(|queue| (queue, reply)));
         let mut next_at = None;
         for (queue, limit) in queues {
             queue.iter_mut().rev().take_while(|new| new.queued_at > now).for_each(|new| new.queued_at = now);
@@ -170,10 +181,19 @@ impl Outbox {
             }
             next_at = next_at.or((!queue.is_empty()).then(|| link.clear_at(limit / 2)));
         }
+        self.shards.retain(|_, queue| !queue.is_empty());
         self.replies.retain(|_, queue| !queue.is_empty());
         self.is_backlogged = next_at.is_some();
         wire.flush();
         next_at
+    }
+
+    /// Notes how long the oldest shard has waited. A wait is forgotten in four times as long.
+    fn time_shards(&mut self, now: Time) {
+        let oldest = self.shards.values().filter_map(|queue| Some(queue.front()?.queued_at)).min();
+        let waited = oldest.map_or(Time::ZERO, |at| now.saturating_sub(at).min(DATAGRAM_EXPIRY));
+        self.shard_delay =
+            self.shard_delay.saturating_sub(now.saturating_sub(self.flushed_at) / 4).max(waited);
     }
 }
 
@@ -214,7 +234,7 @@ mod tests {
         let (mut outbox, mut link, mut bytes) =
             (Outbox::new(NodeId(0), Time::ZERO), Congestion::new(), [0; 3]);
         let shard = || Datagram { to: BUSY, payload: [0; 1000].into(), queued_at: Time::MAX };
-        outbox.shards.extend(std::iter::repeat_with(shard).take(200));
+        outbox.shards.entry(1).or_default().extend(std::iter::repeat_with(shard).take(200));
         outbox.reply(LAGGARD, Time::ZERO, Reply::History(0), vec![vec![0; 1000]; 200]);
         for ms in (0..=1000).step_by(1 + late_ms as usize) {
             outbox.flush(Time::from_millis(ms), Time::from_millis(late_ms), &mut link, &mut bytes);
@@ -226,6 +246,25 @@ mod tests {
     fn a_laggard_gets_a_third_of_a_link_that_shards_would_fill() {
         let [busy, laggard] = parts(0);
         assert!((0.6..0.7).contains(&busy) && (0.3..0.4).contains(&laggard), "{busy}, {laggard}");
+    }
+
+    #[test]
+    fn the_shards_of_an_older_round_leave_first_and_their_wait_is_noted() {
+        let (mut outbox, mut link, mut bytes) =
+            (Outbox::new(NodeId(0), Time::ZERO), Congestion::new(), [0; 3]);
+        for (round, to) in [(2, BUSY), (1, LAGGARD)] {
+            let shard = || Datagram { to, payload: [0; 1000].into(), queued_at: Time::MAX };
+            outbox.shards.entry(round).or_default().extend(std::iter::repeat_with(shard).take(50));
+        }
+        let mut run = |outbox: &mut Outbox, ms: std::ops::RangeInclusive<u64>| {
+            ms.for_each(|ms| _ = outbox.flush(Time::from_millis(ms), Time::ZERO, &mut link, &mut bytes));
+            bytes
+        };
+        let sent = run(&mut outbox, 0..=300);
+        assert!(sent[BUSY.index()] == 0 && sent[LAGGARD.index()] > 0);
+        assert_eq!(outbox.shard_delay(), Time::from_millis(300));
+        run(&mut outbox, 301..=5000);
+        assert_eq!(outbox.shard_delay(), Time::ZERO);
     }
 
     #[test]
