@@ -14,6 +14,12 @@ In four of them one or two gauges sign tens or hundreds of thousands of readings
 
 [Many cures](backlogs.md) were tried earlier, and mended all the other seeds. These need a gauge's readings to be spread over lanes, which is another design. Nothing new was tried.
 
+[The cap on what an author carries](bug-h7-stolen-keys-fill-disks.md) has made none of the five worse. At `9e5c2b0`, which has it, seed 2025801 passes, and the others have 22,170, 126,022, 155,960 and 281,395 readings left, in the order above.
+One gauge with a backlog of 50,000 readings, on seven nodes with quick links, had a longest wait of 9.8 s there and 16 s at `65501da`, in one seed. Other fixes lie between those two, so this does not show the cap's own cost.
+
+No link forces these misses. The most bytes are the 38 MB of seed 10723311, and a link of 10 Mbit/s that loses a fifth takes those in 38 s of the 60. But the cap would stop a cure that keeps a gauge to one lane:
+with three lanes that is 0.5 MB/s, and the 355,000 readings of seed 11029221 need about 0.6 MB/s. A lane would have to borrow what the others leave unused.
+
 ## The test
 
 `known_issue_the_largest_backlogs_of_the_swarm_drain_in_time` runs the five until one fails, and is expected to fail.

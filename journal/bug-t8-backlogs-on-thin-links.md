@@ -1,28 +1,71 @@
 # T8. On links that the load nearly fills, a backlog outlasts its cause
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
-All of these are simulated. A bare quorum of seven nodes on 10 Mbit/s, with 2,000 readings a second and 20% loss, is steady at 1.1 s. At `01c2cc0` it had not recovered 40 s after a cut of 10 s, in three seeds of three, and its p99 was about 20 s.
-Real nodes drained within 30 s. These smaller cases show the same now:
+A simulated bare quorum of seven nodes on 10 Mbit/s, with 2,000 readings a second and 20% loss, is steady at 1.1 s. At `01c2cc0` it had not recovered 40 s after a cut of 10 s, in three seeds of three, and its p99 was about 20 s.
+Real nodes drained within 30 s. That case was not run again. Three smaller ones show the same:
 
-| Scenario | What it takes | Seeds over 3 s | Worst p99 |
-|---|---|--:|--:|
-| [`thin-backlog`](../scenarios/known-issues/thin-backlog.toml) | A backlog of 15 s on 1 Mbit/s, where 0.9 s is usual. Readings are timed from 15 s after it | 5 of 6 | 13 s |
-| [`flood-at-once`](../scenarios/known-issues/flood-at-once.toml) | 4,000 gauges at one instant on 10 Mbit/s, with a node dead | 3 of 6 | 5.6 s |
-| [`thin-strikes`](../scenarios/known-issues/thin-strikes.toml) | The authors and a third of the nodes frozen on 10 Mbit/s | 3 of 3 | 8.7 s |
+- [`thin-backlog`](../scenarios/known-issues/thin-backlog.toml) has a backlog of 15 s on 1 Mbit/s, where 0.9 s is usual. Readings are timed from 15 s after it.
+- [`flood-at-once`](../scenarios/known-issues/flood-at-once.toml) has 4,000 gauges at one instant on 10 Mbit/s, with a node dead.
+- [`thin-strikes`](../scenarios/known-issues/thin-strikes.toml) freezes the authors and a third of the nodes on 10 Mbit/s.
+
+Our own fixes made it worse. Take [`full-false-clock`](../scenarios/known-issues/full-false-clock.toml) with no liar and 820 gauges, which is 410 readings a second on 1 Mbit/s.
+Of the same 120 seeds, 58 missed at `01c2cc0`, 72 at `65501da`, and 109 at `9e5c2b0`.
 
 ## The cause
 
-Each fresh reading is offered at once and twice, which is about half of all bytes. Shards are then late, late ones count as lost, and the parity leaves less room than the load needs. Authors whose rate has been cut are dismissed.
-After strikes, [the returning nodes' requests for shards](late-tickets.md#what-the-first-search-found-and-is-not-mended) fill the others' links.
+We counted what the authors wrote. In one seed of `thin-backlog`, the yield that they believed fell from 0.73 to 0.46, though the path lost no more than before. A vertex's shards then took 3.6 times its bytes, where they had taken twice.
+Under 3% of the entries had been carried before, up to then. A shard that came two retries after its vertex's first counted as lost, which is meant for lying relays. But on a full link every shard waits that long.
+So a queue called for more parity, and the parity for a longer queue. What was left of the link was less than the load, and the state kept itself up.
 
-## What was tried
+Two lesser wastes fed it. An author's shards for later rounds left before those that it relayed for the round that the log waited for. And each fresh offer went twice.
 
-Fresh entries were left to the next review while every lane is crowded. That cured the three seeds above, but real nodes drained no sooner. On the present node, one of four such runs was still too slow to finish within our time limit with it,
-and two without. A backlog on 1 Mbit/s went from 19 to 13 s, and all gauges at once from 3.2 to 2.9 s. It cured no scenario, and was not kept.
+The later versions only reach that state at a lower load. At 350 readings a second a node sent 96, 97 and 101 kB/s in the three versions, in three seeds each. `65501da` sends 22 probes a second for 15, and `9e5c2b0` also more repairs.
+We did not find out which commit adds how much.
+
+## The fix
+
+A node measures how long its own shards wait for its link, and takes other links to be like it, as it does for the size of a vertex.
+
+- A shard may be later by three such waits, one for each hop, and a round is measured only after that time. With no queue, nothing changes.
+- The shards of the oldest round leave first.
+- While shards wait over 50 ms, an offer goes once. It is repeated as before if it gets no answer.
+
+| Simulated: seeds over 3 s; median p99; worst p99 | `9e5c2b0` | With the fix |
+|---|--:|--:|
+| `thin-backlog` | 14 of 18; 5.6 s; 12 s | 3 of 18; 1.4 s; 8.8 s |
+| 410 readings a second on 1 Mbit/s | 17 of 18; 13 s; 19 s | 2 of 18; 2.0 s; 4.9 s |
+| `full-false-clock` | 16 of 18; 7.6 s; 16 s | 9 of 18; 3.0 s; 9.2 s |
+| `flood-at-once` | 2 of 18; 2.4 s; 3.8 s | 2 of 18; 2.3 s; 3.9 s |
+
+Three real runs of `thin-backlog`, side by side on a busy machine, had a p99 of 6.1, 2.4 and 1.2 s without the fix, and 1.2, 1.1 and 1.1 s with it.
+
+## What else was tried
+
+- Each part alone, in trial forms and 18 seeds at 410 readings a second: 7 missed with the first, 15 with the second, and 14 with the third.
+- Not measuring the yield at all while shards wait left 13 or 14 of those 18.
+- A node that is behind the seal asked for twice the shards that it lacked, and not four times. That saved about 7% of the bytes of `thin-strikes`, but all four seeds still missed, so it was not kept.
+- Earlier, fresh entries were left to the next review while every lane is crowded. That cured no scenario, and real nodes drained no sooner.
 
 ## The test
 
-The three scenarios are expected failures.
+`a_full_link_does_not_pass_for_a_lossy_one` in the simulator, and `the_shards_of_an_older_round_leave_first_and_their_wait_is_noted` in `peers/outbox.rs`. The rule for offers has no test of its own.
+The three scenarios still miss in some seeds, and stay expected failures.
+
+## Attempts to break it
+
+Lying relays can hold shards back, and a node with a queue now counts more of those as arrived. OTHERS
+
+## What it cost
+
+No format changed. A node with a queue sees new loss up to three rounds later, and a lost offer costs it a retry.
+
+## What is left
+
+- **A rate can run away on a link that overflows.** In traces of `thin-backlog`, one node believed 330 to 470 kB/s of a link of 125 for several seconds. Its surveys got too few replies, while each reply to a probe proved bytes that the link had dropped.
+  Once, the second survey found 100 ms still left, took that for the path's, and undid the cut. Nothing was tried against this.
+- **Entries are carried twice** late in a long drain, up to half of them in the worst seeds. Gauges have by then handed them to several authors, and a vertex of an author that is dismissed is carried again.
+- **`thin-strikes` is no better:** all six seeds missed with a trial form of the fix and without, at about 6.5 s. In one seed a node sent 160 kB/s of offers and 140 kB/s of
+  [repairs](late-tickets.md#what-the-first-search-found-and-is-not-mended), beside 270 kB/s of pushed shards. So this is still waste, and no limit of the link.

@@ -75,7 +75,7 @@ With 160 nodes and 50 cut off the two were alike, at 5.7 s and 5.2 s, as hardly 
 
 - **A ticket held back for 2 s** left the run exactly as it was, so no liar can have shown one in it. By reading, a late ticket gains a liar only the term that it would have won anyway. [That was wrong.](late-tickets.md)
 - **Hidden certificates** we tried only on paper. A correct node forwards any certificate that is news, so one that is shown to anybody is soon known to all.
-- **Liars that strike in turn** as each other's anchors pay a term for each strike, and win only one election in three. Keeping the lane seemed worth more, and we did not write it.
+- **Liars that strike in turn** as each other's anchors pay a term for each strike, and win only one election in three. Keeping the lane seemed worth more. [It was written later.](bug-t17-liars-on-thin-links.md)
 - **Complaints split between rounds.** A node complains of its oldest open slot. An author could release its rounds one by one, each to other favourites, so that their repairs add up. This is untried.
 - **The yield** was not poisoned. The new vertices travel as repairs, which the yield does not count.
 
@@ -93,7 +93,7 @@ casts votes behind its fence. The first `worst` now lost its lanes within second
 | Nodes with different timeout certificates differ in their orphans. One then kept back its readies of an anchor, and a bare quorum could seal nothing | An execution of the one node; we did not run the whole stall | Mended: any slot of an ended term may need an anchor |
 | Liars in every lane could censor some gauges without end | The runs below | Bounded: an entry that has waited 4 s in a slack log is pleaded |
 | A losing ticket with a header cut the wait for the winner's certificate, so liars might rerun an election | Reading. Two runs did not show it clearly | Mended: only a better ticket that comes late cuts the wait |
-| A vertex whose base is the round before arrives in time, and cannot be echoed until that seal. It is never a straggler | Reading | Open, and untried. The vertex timeout bounds it |
+| A vertex whose base is the round before arrives in time, and cannot be echoed until that seal. It is never a straggler | Reading | Open, and [since run](bug-t17-liars-on-thin-links.md). The vertex timeout bounds it |
 | Liars that all claim a stall keep a gauge on one helper at a time | The runs below | Open |
 
 ### With some lanes
