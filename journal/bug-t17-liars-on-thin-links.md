@@ -32,7 +32,7 @@ Nothing was tried against the other three.
 
 ## The test
 
-All five scenarios are expected failures.
+All five scenarios are expected failures. `false-base` and `far-call` seldom miss, so their tests make each hop take 100 to 140 ms. Then one and four seeds of seven missed, the first at 6.9 s, and none of four with no liar.
 
 ## What is left
 

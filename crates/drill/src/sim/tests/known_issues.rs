@@ -178,13 +178,13 @@ fn known_issue_liars_that_strike_in_turn_delay_no_reading() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_vertices_based_on_an_unsealed_round_delay_no_reading() {
-    assert_timely("false-base", RARELY);
+    assert_timely_if("known-issues/false-base", |it| it.network.delay_ms = [100.0, 140.0]);
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_calls_far_ahead_delay_no_reading() {
-    assert_timely("far-call", RARELY);
+    assert_timely_if("known-issues/far-call", |it| it.network.delay_ms = [100.0, 140.0]);
 }
 
 #[test]
