@@ -36,7 +36,7 @@ A node measures how long its own shards wait for its link, and takes other links
 | Simulated: seeds over 3 s; median p99; worst p99 | `9e5c2b0` | With the fix |
 |---|--:|--:|
 | `thin-backlog` | 14 of 18; 5.6 s; 12 s | 3 of 18; 1.4 s; 8.8 s |
-| 410 readings a second on 1 Mbit/s | 17 of 18; 13 s; 19 s | 2 of 18; 2.0 s; 4.9 s |
+| 410 readings a second on 1 Mbit/s | 109 of 120; 10 s; 19 s | 23 of 120; 2.1 s; 5.8 s |
 | `full-false-clock` | 16 of 18; 7.6 s; 16 s | 9 of 18; 3.0 s; 9.2 s |
 | `flood-at-once` | 2 of 18; 2.4 s; 3.8 s | 2 of 18; 2.3 s; 3.9 s |
 
@@ -44,7 +44,7 @@ Three real runs of `thin-backlog`, side by side on a busy machine, had a p99 of 
 
 ## What else was tried
 
-- Each part alone, in trial forms and 18 seeds at 410 readings a second: 7 missed with the first, 15 with the second, and 14 with the third.
+- Each part alone, in trial forms and 18 seeds at 410 readings a second, where 17 missed with none: 7 missed with the first, 15 with the second, and 14 with the third.
 - Not measuring the yield at all while shards wait left 13 or 14 of those 18.
 - A node that is behind the seal asked for twice the shards that it lacked, and not four times. That saved about 7% of the bytes of `thin-strikes`, but all four seeds still missed, so it was not kept.
 - Earlier, fresh entries were left to the next review while every lane is crowded. That cured no scenario, and real nodes drained no sooner.
@@ -56,7 +56,11 @@ The three scenarios still miss in some seeds, and stay expected failures.
 
 ## Attempts to break it
 
-Lying relays can hold shards back, and a node with a queue now counts more of those as arrived. OTHERS
+Lying relays can hold shards back, and a node with a queue now counts more of those as arrived. In six seeds each, without the fix and with it, `small-lurk` missed in four and three, `lean-starve` in one and one, and `lean-padding` in two and two.
+No liar was written against the new rule, and no second reader has tried it.
+
+In six seeds each, `deadly-squall`, `flapping`, `first-jitter` and `far-regroup` were no worse, and in three each `smoke` and `thin-links` on 13 nodes. Of 18 seeds, `hamlet` missed in one without the fix and none with it, and `rising-hamlet` in none and two.
+Both are within chance. No valley of over 40 nodes was compared. The swarm broke no promise in 2,803 plain seeds, 1,399 with `--resting` and 287 with `--lasting`.
 
 ## What it cost
 
@@ -66,6 +70,7 @@ No format changed. A node with a queue sees new loss up to three rounds later, a
 
 - **A rate can run away on a link that overflows.** In traces of `thin-backlog`, one node believed 330 to 470 kB/s of a link of 125 for several seconds. Its surveys got too few replies, while each reply to a probe proved bytes that the link had dropped.
   Once, the second survey found 100 ms still left, took that for the path's, and undid the cut. Nothing was tried against this.
+- **The yield still sinks under a gross overload,** to about 0.55 in three seeds of four at 1,000 readings a second on 1 Mbit/s. We did not trace that.
 - **Entries are carried twice** late in a long drain, up to half of them in the worst seeds. Gauges have by then handed them to several authors, and a vertex of an author that is dismissed is carried again.
 - **`thin-strikes` is no better:** all six seeds missed with a trial form of the fix and without, at about 6.5 s. In one seed a node sent 160 kB/s of offers and 140 kB/s of
   [repairs](late-tickets.md#what-the-first-search-found-and-is-not-mended), beside 270 kB/s of pushed shards. So this is still waste, and no limit of the link.
