@@ -30,7 +30,7 @@ The honest gauges' p99 fell from 342 to 187 ms. The simulator's tests and the sw
 
 A second reader ran four machines on a network in memory, with a lying author that fills every vertex with new readings from stolen keys. The log grew by 1.54 MB/s, with no loss and with 20%. No author was dismissed, and the honest gauges kept up.
 That is `a_lying_author_with_stolen_keys_neither_outruns_the_rate_nor_has_correct_authors_dismissed`. On seven simulated nodes with 20% loss, two of which die, 4,000 gauges with the largest readings had a p99 of 352 ms, against 356 ms before.
-With 60 stolen keys among them it was 437 ms, against 418. The former expected failure has kept its load and assertion.
+With 60 stolen keys among them it was 437 ms, against 418. In the simulator, `regroup --nodes 7` now drains in 7.0 to 7.1 s in three seeds, against its limit of 8 s. CI does not run it. The former expected failure has kept its load and assertion.
 
 ## What it cost
 

@@ -56,7 +56,7 @@ Then the links were mended, and the valley waited for that node's next appeal. T
 | With no cap | 17 | 18 | 37 | 2 | over 120 | over 120 |
 | With the cap | 6 | 10 | 12 | 11 | 12 | 10 |
 
-The same reader wrote `a_bare_quorum_resumes_after_a_storm_at_the_limit_on_rounds`, a search with cut links, withheld vertices, power cuts that make nodes forget appeals, and liars. No seed stalled: 32 on four and seven nodes resumed within 3.7 s.
+The same reader wrote `a_bare_quorum_resumes_after_a_storm_at_the_limit_on_rounds`, a search with cut links, withheld vertices, power cuts that make nodes forget appeals, and liars. No seed stalled: 32 on four and seven nodes resumed within 3.7 s, and 16 on 13 and 40 nodes within 4.4 s. In a fifth of them the pile stayed far below the limit.
 The former expected failure has kept its liar, seed and assertion. The test of the appealing liar has kept its limits and lost the words "ever fewer" from its name. Nothing was run on real processes.
 
 ## What it cost
