@@ -15,6 +15,10 @@ use crate::tuning::{KEEP_LIGHT_BYTES_MAX, KEEP_LIGHT_FOR, KEEP_LIGHT_ROUNDS_MAX,
 pub(crate) struct Retention {
     /// The rounds of the latest seals, oldest first, and when each became known.
     seals: VecDeque<(Round, Time)>,
+    /// The sealed round when the kept rounds were last weighed. That is too much work for every step.
+    weighed: Round,
+    /// Every round up to this one has been shed of its decoys and parity.
+    pub(crate) shed_to: Round,
 }
 
 impl Retention {
@@ -26,7 +30,10 @@ impl Retention {
     }
 
     /// The newest round that may be forgotten.
-    pub(crate) fn floor(&self, params: &Params, dag: &Dag) -> Round {
+    pub(crate) fn floor(&mut self, params: &Params, dag: &Dag) -> Round {
+        if std::mem::replace(&mut self.weighed, dag.sealed()) == dag.sealed() {
+            return dag.floor();
+        }
         let usual = usual_floor(params, dag);
         let oldest = self.seals.front().map_or(usual, |&(round, _)| round).max(dag.floor());
         let mut bytes = 0;
