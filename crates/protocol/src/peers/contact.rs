@@ -3,16 +3,23 @@
 //!
 //! A node *hails* an author whose vertex is overdue: it probes that author until any datagram comes from it. No liar can
 //! keep a correct author from answering, so one that stays silent needs no more time.
+//!
+//! A pause looks like a death, though, and a change of author costs more than a short pause does. So once an author that
+//! was given up has come back within its usual time, the node hails nobody for a while. Liars gain only that usual time.
 
 use std::collections::BTreeMap;
 
 use tidewatch_proof::NodeId;
 
 use crate::Time;
+use crate::tuning::PATIENT_FOR;
 
 pub(crate) struct Contact {
     received_at: Vec<Option<Time>>,
     hails: BTreeMap<NodeId, Hail>,
+    /// For each peer that was given up as silent, until when it would otherwise have been awaited.
+    given_up: BTreeMap<NodeId, Time>,
+    patient_until: Time,
 }
 
 /// When the first and the latest of the unanswered probes were sent.
@@ -23,13 +30,31 @@ struct Hail {
 
 impl Contact {
     pub(crate) fn new(nodes: usize) -> Self {
-        Self { received_at: vec![None; nodes], hails: BTreeMap::new() }
+        Self {
+            received_at: vec![None; nodes],
+            hails: BTreeMap::new(),
+            given_up: BTreeMap::new(),
+            patient_until: Time::ZERO,
+        }
     }
 
     /// Notes a datagram from a peer.
     pub(crate) fn received(&mut self, peer: NodeId, now: Time) {
         self.received_at[peer.index()] = Some(now);
         self.hails.remove(&peer);
+        if self.given_up.remove(&peer).is_some_and(|until| now < until) {
+            self.patient_until = now + PATIENT_FOR;
+        }
+    }
+
+    /// Notes that a silent peer is not awaited until then, as one that lives would be.
+    pub(crate) fn give_up(&mut self, peer: NodeId, until: Time) {
+        self.given_up.insert(peer, until);
+    }
+
+    /// Whether silence has lately turned out to be a pause.
+    pub(crate) fn is_patient(&self, now: Time) -> bool {
+        now < self.patient_until
     }
 
     pub(crate) fn received_at(&self, peer: NodeId) -> Option<Time> {

@@ -36,6 +36,17 @@ fn authors_change_in_time_on_round_trips_of_300_ms() {
     assert!(worst_ms < 3000, "{worst_ms} ms");
 }
 
+/// Each pause was taken for a death, and so cost a change of author.
+#[test]
+fn authors_that_keep_pausing_are_waited_for_on_long_round_trips() {
+    let rest = "
+        load = { sensors = 200 }
+        network = { loss = 0.1, delay_ms = [100, 130] }
+        event = [{ at = 2, do = 'pause', nodes = 'key:1', for = 0.6, every = 1, times = 17 }]";
+    let p99_ms = usual_ms(&scenario(7, 20, rest), 11, |report| report.saved_ms.p99);
+    assert!(p99_ms < 3000, "{p99_ms} ms");
+}
+
 /// Peers forgot a round before a far node's request for it could arrive, so that node was always fetching the log.
 #[test]
 fn far_nodes_keep_up_with_a_valley_that_seals_many_rounds_in_their_round_trip() {
