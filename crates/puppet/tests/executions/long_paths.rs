@@ -1,0 +1,129 @@
+//! Waits that cost whole round trips, and nodes that are far from the rest.
+
+use tidewatch_proof::{NodeId, Round};
+use tidewatch_protocol::message::Message;
+use tidewatch_protocol::order::OVERLAP;
+use tidewatch_protocol::vote::{Stage, Statement};
+use tidewatch_puppet::{PARAMS, Puppet, author, head, reading, shards, slot, ticket};
+
+use crate::{JOINED, NEXT, entered, has_voted_timeout, wait_until};
+
+const FAR_MS: u64 = 600;
+const LATER: Round = NEXT + 8;
+
+/// Answers each probe that the node sends in this time, a far node's round trip later. The peers claim this round trip.
+fn answer_from_afar(node: &mut Puppet, ms: u64, round_trip_ms: u16) {
+    let mut held = Vec::new();
+    node.said.clear();
+    for now in (0..ms).step_by(10) {
+        node.wait_ms(10);
+        for (peer, message) in std::mem::take(&mut node.said) {
+            if let Message::Probe(probe) = message {
+                held.push((now + FAR_MS, peer, probe.nonce));
+            }
+        }
+        for &(_, peer, nonce) in held.iter().filter(|(due, ..)| *due == now) {
+            _ = node.hear(peer, &Message::Probed { nonce, clock_us: now * 1000, round_trip_ms });
+        }
+    }
+}
+
+/// A node on such a path, just before it enters round `LATER`.
+fn afar(mut node: Puppet, ms: u64, peers_trip_ms: u16) -> Puppet {
+    answer_from_afar(&mut node, ms, peers_trip_ms);
+    (NEXT..LATER).for_each(|round| node.seal_round(round, &[], &[]));
+    node.said.clear();
+    node
+}
+
+fn offered_to(node: &Puppet) -> Vec<NodeId> {
+    node.said.iter().filter(|(_, said)| matches!(said, Message::Offer(_))).map(|&(to, _)| to).collect()
+}
+
+/// It stayed with a dead author until the dismissal, by when the other lanes had written their last vertices.
+#[test]
+fn a_reading_leaves_an_author_that_has_timed_out_unseen() {
+    let mut node = Puppet::serving(JOINED);
+    node.submit(reading(0, 1)).unwrap();
+    wait_until(&mut node, |node| !offered_to(node).is_empty());
+    let dead = offered_to(&node)[0];
+    let lane = (0..PARAMS.lanes).find(|&lane| author(slot(NEXT, lane), 0) == dead).unwrap();
+    for round in NEXT..NEXT + OVERLAP {
+        wait_until(&mut node, |node| node.status().round >= round);
+        let digest = node.propose((slot(round, 1 - lane), 0), Puppet::body(NEXT, &[]));
+        node.certify_slot(Stage::Echo, slot(round, 1 - lane), Some(digest));
+    }
+    wait_until(&mut node, |node| has_voted_timeout(node, lane));
+    assert!(offered_to(&node).iter().all(|&to| to == dead));
+    let waited = wait_until(&mut node, |node| offered_to(node).iter().any(|&to| to != dead));
+    assert!(waited < 2 * node.status().round_trip_ms as u64, "{waited} ms");
+}
+
+/// A lost vote was repeated only after two and a half round trips.
+#[test]
+fn a_vote_is_repeated_before_its_certificate_could_come() {
+    let mut node = afar(Puppet::serving(JOINED), 3000, FAR_MS as u16);
+    let seal = Statement::Seal(head(LATER, &[]));
+    let has_voted =
+        |node: &Puppet| node.said.iter().any(|(_, said)| matches!(said, Message::Vote(it, _) if *it == seal));
+    node.commit_round(LATER, &[]);
+    wait_until(&mut node, has_voted);
+    node.wait_ms(FAR_MS / 6);
+    node.said.clear();
+    let waited = wait_until(&mut node, has_voted);
+    assert!(waited < FAR_MS / 2, "{waited} ms");
+}
+
+/// The ways of a vertex's shards differ by less than a hop, but the rest were awaited for over a round trip.
+#[test]
+fn the_rest_of_a_vertex_is_asked_for_within_a_round_trip() {
+    let (mut node, slot) = (afar(Puppet::serving(JOINED), 3000, FAR_MS as u16), slot(LATER, 0));
+    wait_until(&mut node, |node| node.status().round >= LATER);
+    let entries = Vec::from_iter((1..=40).map(|number| reading(0, number)));
+    let (_, shards) = shards((slot, 0), Puppet::body(LATER, &entries));
+    node.hear(author(slot, 0), &shards[0]).unwrap();
+    let is_request = |said: &_| matches!(said, Message::Want(want) if want.slot == slot);
+    let waited = wait_until(&mut node, |node| node.said.iter().any(|(_, said)| is_request(said)));
+    assert!(waited < FAR_MS, "{waited} ms");
+}
+
+/// It takes seconds to be sure. Meanwhile its better ticket came too late for the others, and split their echoes.
+#[test]
+fn a_node_that_has_just_turned_far_leaves_a_lane_to_any_rival() {
+    let unseats = |peers_trip_ms| {
+        let mut node = afar(Puppet::serving(JOINED), 3000, peers_trip_ms);
+        node.dismiss(slot(LATER - OVERLAP, 0));
+        let rival = ticket(0, 1, node.peers()[0], 6.9..7.0);
+        node.hear(rival.holder, &Message::Ticket(rival)).unwrap();
+        node.wait_ms(3 * FAR_MS);
+        node.status().authors[0] == Some(node.me)
+    };
+    assert_eq!([FAR_MS as u16, 10].map(unseats), [true, false]);
+}
+
+/// It had made the certificate, so it began the term half a round trip before any candidate.
+#[test]
+fn a_far_node_that_the_quorum_needs_waits_a_round_trip_for_a_ticket() {
+    let mut node = entered();
+    let digests = (0..PARAMS.lanes).map(|lane| node.propose((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])));
+    let choices = (0..).zip(digests.map(Some)).collect();
+    node.wait_ms(FAR_MS);
+    node.certify(Statement::Slots { stage: Stage::Echo, round: NEXT, choices });
+    let mut node = afar(node, 10_000, 10);
+    node.dismiss(slot(LATER - OVERLAP, 0));
+    node.wait_ms(FAR_MS);
+    let is_against_the_term = |said: &_| matches!(said, Message::Vote(Statement::Timeout { term: 1, .. }, _));
+    assert!(!node.said.iter().any(|(_, said)| is_against_the_term(said)));
+}
+
+/// It showed its better ticket once it had caught up, when it and others had echoed the rival's vertex.
+#[test]
+fn a_node_that_ran_late_at_its_turn_shows_no_ticket_afterwards() {
+    let mut node = Puppet::serving(JOINED);
+    node.dismiss(slot(NEXT - OVERLAP, 0));
+    let rival = ticket(0, 1, node.peers()[0], 6.9..7.0);
+    node.hear(rival.holder, &Message::Ticket(rival)).unwrap();
+    node.pause_ms(1000);
+    node.wait_ms(10_000);
+    assert_ne!(node.status().authors[0], Some(node.me));
+}
