@@ -31,10 +31,16 @@ A fetch also prefers peers whose own datagrams arrive.
 
 ## Attempts to break it
 
-A hushed author is dismissed, so liars must not be able to hush a node by keeping vertices from it. Any correct peer's prompt reply prevents that. By reading, a liar that asks to be passed over gains nothing, since it could as well drop what it gets.
+A hushed author is dismissed, so liars must not be able to hush a node by keeping vertices from it. Any correct peer's prompt reply prevents that.
 
 The first form took a link that had just turned far for an overrun one, and such nodes then served readings 4 to 7 s late. A delay that nearly the whole panel shows alike now counts as the path's, and so does one that outlasts a second of hush.
 A far link with much jitter can still be hushed for that second. A hush that went on for 2 s after the fetches had turned quick gained nothing.
+
+A second reader found that **liars could feign a queue by asking to be passed over.** A survey took its majority of the active peers only, but counted the replies of hushed ones. While a vertex was overdue, five liars of sixteen nodes sufficed to cut a node's rate, if they replied first.
+A peer that has replied now counts either way. The test is `liars_that_ask_to_be_passed_over_cannot_feign_a_queue`. By reading, the other uses of being active give such a liar no more than dropping what it gets would.
+
+That reader also compared 18 seeds with `65501da`. With a thin node that the quorum comes to need, all miss in both, and are seen sooner now. With two thin nodes and two fickle liars, 6 miss against 5.
+When two nodes of seven turn far, with 60 ms of jitter, 2 miss against 4, though the worst was seen after 4.0 s against 3.4 s. Those two were not traced.
 
 ## What it cost
 
@@ -42,5 +48,5 @@ Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs
 
 ## What is left
 
-[`flapping`](../scenarios/known-issues/flapping.toml) is still an expected failure, in about one seed of thirty. Valleys of over 128 nodes have neither part of the fix, since a node there hears from few peers, and would have to ask a thousand.
+[`flapping`](../scenarios/known-issues/flapping.toml) still misses in about one seed of thirty, and in every seed at half that bandwidth, which is [its expected failure](expected-misses.md). Valleys of over 128 nodes have neither part of the fix, since a node there hears from few peers, and would have to ask a thousand.
 A follower asks several nodes, so one late node does not delay a gate.

@@ -76,10 +76,15 @@ Earlier tries kept 64 rounds, by count. A node that returned to [five nodes on r
 | Two of seven, the rest on a local network: the worst 10 s or stretch, saved or seen | 18 of 18; 5.2 s; 9.5 s | none of 4; 2.7 s; 2.7 s |
 | The same in three real runs, side by side on a busy machine | 3.7, 5.2 and 5.4 s | 2.3, **5.4** and 2.2 s |
 
-The test is `far_nodes_keep_up_with_a_valley_that_seals_many_rounds_in_their_round_trip`. The last two causes have no test of their own. A node holds up to 512 KiB more of entries, and the certificates of up to 112 more rounds.
+The test is `far_nodes_keep_up_with_a_valley_that_seals_many_rounds_in_their_round_trip`. The puppet's `long_paths` tests the last two causes. A node holds up to 512 KiB more of entries, and the certificates of up to 112 more rounds.
 To have a far author resign was tried, and made all three valleys worse, since that is one more change of author.
 
-Whether the first fixes had made the outside check's `far` worse was not settled, and that plan has not been run again. The first cause above is one way in which they could have.
+A second reader found that **the kept rounds tripled the processor time** of a simulated valley of seven with quick rounds, from 1.4 to 4.2 s. Every step weighed them all, and every new certificate shed them all again.
+They are now weighed once for each seal, and shed once. That took a debug build from 6.4 to about 3.8 s with the same latencies. It was measured with a profiler, and has no test.
+By reading, the 512 KiB count only whole vertices, so liars can add parts of vertices, but no more than reach the node in about 3 s.
+
+That reader ran the outside check's `far` once, with a debug build, 30 gauges and two cores that were never idle. One stage of nine missed, at 3.08 s, with five far nodes of thirteen and an author restarting. Nothing else broke, and memory peaked at 32 MB.
+Whether the first fixes had made that plan worse was not settled. The first cause above is one way in which they could have.
 
 ## What is left
 

@@ -29,7 +29,7 @@ A lost vote was repeated after two and a half round trips, and a lost vertex was
 
 ## The test
 
-`authors_change_in_time_on_round_trips_of_300_ms`. `mutants/timing.toml` takes out the probes and the direct ways. The moving of readings and the earlier repeats have no test of their own.
+`authors_change_in_time_on_round_trips_of_300_ms`. `mutants/timing.toml` takes out the probes and the direct ways. The puppet's `long_paths` tests the moving of readings and the earlier repeats, and each of its tests failed with its planted bug.
 
 ## Attempts to break it
 
@@ -42,9 +42,17 @@ With all these fixes, 4,000 seeds of the swarm and 4,000 resting ones passed.
 
 These gained too little to keep: a shorter wait for offers, and a round trip that follows only the newest replies, which also unsettled the timers beside far nodes.
 
+A second reader **broke it with pauses.** On seven nodes with round trips of 230 ms, an author was frozen for 0.6 s every second. Each pause now cost a change of author. Of 18 seeds, 17 missed, against 2 at `65501da`, and with an ousting liar 18 against 5.
+So a node that hears again from an author which it gave up, within the time that a living one gets, hails nobody for a minute. That leaves 2 and 4 misses, and none at 300 ms with deaths. The test is `authors_that_keep_pausing_are_waited_for_on_long_round_trips`.
+A liar that feigns such a pause gains the old timeout for that minute, and so does an author's death that follows a real pause.
+
+Before that mend, the same reader compared 18 seeds with `65501da` for each of 15 kinds of liar, two of seven nodes, on round trips of 140 ms with bursty loss. None missed more often, and neither did cut links, long bursts of loss, jitter or starved processors.
+Nodes sent up to twice the bytes. `small-lurk` missed in 9 seeds against 7, `small-sniper` in 11 against 12, and `far-ouster` in 6 against 8.
+One run of the outside check's `jitter`, with a debug build on two busy cores, missed only where every link takes 300 ms, at 3.02 s.
+
 ## What it cost
 
-At 300 ms a node sends 72 kB/s, where it sent 47. Little changes where round trips are under 50 ms. An author whose process pauses for 0.4 s or more is dismissed sooner on long paths than it was.
+At 300 ms a node sends 72 kB/s, where it sent 47. Little changes where round trips are under 50 ms. An author whose process pauses for 0.4 s or more is dismissed sooner on long paths than it was, about once a minute at most.
 
 ## What is left
 

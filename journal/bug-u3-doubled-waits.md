@@ -43,6 +43,9 @@ Doubled waits are for vertices and votes that take longer than probes show. A ti
 And [an author that answers no probe](bug-t5-long-round-trips.md) gets 0.8 s, however far the waits have doubled. Now 4 seeds of 31 miss, with a median of 1.5 s. It was not run on real nodes.
 The test is `an_author_that_dies_as_a_storm_ends_is_usually_replaced_in_time`.
 
+A second reader traced four seeds that took up to 11 s. In each, a node showed a better ticket long after its turn, in three of them after it had itself echoed the rival's vertex. A node of the bare quorum then gave the newcomer its doubled waits.
+A node that was running late at its turn stood as soon as it had caught up. It now lets that term pass, as one with a lane does. The worst of 31 seeds fell from 10.9 to 4.4 s. The test is `a_node_that_ran_late_at_its_turn_shows_no_ticket_afterwards`.
+
 ## What is left
 
-Those four seeds take up to 11 s, and `end-of-a-storm` is still an expected failure. They were not traced. By reading, an author that stops after part of its vertex has left still gets the doubled waits, and so does a slot whose echoes are split.
+Five seeds of 31 still miss, and `end-of-a-storm` is still an expected failure. Those were not traced. By reading, an author that stops after part of its vertex has left still gets the doubled waits, and so does a slot whose echoes are split.
