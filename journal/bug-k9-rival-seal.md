@@ -18,9 +18,6 @@ There were three.
 
 A seal that adds entries is now synced: at once in a quiet valley, and within four paces in a busy one, where the next votes usually do it.
 
-A submission is answered with a receipt only once the node would still have the entry after a power cut (`machine/kept.rs`, `Run::once_kept`). That takes the journal's sync, which a waiting receipt asks for at once.
-For entries that were fetched it takes the checkpoint. If the disk is too late, the answer is `overloaded`, as for an old receipt. So a node at whose word a gauge deleted its reading has that reading and its seal.
-
 `machine/fork.rs` holds each seal against the node's own. Rounds and sizes settle some cases. For a shorter log, the node reads the root of its own log at that size, out of the budget for peers' reads, and checks that proof
 against its own seal. For a longer one, each piece's proof shows the root of all before it (`merkle::prefix_root`), which must be the log's.
 
@@ -30,8 +27,6 @@ At a contradiction the node falls silent, journals both seals, takes a checkpoin
 ## The test
 
 `forks.rs` of the executions has each kind of rival, a restart and a slow disk, and four planted bugs named `fork-…` fail it. `a_node_that_meets_another_log_stops_and_keeps_its_own` does it with real processes and two old disks.
-
-`a_node_that_could_give_a_receipt_stops_at_a_rival_after_a_power_cut` and `fetched_entries_have_no_receipt_before_their_checkpoint` are there too, and the node's API has `an_entry_that_the_node_could_still_forget_has_no_receipt`.
 
 In the first reproduction, run again, the node kept its reading. Its seal was of the later round, so it was the other three that met a rival, and stopped. It then waited in `rejoining`, and did not itself say why.
 
@@ -44,35 +39,18 @@ A second reader tried for a false stop, and got none. `no_order_of_seals_pieces_
 The fuzzer of liars ran 595 seeds in which one node's power cuts also flipped bits in its log, and in most of them ruined both checkpoints, so that the log was salvaged. Five stalled, all among the 188 that did this beside f liars:
 a salvaged node that has pruned its journal is lost, so they were beyond the bound. The test with real processes passed twelve times, six at once on four cores.
 
-Only its author has tried the holding of receipts. On four real nodes, `audit/run -power` with 600 sensors passed with it, and so did the outside check's plans `hung`, and `disks` with `-slow`.
-With the authors' disks slow, the audit's p99 was 1,040 ms, and 46 ms before. With f syncs hung, that of `hung` was 543 ms, and 44 ms before. The later runs shared their cores with other tests, so not all of that is the fix's.
-The three new tests fail with the waits taken out. One run of `lull` with `-slow`, four nodes and seed 1 broke `true-refusals`, and was not repeated. A node that had shown no new seal for 8 s, and lacked ten entries,
-said `not_ready` for about 0.1 s and then showed them. The record shows that refusal to be true, and a held receipt is never answered with it.
-
 ## What it cost
 
-- A quiet valley has one more sync for each round with entries, and so has a busy one at each node where a submission waits.
-- A receipt for a new entry waits for that sync, and for one that is under way. So a slow disk now delays its node's receipts as well as its votes, and a node whose sync hangs gives none for new entries. Its gauges ask another node.
-  The table has what that cost in a trial in the simulator, with seed 1. The simulator as it stands does not hold receipts, so its figures for slow disks are better than the truth by this much.
-
-| p99 until the gauge has its receipt | Not held | Held |
-|---|--:|--:|
-| Seven nodes with sound disks, and 10% loss | 132 ms | 136 ms |
-| Two of them with syncs of 2 s. Followers have 189 ms either way | 191 ms | 404 ms |
-| `slow-disks` | 200 ms | 561 ms |
-| `slow-quorum` with syncs of 0.25 s | 1,486 ms | 1,772 ms |
-| The same with 0.4 s | 2,126 ms | 2,124 ms |
-| `slow-quorum` | 4,564 ms | 4,496 ms |
-
+- A quiet valley has one more sync for each round with entries, which no receipt waits for.
 - The journal has a new kind of record, which is written only at a fork.
 - Once two such seals exist, whoever holds one can stop any node that has the other log. That includes a valley that was made again with its old name and keys.
 
 ## What is left
 
-Readers are shown an entry before the sync of its seal, in pages, streams and the receipts that they ask for by index or by sensor. A node that loses power in that moment has only its own vote for the head, which may be a wrong guess and so proves nothing, and it follows the rival.
+A receipt does not wait for the sync of its seal. A node that loses power in that moment has only its own vote for the head, which may be a wrong guess and so proves nothing, and it follows the rival.
 `known_issue_a_node_that_lost_its_seal_in_a_power_cut_stops_at_a_rival` shows it.
 
-Nothing that the node does after the power cut can cure this. Take two histories, in both of which it has synced its vote for a head. In the first that head is sealed, the node shows the entry, and the power fails before the next sync.
+Nothing that the node does after the power cut can cure this. Take two histories, in both of which it has synced its vote for a head. In the first that head is sealed, the node gives a receipt, and the power fails before the next sync.
 In the second the head was a wrong guess, and the power fails at the same point. The disks are alike, and then the same seal of another head arrives. The first node must stop. The second is in a valley within its bound, and must go on.
 
 So the only cure is to sync a seal before its entries are shown. That was built, and taken back. A node with a slow disk then shows its log late, though the quorum does not need it:
@@ -82,10 +60,26 @@ So the only cure is to sync a seal before its entries are shown. That was built,
 | Two of seven nodes with syncs of 2 s, and 10% loss. The limit is 1 s | 189 ms | 9,882 ms |
 | `slow-quorum`. The limit is 4.8 s | 4,553 ms | 5,326 ms |
 
-A second reader judged that choice again. A fix is kept if it only costs speed, and undone if it causes a worse bug that cannot be mended. This one does more than cost speed: a gate hears of a flood seconds late
-in a valley within its fault bound, which fails `a_slow_disk_that_the_quorum_can_spare_delays_no_reader` and `slow-quorum`. The bug that it would cure needs more than f faults and a power cut within one sync, and the cure would not prevent the fork.
-So it stays out. Its cost can be avoided for gauges, since they turn to another node by themselves, and that half is now in, with its cost recorded above.
+That makes gates late within the fault bound, which is worse than a fork beyond it that one node fails to notice. Every node that kept the seal still stops, and the receipt proves the fork.
 
-What remains loses no reading at that node's word. Every node that kept the seal still stops, and so does the one that gave the gauge its receipt.
+Half of that cure was built next, as `c424bb5`, and taken back too. Readers did not wait, but a submission got its receipt only after the sync of its seal, or the checkpoint of a fetch, and otherwise `overloaded`.
+The hope was that every gauge leaves a slow node in time. A third reader tried that on four real nodes with no loss, where the syncs of the gauges' own node were slow. Each kind of client sent one reading after another for 20 s.
+
+| The longest wait for a receipt, in seconds | Syncs of 0.8 s | 2 s | 10 s | Any of them, with receipts not held |
+|---|--:|--:|--:|--:|
+| `tidewatch gauge` | 0.19 | 0.17 | 0.17 | 0.06 |
+| `tidewatch submit` | 0.24 | 0.27 | 0.22 | 0.14 |
+| The firmware, with four addresses | 0.62 | 0.62 | 0.61 | 0.07 |
+| Python, with one client for all readings | 1.32 | **4.12** | **4.12** | 0.06 |
+| Python, with a new client for each | 1.32 | **4.11** | **4.13** | 0.07 |
+| The firmware, with that node's address alone | 1.32 | **4.03** | **20.99** | 0.06 |
+| Plain HTTP to that node, with retries | 1.31 | **4.02** | **20.02** | 0.06 |
+
+In the last three rows, every reading took over 3 s once the syncs took 2 s. Python with one client was late once in 49 readings, and then kept to another node.
+So one slow disk broke the limit of 3 s within the fault bound, and P36, by which a slow disk delays that node's votes and nothing else. Quicker clients would not mend that, since a client that reaches one node has no other to ask.
+`a_node_whose_syncs_hang_still_gives_receipts_for_new_readings` now guards it with real processes. Held receipts were not tried with fetches on thin links, a full disk or a restart, since this was reason enough.
+The simulator never held receipts, so it matches the node again, and its figures for slow disks stand.
+
+To wait for the sync only briefly would narrow the gap on quick disks, and leave it on slow ones. That was not tried.
 
 A node whose log was salvaged without any seal appends nothing of a rival, but has no seal of its own to name, and stays in `catching_up`.

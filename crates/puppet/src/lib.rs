@@ -188,13 +188,6 @@ impl Puppet {
         self.node.as_ref().expect("the node has power").log_age(self.now)
     }
 
-    /// Has a receipt wait for its disk, and returns how many entries it can now give receipts for.
-    pub fn want_kept(&mut self) -> u64 {
-        self.node.as_mut().expect("the node has power").want_kept();
-        self.step();
-        self.node.as_ref().expect("the node has power").kept_size()
-    }
-
     /// Has it call the roll, and returns whether it still awaits answers.
     pub fn call_roll(&mut self) -> bool {
         let is_open = self.node.as_mut().expect("the node has power").call_roll(self.now);

@@ -34,9 +34,6 @@ pub(crate) struct Script {
     pub(crate) sealing: bool,
     /// Whether a client has asked for a new seal.
     pub(crate) is_called: bool,
-    /// How much of the log is durable, unless all is, and whether a client has waited for more.
-    pub(crate) kept: Option<u64>,
-    pub(crate) is_kept_wanted: bool,
     pub(crate) voted: Round,
     pub(crate) log_age: Time,
     pub(crate) refusal: Option<Refusal>,
@@ -80,8 +77,6 @@ impl Rig {
             status: well(),
             sealing: true,
             is_called: false,
-            kept: None,
-            is_kept_wanted: false,
             voted: 0,
             log_age: Time::ZERO,
             refusal: None,
@@ -281,14 +276,6 @@ impl Engine for Scripted {
 
     fn log_age(&self, _: Time) -> Time {
         self.script.lock().unwrap().log_age
-    }
-
-    fn kept_size(&self) -> u64 {
-        self.script.lock().unwrap().kept.unwrap_or(u64::MAX)
-    }
-
-    fn want_kept(&mut self) {
-        self.script.lock().unwrap().is_kept_wanted = true;
     }
 
     fn voted(&self) -> Round {

@@ -53,26 +53,6 @@ fn without_a_seal_an_entry_is_only_ever_waiting() {
     assert_eq!(answers.next(), None);
 }
 
-/// The gauge would delete its reading, and after a power cut the node would follow a log without it.
-#[test]
-fn an_entry_that_the_node_could_still_forget_has_no_receipt() {
-    let rig = Rig::serving();
-    let run = [rig.reading(0, 1, 5), rig.reading(0, 2, 5)];
-    rig.script().kept = Some(1);
-    assert_eq!(rig.submit(&run[..1], LONG).0, 200);
-    rig.script().waiting.push(run[1].clone());
-    until(|| rig.script().status.log_size == 2);
-    let outcomes = rig.submit(&run, 0).1.outcomes;
-    assert!(outcomes[0].has_proof() && outcomes[1] == Outcome::refused(Reason::Overloaded), "{outcomes:?}");
-    until(|| std::mem::take(&mut rig.script().is_kept_wanted));
-    thread::scope(|scope| {
-        let answer = scope.spawn(|| rig.submit(&run[1..], LONG).1);
-        until(|| rig.script().is_kept_wanted);
-        rig.script().kept = Some(2);
-        assert_eq!(receipts(&rig, &answer.join().unwrap())[0].entry, run[1]);
-    });
-}
-
 #[test]
 fn each_receipt_of_a_run_is_in_one_line_only() {
     let rig = Rig::serving();

@@ -10,7 +10,6 @@ use tidewatch_proof::merkle::prefix_root;
 use tidewatch_proof::{Entry, Hash, Head, NodeId, Round, Seal};
 
 use super::Machine;
-use super::kept::Unkept;
 use crate::safety::wal::{Position, Record};
 use crate::tuning::{SEAL_SYNC_PACES, SEALS_MAX};
 use crate::wire::message::Span;
@@ -24,7 +23,6 @@ pub(super) struct Forks {
     agreed: VecDeque<Head>,
     /// The record of the newest round that added entries to the log, and since when it has waited for a sync.
     unsynced: Option<(Position, Time)>,
-    pub(super) unkept: Unkept,
 }
 
 struct Halt {

@@ -113,46 +113,7 @@ fn no_seal_that_a_liar_can_show_stops_a_node() {
     assert!(node.is_running());
 }
 
-/// Whatever sync the power fails at, a node that could give the receipt has the reading, and stops at a rival.
-#[test]
-fn a_node_that_could_give_a_receipt_stops_at_a_rival_after_a_power_cut() {
-    let could_give = |syncs_left| {
-        let (mut node, rival) = (Puppet::serving(JOINED), head(OWN, &readings(1, 3)));
-        node.commit_round(NEXT, &readings(0, 2));
-        node.commit_round(OWN, &[reading(0, 3)]);
-        node.disk().syncs_left = Some(syncs_left);
-        node.certify(Statement::Seal(head(OWN, &readings(0, 3))));
-        assert_eq!(node.status().log_size, 3);
-        let could_give = node.want_kept() == 3;
-        node.power_cut();
-        if could_give {
-            node.disk().syncs_left = None;
-            node.certify(Statement::Seal(rival));
-            assert_stops_at(&mut node, rival);
-        }
-        could_give
-    };
-    assert_eq!([0, 1, 2].map(could_give), [false, true, true]);
-}
-
-/// The journal cannot derive them.
-#[test]
-fn fetched_entries_have_no_receipt_before_their_checkpoint() {
-    let (mut node, log) = (holding(OWN), readings(0, 9));
-    assert_eq!(node.want_kept(), 3);
-    node.disk().checkpoints_left = Some(0);
-    node.certify(Statement::Seal(head(OWN + 1, &log)));
-    wait_until(&mut node, |node| node.said.iter().any(|(_, said)| matches!(said, Message::Fetch(..))));
-    serve_piece(&mut node, &log, 3);
-    assert_eq!((node.want_kept(), node.status().log_size), (3, 9));
-    node.disk().checkpoints_left = None;
-    node.wait_ms(1000);
-    assert_eq!(node.want_kept(), 9);
-    node.power_cut();
-    assert_eq!(node.status().log_size, 9);
-}
-
-/// Readers are shown the log before the sync of its seal. The node's own vote proves nothing, since it may be a wrong guess.
+/// A receipt does not wait for the sync of its seal. The node's own vote proves nothing, since it may be a wrong guess.
 #[test]
 #[should_panic(expected = "it has not stopped at the fork")]
 fn known_issue_a_node_that_lost_its_seal_in_a_power_cut_stops_at_a_rival() {

@@ -167,7 +167,7 @@ fn gauge_with(site: &Site, source: &str) -> Command {
 }
 
 /// Stands in for a disk whose syncs hang for as long as the file `hang` exists.
-const HANGING_SYNC: &str = r#"
+pub(crate) const HANGING_SYNC: &str = r#"
 #include <sys/syscall.h>
 #include <unistd.h>
 int fdatasync(int file) {

@@ -4,7 +4,9 @@ use rustix::process::Signal;
 use serde_json::json;
 use tidewatch_proof::{Payload, Reading, SensorId, Valley};
 
-use crate::harness::Site;
+use crate::gauge_lines::HANGING_SYNC;
+use crate::harness::{Program, Site, eventually};
+use crate::hoarders::{reading, submission};
 
 #[test]
 fn a_receipt_verifies_offline_and_no_doctored_one_does() {
@@ -37,6 +39,25 @@ fn a_receipt_verifies_offline_and_no_doctored_one_does() {
     assert!(site.fail("verify --roster other.toml", &receipt.to_string()).contains("is false"));
     assert!(site.fail("verify", "").contains("no receipt"));
     assert!(site.fail("verify", "{}").contains("not a receipt"));
+}
+
+/// The quorum's disks keep the reading. A client that knows only this node has no other to ask.
+#[test]
+fn a_node_whose_syncs_hang_still_gives_receipts_for_new_readings() {
+    let mut site = Site::laid_out();
+    site.write("disk.c", HANGING_SYNC);
+    let prelude = "cc -shared -fPIC -o disk.so disk.c || exit; export LD_PRELOAD=$PWD/disk.so";
+    site.nodes[0] = Some(Program::spawn(&mut site.first_node_after(prelude)));
+    (1..4).for_each(|node| site.start_node(node));
+    site.wait_until_serving();
+    site.write("hang", "");
+    // A sync that began before the hang may cover the first reading.
+    for number in 1..=3 {
+        let (url, run) = (format!("http://{}/v1/entries", site.address(0)), [reading(&site, 0, number)]);
+        let is_saved =
+            || ureq::post(&url).send(submission(&run)).ok().filter(|answer| answer.status() == 200);
+        eventually(|| format!("the receipt of reading {number}"), is_saved);
+    }
 }
 
 #[test]
