@@ -70,11 +70,22 @@ Another reader tried the jobs, and broke nothing:
   So it is also said of a reading whose number another holds, but no firmware, old or new, settles a reading by it.
 - The test for a blocked write has the same assertion. Its store has the threads that a real node's has, and the test beside it keeps the store without them. The rig's checkpoint is skipped only while one is under way, which takes those threads. Both are as strict.
 
-Liars that fill the queue of reads on a slow disk were not tried.
+A third reader tried what that one had left:
+
+- **Liars that fill the queue of reads** found a fault, which is mended. Reads were done in the order asked, so each liar could put eight ahead of a correct peer's. On a quick network a peer waits from 0.1 s to 0.8 s for a piece,
+  so by arithmetic 33 liars and reads of 3 ms would outlast it. The next read is now for the peer that has gone longest without one.
+  `a_peer_that_has_had_no_read_lately_goes_ahead_of_those_that_fill_the_queue` fails without that. It uses the puppet, and no real liar was run.
+- **A clean stop with writes queued,** on four real nodes, once each. With 0.2 s for each write of the log, the node exited with 0 after 8 s, and its folder passed the audit with all 10,003 entries.
+  With 1 s it gave up after 40 s with its message. The folder was sound, and the node had all 20,003 entries again when it was started with its peers paused.
+- **The limit of 0.3 s, with every node's reads slow.** A gauge and `submit` asked for the oldest receipts of 20,003. With each read slow only the first time, as behind the kernel's cache, they took as long as with `65501da`:
+  4.2 s at 0.7 s a read. With nothing cached, they got them at 0.25 s and 0.4 s a read, and not at 0.7 s. That is among the costs below.
 
 ## What it cost
 
-A node has three more threads, and a read for a peer takes one more step. Those reads are done in the order asked, so on a slow disk each liar can put eight ahead of a correct peer's. One read that hangs for five minutes now stops a node that could still have voted.
+A node has three more threads, and a read for a peer takes one more step. On a slow disk each liar can put one read ahead of a correct peer's. One read that hangs for five minutes now stops a node that could still have voted.
 Firmware from before this fix takes the node's word for silence, and leaves when its own time is up. The simulator still writes and reads pieces at once, so only the tests above and real nodes run the new jobs.
+
+A disk whose every read takes 0.7 s is taken to hang, so an old receipt comes only at a later try, from what the kernel has cached meanwhile. If every node is that slow and caches nothing, none comes while it lasts:
+a gauge still waited after 20 s, where it had taken 8 s with `65501da`. Its readings are in the log and in its spool all that time.
 
 `tidewatch_disk_free_bytes` can be 2 s old, and stands still while the scrub's read hangs. A node that is paused in the middle of a turn for over 5 s refuses clients until that turn has ended.

@@ -1,7 +1,7 @@
 //! Reads of the log for peers. What is in memory is used at once, and the rest waits its turn for the disk, so that a
 //! slow or hung read holds up only other reads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use tidewatch_proof::{NodeId, Seal};
@@ -14,9 +14,14 @@ use crate::wire::message::Span;
 use crate::wire::vote::{Aggregate, Certificate, Statement};
 use crate::{Read, Rejected};
 
-/// What waits for the disk, oldest first. The first is being read.
 #[derive(Default)]
-pub(super) struct Reads(VecDeque<Errand>);
+pub(super) struct Reads {
+    /// What waits for the disk. The first is being read, and the rest are oldest first.
+    errands: VecDeque<Errand>,
+    /// How many reads have ended, and how many had at the end of each peer's last.
+    turns: u64,
+    last_turns: BTreeMap<NodeId, u64>,
+}
 
 enum Errand {
     Serve(Request),
@@ -26,14 +31,27 @@ enum Errand {
 
 impl Reads {
     fn has_room(&self, peer: NodeId) -> bool {
-        self.0.iter().filter(|errand| errand.key().0 == peer).count() < PEER_READS_MAX
+        self.errands.iter().filter(|errand| errand.key().0 == peer).count() < PEER_READS_MAX
     }
 
     /// Queues the comparison of a seal with this node's. A seal that finds no room is dropped, as if it had been lost.
     pub(super) fn compare(&mut self, from: NodeId, span: Span, rival: Aggregate, own: Seal) {
-        if self.has_room(from) && self.0.iter().all(|errand| errand.key() != (from, span)) {
-            self.0.push_back(Errand::Compare(from, span, Box::new((rival, own))));
+        if self.has_room(from) && self.errands.iter().all(|errand| errand.key() != (from, span)) {
+            self.errands.push_back(Errand::Compare(from, span, Box::new((rival, own))));
         }
+    }
+
+    /// Takes the errand that has been read. The peer that has gone longest without a read is next, so that each liar
+    /// puts at most one ahead of a correct peer's.
+    fn pop(&mut self) -> Option<Errand> {
+        let done = self.errands.pop_front()?;
+        self.turns += 1;
+        self.last_turns.insert(done.key().0, self.turns);
+        let next = (0..self.errands.len()).min_by_key(|&at| self.last_turns.get(&self.errands[at].key().0));
+        if let Some(next) = next.and_then(|at| self.errands.remove(at)) {
+            self.errands.push_front(next);
+        }
+        Some(done)
     }
 }
 
@@ -49,7 +67,7 @@ impl Machine {
     /// Sends a peer the piece that it asks for, now or once that is read, or declines.
     pub(super) fn serve(&mut self, request: Request) -> Result<(), Rejected> {
         let Request { from, span, .. } = request;
-        for errand in &mut self.reads.0 {
+        for errand in &mut self.reads.errands {
             if let Errand::Serve(earlier) = errand
                 && (earlier.from, earlier.span) == (from, span)
             {
@@ -67,15 +85,15 @@ impl Machine {
         if !self.reads.has_room(from) {
             return request.put_off(&mut self.cx);
         }
-        self.reads.0.push_back(Errand::Serve(request));
+        self.reads.errands.push_back(Errand::Serve(request));
         Ok(())
     }
 
     /// Uses the read that has ended, if one has, and begins the next.
     pub(super) fn read_for_peers(&mut self) -> io::Result<()> {
-        while let Some((from, span)) = self.reads.0.front().map(Errand::key)
+        while let Some((from, span)) = self.reads.errands.front().map(Errand::key)
             && let Some(read) = self.storage.poll_read(span.start..span.end, span.size)?
-            && let Some(errand) = self.reads.0.pop_front()
+            && let Some(errand) = self.reads.pop()
         {
             if self.finish(errand, read) == Err(Rejected::Forged) {
                 self.cx.peers.ban(from, self.cx.now);

@@ -55,6 +55,20 @@ fn a_node_goes_on_behind_a_hung_read_and_no_peer_fills_the_queue_for_it() {
     assert_eq!([greedy, modest].map(|peer| answers(&node, peer, false).len()), [8, 1]);
 }
 
+/// A peer waits less than a second for a piece, so behind all that liars can ask of a slow disk it would get none.
+#[test]
+fn a_peer_that_has_had_no_read_lately_goes_ahead_of_those_that_fill_the_queue() {
+    let mut node = cold();
+    let [greedy, modest] = [0, 1].map(|at| node.peers()[at]);
+    (0..8).for_each(|start| node.hear(greedy, &fetch(start)).unwrap());
+    (0..8).for_each(|start| node.hear(modest, &fetch(start)).unwrap());
+    for (reads, expected) in [(2, [1, 1]), (4, [3, 3])] {
+        node.disk().reads_left = Some(reads);
+        node.wait_ms(1000);
+        assert_eq!([greedy, modest].map(|peer| answers(&node, peer, false).len()), expected);
+    }
+}
+
 #[test]
 fn a_shorter_log_is_judged_once_the_read_has_ended() {
     for (sensor, signers, is_fork) in [(1, PARAMS.quorum(), true), (0, PARAMS.quorum(), false), (1, 2, false)]
