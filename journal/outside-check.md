@@ -226,6 +226,11 @@ A seal bears no time, so a node that gets back in touch cannot know how old the 
 
 The first replacement allowed only for the first case, and failed the record of the second. The present one passes both records.
 
+A later run, of `lull -slow` with four nodes and seed 1, broke `true-refusals` again, and its record still does under the present rule. **It stands as failed,** though those refusals were true as well.
+All nodes had been killed at 101 s, and node 0 then heard no peer from 106.8 s to 109.3 s. The next seal that it showed came 8.6 s after its last, and was 15 rounds and ten entries ahead. It refused for 0.12 s before that, and then showed those entries.
+A node that finds itself more than three rounds behind dates what it lacks from the start of its stall, since seals bear no time. The check wants 16 rounds, or a round that was missed for a second,
+and no peer had shown a newer round until 0.4 s before. The rule was not widened a third time to fit a record.
+
 ### Checks that were changed since
 
 A second reader's verdicts follow the table.
