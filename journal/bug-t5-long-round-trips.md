@@ -49,6 +49,7 @@ A liar that feigns such a pause gains the old timeout for that minute, and so do
 Before that mend, the same reader compared 18 seeds with `65501da` for each of 15 kinds of liar, two of seven nodes, on round trips of 140 ms with bursty loss. None missed more often, and neither did cut links, long bursts of loss, jitter or starved processors.
 Nodes sent up to twice the bytes. `small-lurk` missed in 9 seeds against 7, `small-sniper` in 11 against 12, and `far-ouster` in 6 against 8.
 One run of the outside check's `jitter`, with a debug build on two busy cores, missed only where every link takes 300 ms, at 3.02 s.
+After the mend, 21 shipped scenarios were cut to seven nodes and at most 30 s, and run in six seeds. The 18 that passed at `65501da` still did. Each planted bug of these fixes was put in by hand, and its test failed.
 
 ## What it cost
 
