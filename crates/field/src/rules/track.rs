@@ -102,6 +102,7 @@ impl Tracks {
         // But a level that repeats an earlier one of its timestamp need not be the last of them.
         let is_superseded =
             is_new && noted.is_copy() && !self.past.is_newest(print) && rule.take != Take::Sum;
+        let is_lost = is_new && self.passes_lost_readings(rule, at.time_ms);
         self.change_track(rule, at.time_ms, novelty);
         if is_superseded {
             // It bears on a rise until the window's start has passed the next reading.
@@ -133,8 +134,8 @@ impl Tracks {
         let is_replayed = track.replayed.is_some_and(|flood| flood.explains(at.time_ms, figure.least));
         let is_unexplained = novelty == Novelty::Unsure && figure.most > rule.above && !is_replayed;
         // A new reading out of order shows that times are wrong, its own perhaps, or that readings were missing.
-        // A flood at a time that had none is new too.
-        if is_out_of_order || is_unexplained {
+        // A flood at a time that had none is new too. And readings that no track holds are as good as missing.
+        if is_out_of_order || is_unexplained || is_lost {
             self.break_off();
             self.present.unbroken_since = (rule.window_ms + rule.hold_ms == 0).then_some(at.time_ms);
         }
@@ -151,6 +152,14 @@ impl Tracks {
             is_old,
             is_doubted,
         }
+    }
+
+    /// Whether a reading goes past the start of a silence, and joins no track that has the readings from before that.
+    /// A wild timestamp may have made the silence, and then they belong in its window.
+    fn passes_lost_readings(&self, rule: &Rule, time_ms: u64) -> bool {
+        let joined_ms = self.left.iter().map(Track::newest_ms).filter(|it| *it <= time_ms).max();
+        let known_ms = joined_ms.unwrap_or(0).max(self.trusted_ms);
+        !self.left.is_empty() && self.past.silences(rule).any(|it| known_ms < it && it <= time_ms)
     }
 
     /// Makes present the track that a reading of this time belongs to.
