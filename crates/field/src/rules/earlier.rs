@@ -111,7 +111,9 @@ impl RuleMemory {
     /// An all-clear must be one that could be given now. An alert may rest on tips that look alike, but on no history.
     fn bears_out(&self, rule: &Rule, sensor: SensorId, alert: &Alert) -> bool {
         let is_down = |sensor| self.low.contains(sensor) && !self.high.contains_key(sensor);
-        let may_be_high = |sensor| self.high.contains_key(sensor) || self.gauges[sensor].may_be_high;
+        // A gauge that is only kept high for safety says nothing of a later alert.
+        let is_high = |sensor| self.high.get(sensor).is_some_and(|high| !high.has_fallen);
+        let may_be_high = |sensor| is_high(sensor) || self.gauges[sensor].may_be_high;
         match (alert.clears, rule.agree) {
             (Some(_), None) => is_down(&sensor),
             (Some(_), Some(agree)) => rule.gauges.keys().filter(|it| !is_down(it)).count() < agree,
