@@ -43,7 +43,14 @@ and the correct nodes in it are then too few to be believed. So with `--witnesse
 
 A second reader read the use of `Date`, and ran no lying nodes. It can only turn `clear` into `unknown`, so no header opens a gate. But one correct node that is ahead lets f liars choose the difference, which is below.
 That reader also checked the line that was added to the old expected failure. It is an input that the rules did not have, and the assertion is the same. The test no longer shows that a follower finds the difference, and the one in `cli/gates.rs` does.
-The challenge is that reader's work, and nobody else has tried it yet. It added an empty field to a state that one test builds.
+The challenge is that reader's work. It added an empty field to a state that one test builds.
+
+A third reader tried the challenge with four real nodes and Mosquitto. A stranger sent about a million each of forged challenges, replays from an hour before, and copies of one current challenge, and 67,000 messages of 100 kB.
+Every question was still answered within a second, and neither the state nor the follower's memory grew. Gates of `01c2cc0` and `65501da` believed states that name nonces. A dead follower, and one of `65501da`, gave a challenging gate `unknown`.
+A restart of the broker or the follower cost one `unknown`, since a question sends its nonce only once. The empty field is left out of the JSON, so the test that builds a state has the same bytes and is as strict.
+
+The expected failure for the liars was wrong. It gave the rules the very input of `a_follower_whose_clock_is_behind_believes_no_dead_gauge` and demanded the opposite, so no fix could have turned it red.
+The one that replaces it, in `cli/gates.rs`, has a real follower, one node that is always ahead, and one that joins it. No other reader has checked that yet.
 
 ## What it cost
 
@@ -60,5 +67,6 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
 - **A gate without `--challenge` whose clock is behind** (`known_issue_a_gate_that_only_listens_…`). If its clock is an hour behind and all messages are held up for an hour, it sees just what it sees when all is well.
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
 - **Liars who side by turns with a correct node that is ahead** (`known_issue_liars_and_one_node_…`). They give the right time until a reading is in the log, and then that node's, and the gate says `unknown`. This came with the fix, and errs on the safe side.
-  To the follower it looks like its own machine being paused. Never letting the nodes' time go back would bound it, and was not tried.
+  Never letting the nodes' time go back would bound it, but nodes that were once ahead would then hide a later pause of the follower, and so allow a false `clear`.
+  A fix is possible, and has not been built. A pause makes *every* correct node's lead grow. So each gauge should keep each node's lead at its last reading, and age only by a growth that more nodes show than could be liars.
 - The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before.

@@ -3,7 +3,7 @@
 Status: partly fixed.
 
 History, overlapping uploads, gaps, wild timestamps and clocks that are set back by up to a day give no `clear` in a flood any more, as far as a search can tell. What is left needs a clock that was wrong by over a day,
-or is a log that two histories share.
+or is a log that two histories share, or is a false alert from readings that come newest first.
 
 ## How it showed
 
@@ -103,12 +103,25 @@ After the first mends, these were the logs among 12,000 with such an answer:
 This model's clocks also step forward, or are coarser than the window, which no log shows. With a right clock 2 of 2,400 logs had a false `clear`, as many as under `65501da`. In both a reading was still held back, and the next one's rain was spread evenly over the pause, as the rules define it.
 With a right clock, readings that come newest first gave a false alert in 57 of 1,500 logs, where `65501da` had 32 and `01c2cc0` 51, and lacked an alert in 15, where they had 77 and 166.
 
+A third reader asked whether the all-clear *document* could still come early where only the state was guarded. It could, in both cases.
+
+- **A wild time ahead, and then held-back readings,** gave an all-clear five minutes after 35 mm. That is mended, from the log alone. A new reading that passes the start of a silence, and joins no track that has the readings from before it, now counts as a gap.
+  `a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear` and `rain_that_a_wild_timestamp_hid_keeps_back_the_all_clear` fail without that.
+  Both searches were run against the rules before that mend, reading by reading: 36,000 logs of the first model, and 24,000 of the second, with a wild clock added. None had a new `clear` or all-clear in a flood, or lost an `alert`.
+- **A history just after a clock was set right** is not mended, and is below.
+
+The ceiling that is built in one pass was set against the one before it on 4,800 logs, and no document or state differed.
+
+That reader also tried to end the false alerts of readings that come newest first, by beginning an empty window at the second jump back in a row. For all rules it ended 9 false alerts and lost 10 true ones, in 4,800 logs.
+For rises alone it brought the 57 down to 42. But in 5 of those 1,500 logs the gate then lacked an `alert` in a true flood, which a false rise had happened to raise. So neither was taken.
+
 ## What it cost
 
 The bookmark has a third format. The first two are still read, and an older program refuses the third. A gauge in order takes no more than before, and `memory_and_evidence_are_bounded` is unchanged. One whose times jump about takes up to 80 kB for each rule.
 
 - After a clock is set back, an all-clear can wait until the gauge is past its newest time, for up to a day. A flood that was dated up to a day ahead now holds the gate until that date, where it was about `hold` and `silent_after`.
 - So with a clock that is set back and no history, a gauge stays high for longer, and there are more false alerts: 224 of 2,000 logs, where `65501da` had 184 and `01c2cc0` 144.
+- After a wild time ahead, or a backlog that spans a silence, an all-clear can wait for one more window and hold.
 - Overlapping uploads can give `unknown` somewhat below the threshold.
 - After a clock is set back by over a day, into times that it has used, a gap keeps the gauge from counting toward an agreement's all-clear until it is past them.
 
@@ -126,6 +139,15 @@ Each has a `known_issue_` test in `rules.rs`, and is a log that two histories sh
 - **A clock that is set back by over a day, into times that it has used, and then a history** (`a_forgotten_reading_…`) can give an all-clear and `clear`. With a memory of every reading the two could be told apart.
   With a bounded one, the only safe choice is to believe no low reading until the gauge is past its old time, which may be a year. The line was drawn at a day. In 1,200 such logs, of three days each and with a clock 37 hours ahead,
   2 had a false `clear` and 10 a false all-clear, where `65501da` had 2 and 111, and `01c2cc0` 76 and 337.
+- **A low reading that was held back and is dated ahead** (`a_reading_that_was_held_back_and_is_dated_ahead_…`) gives an all-clear at once under a rule with no window and no hold. It is the log of a gauge that was silent while the river fell.
+  `65501da` gives it too. The gate says `unknown`, unless that time is within a minute of the follower's.
+- **A history just after a clock is set back into forgotten times** (`a_history_from_before_a_clock_was_set_right_brings_…`) ages the fresh rain, and the all-clear can come up to a window too soon.
+  With the old readings forgotten, it is the log of two histories that overlap. The state waits, by the follower's clock.
+- **A gauge whose clock is set back in a flood stays high,** and can make up an agreement (`a_gauge_that_came_down_after_its_clock_…`). This came with the fix, and is of the kind that makes 224 false alerts of `01c2cc0`'s 144.
+  It is the log of A7, where the low readings are a history and the agreement must have its alert. So to undo it would bring back the worse bug.
+
+Readings that come newest first can raise a false alert (`a_river_that_falls_slowly_…`, `rain_that_comes_newest_first_…`), since each step back is also followed as a clock that was set back. That is more frequent than under `65501da`.
+It may well be mendable, and the tries above failed. A mend must first give the held-back readings a window of their own, in their own order.
 
 Two more need an exact coincidence, and can give `clear` (`rain_that_looks_like_a_copy_is_not_aged_by_a_history_that_goes_on_…`, `a_tip_that_looks_like_the_end_of_a_whole_history_…`). Each is also the log of a plain history, which must leave a dry day `clear`.
 A fresh reading with the very time and value of an earlier one can be missed by the ceiling if a history goes on at once from that very reading, or if it ends a whole history of a gauge that has not shared a timestamp before.

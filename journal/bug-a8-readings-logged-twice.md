@@ -51,6 +51,13 @@ On 6,000 logs of one gauge it then derived every document of both versions whose
 That reader also checked the changed tests. The 13 former expected failures have their logs and assertions. The helper `verdict` is as strict, since it now takes only what `verify` itself would pass.
 The moved mutant still takes out the demand for a whole window.
 
+A third reader looked for false documents that `verify` passes, and found one kind. While a gauge was only kept high for safety, as after a flood that was dated ahead, any alert of an earlier version passed, even 36 mm of which 12 were a history.
+That is now `UNVERIFIED` (`a_flood_that_was_dated_ahead_bears_out_no_older_followers_alert`). In 14,400 logs with wrong clocks and held-back readings, about 30 had an earlier version's document that passed and was false by the model's truth, before that mend.
+The six that were read had a clock that was wrong unseen, or a rise across a silence, so that the present rules took the gauge to be in the same state. An exit code of 0 says that a follower could have written the document and that the log bears out its state. It does not vouch for an earlier version's figure.
+
+That reader checked `an_alert_that_only_the_rules_of_65501da_gave_is_verified`. Its log and assertion were unchanged, so it was as strict as before. But it demanded only that the alert be derived, and passed on a mismatch of receipts. It now also demands the figure and the readings cited.
+The flood within a forgotten one was not tried again. A filter of each flood's readings could tell it from a history, but would change the bookmark.
+
 ## What it cost
 
 A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. So it does if a clock is set back and the flood's reading repeats an earlier one exactly,
