@@ -86,6 +86,6 @@ A node has three more threads, and a read for a peer takes one more step. On a s
 Firmware from before this fix takes the node's word for silence, and leaves when its own time is up. The simulator still writes and reads pieces at once, so only the tests above and real nodes run the new jobs.
 
 A disk whose every read takes 0.7 s is taken to hang, so an old receipt comes only at a later try, from what the kernel has cached meanwhile. If every node is that slow and caches nothing, none comes while it lasts:
-a gauge still waited after 20 s, where it had taken 8 s with `65501da`. Its readings are in the log and in its spool all that time.
+a gauge still waited after 20 s, where it had taken 8 s with `65501da`. Its readings are in the log and in its spool all that time. That is the open bug [O9](bug-o9-old-receipts-on-slow-disks.md).
 
 `tidewatch_disk_free_bytes` can be 2 s old, and stands still while the scrub's read hangs. A node that is paused in the middle of a turn for over 5 s refuses clients until that turn has ended.

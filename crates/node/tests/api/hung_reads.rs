@@ -247,6 +247,20 @@ fn a_first_line_comes_at_once_though_a_read_hangs() {
     assert!(began.elapsed() < Duration::from_secs(2), "the first line waited for the disk");
 }
 
+/// The read ends just after the first line, with nearly all of the wait still to come.
+#[test]
+#[should_panic(expected = "no line had the receipt")]
+fn known_issue_an_old_receipt_comes_in_a_later_line_once_a_slow_read_ends() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_hang.store(true, SeqCst);
+    let body = submission(&[old_entry(&rig.valley, 1)]);
+    let mut lines = lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &body));
+    let first = lines.next().unwrap();
+    drop(switch);
+    let outcomes = Vec::from_iter([first].into_iter().chain(lines).flat_map(|line| line.outcomes));
+    assert!(outcomes.iter().any(Outcome::has_proof), "no line had the receipt: {outcomes:?}");
+}
+
 #[test]
 fn a_receipt_at_hand_is_not_held_to_the_end_of_the_wait_for_a_hung_read() {
     let (rig, switch) = restarted(Limits::default());
