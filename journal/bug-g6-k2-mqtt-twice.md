@@ -64,10 +64,17 @@ That reader also sent messages in one TCP segment with the end of the connection
 
 A later reader mended that. The library reads packets in batches, and clears a whole batch if the connection ends within it. It now reads one at a time, and `messages_that_come_with_the_end_of_the_connection_are_logged` fails without that.
 The first reproduction went from 0 of 30 messages to all 30, also with a DISCONNECT at the end. A sibling case remained: a write to a connection that was gone made the library drop what it had not yet read.
-The connection now ends only on its reading side (`mqtt/trim.rs`). Without that, `a_write_that_fails_costs_no_message_that_has_come` got 4 of 100. Nobody else has yet tried to break these two mends.
+The connection now ends only on its reading side (`mqtt/trim.rs`). Without that, `a_write_that_fails_costs_no_message_that_has_come` got 4 of 100.
 
 That reader also tried the demand that a twin has no DUP flag. A scripted broker sent 60 equal messages under one identifier, repeated twins 11 times on their own connection, and lost 15 first sendings with the connection. The log had 60,
 and again after the two mends. By reading, that is a doubled twin and a lost one that cancel out, in each round with a repeat. They have the same bytes.
+
+A further reader found that reading one packet at a time had made the gauge slow if the broker names no Receive Maximum. The library then walks a table of 65,535 places at each read, which took about a millisecond in a debug build.
+Of a burst of 40,000 messages at QoS 0, under 11,000 were read before the library gave up on its ping and dropped the rest. With batches all but the last 17 or fewer were. The table now has 20 places, as with Mosquitto, and all 40,000 were logged.
+`a_burst_costs_no_more_if_the_broker_names_no_receive_maximum` fails without that. A ping whose answer waits 5 s behind unread messages still ends the connection, and those at QoS 0 are then gone, as in `65501da`.
+
+The rest held. A backlog of 50,000 at Mosquitto was logged in 7 to 8 s by a debug build, and in 8 s by the release of `65501da`. Of 30,000 through 26 cut connections, each was logged once and in order. 20,000 acknowledgements came in order.
+The gauge connected anew after 10 s to a broker that fell silent, also in mid-packet, and after 16 s to one that sent 40,000 messages and read nothing.
 
 ## What it cost
 

@@ -38,6 +38,8 @@ use crate::Broker;
 const SESSION_EXPIRY_S: u32 = 30 * 24 * 3600;
 /// The most messages that the broker may send ahead of their acknowledgements.
 const UNACKNOWLEDGED_MAX: u16 = 32;
+/// The gauge publishes nothing. But the library walks a table of this size at each read, and would make it 65,535 long.
+const PUBLISHED_MAX: u16 = 20;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Which messages to take.
@@ -112,6 +114,7 @@ pub(super) async fn listen(
         .set_receive_maximum(Some(UNACKNOWLEDGED_MAX))
         // The library drops the whole of a batch in which the connection ends.
         .set_read_batch_size(1)
+        .set_outgoing_inflight_upper_limit(PUBLISHED_MAX)
         .set_socket_connector(trim::connect)
         .set_unlimited_incoming_packet_size();
     let (client, events) = connect(options);
@@ -353,7 +356,7 @@ impl SessionStore for NothingInFlight {
                 client_id: key.client_id().into(),
                 clean_start: false,
                 session_expiry_interval: Some(SESSION_EXPIRY_S),
-                outgoing_inflight_upper_limit: None,
+                outgoing_inflight_upper_limit: Some(PUBLISHED_MAX),
                 ack_mode: PersistedAckMode::Manual,
                 last_pkid: 0,
                 last_puback: 0,
@@ -376,6 +379,8 @@ impl SessionStore for NothingInFlight {
 mod tests {
     use std::io::{Read, Write};
     use std::net::TcpListener;
+
+    use rustix::time::{ClockId, clock_gettime};
 
     use super::*;
 
@@ -408,6 +413,38 @@ mod tests {
             count += 1;
         }
         assert_eq!(count, 100);
+    }
+
+    /// The processor time that this thread takes for 1,000 messages, from a broker that greets so.
+    async fn cost_of_a_burst(greeting: &'static [u8]) -> i64 {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let broker = listener.local_addr().unwrap().to_string().parse().unwrap();
+        std::thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            assert!(stream.read(&mut [0; 512]).unwrap() > 0);
+            stream.write_all(&[greeting, &[0x30, 5, 0, 1, b't', 0, b'2'].repeat(1_000)].concat()).unwrap();
+            std::io::copy(&mut stream, &mut std::io::sink())
+        });
+        let (gauge, mut deliveries) = mpsc::channel(AHEAD_MAX);
+        let subscription = Subscription { broker, client_id: "gauge".into(), topic: "t".into() };
+        let (spool, (_stop, stopped)) = (tempfile::tempdir().unwrap(), watch::channel(false));
+        tokio::spawn(listen(subscription, Columns::default(), spool.path().into(), gauge, stopped));
+
+        let start = clock_gettime(ClockId::ThreadCPUTime);
+        for _ in 0..1_000 {
+            let Some(Delivery::Message(message)) = deliveries.recv().await else { panic!("no message") };
+            (message.stored)();
+        }
+        let took = clock_gettime(ClockId::ThreadCPUTime) - start;
+        took.tv_sec * 1_000_000_000 + took.tv_nsec
+    }
+
+    /// The answer to a ping comes behind a burst. If that takes too long, the library hangs up and drops the rest.
+    #[tokio::test]
+    async fn a_burst_costs_no_more_if_the_broker_names_no_receive_maximum() {
+        let named = cost_of_a_burst(&[0x20, 6, 1, 0, 3, 0x21, 0, 20]).await;
+        let unnamed = cost_of_a_burst(&[0x20, 3, 1, 0, 0]).await;
+        assert!(unnamed < 5 * named, "{unnamed} ns against {named}");
     }
 
     /// If each message waited for its own sync, a slow disk would keep acknowledgements and pings from the broker.
