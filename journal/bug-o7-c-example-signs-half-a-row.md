@@ -1,6 +1,6 @@
 # O7. The C example signs the rest of a row after a kill
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -47,9 +47,19 @@ A second reader did the same with 65 to 257 kills a run, and added rows of over 
 With the first fix, the plan `liars` logged 1,474 of 1,495 rows. The check now accounts for each: it wants every row but those that a power cut found in the pipe or on their way to the spool.
 Of 1,515 rows in a new run, 19 were in the pipe and one was on its way, and all others were logged once.
 
+A third reader filled tmpfs and ext4 under the gauge, and gave it a page at every second start. It lost 10 and 9 rows of 300: the disk took a part of a slot, and the next start took the noted row for stored.
+A slot that fails is now cut off again, and none was lost. The case "a full disk in the middle of a slot" fails without that. After each of 200 kills, `SPOOL.line` was put back to an earlier state, as by a power cut. No row was false or doubled.
+
+That reader found both changed tests as strict. The case on a pseudo-terminal has its old input, and wants the true value. The outside check's `keptOnce` still wants as many rows as were called recorded, and now excuses only one row for each power cut beyond those in the pipe.
+
 ## What it cost
 
 The example needs Linux's `tee`, and one more file, which it must be able to map. While half a row waits, it wakes every 20 ms. On a true port, a start takes up to 500 ms longer, and can skip one true row.
 A row is synced only in the spool, so a power cut can take the one that has not yet been called recorded.
 
 A row whose beginning was lost before it reached the gauge's pipe, or whose logger pauses for 500 ms in mid-row as the port is opened, looks like a whole one. [G5](bug-g5-half-a-line.md#what-is-left) shows that no gauge can tell.
+
+## What is left
+
+A file's last row needs no newline, but in `SPOOL.line` it then looks like half a row. If a kill or a full disk comes just before it is stored, the next start names it and skips it, and by reading also skips the first row of its input.
+No false level is signed. The case "known issue O7, a file's last row" shows it. It would take a newline that is put behind the row before it is read.
