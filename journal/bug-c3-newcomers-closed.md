@@ -27,9 +27,12 @@ Its author tried by reading. A stranger at the gauge's own address can take the 
 A second reader found that the fix had opened a worse way in. One stranger at the address of 2,048 gauges, as behind a carrier's NAT, could fill every place with expected connections, and have all followers and new gauges closed first.
 The expected may now hold only half of all, and those of the addresses that hold least are spared first. `a_hoarder_at_the_address_of_many_gauges_keeps_no_newcomer_out` fails without that.
 
+A third reader drew 20,000 random sets of connections. No vouched one was closed first, nor an expected one that was alone at its address. But once connected gauges held half the places, that one stranger could hold all the rest,
+and newcomers were closed first again. The expected may now hold only half of what no sensor covers. `a_hoarder_that_is_expected_loses_before_a_newcomer_however_many_gauges_are_connected` fails without that.
+
 ## What it cost
 
-Strangers who also hold the expected half need only half as many addresses to have a newcomer closed.
+Strangers who also hold the expected half need only half as many addresses to have a newcomer closed. Of gauges that connect again all at once, only as many are spared as fill half the places that vouched connections leave.
 
 ## What is left
 

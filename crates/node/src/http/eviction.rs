@@ -26,7 +26,7 @@ pub(super) struct Holding {
 /// Within an address, the first to go has held most for longest. So a gauge that shares an address with a hoarder
 /// has time to hand in its first reading. Connections that are within their allowances go last of all, and those that
 /// are expected just before them. A stranger at the address of many gauges is expected as often, so the expected may
-/// hold only half of all, or it could have every other newcomer closed.
+/// hold only half of what no sensor covers, or it could have every other newcomer closed.
 pub(super) fn order(mut holdings: Vec<Holding>) -> Vec<ConnectionId> {
     let excess = |holding: &Holding| holding.amount.saturating_sub(holding.allowance);
     let burden = |holding: &Holding| (excess(holding) as u128 * holding.age.as_micros(), holding.age);
@@ -42,7 +42,7 @@ pub(super) fn order(mut holdings: Vec<Holding>) -> Vec<ConnectionId> {
     let mut ranked: Vec<_> = holdings.iter().map(|holding| (rank(holding), holding)).collect();
     ranked.sort_unstable_by_key(|&(rank, _)| rank);
 
-    let mut room = holdings.iter().map(|holding| holding.amount).sum::<usize>() / 2;
+    let mut room = holdings.iter().map(excess).sum::<usize>() / 2;
     let (spared, others): (Vec<_>, Vec<_>) = ranked.into_iter().map(|(_, it)| it).partition(|holding| {
         let fits = holding.is_expected && holding.amount <= room;
         room -= if fits { holding.amount } else { 0 };
@@ -81,6 +81,21 @@ mod tests {
     #[test]
     fn a_newcomer_outlasts_smaller_connections_that_have_dawdled_at_its_address() {
         assert_eq!(closed(&[(1, 60, 0, 2), (1, 10, 0, 500)]), [1, 0]);
+    }
+
+    #[test]
+    fn a_hoarder_that_is_expected_loses_before_a_newcomer_however_many_gauges_are_connected() {
+        let holding = |id, host, allowance, is_expected| Holding {
+            id,
+            address: IpAddr::from([192, 0, 2, host]),
+            amount: 1,
+            allowance,
+            is_expected,
+            age: Duration::from_millis(100 - id),
+        };
+        let gauges = (0..6).map(|id| holding(id, 1, 1, false));
+        let hoard = (6..10).map(|id| holding(id, 1, 0, true));
+        assert_eq!(order(gauges.chain(hoard).chain([holding(10, 2, 0, false)]).collect())[0], 6);
     }
 
     #[test]
