@@ -33,6 +33,8 @@ Only the liar had that reading, so all later copies waited behind it: 1 reading 
 `with_a_receipt_a_minute_a_short_fade_leaves_no_reading_to_a_liar_alone` fails without that, and `with_a_receipt_a_minute_copies_that_nobody_answers_do_not_grow` limits its cost.
 The test that was an expected failure is unchanged but for its name.
 
+A third reader moved a fade of 1.1 s over the copies, in 60 seeds with 20% loss. One liar among four held nothing back. Two among seven held all later readings in 2 seeds, and four among 16 in 4, as told below.
+
 ## What it cost
 
 With 16 simulated nodes and 20% loss, a reading takes 2,250 bytes, where it took 1,155. With four scripted nodes and no loss it takes about 170 more.
@@ -41,3 +43,6 @@ With 16 simulated nodes and 20% loss, a reading takes 2,250 bytes, where it took
 
 In a valley of 16 nodes or more, five liars in a row still hold a gauge's readings. If a third lie and the list is random, that is one gauge in 243. To end it takes a copy for each node that may lie, which is 333 in the largest valley.
 `known_issue_with_a_receipt_a_minute_five_liars_in_a_row_hold_no_reading_back` shows it. On a thin link one liar can still hold new readings while the gauge collects old receipts.
+
+With two liars or more, a fade can still give them the interval. If one of them has acknowledged its copy and the fade hides all correct nodes, the gauge takes those for dead and passes on, and later copies wait behind that reading.
+`known_issue_with_a_receipt_a_minute_a_short_fade_leaves_no_reading_to_two_liars_alone` shows it. It would take a gauge that goes back when a further node says that it lacks an earlier reading. That was not built.

@@ -45,6 +45,12 @@ The two mends to hedges left G32's slow links as they were in 18 seeds. With all
 
 [K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) were run again. In 480 runs no reading was falsely called saved or dropped, and no gauge was stuck. Five runs doubled readings, each after the spool was set back at least twice.
 
+A further reader put five scripted liars in a row among 16 nodes, of seven kinds, with 20% loss. By themselves they gained next to nothing from the fix. But after a spell of seals that took 1.5 s, the hedges are used up and the copies are off.
+Censors then made 12 readings of 100 late, the worst taking 9 s, and 96 at five readings a second. Without the fix none was late. To go on with the copies for the first f nodes ended that, but brought this bug back:
+16 simulated nodes at 58 times had a p50 of 5.5 s after the pause, against 1.6 s with the fix and 6.3 s without. So that was dropped, and the fix is kept, since that lateness lasts and this one passes.
+
+The fix had also raised the limit of `an_outage_brings_no_storm_and_the_backlog_follows` from 60 requests to 480, for no reason that was given. It is 60 again, and the test passes.
+
 ## What it cost
 
 A gauge takes 16 bytes more, so C code must be built again with the new header. `radio-outage` has a p99 of 1.4 to 1.7 s in six seeds, where it had 1.2 to 1.5 s.
@@ -54,3 +60,5 @@ A gauge takes 16 bytes more, so C code must be built again with the new header. 
 The valley now settles where the copies come and go, with a p99 of 3 to 5 s, and one with less to spare stays slower than that. On slow links, hedges still cost such a valley about a second at p50.
 `known_issue_radio_gauges_let_slow_processors_recover_from_a_pause` shows it. A gauge with a `receipt_interval` still sends its copies.
 It would take a gauge that waits longer for a seal when all nodes are slow. A fixed wait of 6 s ended the overload, but had a p99 of 6.7 s through loss.
+
+The fix itself lets liars in a row delay the first readings after a slow spell, until the gauge has walked past them. `known_issue_after_a_slow_spell_five_liars_in_a_row_delay_no_receipt_by_over_3_s` shows it, and passes with the copies left on.

@@ -64,6 +64,9 @@ A fourth reader gave Python's window 100 nodes behind a simulated link that all 
 While the first answers crept in, a place was added every quarter second, until all were late. Each further place in one lull now takes twice as long, in Rust too. All 67 then came, and 66 with slow liars among the first asked, against 59 with twelve places.
 On Rust's virtual clock a quorum of 1,000 now comes at 1.2 s for each answer, where it could fail at 1 s. On long links it takes up to a fifth longer. `the_wait_for_the_first_answers_does_not_flood_a_thin_link` is the test, in both languages.
 
+A fifth reader compared Rust's window with and without that doubling, on the virtual clock: 7 to 100 nodes, four kinds of link, a third silent or answering after 9.9 s, and 300 random orders each. The quorum came in every run with it,
+and failed in two without. The median was up to a quarter longer. If all liars are asked first, it takes up to four times as long, as 14 s against 4 s among 31 nodes. Python's was only read.
+
 ## What it cost
 
 These commands need a quorum within reach, where above 24 nodes they needed as few as 16, and they open as many connections. In a busy valley they wait for about one seal more.
