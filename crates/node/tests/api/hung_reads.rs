@@ -24,6 +24,7 @@ struct Faults {
     /// Reads that hang already go on doing so.
     later_reads_pass: AtomicBool,
     writes_hang: AtomicBool,
+    reads_are_slow: AtomicBool,
     hung_calls: AtomicUsize,
 }
 
@@ -46,6 +47,7 @@ impl Faults {
 impl Drop for Switch {
     fn drop(&mut self) {
         self.0.reads_hang.store(false, SeqCst);
+        self.0.reads_are_slow.store(false, SeqCst);
         self.0.writes_hang.store(false, SeqCst);
     }
 }
@@ -83,6 +85,9 @@ impl DiskFile for Hanging<Arc<dyn DiskFile>> {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if !self.1.later_reads_pass.load(SeqCst) {
             self.1.wait_while(&self.1.reads_hang);
+        }
+        if self.1.reads_are_slow.load(SeqCst) {
+            thread::sleep(Duration::from_millis(100));
         }
         self.0.read_at(offset, buffer)
     }
@@ -259,6 +264,21 @@ fn known_issue_an_old_receipt_comes_in_a_later_line_once_a_slow_read_ends() {
     drop(switch);
     let outcomes = Vec::from_iter([first].into_iter().chain(lines).flat_map(|line| line.outcomes));
     assert!(outcomes.iter().any(Outcome::has_proof), "no line had the receipt: {outcomes:?}");
+}
+
+/// A busy machine can make one read seem to hang, which brings the line early. So it is asked for three times.
+#[test]
+#[should_panic(expected = "the first line waited for the disk")]
+fn known_issue_a_first_line_comes_at_once_though_reads_are_slow() {
+    let (rig, switch) = restarted_with(Limits::default(), 12_288);
+    switch.0.reads_are_slow.store(true, SeqCst);
+    let entries = Vec::from_iter((1..12_288).step_by(512).map(|number| old_entry(&rig.valley, number)));
+    for _ in 0..3 {
+        let began = Instant::now();
+        lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &submission(&entries))).next().unwrap();
+        let took = began.elapsed();
+        assert!(took < Duration::from_secs(2), "the first line waited for the disk: {took:?}");
+    }
 }
 
 #[test]
