@@ -32,6 +32,9 @@ Such a question is now asked anew, which `a_probe_that_was_lost_in_an_earlier_ro
 On 13 real nodes that were all asked ten times a second, each sent 3.0 kB/s for the metrics and 4.5 kB/s for the status, against 0.6 kB/s at rest and 2.2 kB/s for last numbers, which call no roll. On 40 nodes that were all asked once a second, those were 6.3, 8.5, 0.8 and 3.8 kB/s.
 By reading, a peer whose round trip is over a second longer than the usual one is left out of a status that is seldom asked for, which errs low.
 
+A third reader went through that mend, by reading and with its test, and found no fault in it. A question that is dropped takes its nonce with it, so a late answer shows nothing, and one that has had its tries is not waited for again.
+By reading, the roll call repeats its probes in the order of the roster, 256 in each 200 ms at most. So if more listed peers than that are silent, later ones are not asked, which errs low.
+
 ## What it cost
 
 A status can take a round trip longer in a quiet valley, and a second longer once after a death. A node that is watched probes up to all its peers every 2 s, 64 at a time, and a peer that does not answer five times a second while it would be listed.

@@ -22,10 +22,13 @@ Each seal that the log lacks has its own clock. With one clock for the oldest al
 
 **An answer that tells where the log ends needs a log that was level with the valley's within 5 s.** Those are last numbers, over CoAP too, lists of newest readings, empty pages and 404s. All else is proven, or promises nothing, and is served as before.
 
-- A seal dates the log once the log holds its entries. It does not date it to its own arrival, since a peer that was cut off a moment later can show an old one. It dates it to the arrival of the seal before, or to when the node entered its round.
-  A round that the node has entered and not seen sealed makes the log as old as that round.
+- Only a *poll* dates the log. While clients ask, the node sends its peers a new nonce every 2 s, and each names the newest round whose seal it has voted for or seen. Once the log has reached the rounds of a quorum, it is as new as the nonce.
+  A seal that existed by then was signed by a quorum, which shares a correct node with the one that answered, and that node named the seal's round or a later one. Neither liars nor delays enter into that.
+  Peers that have lost their journals, or have yet to rejoin, do not count. Nor does a liar that names too high a round, so the 2f+1 correct nodes are enough.
+- The poll is the hello of a starting node, with marks that no such node sends, so no message is new. By reading, an older program answers it with the highest round that it has entered, which is safe and a little slower.
 - The HTTP thread is given the moment at which the log stops being current, so that it needs no turn of the protocol's thread to notice a pause.
-- A rest looks like a cut, so the node calls a round and waits up to 3 s, as `/readyz` does. All clients share that wait, so a node that is cut off soon refuses at once.
+- The first client waits for the poll for up to 3 s, or 5 s if the log moves, and has the node call a round. All clients share that wait while the log stands still, so a node that is cut off soon refuses at once.
+  A gauge waits only 1.5 s and then leaves. So a node that ran out of that time while seals came keeps polling for a minute.
 - In an outage of the whole valley the old log is right, and all that readers have. They get it with `Cache-Control: max-stale`. The page sends that, since its banner tells of the outage.
   So do the Rust reader and Python, which never go by one node's word on the end, and `tidewatch audit`.
 
@@ -33,7 +36,11 @@ Each seal that the log lacks has its own clock. With one clock for the oldest al
 
 In the node's tests, `a_node_whose_log_may_be_old_…` asks every path over HTTP and CoAP, and `a_node_that_has_rested_calls_a_round_and_answers_from_its_seal` is the honest case.
 In `fetches.rs`, `a_node_that_hears_no_seal_gives_no_old_last_number` was the expected failure. It demanded that the node leave `Serving` within 10 s, which would refuse proven entries and new readings too.
-It now demands that the log count as old within 5 s, of a cut or of a pause. `one_seal_after_a_cut_…` and `seals_whose_entries_the_log_lacks_…` test the dating, and `a_seal_that_comes_while_an_earlier_one_is_owed_counts_from_then` the clocks.
+It now demands that the log count as old within 5 s, of a cut or of a pause. `a_seal_that_comes_while_an_earlier_one_is_owed_counts_from_then` tests the clocks.
+
+`a_peer_that_is_cut_off_too_cannot_make_an_old_log_current` was the second expected failure, and keeps its history and assertion. `polls.rs` has old seals that come one by one, held and replayed answers, liars that name a round to come,
+15 lost tries, a log that stays 2 s behind, and the traffic. `a_bare_quorum_of_a_thousand_nodes_…` runs the poll alone, with 333 nodes dead, 20% loss each way and a round trip of 100 ms: 20 polls took 1.0 to 1.7 s.
+Four tests had asserted that seals alone make a log current, which was the bug, and now poll as well: the helper `current`, `seals_after_a_cut_…` (which was `one_seal_after_a_cut_…`), `seals_whose_entries_the_log_lacks_…` and `a_poll_and_the_seal_of_the_round_…` in `rests.rs`.
 
 In `fetches.rs`: `a_node_that_has_fallen_far_behind_…`, `…_is_a_moment_behind_…`, `…_cannot_get_the_entries_of_a_few_rounds_…`, `…_hovers_behind_the_valley_does_not_flap` `…_comes_back_from_a_pause_or_a_cut_…` and `seals_that_waited_out_a_pause_…`.
 In the node's tests, `the_status_is_never_of_an_engine_that_has_yet_to_act_on_its_input`. Each failed with its part of the fix taken out. The first case was run again, on loopback: the node answered 503 until it was level.
@@ -65,9 +72,9 @@ and still served its receipt. It gave the new number within 2 s of the cut's end
 The outside check's plan `behind` then passed once on four nodes, with 66 such refusals.
 `without_a_quorum_nothing_is_saved_and_the_node_says_so` had asked a stale node for a last number. It now demands a 503 for that, and the same number with `max-stale`.
 
-A fourth reader tried that rule with real nodes, and found these.
+At that time a seal dated the log, to the arrival of the seal before or to when the node entered its round. A fourth reader tried that rule with real nodes, and found these.
 
-- **One honest peer can still make an old log pass for current,** as told below. Three of ten nodes were cut off a second apart. The first then heard the second again, and for 1.5 s gave a last number of 2, where 6 had been saved over 10 s before.
+- **One honest peer could make an old log pass for current,** which led to the poll. Three of ten nodes were cut off a second apart. The first then heard the second again, and for 1.5 s gave a last number of 2, where 6 had been saved over 10 s before.
 - The demo's page got 503 for its levels once the valley was cut, since the demo passed on no header. `test_the_controls_harm_the_valley_…` now asks for them in the cut.
 - A reader that waited at the end of an old log got 503, though its entry had come meanwhile. It now gets the entry at once: `a_reader_that_waits_at_the_end_of_an_old_log_…`.
 - A request's wait began anew whenever the log's date moved on, so a scripted node that stayed just 5 s behind never answered. Each request now has one deadline: `a_node_that_stays_just_5_s_behind_…`.
@@ -85,22 +92,39 @@ That reader also checked the tests that were changed with the fix.
 - The quiet audit and the drills' readers are as strict. With the header a node treats their requests just as it did before the fix, so workload, limits and checks are the same, and without it the valley would not rest.
   No scenario was changed. But they say nothing of readers without the header at rest, for which the outside check's plan `rest` now has two stages.
 
+A fifth reader went through the mends for the waiting reader and for the one deadline, by reading and with their tests, and found no fault. The wait ends early only if the seal that is returned covers what was asked for.
+Under the poll, though, their shared wait would have refused the first client after an outage at once, since seals no longer end the doubt. A new seal now begins a new wait: `a_refusal_in_an_outage_…`.
+
+That reader built the poll, and set aside two cheaper kinds of evidence.
+
+- *The node's own vote in a seal* shows when that copy of the seal was made, and not that the valley had no later one. Whoever holds the other votes can add it at any time.
+- *A sample of peers* cannot tell the cases apart. Up to 2f nodes can be liars or behind while the valley goes on, and only 2f+1 need answer when all is well.
+
+The poll was run on real nodes, on loopback with no added delay. So far only its author has tried to break it.
+
+- In the case of the ten nodes, the first answered 503 while it heard only the second, and never gave an old number.
+- On four resting nodes at 20% loss, none of 8,277 requests was refused, and the slowest took 0.1 s.
+- Under load at 20% loss, readers asked so seldom that each needed a new poll. On 13 nodes none of 107 was refused, and the slowest waited 0.21 s. On ten nodes with three dead none of 55 was, and the slowest waited 0.6 s.
+- After each outage of four nodes, and each cut of one, in which a request had been refused, the next was answered.
+- The outside check's plan `behind` passed once on four nodes, with 86 such refusals. That was before the minute of polls for a gauge was added.
+
+Long links, real valleys of 1,000 nodes and valleys with older programs were not tried.
+
 ## What it cost
 
 A node that is 5 s behind sends gauges and readers elsewhere, and one that keeps falling that far behind goes on doing so. One that was paused during a rest may do so for a moment at the next seal.
 
-A resting valley has a round every 5 s while clients ask any node for last numbers without `max-stale`, and the first of them waits for it. In an outage such clients get 503, where they got an answer that was right.
+A node that clients ask for the log without `max-stale` sends each peer a hello every 2 s, and gets an answer. Among 1,000 nodes that is 500 small datagrams a second each way, and twice as many for each node if all are asked. A peer with a newer seal sends that too.
+Silent peers are asked again, at up to 3,200 datagrams a second, until a quorum has answered or a round has waited 5 s. On 13 resting nodes that were all asked, each sent 1.5 kB/s, where the rounds that they used to call took 2.2 kB/s.
+A client that comes after 5 s without one now waits for a poll in a busy valley too, and on a node that is behind, until the log has reached what the peers named. A page says `Tidewatch-May-Be-Old` until then.
+In an outage such clients get 503, where they got an answer that was right.
 The quiet audit's readers send `max-stale`, so that the valley still rests.
 
 ## What is left
 
 For the first 5 s of a cut, a node still gives old last numbers and 404s. `known_issue_a_node_that_has_just_been_cut_off_gives_no_old_last_number` shows it.
 Take two histories in which a node hears nothing after a seal. In one the valley rests, and in the other the node is cut off and a reading is saved. Its input is the same, and the right last number is not.
-So it can be sure only by hearing from a quorum after each request has come, which is a round for each read. Liars can hold a seal back from that too, or hand a node that hears nobody else old seals one by one.
+So it can be sure only by a poll that begins after each request has come. That is possible, and would have every read wait for a quorum.
 A shorter bound would shorten the harm and not end it. The whole cure is [in the clients](bug-k6-old-end-of-the-log.md), which ask a quorum.
-
-It takes no liar to hand over an old seal. A node that has just called a round takes that round's seal for new, and any node takes the second of two seals for as new as the first one's arrival. Peers that were cut off a moment later have such seals.
-Each makes the log pass for current for up to 5 s. `known_issue_a_peer_that_is_cut_off_too_cannot_make_an_old_log_current` shows it. Answers to a nonce from a quorum, after each gap in the seals, would end that among correct nodes.
-That was not built. It would cost a resting node of a large valley 667 probes for every 5 s in which it is asked.
 
 `too_far_ahead`, and CoAP's word on which entries are missing, are still given from an old log. They say what this node needs to be sent, and to send it again is harmless.

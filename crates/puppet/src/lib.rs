@@ -163,6 +163,12 @@ impl Puppet {
         self.step();
     }
 
+    /// A client asks where the log ends.
+    pub fn want_current(&mut self) {
+        self.node.as_mut().expect("the node has power").want_current(self.now);
+        self.step();
+    }
+
     /// Lets time pass with no input.
     pub fn wait_ms(&mut self, ms: u64) {
         let end = self.now + Time::from_millis(ms);

@@ -43,7 +43,7 @@ impl Failure {
 
     pub(super) fn old_log() -> Self {
         Self::unavailable(
-            "this node's log may be old, since no new seal comes: ask another node, or send \
+            "this node's log may be old, since too few peers vouch for it: ask another node, or send \
              `Cache-Control: max-stale` to take what it has",
         )
     }

@@ -1,8 +1,8 @@
 //! Answers that say where the log ends: a last number, a newest reading, a 404.
 //!
 //! An entry proves itself however old the log is, but nothing proves that there is no later one. So such an answer is
-//! given only from a log that was level with the valley's within the last 5 s. A rest looks just like a cut, so the node
-//! first calls a round, and waits a moment for its seal.
+//! given only from a log that was level with the valley's within the last 5 s. Only a poll of its peers can show
+//! that, so the node makes one while clients ask, and the first of them waits for it.
 
 use std::convert::Infallible;
 use std::sync::PoisonError;
@@ -12,12 +12,13 @@ use axum::extract::FromRequestParts;
 use axum::http::header::CACHE_CONTROL;
 use axum::http::request::Parts;
 use tidewatch_client::api::TAKES_OLD;
-use tidewatch_proof::Seal;
+use tidewatch_proof::{Round, Seal};
 use tokio::time::timeout;
 
 use super::Api;
 use super::failure::Failure;
-use crate::condition::WAKING_MS;
+use crate::bridge::REMIND_EVERY;
+use crate::condition::{STALE_MS, WAKING_MS};
 
 /// What a client asks of the log's age.
 #[derive(Clone, Copy, PartialEq)]
@@ -51,25 +52,39 @@ impl Api {
 
     /// The newest seal, if it covers `size` entries or the client may be told that the log ends there.
     pub(super) async fn reach(&self, size: u64, recency: Recency) -> Result<Seal, Failure> {
-        let (mut seals, mut given_up_at) = (self.bridge.sealed_round.subscribe(), None);
-        while recency == Recency::Current && !self.is_current() && self.seal()?.head.size < size {
+        if recency == Recency::Any {
+            return self.seal();
+        }
+        let (mut seals, mut dates) =
+            (self.bridge.sealed_round.subscribe(), self.bridge.current_until.subscribe());
+        let (first, mut since) = (self.seal()?.head.round, None);
+        loop {
+            self.bridge.want_current(self.clock.now());
+            let (is_current, seal) = (self.is_current(), self.seal()?);
+            if is_current || seal.head.size >= size {
+                return Ok(seal);
+            }
+            // Peers may name a round that too few have entered. It also shows whether the valley can seal at all.
             self.bridge.want_seal();
-            let wait =
-                given_up_at.get_or_insert_with(|| self.wait_ends_at()).saturating_sub(self.clock.now());
+            // A log that moves may be only a moment behind, and gets all the time for which a poll is good.
+            let patience = Duration::from_millis(if seal.head.round > first { STALE_MS } else { WAKING_MS });
+            let since = *since.get_or_insert_with(|| self.doubted_since(first));
+            let wait = (since + patience).saturating_sub(self.clock.now());
             if wait.is_zero() {
                 return Err(Failure::old_log());
             }
-            let _ = timeout(wait, seals.changed()).await;
+            let news = async {
+                tokio::select! { _ = seals.changed() => {}, _ = dates.changed() => {} }
+            };
+            let _ = timeout(wait.min(REMIND_EVERY * 5), news).await;
         }
-        self.seal()
     }
 
-    /// When the wait for a seal ends. All clients share one, so a node that is cut off soon refuses at once.
-    fn wait_ends_at(&self) -> Duration {
-        let (now, wait) = (self.clock.now(), Duration::from_millis(WAKING_MS));
-        let mut doubted_at = self.doubted_at.lock().unwrap_or_else(PoisonError::into_inner);
-        let since = doubted_at.filter(|&at| at >= self.bridge.current_until()).unwrap_or(now);
-        *doubted_at = Some(since);
-        since + wait
+    /// When the wait began. All clients share one while the log stays at a round, so a node that is cut off soon refuses
+    /// at once.
+    fn doubted_since(&self, round: Round) -> Duration {
+        let mut doubt = self.doubt.lock().unwrap_or_else(PoisonError::into_inner);
+        doubt.take_if(|&mut (doubted, at)| doubted < round || at < self.bridge.current_until());
+        doubt.get_or_insert((round, self.clock.now())).1
     }
 }

@@ -175,6 +175,40 @@ fn a_node_that_has_rested_calls_a_round_and_answers_from_its_seal() {
 }
 
 #[test]
+fn only_a_client_that_needs_a_current_log_has_the_node_poll_and_its_wait_ends_with_no_new_seal() {
+    let rig = Rig::serving();
+    age_the_log(&rig);
+    rig.script().reminders = 0;
+    assert_eq!(rig.get_however_old("/v1/sensors/0").status(), 200);
+    assert_eq!(rig.script().reminders, 0);
+    std::thread::scope(|scope| {
+        let code = scope.spawn(|| rig.get("/v1/sensors/0").status());
+        until(|| rig.script().reminders > 0);
+        rig.script().log_age = Duration::ZERO;
+        assert_eq!(code.join().unwrap(), 200);
+    });
+}
+
+/// Seals do not make the log current, so the first client after an outage has to wait for a poll.
+#[test]
+fn a_refusal_in_an_outage_does_not_use_up_the_wait_of_the_first_client_after_it() {
+    let rig = Rig::serving();
+    age_the_log(&rig);
+    assert_eq!(rig.get("/v1/sensors/0").status(), 503);
+    let round = || decode::<Page>(rig.get_however_old("/v1/log")).1.seal.head.round;
+    let before = round();
+    rig.script().sealing = true;
+    until(|| round() > before + 1);
+    rig.script().reminders = 0;
+    std::thread::scope(|scope| {
+        let code = scope.spawn(|| rig.get("/v1/sensors/0").status());
+        until(|| rig.script().reminders > 1);
+        rig.script().log_age = Duration::ZERO;
+        assert_eq!(code.join().unwrap(), 200);
+    });
+}
+
+#[test]
 fn a_node_that_stays_just_5_s_behind_refuses_and_holds_no_reader_for_ever() {
     let rig = Rig::serving();
     age_the_log(&rig);

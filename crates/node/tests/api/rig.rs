@@ -36,6 +36,8 @@ pub(crate) struct Script {
     pub(crate) is_called: bool,
     pub(crate) voted: Round,
     pub(crate) log_age: Time,
+    /// How often the engine has heard that a client asks where the log ends.
+    pub(crate) reminders: usize,
     pub(crate) refusal: Option<Refusal>,
     pub(crate) waiting: Vec<Entry>,
     /// Each payload that arrives is sent back.
@@ -79,6 +81,7 @@ impl Rig {
             is_called: false,
             voted: 0,
             log_age: Time::ZERO,
+            reminders: 0,
             refusal: None,
             waiting: vec![],
             echoes: vec![],
@@ -260,6 +263,10 @@ impl Engine for Scripted {
 
     fn want_seal(&mut self) {
         self.script.lock().unwrap().is_called = true;
+    }
+
+    fn want_current(&mut self, _: Time) {
+        self.script.lock().unwrap().reminders += 1;
     }
 
     fn deadline(&self) -> Time {

@@ -36,11 +36,6 @@ impl Lag {
         self.forgotten_at = self.forgotten_at.max(now + now.saturating_sub(since).min(LAG_MEMORY_MAX));
     }
 
-    /// When the node entered a round that its log has yet to reach, as far as it has kept count.
-    pub(crate) fn entered_at(&self, round: Round) -> Option<Time> {
-        self.entered.iter().find(|&&(entered, _)| entered == round).map(|&(_, at)| at)
-    }
-
     /// How long ago the node entered the oldest round after this one, as far as it has kept count.
     pub(crate) fn age_after(&self, round: Round, now: Time) -> Time {
         let oldest = self.entered.iter().find(|&&(entered, _)| entered > round);

@@ -1,0 +1,185 @@
+//! When the log was last shown to hold all that the valley had sealed. It decides what clients are told, and never a vote.
+//!
+//! A seal bears no time, so no seal can show that. While clients ask, the node *polls* its peers with a new nonce, and each
+//! names its *height*: the newest round whose seal may exist with its vote. A seal that existed when the nonce was drawn
+//! was signed by a quorum, which shares a correct node with any quorum that answers. So a log that has reached the heights
+//! of a quorum holds that seal's entries, however late the answers came, and whatever liars said. A liar that names too
+//! great a height is only left out of that quorum.
+//!
+//! A poll is a [`Hello`]. An older program takes it for a starting node's, and names a height that is no lower.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::Rng;
+use tidewatch_proof::{NodeId, Round};
+
+use super::Machine;
+use crate::context::Context;
+use crate::tuning::{BEHIND_MAX, POLL_BATCH_MAX, POLL_BATCH_PAUSE, POLL_EVERY, POLL_PASS_PAUSE};
+use crate::wire::message::{Answer, Hello, Message};
+use crate::wire::vote::Certificate;
+use crate::{Engine, Phase, Rejected, Time};
+
+#[derive(Default)]
+pub(crate) struct Currency {
+    /// When the newest poll began whose heights the log has reached.
+    current_at: Option<Time>,
+    /// The polls since that one, oldest first. A log that is a moment behind reaches one after the next has begun.
+    polls: VecDeque<Poll>,
+    /// The peers that have yet to be asked in this pass, when the next of them are, and when another pass may begin.
+    unasked: Vec<NodeId>,
+    batch_at: Time,
+    pass_at: Time,
+}
+
+struct Poll {
+    nonce: [u8; 16],
+    began_at: Time,
+    /// The lowest height that each node has named since then.
+    heights: BTreeMap<NodeId, Round>,
+}
+
+impl Poll {
+    fn has_quorum_up_to(&self, round: Round, quorum: usize) -> bool {
+        self.heights.len() >= quorum && self.heights.values().filter(|&&it| it <= round).count() >= quorum
+    }
+}
+
+impl Currency {
+    pub(crate) fn age(&self, now: Time) -> Time {
+        self.current_at.map_or(Time::MAX, |at| now.saturating_sub(at))
+    }
+
+    /// An answer counts for the earlier polls too, since it was given after they began.
+    /// A node that has forgotten its votes cannot speak for them.
+    pub(crate) fn on_answer(&mut self, from: NodeId, answer: Answer) {
+        let answered = self.polls.iter().position(|poll| answer.sound && poll.nonce == answer.nonce);
+        for poll in self.polls.iter_mut().take(answered.map_or(0, |index| index + 1)) {
+            let height = poll.heights.entry(from).or_insert(answer.height);
+            *height = answer.height.min(*height);
+        }
+    }
+
+    /// Begins a poll unless one has just begun, and returns its nonce.
+    fn begin(&mut self, cx: &mut Context) -> Option<[u8; 16]> {
+        let last = self.polls.back().map(|poll| poll.began_at).or(self.current_at);
+        if last.is_some_and(|at| cx.now < at + POLL_EVERY) {
+            return None;
+        }
+        let nonce = cx.rng.random();
+        self.polls.push_back(Poll { nonce, began_at: cx.now, heights: BTreeMap::new() });
+        self.pass_at = cx.now;
+        Some(nonce)
+    }
+
+    /// Notes that the log holds all that was sealed up to this round.
+    fn reach(&mut self, cx: &Context, round: Round) {
+        if let Some(index) = self.polls.iter().rposition(|it| it.has_quorum_up_to(round, cx.params.quorum()))
+        {
+            self.current_at = Some(self.polls[index].began_at);
+            self.polls.drain(..=index);
+        }
+        self.polls.retain(|poll| cx.now < poll.began_at + BEHIND_MAX);
+    }
+
+    /// Asks the next few peers that have not answered. The rounds up to `begun` will be sealed, so a quorum that
+    /// names no later one is enough.
+    fn ask(&mut self, cx: &mut Context, begun: Round, hello: impl FnOnce([u8; 16]) -> Hello) {
+        let open = self.polls.back().filter(|poll| !poll.has_quorum_up_to(begun, cx.params.quorum()));
+        let Some(Poll { nonce, heights, .. }) = open else { return self.unasked.clear() };
+        if self.unasked.is_empty() && cx.is_due(self.pass_at) {
+            self.unasked.extend(cx.peers.all().filter(|&peer| peer != cx.me));
+            // Each node begins elsewhere, so that the same peers do not answer all the polls.
+            let first = cx.me.index().min(self.unasked.len());
+            self.unasked.rotate_left(first);
+            self.pass_at = cx.after(POLL_PASS_PAUSE.max(cx.timers.round_trip() / 2));
+        }
+        if !self.unasked.is_empty() && cx.is_due(self.batch_at) {
+            self.unasked.retain(|peer| !heights.contains_key(peer));
+            let batch = self.unasked.drain(..self.unasked.len().min(POLL_BATCH_MAX));
+            cx.outbox.send_all(batch, &Message::Hello(hello(*nonce)));
+            self.batch_at = cx.after(POLL_BATCH_PAUSE);
+        }
+    }
+}
+
+impl Machine {
+    /// Begins a poll, if one is due, and gives this node's own answer.
+    pub(super) fn begin_poll(&mut self) {
+        let Some(nonce) = self.currency.begin(&mut self.cx) else { return };
+        self.currency.on_answer(self.cx.me, self.poll_answer(nonce));
+    }
+
+    /// Answers a peer's poll, with a newer seal if there is one.
+    pub(super) fn on_poll(&mut self, from: NodeId, hello: Hello) -> Result<(), Rejected> {
+        let seal = self.dag.seal().filter(|_| self.dag.sealed() > hello.sealed);
+        let seal = seal.map(|held| Message::Certificate(held.aggregate().clone()));
+        let answer = Message::Answer(self.poll_answer(hello.nonce));
+        self.cx.reply(from, seal.into_iter().chain([answer]))
+    }
+
+    /// Dates the log by the answers so far, and asks for those that are missing.
+    pub(super) fn poll_peers(&mut self) {
+        if self.currency.polls.is_empty() {
+            return;
+        }
+        let (sealed, begun) = (self.dag.sealed(), self.pace.entered().max(self.dag.top()));
+        let Some(logged) = self.storage.seal().map(|seal| seal.head) else {
+            return self.currency.polls.clear();
+        };
+        // Missing rounds with no entries do not count.
+        let is_level =
+            self.dag.seal().and_then(Certificate::to_seal).is_some_and(|it| it.head.size <= logged.size);
+        self.currency.reach(&self.cx, if is_level { sealed } else { logged.round });
+        // In a cut or an outage, asking would only add to the traffic.
+        if self.lag.age_after(sealed, self.cx.now) < BEHIND_MAX {
+            self.currency.ask(&mut self.cx, begun, |nonce| Hello::poll(nonce, sealed));
+        }
+    }
+
+    /// A node that has yet to rejoin may have started from an old disk, which lacks some of its votes.
+    fn poll_answer(&self, nonce: [u8; 16]) -> Answer {
+        let sound = self.rejoin.is_sound() && self.rejoin.phase() == Phase::Serving;
+        Answer { nonce, sound, sealed: self.dag.sealed(), height: self.voted() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every one of the 666 peers that are up must answer, over a round trip of 100 ms that loses 20% each way.
+    #[test]
+    fn a_bare_quorum_of_a_thousand_nodes_answers_a_poll_within_3_s() {
+        let (ms, mut cx) = (Time::from_millis, Context::first_of(1_000, Time::ZERO));
+        for run in 0..20 {
+            let (mut currency, mut answers, began_at) =
+                (Currency::default(), VecDeque::new(), ms(10_000 * run));
+            cx.now = began_at;
+            while currency.current_at.is_none() {
+                let answer = |nonce| Answer { nonce, sound: true, sealed: 0, height: 0 };
+                currency
+                    .begin(&mut cx)
+                    .into_iter()
+                    .for_each(|nonce| currency.on_answer(cx.me, answer(nonce)));
+                currency.ask(&mut cx, 0, |nonce| Hello::poll(nonce, 0));
+                let mut sent = Vec::new();
+                cx.outbox.flush(cx.now, Time::ZERO, &mut cx.congestion, &mut sent);
+                for (peer, payload) in sent {
+                    let [Message::Hello(hello)] = Message::decode_all(&payload).unwrap()[..] else {
+                        panic!()
+                    };
+                    if peer.index() < cx.params.quorum() && cx.rng.random_bool(0.64) {
+                        answers.push_back((cx.now + ms(100), peer, hello.nonce));
+                    }
+                }
+                while let Some((_, peer, nonce)) = answers.pop_front_if(|it| it.0 <= cx.now) {
+                    currency.on_answer(peer, answer(nonce));
+                }
+                currency.reach(&cx, 0);
+                cx.now += ms(10);
+                assert!(cx.now < began_at + ms(3_000), "run {run}");
+            }
+        }
+    }
+}

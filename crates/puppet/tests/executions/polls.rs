@@ -1,0 +1,154 @@
+//! A node tells where its log ends only once a quorum's answers to a new nonce have shown that log to be current.
+
+use tidewatch_proof::{NodeId, Round};
+use tidewatch_protocol::message::{Answer, Message};
+use tidewatch_protocol::vote::Statement;
+use tidewatch_protocol::{Phase, Time};
+use tidewatch_puppet::{Disk, Puppet, head, reading};
+
+use crate::{JOINED, NEXT};
+
+/// From this age on, a node gives no last number and no 404.
+pub(crate) const OLD: Time = Time::from_secs(5);
+
+/// A client asks where the log ends, and all peers answer that they have come this far.
+pub(crate) fn poll(node: &mut Puppet, height: Round) {
+    node.want_current();
+    node.welcome(height);
+}
+
+/// A node that has heard nothing for 10 s, and has just been asked where its log ends.
+fn asked() -> Puppet {
+    let mut node = Puppet::start_busy_until(JOINED, Disk::default());
+    node.welcome(0);
+    (1..=JOINED).for_each(|round| node.seal_round(round, &[], &[]));
+    node.wait_ms(10_000);
+    node.said.clear();
+    node.want_current();
+    node
+}
+
+/// The hellos that the node has sent since the last call, with their nonces.
+fn hellos(node: &mut Puppet) -> Vec<(NodeId, [u8; 16])> {
+    let nonce = |said| if let Message::Hello(hello) = said { Some(hello.nonce) } else { None };
+    node.said.drain(..).filter_map(|(to, said)| Some((to, nonce(said)?))).collect()
+}
+
+fn answer(node: &mut Puppet, hellos: &[(NodeId, [u8; 16])], height: Round) {
+    for &(peer, nonce) in hellos {
+        _ = node.hear(peer, &Message::Answer(Answer { nonce, sound: true, sealed: 0, height }));
+    }
+}
+
+#[test]
+fn a_quorum_of_answers_makes_a_resting_log_current_and_one_fewer_does_not() {
+    let mut node = asked();
+    let peers = node.peers();
+    (0..2).for_each(|_| node.answer(&peers[..3], JOINED, true));
+    node.answer(&peers[3..], JOINED, false);
+    assert!(node.log_age() >= OLD);
+    node.answer(&peers[3..4], JOINED, true);
+    assert_eq!(node.log_age(), Time::ZERO);
+}
+
+/// One correct peer in the quorum knows better, and the others are liars or were cut off with this node.
+#[test]
+fn old_seals_that_come_one_by_one_never_make_a_log_current() {
+    let mut node = asked();
+    let peers = node.peers();
+    for round in NEXT..NEXT + 20 {
+        node.want_current();
+        node.answer(&peers[..3], JOINED, true);
+        node.answer(&peers[3..4], NEXT + 100, true);
+        node.seal_round(round, &[], &[]);
+        assert!(node.log_age() >= OLD);
+        node.wait_ms(400);
+    }
+}
+
+#[test]
+fn answers_that_were_held_back_date_the_log_to_their_question_and_replays_do_nothing() {
+    let mut node = asked();
+    let first = hellos(&mut node);
+    node.pause_ms(4_000);
+    answer(&mut node, &first, JOINED);
+    assert_eq!(node.log_age(), Time::from_secs(4));
+    node.want_current();
+    answer(&mut node, &first, JOINED);
+    assert_eq!(node.log_age(), Time::from_secs(4));
+}
+
+/// The two liars answer first, and the last of the four peers that are needed loses 15 tries.
+#[test]
+fn neither_loss_nor_liars_that_name_a_round_to_come_keep_a_log_from_being_current() {
+    let mut node = asked();
+    let first = hellos(&mut node);
+    answer(&mut node, &first[..2], NEXT);
+    answer(&mut node, &first[2..5], JOINED);
+    node.wait_ms(1_500);
+    let repeats = hellos(&mut node);
+    assert_eq!(repeats, [first[5]; 15]);
+    answer(&mut node, &repeats[14..], JOINED);
+    assert_eq!(node.log_age().as_millis(), 1_500);
+}
+
+#[test]
+fn a_log_that_stays_2_s_behind_is_current_all_the_while() {
+    let mut node = Puppet::serving(JOINED);
+    for round in NEXT..NEXT + 100 {
+        poll(&mut node, round + 20);
+        node.seal_round(round, &[], &[]);
+        assert_eq!(node.log_age() < OLD, round >= NEXT + 20, "{round}");
+    }
+}
+
+#[test]
+fn a_seal_whose_entries_the_log_lacks_does_not_reach_the_heights_of_a_poll() {
+    let mut node = asked();
+    node.welcome(NEXT);
+    node.certify(Statement::Seal(head(NEXT, &[reading(0, 1)])));
+    assert_eq!((node.status().phase, node.log_age() >= OLD), (Phase::Serving, true));
+    node.commit_round(NEXT, &[reading(0, 1)]);
+    assert!(node.log_age() < OLD);
+}
+
+/// A liar may have made a seal of that vote, and kept it from this node.
+#[test]
+fn an_answer_to_a_poll_names_a_round_as_soon_as_the_node_has_voted_to_seal_it() {
+    let mut node = Puppet::serving(JOINED);
+    node.want_current();
+    let (peer, poll) =
+        node.said.iter().rfind(|(_, said)| matches!(said, Message::Hello(_))).cloned().unwrap();
+    let answer = |node: &mut Puppet| {
+        node.said.clear();
+        node.hear(peer, &poll).unwrap();
+        node.said.iter().find_map(|(_, said)| match said {
+            Message::Answer(answer) => Some((answer.height, answer.sound)),
+            _ => None,
+        })
+    };
+    assert_eq!(answer(&mut node), Some((JOINED, true)));
+    node.commit_round(NEXT, &[]);
+    assert!(node.has_signed(&Statement::Seal(head(NEXT, &[]))));
+    assert_eq!(answer(&mut node), Some((NEXT, true)));
+    node.power_cut();
+    assert_eq!(answer(&mut node), Some((NEXT, false)), "its disk may be an old one");
+}
+
+#[test]
+fn clients_cause_one_poll_in_2_s_and_none_once_they_have_left_or_the_valley_has_stalled() {
+    let (mut node, mut count) = (asked(), 0);
+    for _ in 0..100 {
+        node.want_current();
+        let asked = hellos(&mut node);
+        count += asked.len();
+        answer(&mut node, &asked, JOINED);
+        node.wait_ms(100);
+    }
+    node.wait_ms(5_000);
+    assert_eq!((count, hellos(&mut node).len()), (5 * node.peers().len(), 0));
+    node.want_seal();
+    node.wait_ms(6_000);
+    node.want_current();
+    assert_eq!(hellos(&mut node), []);
+}
