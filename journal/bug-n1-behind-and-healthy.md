@@ -102,11 +102,12 @@ That reader built the poll, and set aside two cheaper kinds of evidence.
 
 The poll was run on real nodes, on loopback with no added delay. So far only its author has tried to break it.
 
-- In the case of the ten nodes, the first answered 503 while it heard only the second, and never gave an old number.
+- In the case of the ten nodes, the first answered 503 while it heard only the second, and never gave an old number. It gave the true 6 for a while, after a moment in which the filter was being changed.
 - On four resting nodes at 20% loss, none of 8,277 requests was refused, and the slowest took 0.1 s.
 - Under load at 20% loss, readers asked so seldom that each needed a new poll. On 13 nodes none of 107 was refused, and the slowest waited 0.21 s. On ten nodes with three dead none of 55 was, and the slowest waited 0.6 s.
+  On 40 nodes with 13 dead none of 217 was, and the slowest waited 1.0 s.
 - After each outage of four nodes, and each cut of one, in which a request had been refused, the next was answered.
-- The outside check's plan `behind` passed once on four nodes, with 86 such refusals. That was before the minute of polls for a gauge was added.
+- The outside check's plan `behind` passed three times on four nodes. The last run, with the minute of polls for a gauge, had 61 such refusals.
 
 Long links, real valleys of 1,000 nodes and valleys with older programs were not tried.
 
