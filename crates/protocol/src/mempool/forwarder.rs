@@ -288,3 +288,61 @@ fn send(cx: &mut Context, author: NodeId, entries: &[Entry]) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Kind, Measurement, Payload, Reading};
+
+    use super::*;
+    use crate::Wire;
+    use crate::safety::order::Edges;
+    use crate::wire::message::Hop;
+    use crate::wire::vertex::{Body, Seat, Vertex};
+
+    const AUTHOR: NodeId = NodeId(1);
+
+    /// Counts the datagrams to the author.
+    struct Offers(usize);
+
+    impl Wire for Offers {
+        fn send(&mut self, to: NodeId, _: &[u8]) {
+            self.0 += usize::from(to == AUTHOR);
+        }
+    }
+
+    /// Runs the link for so many milliseconds, and returns how many offers have left.
+    fn run(cx: &mut Context, ms: u64) -> usize {
+        let mut sent = Offers(0);
+        for _ in 0..ms {
+            cx.outbox.flush(cx.now, Time::ZERO, &mut cx.congestion, &mut sent);
+            cx.now += Time::from_millis(1);
+        }
+        sent.0
+    }
+
+    /// Queues shards for another peer, enough to keep the link busy for `time`.
+    fn queue_shards(cx: &mut Context, time: Time) {
+        let seat = Seat { slot: Slot { round: 1, lane: 0 }, term: 0, author: cx.me };
+        let body = Body { edges: Edges { base: 0, links: None }, entries: Vec::new(), is_full: false };
+        let (vertex, coded) = Vertex::build(seat, body, 1.0, &cx.params, &*cx.keys);
+        let shard = Message::Shard(Hop::Push, vertex.signed, coded.shard(0).unwrap());
+        let count = (cx.congestion.rate() * time.as_secs_f64()) as usize / shard.encode().len();
+        cx.outbox.send_all(std::iter::repeat_n(NodeId(2), count), &shard);
+    }
+
+    #[test]
+    fn an_offer_goes_twice_on_a_lossy_link_but_once_while_shards_wait_for_it() {
+        let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value: 1 }];
+        let reading = Reading { sensor: SensorId(0), number: 1, time_ms: 0, measurements };
+        let entries = [Entry::new(&Payload::Reading(reading), [0; 64]).unwrap()];
+        let mut cx = Context { lossy: true, ..Context::first_of_seven(Time::ZERO) };
+        let mut offers_behind = |queue_ms| {
+            queue_shards(&mut cx, Time::from_millis(queue_ms));
+            run(&mut cx, queue_ms);
+            send(&mut cx, AUTHOR, &entries);
+            run(&mut cx, 3000)
+        };
+        // A short burst is no queue, and a queue that has drained is forgotten.
+        assert_eq!([0, 30, 300, 0].map(&mut offers_behind), [2, 2, 1, 2]);
+    }
+}
