@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-One liar now adds about 25 rounds a minute, and after five minutes the valley resumes in 2 to 4.3 s. An attacker on the correct nodes' own links can still pile them up.
+One liar now adds about 25 rounds a minute, and after five minutes the valley resumes in 2 to 4.3 s. After 25 minutes it took 6.8 s. An attacker on the correct nodes' own links can still pile them up.
 
 ## How it showed
 
@@ -59,6 +59,12 @@ Then the links were mended, and the valley waited for that node's next appeal. T
 The same reader wrote `a_bare_quorum_resumes_after_a_storm_at_the_limit_on_rounds`, a search with cut links, withheld vertices, power cuts that make nodes forget appeals, and liars. No seed stalled: 32 on four and seven nodes resumed within 3.7 s, and 16 on 13 and 40 nodes within 4.4 s. In a fifth of them the pile stayed far below the limit.
 The former expected failure has kept its liar, seed and assertion. The test of the appealing liar has kept its limits and lost the words "ever fewer" from its name. Nothing was run on real processes.
 
+A third reader let the appealing liar go on for 25 minutes (`STRETCH_S=300`, one seed). With the cap, 638 rounds piled up, a node held 5.4 MB, and the valley took 6.8 s to resume, which is over the promised 5 s.
+Without the cap that was 139 rounds, 2.4 MB and 3.5 s. So the cap brings this bug back in a long outage. It was kept, since the stall that it ends needs no liar and lasted over 120 s.
+
+On three real processes of four, a firewall dropped one node's datagrams of over 400 bytes both ways for seven minutes, under load. A reading was saved 0.2 s after that ended.
+But rounds went on being sealed meanwhile, and the pile was only 27 rounds at the end, so that run says nothing of appeals at the limit.
+
 ## What it cost
 
 The wire has a new message, within version 1. A node of `65501da` drops a datagram that holds one and sends none, so in a mixed valley a dismissal at the limit can take 20 s.
@@ -67,7 +73,7 @@ If links are so bad that a correct node has to appeal again and again with no se
 ## What is left
 
 A liar that keeps appealing has a dismissal in each lane every 10 s, as `known_issue_a_liar_that_keeps_appealing_piles_up_no_rounds` shows. Its appeal looks just like that of a correct node whose slot is split while the absent node is dead,
-so a longer wait for the one is a longer stall for the other.
+so a longer wait for the one is a longer stall for the other. After a long outage the valley then takes over 5 s to resume.
 
 Each liar has its own appeals, and nine rounds for a lost journal. So 333 liars that a quorum needs can still add thousands of rounds, which slow down as before. That was not run.
 

@@ -50,6 +50,10 @@ In six seeds of six the node stopped, and told its operator that entries were go
 
 The same reader found the two former expected failures as strict as they were. The hostile valley notes this stop where it used to panic. Any other error still panics, and so now does this one from a node without the setting.
 
+A third reader looked for a true loss that the narrower rule misses, which would hang a trusted node. In 600 further seeds of the search none hung, and about one in ten ended with a node that stopped.
+The run with the firewall was repeated twice on four real processes. Both trusted nodes stopped each time. With one folder put back, a reading was saved in about 3 s, and all four logs were sound and whole.
+With no firewall the valley went on by itself. The plan `wayout` passed on seven real nodes, with seed 21.
+
 ## What it cost
 
 The way out takes 3 s longer. A node on which the line is left stops if, while it starts, it is cut off for 25 s in the middle of a fetch. If it has found q sound peers and one of them then dies, it must be restarted before it is trusted.

@@ -51,16 +51,33 @@ Three real runs of `thin-backlog`, side by side on a busy machine, had a p99 of 
 
 ## The test
 
-`a_full_link_does_not_pass_for_a_lossy_one` in the simulator, and `the_shards_of_an_older_round_leave_first_and_their_wait_is_noted` in `peers/outbox.rs`. The rule for offers has no test of its own.
+`a_full_link_does_not_pass_for_a_lossy_one` in the simulator, and `the_shards_of_an_older_round_leave_first_and_their_wait_is_noted` in `peers/outbox.rs`. `an_offer_goes_twice_on_a_lossy_link_but_once_while_shards_wait_for_it` in `mempool/forwarder.rs` fails if the copy always goes, and if it never does.
 The three scenarios still miss in some seeds, and stay expected failures.
 
 ## Attempts to break it
 
 Lying relays can hold shards back, and a node with a queue now counts more of those as arrived. In six seeds each, without the fix and with it, `small-lurk` missed in four and three, `lean-starve` in one and one, and `lean-padding` in two and two.
-No liar was written against the new rule, and no second reader has tried it.
 
 In six seeds each, `deadly-squall`, `flapping`, `first-jitter` and `far-regroup` were no worse, and in three each `smoke` and `thin-links` on 13 nodes. Of 18 seeds, `hamlet` missed in one without the fix and none with it, and `rising-hamlet` in none and two.
-Both are within chance. No valley of over 40 nodes was compared. The swarm broke no promise in 2,803 plain seeds, 1,399 with `--resting` and 287 with `--lasting`.
+Both are within chance. The swarm broke no promise in 2,803 plain seeds, 1,399 with `--resting` and 287 with `--lasting`.
+
+A second reader compared one simulator with the three rules switched off and on, and found no harm. The late relays are f liars, made for this trial, that hold every shard of a correct author for 0.4 or 0.9 s, and repair none.
+Some also play `lean-starve`, to fill the queues. The large valleys ran for 16 s with 4,000 gauges, and their rows give the worse seed.
+
+| Simulated: seeds over the limit; median p99 | Without the rules | With them |
+|---|--:|--:|
+| Late relays on 1 Mbit/s, four and seven nodes | 2 of 32 | 1 of 32 |
+| Relays 0.4 s late that starve too, four nodes on 1 Mbit/s | 3 of 48; 2.1 s | 1 of 48; 2.1 s |
+| The same, 0.9 s late | 8 of 48; 2.4 s | 6 of 48; 2.3 s |
+| The same two in eight other seeds each | 1 of 16 | 1 of 16 |
+| Relays 0.4 s late that starve too, 13 nodes on 10 Mbit/s | 3 of 6; 3.4 s | 3 of 6; 3.3 s |
+| `rising-hamlet` | 7 of 100; 2.2 s | 5 of 100; 2.2 s |
+| Like `valley`, on 100 nodes | 0 of 2; 390 ms | 0 of 2; 388 ms |
+| Like `survivors`, on 100 nodes | 0 of 2; 533 ms | 0 of 2; 526 ms |
+| Like `survivors`, on 300 nodes | 0 of 1; 659 ms | 0 of 1; 664 ms |
+| 100 nodes on 10 Mbit/s with 20% loss, all gauges at one instant, and a quarter killed | 0 of 2; 2.1 s | 0 of 2; 1.9 s |
+
+So the two misses of `rising-hamlet` were chance. Liars that starve and relay late do break the 3 s promise on such links, with the rules and without. No valley of 1,000 nodes was compared.
 
 ## What it cost
 
