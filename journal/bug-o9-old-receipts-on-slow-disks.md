@@ -1,6 +1,6 @@
 # O9. On a slow disk, an answer in lines lacks its old receipts, or its first line is late
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -20,18 +20,36 @@ A disk that is slow and not taken to hang breaks P44 instead, by which the first
 
 ## The cause
 
-Old receipts are sought only for the first line, so that must either wait for them or give them up.
-Once a scan has stood in one read for 0.3 s, the first line is sent after a second, and calls the old entries `overloaded`. Later lines are sent only when a waiting entry reaches the log, so the answer ends there, with 29 s of its wait to come.
-What the scan then finds is thrown away, and the next try starts afresh. `tidewatch gauge` asks for lines.
+Old receipts were sought only for the first line, so that had to either wait for them or give them up.
+Once a scan had stood in one read for 0.3 s, the first line was sent after a second, and called the old entries `overloaded`. That also ended the search, so each scan finished with nobody left to answer, and the next try started afresh.
+`tidewatch gauge` asks for lines. A single answer for several entries gave its search up in the same way, at half of its wait.
 
-## What was tried
+## The fix
 
-Nothing yet. The answer could go on after its first line, and give the receipt in a later one. That needs an outcome for an entry whose receipt is still sought, which earlier clients must not misread.
+No limit can tell a slow read from a hung one, so the limit now decides only when a line is sent. The search goes on until `wait_ms` is over, and a later line has what it finds, under the seal that it began with.
+New receipts do not wait for it. The first line still says `overloaded`, so clients need no new outcome. A single answer for several entries, with no receipt to give, comes at half of the wait only if one read has lasted all that time.
+
+| Four real nodes, nothing cached, the oldest of 20,003 entries | `65501da` | With the bug | Now |
+|---|--:|--:|--:|
+| A gauge with two entries, at 0.7 s a read | 8.4 s | none in 20 s | 8.4 s |
+| `submit` of one entry, at 0.7 s a read | 4.2 s | none in 15 s | 4.2 s |
+| The gauge, at 1 s a read | 12.0 s | not run | 12.1 s |
+| `submit`, at 1 s a read | 6.0 s | not run | 6.0 s |
 
 ## The test
 
-`known_issue_an_old_receipt_comes_in_a_later_line_once_a_slow_read_ends`, in `node/tests/api/hung_reads.rs`, lets a read end just after the first line. `known_issue_a_first_line_comes_at_once_though_reads_are_slow` has the reads of 0.1 s. Both are expected failures.
+`an_old_receipt_comes_in_a_later_line_once_a_slow_read_ends`, in `node/tests/api/hung_reads.rs`, was an expected failure. Three more there fail without the fix: `a_slow_disk_gives_its_old_receipt_in_a_later_line`,
+`a_search_that_stalls_…` and `an_answer_with_no_receipt_at_hand_…`. `lines_end_with_the_wait_though_a_read_hangs` guards the other side.
+
+## Attempts to break it
+
+O3's tests pass unchanged. So did the outside check's plan `hung`, with four nodes, 150 gauges and seed 5, on a development build. No second reader has tried this fix yet.
+
+## What it cost
+
+On a node whose read hangs, an answer in lines with old entries stays open until `wait_ms` is over. An entry can be `overloaded` in one line and `saved` in a later one, whose seal can be older than those before it.
 
 ## What is left
 
-All of it. A missing receipt takes reads of over half a second, on every node that the gauge asks, and a kernel that does not keep what was read until the next try.
+The late first line, on a disk whose reads each take under 0.3 s. `known_issue_a_first_line_comes_at_once_though_reads_are_slow` shows it, and no fix has been tried.
+Now that the search goes on, that line could always be sent after a second. But a gauge that hears `overloaded` soon hands its whole run in again, so that must first be tried with thousands of gauges after an outage.

@@ -22,7 +22,7 @@ pub mod path {
     ///
     /// With `Accept: application/x-ndjson` the answer is always 200, and comes as lines: one at once,
     /// which tells a sensor that its request arrived, then one whenever more entries are settled. It ends
-    /// when none is waiting or the wait is over. Each line is a whole `Submitted`.
+    /// when none is waiting or being looked for, or the wait is over. Each line is a whole `Submitted`.
     pub const SUBMIT: &str = "/v1/entries";
     /// `GET` with a [`LogQuery`](super::LogQuery), for a [`LogPage`](super::LogPage).
     pub const LOG: &str = "/v1/log";

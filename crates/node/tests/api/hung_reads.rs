@@ -23,6 +23,8 @@ struct Faults {
     reads_hang: AtomicBool,
     /// Reads that hang already go on doing so.
     later_reads_pass: AtomicBool,
+    /// Each read takes 0.7 s.
+    reads_are_very_slow: AtomicBool,
     writes_hang: AtomicBool,
     reads_are_slow: AtomicBool,
     hung_calls: AtomicUsize,
@@ -48,6 +50,7 @@ impl Drop for Switch {
     fn drop(&mut self) {
         self.0.reads_hang.store(false, SeqCst);
         self.0.reads_are_slow.store(false, SeqCst);
+        self.0.reads_are_very_slow.store(false, SeqCst);
         self.0.writes_hang.store(false, SeqCst);
     }
 }
@@ -88,6 +91,9 @@ impl DiskFile for Hanging<Arc<dyn DiskFile>> {
         }
         if self.1.reads_are_slow.load(SeqCst) {
             thread::sleep(Duration::from_millis(100));
+        }
+        if self.1.reads_are_very_slow.load(SeqCst) {
+            thread::sleep(Duration::from_millis(700));
         }
         self.0.read_at(offset, buffer)
     }
@@ -254,8 +260,7 @@ fn a_first_line_comes_at_once_though_a_read_hangs() {
 
 /// The read ends just after the first line, with nearly all of the wait still to come.
 #[test]
-#[should_panic(expected = "no line had the receipt")]
-fn known_issue_an_old_receipt_comes_in_a_later_line_once_a_slow_read_ends() {
+fn an_old_receipt_comes_in_a_later_line_once_a_slow_read_ends() {
     let (rig, switch) = restarted(Limits::default());
     switch.0.reads_hang.store(true, SeqCst);
     let body = submission(&[old_entry(&rig.valley, 1)]);
@@ -289,6 +294,53 @@ fn a_receipt_at_hand_is_not_held_to_the_end_of_the_wait_for_a_hung_read() {
     let outcomes = rig.submit(&entries, 6000).1.outcomes;
     assert!(outcomes[0] == Outcome::refused(Reason::Overloaded) && outcomes[1].has_proof());
     assert!(began.elapsed() < Duration::from_secs(6), "the receipt waited for the disk");
+}
+
+#[test]
+fn a_slow_disk_gives_its_old_receipt_in_a_later_line() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_are_very_slow.store(true, SeqCst);
+    let entry = old_entry(&rig.valley, 1);
+    let body = submission(std::slice::from_ref(&entry));
+    let last = lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &body)).last().unwrap();
+    let [Outcome::Saved(logged)] = &last.outcomes[..] else { panic!("no receipt came: {last:?}") };
+    assert_eq!(logged.entry, entry);
+    logged.clone().with_seal(last.seal.unwrap()).verify(&rig.valley.roster).unwrap();
+}
+
+#[test]
+fn a_search_that_stalls_holds_up_no_new_receipt_and_gives_its_own_under_its_own_seal() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_hang.store(true, SeqCst);
+    let body = submission(&[old_entry(&rig.valley, 1), rig.reading(1, 1, 0)]);
+    let mut lines = lines::<Submitted>(rig.post("?wait_ms=30000", LINES, &body));
+    let mut receipt_of = |place: usize| {
+        let line = lines.find(|line| line.outcomes[place].has_proof()).expect("no receipt came");
+        let Outcome::Saved(logged) = line.outcomes[place].clone() else { panic!("{line:?}") };
+        logged.with_seal(line.seal.unwrap()).verify(&rig.valley.roster).unwrap();
+    };
+    receipt_of(1);
+    drop(switch);
+    receipt_of(0);
+    assert_eq!(lines.next(), None);
+}
+
+#[test]
+fn lines_end_with_the_wait_though_a_read_hangs() {
+    let (rig, _switch) = with_hung_reads();
+    let body = submission(&[old_entry(&rig.valley, 1)]);
+    let lines = lines::<Submitted>(rig.post("?wait_ms=2000", LINES, &body));
+    assert_eq!(Vec::from_iter(lines.map(|line| line.outcomes)), [[Outcome::refused(Reason::Overloaded)]]);
+}
+
+#[test]
+fn an_answer_with_no_receipt_at_hand_gives_a_disk_that_has_gone_on_the_whole_wait() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_are_very_slow.store(true, SeqCst);
+    let entries = [1, 2].map(|number| old_entry(&rig.valley, number));
+    let began = Instant::now();
+    let (code, _) = rig.submit(&entries, 2000);
+    assert!(code == 200 || began.elapsed() >= Duration::from_secs(2), "a slow disk was given up early");
 }
 
 /// The next entry fills a piece. A store without threads leaves the writing to the protocol's.
