@@ -39,6 +39,9 @@ A second reader slowed every read of four real nodes, and started `gauge.c` on 3
 
 So the stall is gone on real nodes too, but a gauge does not keep up with disks that slow, as it does in the scripted test. The test that was an expected failure is unchanged but for its name.
 
+The limit of 0.3 s for one read, which [kept old receipts from gauges over HTTP](bug-o9-old-receipts-on-slow-disks.md), is not the cause. A request over CoAP asks for one receipt, and always had its whole wait.
+A like trial, in a log of 20,030 entries, gave the same times before and after that was fixed. At 200 ms a read, the first of 30 readings was settled after 33 and 32 s, and the last after 41 and 40 s. At 400 ms the first took 41 s both times, and the last 57 and 58 s.
+
 ## What it cost
 
 After slow disks or an outage, a liar can hold an old receipt for over 5 s, where it had 1.5 s, and for longer while it gives others, until it has needed 64 repeats too many. Nodes that are not upgraded ignore the option.

@@ -36,7 +36,7 @@ The protocol's thread now makes no call to the disk after its start:
 - **Mending** is a job, and the jobs open the files that they use.
 - A read or a write that hangs is timed like a sync. The node is `disk_stuck` after 5 s, and stops with its message after five minutes. A stop waits 10 s for all its threads together.
 
-Once a scan has stood in one read for 0.3 s, a line is sent after its first second, and receipts that are at hand after half of the wait. The old entries are then `overloaded`. A disk that is only busy is waited for as before,
+Once a scan has stood in one read for 0.3 s, a line is sent after its first second, and receipts that are at hand after half of the wait. The old entries are then `overloaded`, but their search goes on, and a later line has what it finds. A disk that is only busy is waited for as before,
 since after an outage thousands of gauges need their old receipts. Over CoAP, `/w` acknowledges an old entry after 0.1 s. After 1.5 s it and `/r` give the node's word, as documented, and the firmware then asks another node.
 
 ## The test
@@ -78,14 +78,15 @@ A third reader tried what that one had left:
 - **A clean stop with writes queued,** on four real nodes, once each. With 0.2 s for each write of the log, the node exited with 0 after 8 s, and its folder passed the audit with all 10,003 entries.
   With 1 s it gave up after 40 s with its message. The folder was sound, and the node had all 20,003 entries again when it was started with its peers paused.
 - **The limit of 0.3 s, with every node's reads slow.** A gauge and `submit` asked for the oldest receipts of 20,003. With each read slow only the first time, as behind the kernel's cache, they took as long as with `65501da`:
-  4.2 s at 0.7 s a read. With nothing cached, they got them at 0.25 s and 0.4 s a read, and not at 0.7 s. That is among the costs below.
+  4.2 s at 0.7 s a read. With nothing cached, they got them at 0.25 s and 0.4 s a read, and not at 0.7 s. That was a new bug, the half of [O9](bug-o9-old-receipts-on-slow-disks.md) that is fixed.
+
+A fourth reader went through the new order of reads for peers, by reading alone, and found no fault. The queue is reordered only between two reads, so no piece can go to the wrong request, and one peer's requests keep their order.
+A liar that has had a read goes behind every peer that was waiting, so nobody starves. The table of turns has one row for each node, and choosing costs one pass over the queue, as joining it does.
+One read for each liar can still outlast a peer's first wait: 333 liars at 3 ms a read take 1 s. The peer waits longer after each second failure, up to nine times as long.
 
 ## What it cost
 
 A node has three more threads, and a read for a peer takes one more step. On a slow disk each liar can put one read ahead of a correct peer's. One read that hangs for five minutes now stops a node that could still have voted.
 Firmware from before this fix takes the node's word for silence, and leaves when its own time is up. The simulator still writes and reads pieces at once, so only the tests above and real nodes run the new jobs.
-
-A disk whose every read takes 0.7 s is taken to hang, so an old receipt comes only at a later try, from what the kernel has cached meanwhile. If every node is that slow and caches nothing, none comes while it lasts:
-a gauge still waited after 20 s, where it had taken 8 s with `65501da`. Its readings are in the log and in its spool all that time. That is the open bug [O9](bug-o9-old-receipts-on-slow-disks.md).
 
 `tidewatch_disk_free_bytes` can be 2 s old, and stands still while the scrub's read hangs. A node that is paused in the middle of a turn for over 5 s refuses clients until that turn has ended.
