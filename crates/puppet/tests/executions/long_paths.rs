@@ -127,3 +127,24 @@ fn a_node_that_ran_late_at_its_turn_shows_no_ticket_afterwards() {
     node.wait_ms(10_000);
     assert_ne!(node.status().authors[0], Some(node.me));
 }
+
+/// Whether the node passes certificates on to a peer, in each of 20 rounds in which it hears such a request from that peer.
+fn is_served_despite(request: impl Fn(Round) -> Message) -> Vec<bool> {
+    let mut node = Puppet::serving(JOINED);
+    let peer = node.peers()[3];
+    let is_served = |round| {
+        node.hear(peer, &request(round - 1)).unwrap();
+        node.said.clear();
+        node.seal_round(round, &[], &[]);
+        node.wait_ms(100);
+        node.said.iter().any(|(to, said)| *to == peer && matches!(said, Message::Certificate(_)))
+    };
+    (NEXT..NEXT + 20).map(is_served).collect()
+}
+
+#[test]
+#[should_panic(expected = "a replay is honoured")]
+fn known_issue_a_replayed_hush_keeps_no_node_out_of_the_rounds() {
+    let is_served = is_served_despite(|_| Message::Hush);
+    assert!(!is_served[0] && is_served[10..].contains(&true), "a replay is honoured: {is_served:?}");
+}

@@ -105,6 +105,12 @@ fn known_issue_authors_change_in_time_on_long_round_trips() {
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
+fn known_issue_authors_that_die_soon_after_a_pause_are_replaced_in_time() {
+    assert_timely("pause-then-death", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
 fn known_issue_an_ambush_delays_no_reading() {
     assert_timely("small-ambush", OFTEN);
 }
@@ -136,7 +142,7 @@ fn known_issue_a_siege_delays_no_reading() {
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_backlog_on_thin_links_delays_no_later_reading() {
-    assert_timely("thin-backlog", OFTEN);
+    assert_timely("thin-backlog", SOMETIMES);
 }
 
 #[test]
