@@ -42,6 +42,9 @@ A peer that has replied now counts either way. The test is `liars_that_ask_to_be
 That reader also compared 18 seeds with `65501da`. With a thin node that the quorum comes to need, all miss in both, and are seen sooner now. With two thin nodes and two fickle liars, 6 miss against 5.
 When two nodes of seven turn far, with 60 ms of jitter, 2 miss against 4, though the worst was seen after 4.0 s against 3.4 s. Those two were not traced.
 
+A third reader found that **a hush can be replayed.** The link lets any datagram be replayed, and `Hush` had nothing in it to tell its age. A trial build took some peers as asking all the time, on seven nodes with round trips of 60 to 140 ms and a fifth lost.
+With two, three, five or all such peers, the median p99 of five seeds rose from 0.5 s to between 1.2 and 1.9 s. When two authors also died it rose from 1.0 s to between 2.1 and 2.6 s, and 6 of those 20 runs missed, at up to 5.1 s. Nothing but time was lost.
+
 ## What it cost
 
 Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs a hushed node waits up to 0.5 s for it, and for its fetch.
@@ -49,4 +52,5 @@ Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs
 ## What is left
 
 [`flapping`](../scenarios/known-issues/flapping.toml) still misses in about one seed of thirty, and in every seed at half that bandwidth, which is [its expected failure](expected-misses.md). Valleys of over 128 nodes have neither part of the fix, since a node there hears from few peers, and would have to ask a thousand.
+A replayed hush is honoured, as `known_issue_a_replayed_hush_keeps_no_node_out_of_the_rounds` shows.
 A follower asks several nodes, so one late node does not delay a gate.

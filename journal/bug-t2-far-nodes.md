@@ -82,8 +82,9 @@ To have a far author resign was tried, and made all three valleys worse, since t
 A second reader found that **the kept rounds tripled the processor time** of a simulated valley of seven with quick rounds, from 1.4 to 4.2 s. Every step weighed them all, and every new certificate shed them all again.
 They are now weighed once for each seal, and shed once. That took a debug build from 6.4 to about 3.8 s with the same latencies. It was measured with a profiler, and has no test.
 By reading, the 512 KiB count only whole vertices, so liars can add parts of vertices, but no more than reach the node in about 3 s.
+A third reader ran seven scenarios, three of them with liars, in three seeds each, with and without that saving. Their latencies and bytes were the same.
 
-That reader ran the outside check's `far` once, with a debug build, 30 gauges and two cores that were never idle. One stage of nine missed, at 3.08 s, with five far nodes of thirteen and an author restarting. Nothing else broke, and memory peaked at 32 MB.
+The second reader ran the outside check's `far` once, with a debug build, 30 gauges and two cores that were never idle. One stage of nine missed, at 3.08 s, with five far nodes of thirteen and an author restarting. Nothing else broke, and memory peaked at 32 MB.
 Whether the first fixes had made that plan worse was not settled. The first cause above is one way in which they could have.
 
 ## What is left

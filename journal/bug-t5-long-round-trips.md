@@ -51,6 +51,10 @@ Nodes sent up to twice the bytes. `small-lurk` missed in 9 seeds against 7, `sma
 One run of the outside check's `jitter`, with a debug build on two busy cores, missed only where every link takes 300 ms, at 3.02 s.
 After the mend, 21 shipped scenarios were cut to seven nodes and at most 30 s, and run in six seeds. The 18 that passed at `65501da` still did. Each planted bug of these fixes was put in by hand, and its test failed.
 
+A third reader measured that last case. On round trips of 300 ms with a fifth lost, one author paused for a second, and two died 7 s later. Of 18 seeds, 17 missed, with a median of 3.5 s and a worst of 4.0 s, where none misses without the pause.
+At 240 ms, 8 missed, and at 200 ms none. At `65501da` all of seven seeds missed at 300 ms, with a median of 4.0 s, so the mend gives back part of a gain and no more.
+Loss alone did not bring the patience about: with the deaths after 42 s, none of seven seeds missed.
+
 ## What it cost
 
 At 300 ms a node sends 72 kB/s, where it sent 47. Little changes where round trips are under 50 ms. An author whose process pauses for 0.4 s or more is dismissed sooner on long paths than it was, about once a minute at most.
@@ -58,4 +62,4 @@ At 300 ms a node sends 72 kB/s, where it sent 47. Little changes where round tri
 ## What is left
 
 At 600 ms the promise leaves five round trips. It takes 1.6 to find the author silent, and each of the dismissal, the nil, the ticket, the vertex, its echo and its seal needs a hop at least, before any loss or wait for offers.
-[`all-far`](../scenarios/known-issues/all-far.toml) is an expected failure. Valleys of over 16 nodes take no direct ways, and those of over 128 probe no author.
+[`all-far`](../scenarios/known-issues/all-far.toml) is an expected failure, and so is [`pause-then-death`](../scenarios/known-issues/pause-then-death.toml), since one pause or one liar takes the shorter timeout away for a minute. Valleys of over 16 nodes take no direct ways, and those of over 128 probe no author.

@@ -45,6 +45,8 @@ The test is `an_author_that_dies_as_a_storm_ends_is_usually_replaced_in_time`.
 
 A second reader traced four seeds that took up to 11 s. In each, a node showed a better ticket long after its turn, in three of them after it had itself echoed the rival's vertex. A node of the bare quorum then gave the newcomer its doubled waits.
 A node that was running late at its turn stood as soon as it had caught up. It now lets that term pass, as one with a lane does. The worst of 31 seeds fell from 10.9 to 4.4 s. The test is `a_node_that_ran_late_at_its_turn_shows_no_ticket_afterwards`.
+By a third reading, that only withholds a ticket, so it cannot touch safety. Such a node still stands where nobody else has, so it stalls no election. Liars win more often while correct nodes run late.
+That reader paused five or all of seven nodes again and again during an election. Of 14 runs one missed, at 4.3 s, and one at `65501da`, at 3.0 s.
 
 ## What is left
 

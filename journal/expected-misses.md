@@ -33,3 +33,30 @@ No test now has more than 127 seeds. Those whose files seldom miss make them har
 
 So these tests no longer show the rare miss of the file itself. `sim/tests/long_paths.rs` guards what was gained on each of those files but `first-jitter`, and on `satellite-three`.
 Its tests of `deadly-squall` and `end-of-a-storm` took the median of five seeds. With one seed in six over the limit, that fails once in thirty times that the seeds are dealt anew, so they now take eleven.
+
+## A reading of the harsher tests
+
+A reader who wrote none of them compared the simulator's tests and scenarios with `65501da`.
+
+- **No ordinary test was loosened.** None has another limit, timing, workload or seed. Three expected failures of radio gauges became ordinary tests with the same assertions.
+  The squall and the storm also pass in their first five seeds, so the eleven hide no failure. The drills' clients now take old answers, which is outside the simulator, and was not judged.
+- **The harsher cases are within the promise's terms.** None loses more than a fifth, or has more than f nodes lying or away. `hamlet` and `rising-hamlet` have less than the 10 Mbit/s that [operating](../docs/operating.md) asks for,
+  and most have longer round trips than its 140 ms, but the promise names neither. `flapping` is of serving what is saved, as before. `false-base` and `far-call` are made harsher too, with hops of 100 to 140 ms.
+- **Six of seven need the cause that they name.** Each but `flapping` was run again with that cause taken out, in nine seeds.
+
+| Harsher test | Seeds that miss; worst p99 | Taken out | Seeds that then miss |
+|---|--:|---|--:|
+| `first-jitter` | 2; 5.6 s | the first 8 s of a run of 20 s | 0 |
+| `satellite-one` | 6; 5.0 s | the satellite | 0 |
+| `flood-at-once` | 6; 3.8 s | the one instant | **3** |
+| `hamlet` | 7; 8.1 s | the deaths, or the thin links | 0 |
+| `rising-hamlet` | 3; 8.9 s | the thin links | 0 |
+| `flapping` | 9; seen after 5.5 s | not run | |
+| `false-base` | 1; 6.9 s | the liars | 0 |
+| `far-call` | 5; 3.2 s | the liars | 0 |
+
+So the harsher `flood-at-once` also shows a wider miss, which the README now names. With its readings spread evenly, 4 of 16 seeds miss, against 12 at `65501da`, but the worst takes 9.4 s against 4.5 s. That seed was not traced.
+The two hamlets now fill their links, so they show [T8](bug-t8-backlogs-on-thin-links.md) as much as T10. An expected failure that is harsher asks more of a fix, but can stay red for another cause than the file's.
+
+`thin-backlog` now misses in 3 of 18 seeds, so its test has 127 and not 31. In `deadly-squall`, 5 of 18 seeds have a p99 over 3 s, so its median of eleven will fail about once in twenty times that the seeds are dealt anew.
+The README's figures were compared with 9 or 18 seeds of 20 files and of the harsher cases, and corrected where they differed. Those of T11, T12, T13, T15 and U4, and the rates of the rare misses, were not measured again.
