@@ -133,7 +133,7 @@ fn is_served_despite(request: impl Fn(Round) -> Message) -> Vec<bool> {
     let mut node = Puppet::serving(JOINED);
     let peer = node.peers()[3];
     let is_served = |round| {
-        node.hear(peer, &request(round - 1)).unwrap();
+        assert_eq!(node.hear(peer, &request(round - 1)), Ok(()));
         node.said.clear();
         node.seal_round(round, &[], &[]);
         node.wait_ms(100);
