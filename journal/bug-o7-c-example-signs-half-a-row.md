@@ -50,7 +50,11 @@ Of 1,515 rows in a new run, 19 were in the pipe and one was on its way, and all 
 A third reader filled tmpfs and ext4 under the gauge, and gave it a page at every second start. It lost 10 and 9 rows of 300: the disk took a part of a slot, and the next start took the noted row for stored.
 A slot that fails is now cut off again, and none was lost. The case "a full disk in the middle of a slot" fails without that. After each of 200 kills, `SPOOL.line` was put back to an earlier state, as by a power cut. No row was false or doubled.
 
-That reader found both changed tests as strict. The case on a pseudo-terminal has its old input, and wants the true value. The outside check's `keptOnce` still wants as many rows as were called recorded, and now excuses only one row for each power cut beyond those in the pipe.
+A fourth reader had the disk take 0, 1, 100 or 191 bytes of a slot, or all of it and fail the sync, at the first slot and the third, three starts in a row. Each row was stored once.
+But a kill just before the slot was cut off still lost the row. A start now records the noted row if the file ends within its slot, since that was never whole and so never sent. The slot's own number is closed as lost.
+The note is now cleared before a row is called recorded. The case "a kill on a full disk in the middle of a slot" fails without that mend, which nobody else has yet tried to break.
+
+That third reader found both changed tests as strict. The case on a pseudo-terminal has its old input, and wants the true value. The outside check's `keptOnce` still wants as many rows as were called recorded, and now excuses only one row for each power cut beyond those in the pipe.
 
 ## What it cost
 
