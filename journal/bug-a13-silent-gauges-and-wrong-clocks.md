@@ -33,6 +33,7 @@ The follower needs the option too. It answers a challenge only while that is dat
 with nothing but the log they cannot pass it. `nodes_whose_clocks_are_ahead_cost_only_the_wait_for_the_next_reading` is for honest users, and for a clock that is set back.
 `a_follower_whose_clock_is_behind_the_nodes_believes_a_gauge_only_once_it_has_seen_it_report` in `cli/gates.rs` has real nodes, with one and then all of them dated ahead.
 `a_gate_that_challenges_believes_no_old_state_though_its_clock_is_behind` has a real broker, which is restarted once. It dates an old `clear` as a slow clock would see it, and sends that in a flood.
+A further reader found the former expected failure weaker by itself, since it is handed the lag that the follower must find out. The test with real nodes covers that step.
 
 The first case was run on four real nodes, with a follower whose system clock was put back an hour, and a gauge that had died an hour before. The programs of `01c2cc0` and `65501da` said `clear`, and the new one `unknown`.
 

@@ -30,6 +30,9 @@ The expected may now hold only half of all, and those of the addresses that hold
 A third reader drew 20,000 random sets of connections. No vouched one was closed first, nor an expected one that was alone at its address. But once connected gauges held half the places, that one stranger could hold all the rest,
 and newcomers were closed first again. The expected may now hold only half of what no sensor covers. `a_hoarder_that_is_expected_loses_before_a_newcomer_however_many_gauges_are_connected` fails without that.
 
+A fourth reader drew 200,000 sets, with up to 59 gauges and 39 expected connections at one address, up to 19 strangers, and a newcomer. No vouched connection was closed first.
+The newcomer, or an expected one that was alone at its address, went first only if there was no stranger and the hoarder held one connection at most, which looks just like a gauge that connects again.
+
 ## What it cost
 
 Strangers who also hold the expected half need only half as many addresses to have a newcomer closed. Of gauges that connect again all at once, only as many are spared as fill half the places that vouched connections leave.

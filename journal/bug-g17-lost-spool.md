@@ -75,7 +75,7 @@ A gauge that can reach too few of its nodes waits ten minutes before a true wide
 ## What is left
 
 Two cases log a reading twice, and lose nothing. In each, the gauge sees just what it would see in another history, in which it must sign the reading again or lose it. It takes the side that loses nothing.
-Each has a test whose name starts with `known_issue_`.
+Their tests are `known_issue_a_copy_of_a_spool_from_before_a_reading_was_signed_again_doubles_nothing` and `known_issue_a_gap_over_a_saved_reading_doubles_nothing_if_only_a_liar_answers_for_ten_minutes`.
 
 **A copy of the spool is put back that is from before one of its readings was signed again.** A spool that loses both the new copy's slot and its note of what is released is the same. An empty spool is safe.
 In both of these histories the gauge starts on a spool that holds reading X as number 1, and the log holds five other readings, and then X's time and values as number 6.

@@ -76,6 +76,9 @@ Of a burst of 40,000 messages at QoS 0, under 11,000 were read before the librar
 The rest held. A backlog of 50,000 at Mosquitto was logged in 7 to 8 s by a debug build, and in 8 s by the release of `65501da`. Of 30,000 through 26 cut connections, each was logged once and in order. 20,000 acknowledgements came in order.
 The gauge connected anew after 10 s to a broker that fell silent, also in mid-packet, and after 16 s to one that sent 40,000 messages and read nothing.
 
+Another reader checked the smaller table against the library's source. It bounds only what the gauge would publish, and requests to take or leave a topic draw their identifiers outside it.
+The library refuses a stored session with another size, and the gauge's is made anew with the same constant. The test passed 60 times, twelve at a time on one core.
+
 ## What it cost
 
 Each batch of messages takes a second sync, and each batch of acknowledgements one more exchange with the broker. The spool has a new file, which was 117 kB after that run.
