@@ -24,6 +24,11 @@ A reading then ages by that clock as well as by the follower's, with the minute'
 Nodes have never needed right clocks, so a view is not called stale when they differ. A reading that the follower sees come into the log is current by its own clock, and from then on only a *growth* of the difference counts.
 So nodes that are ahead cost the wait for a gauge's next reading after a start, and nothing else. A follower whose clock is set back while it runs is covered too.
 
+That first fix let liars side by turns with one correct node that is ahead: they gave the right time until a reading was in the log, and then that node's, and so held a gate at `unknown`.
+But a pause makes *every* correct node's lead grow. So if a node shows a lead, and the witnesses' answers to a *later* challenge do not bear it out, the excess is that node's own error, and is taken off from then on (`client/src/leads.rs`).
+A node with a right clock never gets an error of more than the `Date`'s coarseness and delay, since the later answers include those of more correct nodes than there are liars. An error shrinks when the node's lead falls below it.
+The rules are unchanged, and the difference still only adds to a reading's age. So no header gives a `clear` that the follower's own clock would not.
+
 A gate on another machine can now challenge its follower. With `--challenge` it publishes a nonce under the secret's MAC, and believes only a state that names it, for no longer than that state's life from the moment when it asked.
 The follower needs the option too. It answers a challenge only while that is dated within 5 s of its own clock, so a stranger can make its states no longer.
 
@@ -51,7 +56,12 @@ Every question was still answered within a second, and neither the state nor the
 A restart of the broker or the follower cost one `unknown`, since a question sends its nonce only once. The empty field is left out of the JSON, so the test that builds a state has the same bytes and is as strict.
 
 The expected failure for the liars was wrong. It gave the rules the very input of `a_follower_whose_clock_is_behind_believes_no_dead_gauge` and demanded the opposite, so no fix could have turned it red.
-The one that replaces it, in `cli/gates.rs`, has a real follower, one node that is always ahead, and one that joins it. No other reader has checked that yet.
+The one that replaces it, in `cli/gates.rs`, has a real follower, one node that is always ahead, and one that joins it. 
+A fourth reader checked that, and agrees. The old test could not go red. The new one fails for its stated reason when the liar has its way, as the first form below showed, and it has real headers. It is now the ordinary test `liars_and_one_node_whose_clock_is_ahead_hold_no_gate`, with the same assertion.
+The design that had been proposed, in which each gauge keeps each node's lead at its last reading, was judged safe but was not built. It does nothing for a reading from before the follower's start, which is that very test's.
+A first form of the mend took some seconds to learn an error, and failed that test in one of four runs. So the last few dates of each node are now kept, and the error is known as soon as a later challenge is answered.
+With its timing unchanged, the test then passed 10 of 10 and 20 of 20 runs side by side on three cores. It needs the node that is ahead to answer before the last challenge that the liar answers truly. Otherwise the follower sees just what a pause would show.
+`a_liar_hides_no_pause_however_the_answers_come` has 200 random runs with a liar, and pauses between two answers to one challenge. Nobody but its author has read this mend.
 
 ## What it cost
 
@@ -67,7 +77,7 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
   A follower that starts at 13:01 reads the same log, since seals bear no time. To refuse both would close every gate at each restart until its gauges report again, which is what `--from end` does. Times in seals were not tried.
 - **A gate without `--challenge` whose clock is behind** (`known_issue_a_gate_that_only_listens_…`). If its clock is an hour behind and all messages are held up for an hour, it sees just what it sees when all is well.
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
-- **Liars who side by turns with a correct node that is ahead** (`known_issue_liars_and_one_node_…`). They give the right time until a reading is in the log, and then that node's, and the gate says `unknown`. This came with the fix, and errs on the safe side.
-  Never letting the nodes' time go back would bound it, but nodes that were once ahead would then hide a later pause of the follower, and so allow a false `clear`.
-  A fix is possible, and has not been built. A pause makes *every* correct node's lead grow. So each gauge should keep each node's lead at its last reading, and age only by a growth that more nodes show than could be liars.
+- **Liars who have sided with a correct node that is ahead ever since the follower started** can stop doing so just as its clock stops, and so hide a pause as long as that lead (`known_issue_a_liar_who_has_always_sided_…` in `leads.rs`).
+  The follower then goes by its own clock, as it did before any fix. The first fix had this too. Keeping each node's lead with each gauge would mend it.
+- Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer.
 - The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before.

@@ -11,6 +11,7 @@ pub mod audit;
 mod client;
 mod follower;
 mod http;
+mod leads;
 mod panel;
 mod policy;
 mod reader;
