@@ -115,6 +115,13 @@ The ceiling that is built in one pass was set against the one before it on 4,800
 That reader also tried to end the false alerts of readings that come newest first, by beginning an empty window at the second jump back in a row. For all rules it ended 9 false alerts and lost 10 true ones, in 4,800 logs.
 For rises alone it brought the 57 down to 42. But in 5 of those 1,500 logs the gate then lacked an `alert` in a true flood, which a false rise had happened to raise. So neither was taken.
 
+A fourth reader broke the mend for a wild time ahead in two ways.
+
+- **One held-back reading before the wild time** hid the start of the silence, and the all-clear again came five minutes after 35 mm. A step back now counts as such a start too, and `a_wild_timestamp_among_readings_that_were_held_back_gives_no_all_clear` fails without that.
+  Against the rules before it, 18,000 logs of the first model and 12,000 of the second had no new `clear` or all-clear in a flood, and lost no `alert`. In the first model one more log had a false alert.
+  In the second, `verify` derived every document of `01c2cc0` and `65501da` whose reading was no copy. In about a third of those logs the memory was also stored and read back at each reading, which changed no document or state, and `verify` derived the same documents.
+- **More than eight stretches of time** make the rules forget the silence. That is not mended, and is below.
+
 ## What it cost
 
 The bookmark has a third format. The first two are still read, and an older program refuses the third. A gauge in order takes no more than before, and `memory_and_evidence_are_bounded` is unchanged. One whose times jump about takes up to 80 kB for each rule.
@@ -145,6 +152,9 @@ Each has a `known_issue_` test in `rules.rs`, and is a log that two histories sh
   With the old readings forgotten, it is the log of two histories that overlap. The state waits, by the follower's clock.
 - **A gauge whose clock is set back in a flood stays high,** and can make up an agreement (`a_gauge_that_came_down_after_its_clock_…`). This came with the fix, and is of the kind that makes 224 false alerts of `01c2cc0`'s 144.
   It is the log of A7, where the low readings are a history and the agreement must have its alert. So to undo it would bring back the worse bug.
+
+A wild time in a flood, and then a backlog of over 40 readings from before seven or more silences, can give an all-clear too soon (`a_wild_timestamp_and_a_backlog_from_before_many_silences_…`), though in that test the gate does not say `clear`.
+The flood's stretch is then the furthest of nine, and is dropped. It was so before the mend too. No mend was tried: joining it to its neighbour would make new readings look like copies, which can lose alerts.
 
 Readings that come newest first can raise a false alert (`a_river_that_falls_slowly_…`, `rain_that_comes_newest_first_…`), since each step back is also followed as a clock that was set back. That is more frequent than under `65501da`.
 It may well be mendable, and the tries above failed. A mend must first give the held-back readings a window of their own, in their own order.

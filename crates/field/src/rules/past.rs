@@ -140,10 +140,10 @@ impl Past {
         self.recent.iter().zip(self.recent.iter().skip(1)).any(|(one, next)| one.0 == next.0)
     }
 
-    /// The times after which the gauge may have fallen silent.
+    /// The times after which the gauge may have fallen silent, or gone back to earlier ones.
     pub(super) fn silences(&self, rule: &Rule) -> impl Iterator<Item = u64> {
         let pairs = self.recent.iter().zip(self.recent.iter().skip(1));
-        let recent = pairs.filter(|(one, next)| next.0.saturating_sub(one.0) > rule.silent_after_ms);
+        let recent = pairs.filter(|(one, next)| next.0 < one.0 || next.0 - one.0 > rule.silent_after_ms);
         recent.map(|(one, _)| one.0).chain(self.spans.iter().map(|(_, last)| *last))
     }
 
