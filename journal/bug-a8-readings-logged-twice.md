@@ -55,7 +55,10 @@ A third reader looked for false documents that `verify` passes, and found one ki
 That is now `UNVERIFIED` (`a_flood_that_was_dated_ahead_bears_out_no_older_followers_alert`). In 14,400 logs with wrong clocks and held-back readings, about 30 had an earlier version's document that passed and was false by the model's truth, before that mend.
 The six that were read had a clock that was wrong unseen, or a rise across a silence, so that the present rules took the gauge to be in the same state. An exit code of 0 says that a follower could have written the document and that the log bears out its state. It does not vouch for an earlier version's figure.
 
-That reader checked `an_alert_that_only_the_rules_of_65501da_gave_is_verified`. Its log and assertion were unchanged, so it was as strict as before. But it demanded only that the alert be derived, and passed on a mismatch of receipts. It now also demands the figure and the readings cited.
+A fourth reader broke that mend. The same 36 mm passed if they came before the gauge had been low for a whole window. Now no earlier version's alert is borne out by a flood that is dated after its reading (`a_flood_that_was_dated_ahead_bears_out_…_before_the_gauge_is_down_either`).
+A true one of that kind is `UNVERIFIED` too, unless the present rules give the same document. In 12,000 logs no document of either version was refused whose reading was no copy.
+
+The third reader checked `an_alert_that_only_the_rules_of_65501da_gave_is_verified`. Its log and assertion were unchanged, so it was as strict as before. But it demanded only that the alert be derived, and passed on a mismatch of receipts. It now also demands the figure and the readings cited.
 The flood within a forgotten one was not tried again. A filter of each flood's readings could tell it from a history, but would change the bookmark.
 
 ## What it cost

@@ -117,6 +117,8 @@ impl RuleMemory {
         match (alert.clears, rule.agree) {
             (Some(_), None) => is_down(&sensor),
             (Some(_), Some(agree)) => rule.gauges.keys().filter(|it| !is_down(it)).count() < agree,
+            // Nor does a flood that is dated after the reading.
+            (None, _) if self.high.get(&sensor).is_some_and(|high| high.is_history(alert.at)) => false,
             (None, _) => alert.gauges.iter().all(|(sensor, _)| may_be_high(sensor)),
         }
     }
