@@ -93,6 +93,32 @@ fn neither_loss_nor_liars_that_name_a_round_to_come_keep_a_log_from_being_curren
 }
 
 #[test]
+fn liars_that_name_the_last_round_of_all_in_every_poll_are_left_out_each_time() {
+    let mut node = asked();
+    for _ in 0..5 {
+        let asked = hellos(&mut node);
+        answer(&mut node, &asked[..2], Round::MAX);
+        answer(&mut node, &asked[2..], JOINED);
+        assert_eq!(node.log_age(), Time::ZERO);
+        node.wait_ms(2_000);
+        node.want_current();
+    }
+}
+
+/// Each poll is then good for just half a second, but a reader that waits is answered within 2 s.
+#[test]
+fn a_log_that_stays_nearly_5_s_behind_is_current_for_a_moment_after_each_poll() {
+    let (mut node, mut current) = (Puppet::serving(JOINED), Vec::new());
+    for round in NEXT..NEXT + 150 {
+        poll(&mut node, round + 45);
+        node.seal_round(round, &[], &[]);
+        current.push(node.log_age() < OLD);
+    }
+    assert!(!current[..45].contains(&true));
+    assert!(current[45..].windows(20).all(|two_seconds| two_seconds.contains(&true)));
+}
+
+#[test]
 fn a_log_that_stays_2_s_behind_is_current_all_the_while() {
     let mut node = Puppet::serving(JOINED);
     for round in NEXT..NEXT + 100 {

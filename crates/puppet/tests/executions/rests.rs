@@ -213,6 +213,7 @@ fn a_poll_and_the_seal_of_the_round_that_it_names_make_a_log_current_after_a_res
     node.want_seal();
     node.wait_ms(10);
     poll(&mut node, NEXT);
+    assert!(node.log_age().as_secs() >= 15);
     node.seal_round(NEXT, &[reading(0, 1)], &[]);
     assert_eq!(node.log_age().as_secs(), 0);
 }
