@@ -100,7 +100,7 @@ That reader built the poll, and set aside two cheaper kinds of evidence.
 - *The node's own vote in a seal* shows when that copy of the seal was made, and not that the valley had no later one. Whoever holds the other votes can add it at any time.
 - *A sample of peers* cannot tell the cases apart. Up to 2f nodes can be liars or behind while the valley goes on, and only 2f+1 need answer when all is well.
 
-The poll was run on real nodes, on loopback with no added delay. So far only its author has tried to break it.
+The poll was run on real nodes, on loopback with no added delay.
 
 - In the case of the ten nodes, the first answered 503 while it heard only the second, and never gave an old number. It gave the true 6 for a while, after a moment in which the filter was being changed.
 - On four resting nodes at 20% loss, none of 8,277 requests was refused, and the slowest took 0.1 s.
@@ -109,7 +109,28 @@ The poll was run on real nodes, on loopback with no added delay. So far only its
 - After each outage of four nodes, and each cut of one, in which a request had been refused, the next was answered.
 - The outside check's plan `behind` passed three times on four nodes. The last run, with the minute of polls for a gauge, had 61 such refusals.
 
-Long links, real valleys of 1,000 nodes and valleys with older programs were not tried.
+A second reader of the poll checked its argument and tried the following, and found no old answer and no lasting refusal.
+
+- **Liars.** Two of seven that name the last round of all, in every poll, are left out each time: `liars_that_name_the_last_round_…`. By reading, liars that name a round which the node has entered make it wait for that round's seal, which it calls for.
+  The argument counts a node that has rejoined from an old disk as remembering its votes up to the height that it was told. That case was only read.
+- **A log 4.5 s behind** is current for a moment in every 2 s, which is within a reader's wait: `a_log_that_stays_nearly_5_s_behind_…`.
+- **A stranger that asks every node.** In a scratch build of the simulator every node polled all the time, in 21 scenarios of up to 100 nodes. The only refusals were two in the stall of `needed-laggard`.
+  Four known issues failed as they do without polls, and `idle` sent 8 kB/s a node, over its limit of 3. Among 400 idle nodes it was 23 kB/s. The other 16 passed.
+  With `bare-quorum` cut down to 100 nodes and 30 s, only liars refused, but that run was stopped before its verdict. A run of 1,000 nodes was stopped too, and shows nothing.
+  By arithmetic, the answers to such polls can take about half of what a peer may have in short replies, among 1,000 nodes on 10 Mbit/s.
+- **`/l` on long links.** A script asked four real nodes in turn, as a gauge does, with all links between the nodes delayed, in seven runs. With a round trip of 0.6 s and 20% loss the first node always answered.
+  With 1.2 to 2.2 s and 5 to 20% loss, at rest or busy, and with one node dead or none, a whole lap was refused in five runs of six, but never two laps in a row. The firmware itself was not run.
+- **Clients.** None of Tidewatch's own reads `Tidewatch-May-Be-Old`. `submit` and `tail --once`, of this program and of `65501da`, worked on resting nodes whose pages had it.
+- **The outside check** passed `lull`. It broke only limits of time in `rest` and `far`, on full cores, and `far` did so without the poll too: see [runs 129 to 134](outside-check.md#at-65501da-with-wider-plans).
+
+That reader also checked the changed tests. Each old one demanded that seals alone make a log current, which is the bug, so they were wrong.
+
+- The helper `current` keeps its limit, and `seals_after_a_cut_…` is stricter: the second seal must not do either, and a poll must.
+- `seals_whose_entries_the_log_lacks_…` would pass for any program without its new polls. With them it fails if missing entries are ignored, which was tried.
+- `a_poll_and_the_seal_of_the_round_…` would have passed had the poll alone been enough. It now demands that the log be old between the two.
+- The mutant that was replaced edited code that is gone. Its two successors were planted by hand, and the tests that they name failed.
+
+Real valleys of 1,000 nodes were not tried.
 
 ## What it cost
 

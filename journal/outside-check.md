@@ -208,6 +208,12 @@ Each run was made once. Three to five at a time shared eight cores, on a machine
 | 126 | `6107ec2` | `behind -gauges 60` | 4 | 16 | passed |  |
 | 127 | `662cbe7` | `field -gauges 20` | 4 | 17 | passed |  |
 | 128 | `662cbe7` | `upgrade -gauges 20 -earlier 65501da` | 4 | 11 | passed |  |
+| 129 | `109545f` | `lull` | 4 | 21 | passed | The first run of this plan with N1's poll. Runs 129 to 134 shared four cores with other work, and 129 to 132 and 134 had the poll applied to a slightly earlier commit |
+| 130 | `109545f` | `rest` | 4 | 21 | broke coap-in-time, in-time | **T12:** the breaches shown were in bursts of 4,000 readings, with the cores 0 to 7% idle and the checker up to 0.24 s late |
+| 131 | `109545f` | `far -gauges 40` | 4 | 21 | broke timely | **T2:** six stages of nine, and 9.5 s at worst |
+| 132 | `109545f` | `far -gauges 40` | 4 | 21 | broke timely | Beside run 133, to compare. **T2:** four stages, and 5.5 s at worst |
+| 133 | `109545f`, with the poll taken out | `far -gauges 40` | 4 | 21 | broke timely | **T2:** five stages, and 7.3 s at worst. So the poll is not the cause |
+| 134 | `109545f` | `rest` | 4 | 21 | broke coap-in-time | Run 130 again, in the hope of quieter cores. **T12:** the breaches shown were in the first burst, with the cores 1% idle and the checker 0.3 s late. The slowest `/l` took 1.6 s |
 
 | `audit/run` | Verdict |
 |---|---|
