@@ -116,12 +116,12 @@ A second reader of the poll checked its argument and tried the following, and fo
 - **A log 4.5 s behind** is current for a moment in every 2 s, which is within a reader's wait: `a_log_that_stays_nearly_5_s_behind_…`.
 - **A stranger that asks every node.** In a scratch build of the simulator every node polled all the time, in 21 scenarios of up to 100 nodes. The only refusals were two in the stall of `needed-laggard`.
   Four known issues failed as they do without polls, and `idle` sent 8 kB/s a node, over its limit of 3. Among 400 idle nodes it was 23 kB/s. The other 16 passed.
-  With `bare-quorum` cut down to 100 nodes and 30 s, only liars refused, but that run was stopped before its verdict. A run of 1,000 nodes was stopped too, and shows nothing.
+  With `bare-quorum` cut down to 100 nodes and 30 s, only liars refused, but that run was stopped before its verdict. Runs of `survivors` with 300 and 1,000 nodes were stopped too, and show nothing.
   By arithmetic, the answers to such polls can take about half of what a peer may have in short replies, among 1,000 nodes on 10 Mbit/s.
 - **`/l` on long links.** A script asked four real nodes in turn, as a gauge does, with all links between the nodes delayed, in seven runs. With a round trip of 0.6 s and 20% loss the first node always answered.
   With 1.2 to 2.2 s and 5 to 20% loss, at rest or busy, and with one node dead or none, a whole lap was refused in five runs of six, but never two laps in a row. The firmware itself was not run.
 - **Clients.** None of Tidewatch's own reads `Tidewatch-May-Be-Old`. `submit` and `tail --once`, of this program and of `65501da`, worked on resting nodes whose pages had it.
-- **The outside check** passed `lull`. It broke only limits of time in `rest` and `far`, on full cores, and `far` did so without the poll too: see [runs 129 to 134](outside-check.md#at-65501da-with-wider-plans).
+- **The outside check** passed `lull`, and `upgrade` from `65501da`. It broke only limits of time in `rest` and `far`, on full cores, and `far` did so without the poll too: see [runs 129 to 135](outside-check.md#at-65501da-with-wider-plans).
 
 That reader also checked the changed tests. Each old one demanded that seals alone make a log current, which is the bug, so they were wrong.
 

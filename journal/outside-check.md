@@ -214,6 +214,7 @@ Each run was made once. Three to five at a time shared eight cores, on a machine
 | 132 | `109545f` | `far -gauges 40` | 4 | 21 | broke timely | Beside run 133, to compare. **T2:** four stages, and 5.5 s at worst |
 | 133 | `109545f`, with the poll taken out | `far -gauges 40` | 4 | 21 | broke timely | **T2:** five stages, and 7.3 s at worst. So the poll is not the cause |
 | 134 | `109545f` | `rest` | 4 | 21 | broke coap-in-time | Run 130 again, in the hope of quieter cores. **T12:** the breaches shown were in the first burst, with the cores 1% idle and the checker 0.3 s late. The slowest `/l` took 1.6 s |
+| 135 | `109545f` | `upgrade -gauges 20 -earlier 65501da` | 4 | 21 | passed | The program of run 129 |
 
 | `audit/run` | Verdict |
 |---|---|
