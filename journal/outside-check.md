@@ -260,9 +260,60 @@ The second reader, who wrote neither the checks nor the fixes:
 - **The corrections to new checks,** by reading. A list before a number that the log has passed is complete, so `not-old` is as strict. A follower waits 3 s for a lock, so 3 s could not be met, and no time is promised for it.
   `audit` is not meant to pass nodes that lie, and `whole-rows` only moves a breach to a name of its own.
 
+## At `3162572` and `09d2aa0`
+
+A fourth person, who wrote none of the fixes, repeated the check on release builds. **22 of 23 runs passed. None lost a saved reading, forked a log or logged a forgery.** No check was changed.
+Each run was made once. Up to four at a time shared eight cores, on a machine whose load was up to 80. The run on 49 nodes had those cores to itself, and so had `rest`.
+Between the two commits came the poll that tells a node whether its log is current, and the mend of O9, so the plans that bear on those ran again.
+
+| | Commit | `-plan` | Nodes | Seed | Verdict | Cause |
+|--:|---|---|--:|--:|---|---|
+| 129 | `3162572` | `upgrade -gauges 40 -earlier 65501da` | 4 | 23 | passed |  |
+| 130 | `3162572` | `upgrade -gauges 40 -earlier 01c2cc0` | 4 | 23 | passed |  |
+| 131 | `3162572` | `mistakes` | 4 | 23 | passed |  |
+| 132 | `3162572` | `field -gauges 40` | 4 | 23 | passed |  |
+| 133 | `3162572` | `liars -gauges 40` | 4 | 23 | passed |  |
+| 134 | `3162572` | `known -gauges 200` | 7 | 23 | passed |  |
+| 135 | `3162572` | `disks -gauges 100 -slow` | 7 | 23 | passed |  |
+| 136 | `3162572` | `chaos -gauges 100 -wire` | 7 | 23 | passed |  |
+| 137 | `3162572` | `twins -gauges 150` | 13 | 23 | passed |  |
+| 138 | `3162572` | `relapse` | 4 | 23 | passed |  |
+| 139 | `3162572` | `behind` | 4 | 23 | passed |  |
+| 140 | `3162572` | `wayout -gauges 60` | 7 | 23 | passed |  |
+| 141 | `3162572` | `hung -gauges 150` | 4 | 23 | passed |  |
+| 142 | `3162572` | `dry -wire` | 4 | 23 | passed |  |
+| 143 | `3162572` | `lull -slow` | 7 | 23 | passed |  |
+| 144 | `3162572` | `control` | 13 | 23 | passed |  |
+| 145 | `3162572` | `jitter` | 4 | 23 | passed |  |
+| 146 | `3162572` | `far -gauges 100` | 7 | 23 | broke timely | **T2:** five stages of nine, at 3.0 to 3.4 s, with the cores 56 to 73% idle. One had three far nodes and no restart. **[O10](bug-o10-far-node-stuck-behind.md),** which no check flags: a far node refused its clients for 34 s |
+| 147 | `3162572` | `known` | 49 | 23 | passed | The worst timely p99 was 1.5 s |
+| 148 | `09d2aa0` | `behind -gauges 100` | 4 | 24 | passed |  |
+| 149 | `09d2aa0` | `field -gauges 30` | 4 | 24 | passed |  |
+| 150 | `09d2aa0` | `liars -gauges 30` | 4 | 24 | passed |  |
+| 151 | `09d2aa0` | `lull` | 7 | 24 | passed |  |
+
+| `audit/run` | Verdict |
+|---|---|
+| `-power -seed 23`, at `3162572` | 27 of 27 passed. The worst p99 was 0.24 s, and the slowest resumption 2.7 s |
+
+[O9](bug-o9-old-receipts-on-slow-disks.md) was found by holding the costs in O3's file against the promises, and was shown on the API's test rig. For that, and for O10, this checker read some of the node's source.
+
+**The check's last two changes were read again, and both stand.** `174b17a` only adds conditions to what excuses a refusal, and two stages to `rest`. Its rule for a calm valley lapses for 10 s after a fault on any node, so it seldom applies under faults.
+`65b0f76` wants at least as many of each gauge's values as before, and no longer excuses a value twice for two power cuts.
+
+**The documents were held against those of `65501da`.** The four promises and the list's wording are unchanged. These statements are narrower than they were:
+
+- A first line "waits for the disk" if it has old receipts, where P44 has it come at once. That is O9, and P44 counts as broken.
+- An empty page, a 404, a last number and CoAP's `/l` can now wait for a poll, or be refused. That is the cost of N1's fix.
+- A later line's seal can be older than an earlier one's. That is the cost of O9's fix, and P7 holds only if a request's lines count as one answer.
+- A node whose writes hang stops following the log once 32 pieces wait, where P36 has a slow disk delay only its votes.
+- Up to 1,536 CoAP requests, and one for each known gauge, can wait for the disk beside the 1,024 of P61.
+- A gate stays at `alert` after a flood that was dated ahead by under a day. That is among the known issues.
+- After a power cut, up to 4 KiB of a gauge's file may be logged again. [G5's file](bug-g5-half-a-line.md) has a trial in which that happened. No promise of the list covers it, and it has no known issue or test of its own.
+
 ## What it still lacks
 
 - Liars among the nodes' votes, other than twins: so no pile of rounds (K5, R2), and no forgery or false history that is offered to a peer.
 - CSV headers, SenML, torn spools and full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks at gauges and followers, and clocks that run fast or slow.
 - Hostile crowds (N5, N9 to N11), and a backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`, which was not repeated.
-- P22, P23, P52 and P93 to P96, any run above 49 nodes since the fixes began, and a run of the whole set by one command.
+- P22, P23 at its own size, P52 and P93 to P96, any run above 49 nodes since the fixes began, and a check that a serving node stays level.
