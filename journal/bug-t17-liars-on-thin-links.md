@@ -18,6 +18,11 @@ Three further attacks had only been described, in [the notes on liars](worst-lia
 
 `far-call` has only 60 readings, so its p99 is its longest wait. At 50 readings a second none of eight seeds missed, and the worst was 1.9 s.
 
+[A review of the fix for full links](bug-t8-backlogs-on-thin-links.md#attempts-to-break-it) found a sixth miss. In [`tardy-starve`](../scenarios/known-issues/tardy-starve.toml), one liar of four plays `lean-starve`, relays the shards
+of correct authors 0.9 s late, and repairs none. The links have 1 Mbit/s, and the load is 200 readings a second. The review's trial form of that liar missed in 6 of 48 seeds. The present form passes seed 1, and has a p99 of 16 s in seed 2.
+With `lean-starve` alone, none of 16 seeds missed. So the late relays matter here, though we did not trace how. The review's misses on 13 nodes and 10 Mbit/s need none: `lean-starve` alone missed there in three seeds of six,
+at up to 3.8 s, which is [C5](bug-c5-starving-liars.md).
+
 ## The cause
 
 Repair takes a quarter of each link under `starve`. A false clock counts as one vote in each survey, and in a valley of four that can decide whether a node sees its own queue.
@@ -28,12 +33,12 @@ After a far call, nodes that know of no work hold their timers for up to 1.5 s.
 ## What was tried
 
 [The earlier attempts](gossip-review.md) stand. [The fix for full links](bug-t8-backlogs-on-thin-links.md) took `full-false-clock` from 16 misses in 18 seeds to 9. With a trial form of it, `thin-starve` still missed in all six seeds.
-Nothing was tried against the other three.
+Nothing was tried against the other four.
 
 ## The test
 
-All five scenarios are expected failures. `false-base` and `far-call` seldom miss, so their tests make each hop take 100 to 140 ms. Then one and four seeds of seven missed, the first at 6.9 s, and none of four with no liar.
+All six scenarios are expected failures. `false-base` and `far-call` seldom miss, so their tests make each hop take 100 to 140 ms. Then one and four seeds of seven missed, the first at 6.9 s, and none of four with no liar.
 
 ## What is left
 
-All five misses. The three new liars are the plain forms of their attacks, and cleverer timing may do more harm.
+All six misses. The four new liars are the plain forms of their attacks, and cleverer timing may do more harm.

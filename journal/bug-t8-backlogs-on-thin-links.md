@@ -77,7 +77,7 @@ Some also play `lean-starve`, to fill the queues. The large valleys ran for 16 s
 | Like `survivors`, on 300 nodes | 0 of 1; 659 ms | 0 of 1; 664 ms |
 | 100 nodes on 10 Mbit/s with 20% loss, all gauges at one instant, and a quarter killed | 0 of 2; 2.1 s | 0 of 2; 1.9 s |
 
-So the two misses of `rising-hamlet` were chance. Liars that starve and relay late do break the 3 s promise on such links, with the rules and without. No valley of 1,000 nodes was compared.
+So the two misses of `rising-hamlet` were chance. Liars that starve and relay late do break the 3 s promise on such links, with the rules and without, and [T17](bug-t17-liars-on-thin-links.md) has the test. No valley of 1,000 nodes was compared.
 
 ## What it cost
 

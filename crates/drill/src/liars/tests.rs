@@ -23,6 +23,7 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::Padding,
         Act::LeanStarve,
         Act::LeanPadding,
+        Act::TardyStarve,
         Act::FalseClock,
         Act::FalseJitter,
         Act::Oust,

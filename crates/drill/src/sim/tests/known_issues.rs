@@ -165,6 +165,12 @@ fn known_issue_starving_delays_no_reading_on_thin_links() {
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
+fn known_issue_starving_and_late_relays_delay_no_reading_on_thin_links() {
+    assert_timely("tardy-starve", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
 fn known_issue_starving_within_the_allowance_delays_no_reading_on_cellular_links() {
     assert_timely("lean-starve", SOMETIMES);
 }
