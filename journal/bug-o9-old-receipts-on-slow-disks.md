@@ -43,13 +43,39 @@ New receipts do not wait for it. The first line still says `overloaded`, so clie
 
 ## Attempts to break it
 
-O3's tests pass unchanged. So did the outside check's plan `hung`, with four nodes, 150 gauges and seed 5, on a development build. No second reader has tried this fix yet.
+O3's tests pass unchanged. So did the outside check's plan `hung`, with four nodes, 150 gauges and seed 5, on a development build.
+
+A second reader ran four real nodes and 150 Linux gauges. Each gauge had 256 readings in its spool that were old in the log, and one new one. Another gauge sent new readings to the same node throughout.
+The nodes cached nothing. `65501da` was a release build, and the fix a development build.
+
+| Reads | With the fix | `65501da` |
+|---|---|---|
+| Hang on the gauges' own node | All 38,550 receipts in 3.9 s | All in 3.7 s |
+| Take 0.35 s on all nodes | 7,691 receipts in 45 s; 50 MB; no connection closed | 4,339; 46 MB; none |
+| Take 0.7 s on all nodes | 1,443 receipts in 35 s; 90 MB; 270 connections closed | 626; 41 MB; none |
+| Hang on all nodes | In 20 s, 87 MB and 219 connections closed | 42 MB; none |
+
+The other gauge's new readings never took over 0.25 s. In a further run at 0.7 s a read, a follower kept its stream while 229 connections were closed. When the disks recovered, every gauge finished,
+and each of the 38,550 receipts came once and matched the log. No gauge said that a node had lied. `submit` got its receipt from such disks too.
+
+By reading, the gauge checks each line under that line's own seal, and Python asks for no lines. The audit and the outside check both let `saved` follow `overloaded`. The outside check compares a seal only with what was shown before the request was sent.
+Neither was run against such lines. What `docs/api.md` says of them agrees with the code. The file's 15 tests passed eight times, four at once on three cores.
+
+The second reader also checked the changed tests, and they are as strict. The former expected failure lost only its marker and its prefix. The two unit tests in `scanner.rs` passed one deadline for both
+`impatient_at` and `deadline`, and ran no scan, so the argument that they lost had no effect. Their assertions are unchanged.
 
 ## What it cost
 
 On a node whose read hangs, an answer in lines with old entries stays open until `wait_ms` is over. An entry can be `overloaded` in one line and `saved` in a later one, whose seal can be older than those before it.
 
+A gauge that hears `overloaded` hands its run in again after about a second, while its earlier requests stay open. So if the reads of all nodes stall, 150 gauges with backlogs of old entries bring their node to its limit of memory,
+and it closes connections to stay there. New readings were not held up by that.
+
 ## What is left
 
 The late first line, on a disk whose reads each take under 0.3 s. `known_issue_a_first_line_comes_at_once_though_reads_are_slow` shows it, and no fix has been tried.
 Now that the search goes on, that line could always be sent after a second. But a gauge that hears `overloaded` soon hands its whole run in again, so that must first be tried with thousands of gauges after an outage.
+
+A search also ends with its request, and the next try starts afresh. So a client whose wait is shorter than one search gets no old receipt from a disk that caches nothing. Python's asks for a wait of 4 s by default.
+At 0.7 s a read it had no receipt after 20 s, from these nodes or from those of `65501da`. With a `patience` of 10 s it had one in 4.2 s.
+`known_issue_a_client_whose_wait_is_shorter_than_the_search_…` shows it. No fix has been tried. A finished scan could answer later requests for the same entry, if it kept its seal.

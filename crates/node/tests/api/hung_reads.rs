@@ -343,6 +343,16 @@ fn an_answer_with_no_receipt_at_hand_gives_a_disk_that_has_gone_on_the_whole_wai
     assert!(code == 200 || began.elapsed() >= Duration::from_secs(2), "a slow disk was given up early");
 }
 
+/// The tries together last several times as long as one search.
+#[test]
+#[should_panic(expected = "no try had the receipt")]
+fn known_issue_a_client_whose_wait_is_shorter_than_the_search_gets_its_receipt_by_asking_again() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_are_very_slow.store(true, SeqCst);
+    let entries = [old_entry(&rig.valley, 1)];
+    assert!((0..8).any(|_| rig.submit(&entries, 0).0 == 200), "no try had the receipt");
+}
+
 /// The next entry fills a piece. A store without threads leaves the writing to the protocol's.
 fn held_up_by_a_write(equip: fn(Store) -> Store) -> (Rig, Switch) {
     let (rig, switch) = restarted_as(Limits::default(), OLD_ENTRIES, equip);
