@@ -61,7 +61,14 @@ A fourth reader checked that, and agrees. The old test could not go red. The new
 The design that had been proposed, in which each gauge keeps each node's lead at its last reading, was judged safe but was not built. It does nothing for a reading from before the follower's start, which is that very test's.
 A first form of the mend took some seconds to learn an error, and failed that test in one of four runs. So the last few dates of each node are now kept, and the error is known as soon as a later challenge is answered.
 With its timing unchanged, the test then passed 10 of 10 and 20 of 20 runs side by side on three cores. It needs the node that is ahead to answer before the last challenge that the liar answers truly. Otherwise the follower sees just what a pause would show.
-`a_liar_hides_no_pause_however_the_answers_come` has 200 random runs with a liar, and pauses between two answers to one challenge. Nobody but its author has read this mend.
+`a_liar_hides_no_pause_however_the_answers_come` has 200 random runs with a liar, and pauses between two answers to one challenge.
+
+A fifth reader read that mend. The lag enters a state in one place, where it only adds a doubt, and the rules of `65501da` had none. So no error that is learnt gives a `clear` that the follower's own clock would not. That was read, and not run.
+A unit test did show one way to teach a correct node a false error, which is under "What is left". No real processes were used for that.
+
+That reader also made the test in `cli/gates.rs` fail. With node 0's answers held up for 2.5 s it failed 3 of 3 runs, since the liar joined in before the follower could know the error.
+Its setup now waits until node 0 has answered twice, and a state rests on a later challenge. The assertion and its 60 s are unchanged. In 15 runs side by side on three cores, those three among them, the new form
+passed 3 of 3 with that delay and 6 of 6 without it, and failed 3 of 3 for its stated reason when no error was learnt.
 
 ## What it cost
 
@@ -81,3 +88,6 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
   The follower then goes by its own clock, as it did before any fix. The first fix had this too. Keeping each node's lead with each gauge would mend it.
 - Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer.
 - The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before.
+- **A correct node's answer from before a pause, that comes after a later one of its own,** makes the other nodes' leads look like errors, if a liar denies the pause and a third correct node is silent (`known_issue_an_answer_from_before_a_pause_…` in `leads.rs`).
+  The pause is then hidden until that third node answers, and the follower goes by its own clock. This came with the learning of errors: before it, the next answer showed the pause again.
+  No mend was tried. It should do to drop the `Date` of an answer to an older challenge than the node's last.

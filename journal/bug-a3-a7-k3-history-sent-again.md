@@ -122,6 +122,10 @@ A fourth reader broke the mend for a wild time ahead in two ways.
   In the second, `verify` derived every document of `01c2cc0` and `65501da` whose reading was no copy. In about a third of those logs the memory was also stored and read back at each reading, which changed no document or state, and `verify` derived the same documents.
 - **More than eight stretches of time** make the rules forget the silence. That is not mended, and is below.
 
+A fifth reader ran the rules with and without that step back on 3,000 random logs of one gauge (a sum, a held level and a rise), with held-back readings and times up to 500 minutes ahead.
+No state became `clear`, and no `alert` was lost. In 14 logs an alert document was not issued, and the gate said `alert` at that reading. The cost is on the safe side: in 527 logs some `clear` became `unknown`, and in 253 it became `alert`, with an all-clear that was put off.
+In 47 logs the state still differed after 175 minutes of low readings in order. In the four of those that were read, a gate that had been `clear` for a while turned `unknown`.
+
 ## What it cost
 
 The bookmark has a third format. The first two are still read, and an older program refuses the third. A gauge in order takes no more than before, and `memory_and_evidence_are_bounded` is unchanged. One whose times jump about takes up to 80 kB for each rule.

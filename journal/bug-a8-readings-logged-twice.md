@@ -61,6 +61,9 @@ A true one of that kind is `UNVERIFIED` too, unless the present rules give the s
 The third reader checked `an_alert_that_only_the_rules_of_65501da_gave_is_verified`. Its log and assertion were unchanged, so it was as strict as before. But it demanded only that the alert be derived, and passed on a mismatch of receipts. It now also demands the figure and the readings cited.
 The flood within a forgotten one was not tried again. A filter of each flood's readings could tell it from a history, but would change the bookmark.
 
+A fifth reader broke the fourth's mend with a rule of agreement. Only the flood of the gauge that gave the last reading is checked for its date, so the same 36 mm pass if another gauge completes the agreement. They passed before that mend too.
+In 3,000 random logs of one gauge, wherever the present rules gave the same kind of document, that mend and the one for a step back together refused no earlier version's document, and only moved some to `UNVERIFIED`.
+
 ## What it cost
 
 A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. So it does if a clock is set back and the flood's reading repeats an earlier one exactly,
@@ -77,3 +80,4 @@ Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear
 - **Rain that was held back for longer than `silent_after`** does not count with the rain before it (`rain_that_was_held_back_for_longer_…`). That is the log of a clock that was set back. The gate says `unknown`.
 - **A new flood that is dated within a forgotten one, and is no higher,** has no alert until it is past that one's end (`a_flood_has_its_alert_though_the_clock_…`). The gate says `unknown`. Both earlier versions raised it, as they raised every old flood that was sent again.
   Only a memory of each of the old flood's readings could tell the two apart.
+- **An earlier version's agreement can pass `verify` with a false figure** for a gauge whose flood was dated ahead (`a_flood_that_was_dated_ahead_bears_out_no_figure_…`). The present rules raise an agreement at that reading too, with another figure. No mend was tried.
