@@ -13,19 +13,34 @@ An author's restart in that spell had a p99 of 3.4 s, where the two before it ha
 
 ## The cause
 
-It is not known. The fetch stopped at the end of a piece, so the next piece never came whole. The node's log does not say whom it asked.
+The node's log does not say whom it asked. A shorter standstill was reproduced in the simulator and traced, and its cause follows. That the real run had the same cause is not proved.
+
+A peer that lets a piece time out is left alone for 8 to 64 retries (`Source::back_off` in `sync/fetch.rs`). `Source::is_free` multiplies that count by the *present* retry.
+When the path turns long, the timers take a second or two to learn of it. A fetch in that time gives each correct peer 0.1 to 0.3 s, and backs off from one after another, for
+8 retries of 16 ms. Then the retry becomes 760 ms, and each of those backoffs becomes 6 s. One that had doubled would become 12, 24 or 49 s.
+
+In the trace, all five near peers were shunned in this way. The only one left was the other far node, which declined. The node hushed after the first timeout, but was not hushed at any of those refusals.
+
+The scenario had 7 nodes, `pace_ms = 26`, 460 sensors, 5% loss, links of 1 to 2 ms, and `delay_ms = [300, 300]` for `reach:0-0.27` from second 0 on. In 14 s, one seed of 60 (seed 15)
+stood still for 5 s, and refused clients for 4 s. No simulated node stood still for 20 s. In the real run the standstill began some 15 s after the path had turned long, so there this cause
+needs backoffs that had doubled, and the loss of the peers that were still free.
 
 ## What was tried
 
-Only to reproduce it. The same plan at `65501da`, with seed 7, had no refusal by a serving node. A simulated valley of that shape ran with 40 seeds on each program.
+A trial let a backoff count in the shorter of two retries: that at its start, and the present one. With it, the node of seed 15 served throughout. It has had no review and no
+full run of the tests, and it changes the course of simulated runs, so it is not in the program.
+
+Earlier tries did not reproduce the standstill. The same plan at `65501da`, with seed 7, had no refusal by a serving node. A simulated valley of that shape ran with 40 seeds on each program.
 With `65501da` a far node left service in nine of them, for up to 12 s in all. With `09d2aa0` that happened in one, for 2 s. So falling behind is older than the latest fixes, but no seed showed so long a standstill.
 
 Those seeds also showed [T2](bug-t2-far-nodes.md) at its worst so far for 5% loss. After an author's death, one dismissal followed another, and the p99 was 6.4 to 6.8 s in four seeds. With `65501da` ten seeds missed, by up to 8.1 s.
 
 ## The test
 
-There is none yet, since it has been seen once and not reproduced.
+`known_issue_a_longer_round_trip_does_not_stretch_an_old_backoff` in `crates/protocol/src/sync/fetch.rs` is expected to fail. It drives the fetch alone, and shows the traced cause, not the whole standstill.
 
 ## What is left
 
-All of it.
+- Review the trial, and run the plan `far` with it many times. That would show whether the real run had another cause too, such as the reads of a real store.
+- The count of doublings also survives the change of the path, so a peer's next timeout is punished for longer than it deserves. The trial leaves that as it is.
+- By reading only: `Fetch::aim` frees a piece that has not begun every 2 s, and at a round trip of 600 ms a silent peer times out only after 3 s. So it may never be blamed.
