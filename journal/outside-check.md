@@ -262,8 +262,8 @@ The second reader, who wrote neither the checks nor the fixes:
 
 ## At `3162572` and `09d2aa0`
 
-A fourth person, who wrote none of the fixes, repeated the check on release builds. **22 of 23 runs passed. None lost a saved reading, forked a log or logged a forgery.** No check was changed.
-Each run was made once. Up to four at a time shared eight cores, on a machine whose load was up to 80. The run on 49 nodes had those cores to itself, and so had `rest`.
+A fourth person, who wrote none of the fixes, repeated the check on release builds. **25 of 27 runs passed. None lost a saved reading, forked a log or logged a forgery.** No check was changed.
+Each run was made once. Up to four at a time shared eight cores, on a machine whose load was up to 80. No other valley of this check ran beside the one on 49 nodes, or beside `rest`.
 Between the two commits came the poll that tells a node whether its log is current, and the mend of O9, so the plans that bear on those ran again.
 
 | | Commit | `-plan` | Nodes | Seed | Verdict | Cause |
@@ -291,6 +291,10 @@ Between the two commits came the poll that tells a node whether its log is curre
 | 149 | `09d2aa0` | `field -gauges 30` | 4 | 24 | passed |  |
 | 150 | `09d2aa0` | `liars -gauges 30` | 4 | 24 | passed |  |
 | 151 | `09d2aa0` | `lull` | 7 | 24 | passed |  |
+| 152 | `09d2aa0` | `rest` | 7 | 24 | broke coap-in-time, in-time | **T12,** as in run 84: 27 answers of 59,216 came up to about 0.7 s later than promised. Those that the report shows fell in one burst, with the cores 0 to 23% idle and the checker 0.2 s late. Other work may have shared those cores, since they were also full in a stage of one reading |
+| 153 | `09d2aa0` | `short -gauges 100 -doctor` | 4 | 24 | passed | 65 of 65 lies were caught |
+| 154 | `09d2aa0` | `hung -gauges 150` | 4 | 24 | passed |  |
+| 155 | `09d2aa0` | `dry -wire` | 4 | 24 | passed |  |
 
 | `audit/run` | Verdict |
 |---|---|
