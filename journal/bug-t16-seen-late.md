@@ -44,6 +44,8 @@ When two nodes of seven turn far, with 60 ms of jitter, 2 miss against 4, though
 
 A third reader found that **a hush can be replayed.** The link lets any datagram be replayed, and `Hush` had nothing in it to tell its age. A trial build took some peers as asking all the time, on seven nodes with round trips of 60 to 140 ms and a fifth lost.
 With two, three, five or all such peers, the median p99 of five seeds rose from 0.5 s to between 1.2 and 1.9 s. When two authors also died it rose from 1.0 s to between 2.1 and 2.6 s, and 6 of those 20 runs missed, at up to 5.1 s. Nothing but time was lost.
+A `Hush` now names the sender's newest seal, and is honoured only if that is newer than in its last one. A node stays hushed only while a seal comes every 0.5 s, so true requests still follow each other in time.
+The test is `a_replayed_hush_keeps_no_node_out_of_the_rounds`. In 15 seeds each of `flapping` and of three other valleys with thin or far nodes, the same seeds missed as before. No other reader has tried this mend.
 
 ## What it cost
 
@@ -52,5 +54,5 @@ Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs
 ## What is left
 
 [`flapping`](../scenarios/known-issues/flapping.toml) still misses in about one seed of thirty, and in every seed at half that bandwidth, which is [its expected failure](expected-misses.md). Valleys of over 128 nodes have neither part of the fix, since a node there hears from few peers, and would have to ask a thousand.
-A replayed hush is honoured, as `known_issue_a_replayed_hush_keeps_no_node_out_of_the_rounds` shows.
+A recorded hush that a peer has missed, or has forgotten in a restart, can still be replayed to it once, for 0.7 s.
 A follower asks several nodes, so one late node does not delay a gate.

@@ -13,7 +13,7 @@ pub(crate) mod wariness;
 use std::collections::VecDeque;
 
 use rand::Rng;
-use tidewatch_proof::{NodeId, Signers};
+use tidewatch_proof::{NodeId, Round, Signers};
 
 use crate::Time;
 use crate::tuning::{
@@ -26,6 +26,8 @@ pub(crate) struct Peers {
     banned_until: Vec<Time>,
     /// Until when each has asked to be passed over.
     hushed_until: Vec<Time>,
+    /// The newest seal that each has named in asking.
+    hushed_in: Vec<Round>,
     /// When the latest certificates came, newest first.
     certified_at: VecDeque<Time>,
     /// What a peer did before this no longer counts.
@@ -43,6 +45,7 @@ impl Peers {
             heard_at: vec![None; nodes],
             banned_until: vec![Time::ZERO; nodes],
             hushed_until: vec![Time::ZERO; nodes],
+            hushed_in: vec![0; nodes],
             certified_at: VecDeque::new(),
             stale_before: None,
             active: nodes,
@@ -103,8 +106,13 @@ impl Peers {
     }
 
     /// Notes that a peer asks to be passed over. A liar gains nothing by that, since it could as well drop what it gets.
-    pub(crate) fn hush(&mut self, peer: NodeId, now: Time) {
-        self.hushed_until[peer.index()] = now + HUSH_HONOURED_FOR;
+    ///
+    /// A node stays hushed only while new seals come, so a request that names no newer one than the last is a repeat or a replay.
+    pub(crate) fn hush(&mut self, peer: NodeId, sealed: Round, now: Time) {
+        if sealed > self.hushed_in[peer.index()] {
+            self.hushed_in[peer.index()] = sealed;
+            self.hushed_until[peer.index()] = now + HUSH_HONOURED_FOR;
+        }
     }
 
     fn is_shut_out(&self, peer: NodeId, now: Time) -> bool {

@@ -7,6 +7,8 @@
 //! It does so only while the valley seals without it, and only once its whole panel has failed to answer promptly. Any
 //! correct peer's prompt reply rules out a queue, so liars cannot hush a node by keeping vertices from it.
 
+use tidewatch_proof::Round;
+
 use crate::Time;
 use crate::context::Context;
 use crate::sync::probe::Prober;
@@ -29,8 +31,15 @@ impl Hush {
         now < self.until
     }
 
-    /// Begins, renews or ends the hush. The newest seal came at `sealed_at`.
-    pub(crate) fn step(&mut self, cx: &mut Context, prober: &mut Prober, is_fetching: bool, sealed_at: Time) {
+    /// Begins, renews or ends the hush. The newest seal is of round `sealed`, and came at `sealed_at`.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        prober: &mut Prober,
+        is_fetching: bool,
+        sealed: Round,
+        sealed_at: Time,
+    ) {
         let is_idle = !is_fetching && !self.is_on(cx.now);
         if is_idle || cx.params.nodes > ONE_HOP_NODES_MAX || cx.is_due(sealed_at + HUSH_STALL_MAX) {
             *self = Self::default();
@@ -54,7 +63,7 @@ impl Hush {
         }
         if !cx.is_due(self.until) && cx.is_due(self.sent_at + HUSH_EVERY) {
             self.sent_at = cx.after(HUSH_EVERY) - HUSH_EVERY;
-            cx.outbox.send_all(cx.peers.all(), &Message::Hush);
+            cx.outbox.send_all(cx.peers.all(), &Message::Hush(sealed));
         }
     }
 }
@@ -76,7 +85,7 @@ mod tests {
                 cx.timers.measured(NodeId(1), ms(20), ms(20), cx.now);
             }
             let sealed_at = if are_seals_coming { cx.now } else { Time::ZERO };
-            hush.step(&mut cx, &mut prober, true, sealed_at);
+            hush.step(&mut cx, &mut prober, true, step, sealed_at);
             hush.is_on(cx.now)
         })
     }

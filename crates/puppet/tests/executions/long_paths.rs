@@ -142,9 +142,10 @@ fn is_served_despite(request: impl Fn(Round) -> Message) -> Vec<bool> {
     (NEXT..NEXT + 20).map(is_served).collect()
 }
 
+/// Anyone who had recorded one request could keep a correct node out of the rounds for good.
 #[test]
-#[should_panic(expected = "a replay is honoured")]
-fn known_issue_a_replayed_hush_keeps_no_node_out_of_the_rounds() {
-    let is_served = is_served_despite(|_| Message::Hush);
+fn a_replayed_hush_keeps_no_node_out_of_the_rounds() {
+    assert!(!is_served_despite(Message::Hush).contains(&true));
+    let is_served = is_served_despite(|_| Message::Hush(JOINED));
     assert!(!is_served[0] && is_served[10..].contains(&true), "a replay is honoured: {is_served:?}");
 }
