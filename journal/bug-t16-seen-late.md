@@ -45,7 +45,7 @@ When two nodes of seven turn far, with 60 ms of jitter, 2 miss against 4, though
 A third reader found that **a hush can be replayed.** The link lets any datagram be replayed, and `Hush` had nothing in it to tell its age. A trial build took some peers as asking all the time, on seven nodes with round trips of 60 to 140 ms and a fifth lost.
 With two, three, five or all such peers, the median p99 of five seeds rose from 0.5 s to between 1.2 and 1.9 s. When two authors also died it rose from 1.0 s to between 2.1 and 2.6 s, and 6 of those 20 runs missed, at up to 5.1 s. Nothing but time was lost.
 A `Hush` now names the sender's newest seal, and is honoured only if that is newer than in its last one. A node stays hushed only while a seal comes every 0.5 s, so true requests still follow each other in time.
-The test is `a_replayed_hush_keeps_no_node_out_of_the_rounds`. In 15 seeds each of `flapping` and of three other valleys with thin or far nodes, the same seeds missed as before. No other reader has tried this mend.
+The test is `a_replayed_hush_keeps_no_node_out_of_the_rounds`. In 15 seeds each of `flapping` and of three other valleys with thin or far nodes, the same seeds missed as before. A fourth reader read this mend and found no fault: it only honours fewer requests, and a liar's round counts against that liar alone. That reader ran the swarm's 17,000 seeds on it, and built no attack.
 
 ## What it cost
 
