@@ -113,7 +113,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | Id | Bug | Status |
 |---|---|---|
 | [G1](bug-g1-rewinding-node.md) | One lying node held a firmware gauge for ever | fixed |
-| [G2](bug-g2-dawdling-node.md) | One lying node made a firmware gauge's delay grow without bound | partly fixed |
+| [G2](bug-g2-dawdling-node.md) | One lying node made a firmware gauge's delay grow without bound | fixed |
 | [G3](bug-g3-rain-header.md) | The word "Rain" in an ignored column cost every later row | fixed |
 | [G4](bug-g4-rows-lost-with-neighbours.md) | Good rows were dropped with their neighbours | fixed |
 | [G5](bug-g5-half-a-line.md) | Half a line was signed as a value | partly fixed |
@@ -131,10 +131,12 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [G17](bug-g17-lost-spool.md) | Firmware whose spool was lost dropped its readings | partly fixed |
 | [G18](bug-g18-bad-sector.md) | One bad sector stopped the gauge at every start, and waiting rows were dated late | partly fixed |
 | [G19](bug-g19-earlier-topic.md) | After a change of topic, MQTT messages were logged twice | partly fixed |
-| [G31](bug-g31-liar-and-interval.md) | With a `receipt_interval`, one liar holds a gauge's readings for that interval | open |
-| [G32](bug-g32-slow-radio-links.md) | Radio gauges on slow links miss the 3 s | open |
-| [G33](bug-g33-radio-after-an-outage.md) | After an outage, a radio gauge is slow to find a live node | open |
-| [G34](bug-g34-a-receipt-for-each-reading.md) | A receipt for each reading costs an interval's saving, and can stall on very slow disks | open |
+| [G31](bug-g31-liar-and-interval.md) | With a `receipt_interval`, one liar held a gauge's readings for that interval | partly fixed |
+| [G32](bug-g32-slow-radio-links.md) | Radio gauges on slow links missed the 3 s | partly fixed |
+| [G33](bug-g33-radio-after-an-outage.md) | After an outage, a radio gauge was slow to find a live node | fixed |
+| [G34](bug-g34-a-receipt-for-each-reading.md) | A receipt for each reading costs an interval's saving, and stalled on very slow disks | partly fixed |
+| [G35](bug-g35-retries-keep-a-valley-slow.md) | Radio gauges' retries keep a busy valley slow | partly fixed |
+| [O7](bug-o7-c-example-signs-half-a-row.md) | The C example signs the rest of a row after a kill | partly fixed |
 | [K4](bug-k4-covered-readings.md) | The firmware called a reading saved that was not in the log | fixed |
 
 ### Gates, followers and the page
@@ -142,27 +144,28 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | Id | Bug | Status |
 |---|---|---|
 | [A1](bug-a1-late-seals.md) | One liar kept a gate `clear` for a minute after a flood was saved | fixed |
-| [A2](bug-a2-export-on-a-thin-link.md) | An export that catches up chokes a thin link | partly fixed |
+| [A2](bug-a2-export-on-a-thin-link.md) | An export that catches up chokes a thin link | fixed |
 | [A3, A7, K3](bug-a3-a7-k3-history-sent-again.md) | History that is sent again gives `clear`, or an all-clear, in a flood | partly fixed |
 | [A4](bug-a4-liar-streams-empty-pages.md) | One lying node stops the follower's state | fixed |
 | [A5](bug-a5-state-waits-at-the-broker.md) | Over MQTT the state waits for exports and documents | fixed |
 | [A6](bug-a6-follower-exits-on-a-full-disk.md) | The follower exits at the alert if its disk is full | fixed |
 | [A8](bug-a8-readings-logged-twice.md) | A reading that is logged twice raises a false alert | partly fixed |
 | [A9](bug-a9-second-flood-has-no-alert.md) | With `agree`, a second flood gets no alert document | fixed |
-| [A10](bug-a10-page-forgets-a-level.md) | The page forgets a flooded gauge whose newest entry has no level | partly fixed |
+| [A10](bug-a10-page-forgets-a-level.md) | The page forgets a flooded gauge whose newest entry has no level | fixed |
 | [A11](bug-a11-clocks-export-and-python.md) | Clocks that are ahead, an unsynced export, and Python's `follow` | fixed |
 | [A12](bug-a12-followers-with-one-secret.md) | Followers with one secret can speak for each other | partly fixed |
-| [A13](bug-a13-silent-gauges-and-wrong-clocks.md) | A gate hears `clear` while a flood silences its gauges, or a clock is wrong | open |
+| [A13](bug-a13-silent-gauges-and-wrong-clocks.md) | A gate hears `clear` while a flood silences its gauges, or a clock is wrong | partly fixed |
+| [O8](bug-o8-false-rise-after-old-samples.md) | A falling river raised an alert for a rise | fixed |
 
 ### Nodes, their disks and their answers
 
 | Id | Bug | Status |
 |---|---|---|
-| [K6](bug-k6-old-end-of-the-log.md) | `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest | partly fixed |
+| [K6](bug-k6-old-end-of-the-log.md) | `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest | fixed |
 | [K7](bug-k7-ready-in-an-outage.md) | `/readyz` said 200 for 25 s of an outage | fixed |
 | [K8](bug-k8-upgrades.md) | A clean stop left saved readings only in the journal, and an error advised throwing it away | fixed |
-| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | open |
-| [K11](bug-k11-replayed-datagrams.md) | Replayed datagrams make a dead node look live | open |
+| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | partly fixed |
+| [K11](bug-k11-replayed-datagrams.md) | Replayed datagrams make a dead node look live | fixed |
 | [N1](bug-n1-behind-and-healthy.md) | A node that was paused or cut off said `healthy`, and answered from its old log, all through its catch-up | partly fixed |
 | [N2](bug-n2-watchdog-drift.md) | Under systemd, a node closed its gauges' connections after some weeks | fixed |
 | [N3](bug-n3-lost-volume.md) | A lost volume was mended at one piece in 2 s, with no receipts meanwhile | fixed |
@@ -177,8 +180,9 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [N13](bug-n13-rot-on-every-node.md) | A log was past mending, though every piece survived three times | partly fixed |
 | [N14](bug-n14-rot-in-the-last-batch.md) | Rot in the journal's last batch could go unseen after a power cut | partly fixed |
 | [N31](bug-n31-rogue-behind-a-nat.md) | A rogue behind a NAT crowds out its CoAP neighbours | partly fixed |
+| [O9](bug-o9-old-receipts-on-slow-disks.md) | On a slow disk, an answer in lines lacks its old receipts, or its first line is late | partly fixed |
 | [O1, N7](bug-o1-n7-coap-words.md) | Over CoAP, a dropped reading or a forgery was said to be in the log | fixed |
-| [O3](bug-o3-hung-reads.md) | One hung read froze a node's whole API | partly fixed |
+| [O3](bug-o3-hung-reads.md) | One hung read froze a node's whole API | fixed |
 | [S3, M1](bug-s3-m1-healthy-too-soon.md) | A node was `healthy` while it still counted as lost, or before it could vote | fixed |
 
 ### Restarts and liars
@@ -190,16 +194,16 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [H3](bug-h3-stolen-keys-and-a-slow-sync.md) | Stolen sensor keys turned a disk's pause into an exit | fixed |
 | [H4](bug-h4-requests-hold-up-the-protocol.md) | Two datagrams from each liar stopped a node's protocol thread for 6.5 s | fixed |
 | [H5](bug-h5-sums-fill-memory.md) | Liars took a node of 1,000 to 158 MB with sums of votes | fixed |
-| [H7](bug-h7-stolen-keys-fill-disks.md) | Stolen sensor keys fill the disks, and faster than the documents said | open |
+| [H7](bug-h7-stolen-keys-fill-disks.md) | Stolen sensor keys fill the disks faster than the documents said | fixed |
 | [K5, H6, R1](bug-k5-h6-r1-rounds-pile-up.md) | One liar and one dead node piled up rounds | fixed |
 | [K9](bug-k9-rival-seal.md) | A node dropped its saved reading for a rival log's, in silence | partly fixed |
-| [R2](bug-r2-dismissals-pile-up.md) | A liar that keeps having the authors dismissed still piles up rounds | open |
+| [R2](bug-r2-dismissals-pile-up.md) | A liar that keeps having the authors dismissed piles up rounds | partly fixed |
 | [R3](bug-r3-slow-repair-after-a-blackout.md) | After a blackout, a node that missed full vertices was served at a trickle | fixed |
 | [S1](bug-s1-recovered-node-lost-again.md) | A wiped node that had recovered was lost again after a blackout | fixed |
 | [S2](bug-s2-stale-measure-of-voting.md) | After a slow spell, one node sank every election for ever | fixed |
 | [S4](bug-s4-old-disk-votes-twice.md) | A node with an old disk votes twice | partly fixed |
 | [S5](bug-s5-checkpoint-outlives-its-seal.md) | A checkpoint in the middle of a fetch could outlive the seal that the fetch was for | fixed |
-| [S6](bug-s6-way-out-of-lost-journals.md) | The way out of lost journals can hang, or fork the log | open |
+| [S6](bug-s6-way-out-of-lost-journals.md) | The way out of lost journals can hang, or fork the log | partly fixed |
 
 ### The 3 s promise
 
@@ -209,19 +213,20 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [T2](bug-t2-far-nodes.md) | A few far nodes turned one author's restart into 5 to 40 s without a seal | partly fixed |
 | [T3](bug-t3-links-turn-slow.md) | When every link turned slow, correct authors were dismissed | partly fixed |
 | [T4](bug-t4-needed-laggard.md) | A quorum that needs a node which is still fetching seals nothing | open |
-| [T5](bug-t5-long-round-trips.md) | On long round trips, a change of author takes more than 3 s | open |
+| [T5](bug-t5-long-round-trips.md) | On long round trips, a change of author took more than 3 s | partly fixed |
 | [T6](bug-t6-ambush.md) | Liars that hold every lane, or play for time, delay readings | open |
 | [T7](bug-t7-aimed-attacks.md) | An attacker who strikes each new author delays every reading | open |
-| [T8](bug-t8-backlogs-on-thin-links.md) | On links that the load nearly fills, a backlog outlasts its cause | open |
+| [T8](bug-t8-backlogs-on-thin-links.md) | On links that the load nearly fills, a backlog outlasts its cause | partly fixed |
 | [T9](bug-t9-liars-oust-authors.md) | Where the quorum needs a far node, liars can get correct authors dismissed | open |
-| [T10](bug-t10-radio-modems.md) | A few nodes on radio modems miss now and then when one is away | open |
-| [T11](bug-t11-slow-quorum.md) | A quorum that needs a slow disk takes five of its syncs | open |
+| [T10](bug-t10-radio-modems.md) | A few nodes on radio modems miss now and then when one is away | partly fixed |
+| [T11](bug-t11-slow-quorum.md) | A quorum that needs a slow disk takes five of its syncs | partly fixed |
 | [T12](bug-t12-too-few-cores.md) | On too few cores, a burst or a surge takes more than 3 s | open |
 | [T13](bug-t13-largest-backlogs.md) | Five seeds of the swarm do not drain their backlogs in time | open |
-| [T14](bug-t14-slow-radio-gauges.md) | Radio gauges miss 3 s on slow links and after an outage | open |
+| [T14](bug-t14-slow-radio-gauges.md) | Radio gauges missed 3 s on slow links and after an outage | fixed |
 | [T15](bug-t15-slow-regrouping.md) | After a blackout, a bare quorum with laggards takes more than 5 s to resume | open |
-| [T16](bug-t16-seen-late.md) | A node that loses most of its links or bandwidth serves readings late | open |
-| [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full | open |
+| [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |
+| [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | open |
+| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | open |
 | [U1, O4](bug-u1-o4-handover.md) | A fetch went round and round the peers that had been cut off | fixed |
 | [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | fixed |
 | [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | partly fixed |
@@ -233,7 +238,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 |---|---|---|
 | [C1](bug-c1-counted-twice.md) | `audit` and `sim --add` counted a copy twice, and a swarm ignored `--html` | fixed |
 | [C2](bug-c2-large-limit.md) | A very large `limit` was refused | fixed |
-| [C3](bug-c3-newcomers-closed.md) | Strangers with thousands of addresses can have a new connection closed | open |
+| [C3](bug-c3-newcomers-closed.md) | Strangers with thousands of addresses can have a new connection closed | partly fixed |
 | [C4](bug-c4-far-candidate-test.md) | The test of a candidate that is far from the quorum could not fail for its bug | fixed |
 | [C5](bug-c5-starving-liars.md) | `starve` and `padding` were dismissed before they did harm, and liars that are not miss the 3 s | partly fixed |
 | [M2](bug-m2-shim-delivers-early.md) | The drills' shim delivered datagrams early, and its test failed now and then | fixed |
