@@ -76,6 +76,8 @@ A second reader added to a file of dated rows, also by half rows, and rotated, t
 
 That reader also cut the power, by shutting an ext4 down without a flush and giving the next gauge a new boot identifier. A growing file lost no row, but 46 cuts turned its 9,200 rows into 41,724 readings, since the gauge's place was never synced.
 It is now synced after each read of a file, and 45 cuts turned 9,000 rows into 9,456. `a_power_cut_does_not_have_a_file_logged_again` records what is synced through a preloaded library, and fails without that.
+A cut between the storing of a read and that sync still had the read logged twice, since the note that it was pending had not been synced. That note is now synced first, which costs two more syncs for each 4 KiB of a file.
+`a_power_cut_just_after_a_read_of_a_file_does_not_have_it_logged_again` had each of its three rows logged twice without that.
 
 The rule of 500 ms was only read, and given an expected failure. It sets aside true rows that `65501da` logged, but it was kept, since a false level is worse. The two tests that were expected failures have their old inputs and assertions.
 

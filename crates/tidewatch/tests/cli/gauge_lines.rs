@@ -253,6 +253,28 @@ fn a_power_cut_does_not_have_a_file_logged_again() {
     assert_eq!(logged(&site, 4), counted(4));
 }
 
+/// The power fails once the rows are stored, and before the place after them is synced.
+#[test]
+fn a_power_cut_just_after_a_read_of_a_file_does_not_have_it_logged_again() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    site.nodes.fill_with(|| None);
+    site.write("rows.csv", "1\n2\n3\n");
+    let is_read_over = r#"!system("grep -q 'pending.:null' spool/input && touch cut")"#;
+    let source =
+        format!("#define WATCHED \"spool/input\"\n#define SLOW ({is_read_over} ? 9 : 0)\n{RECORDING_SYNC}");
+    let rows = File::open(site.path("rows.csv")).unwrap();
+    let gauge = Program::spawn_on(&mut gauge_with(&site, &source), rows);
+    eventually(|| "the rows to be stored".into(), || site.path("cut").exists().then_some(()));
+    drop(gauge);
+    fs::write(site.path("spool/input"), fs::read(site.path("synced")).unwrap_or_default()).unwrap();
+    restart_nodes(&mut site);
+    let rows = File::open(site.path("rows.csv")).unwrap();
+    assert_eq!(Program::spawn_on(&mut site.command(GAUGE), rows).exit_code(), Some(0));
+    site.run(GAUGE, "4\n");
+    assert_eq!(logged(&site, 4), counted(4));
+}
+
 #[test]
 fn a_port_that_hangs_up_keeps_its_header() {
     let (site, (port, mut logger)) = (Site::start(), serial_port());

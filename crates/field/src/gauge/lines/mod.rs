@@ -226,7 +226,8 @@ impl Lines {
         self.stream.begin_read(&self.spool);
         let time_ms = Some(now.as_millisecond());
         self.bookmark.pending = Some(Pending { origin, length: bytes.len(), time_ms, after: after.clone() });
-        self.write_bookmark(false);
+        // A file gives this read again after a power cut, and it must then be known for a repeat.
+        self.write_bookmark(self.stream.is_file());
 
         if !rows.is_empty() && !self.hand_over(origin, rows)? {
             return Ok(false);
