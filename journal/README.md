@@ -226,7 +226,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [T15](bug-t15-slow-regrouping.md) | After a blackout, a bare quorum with laggards takes more than 5 s to resume | open |
 | [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |
 | [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | open |
-| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | open |
+| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | partly fixed |
 | [U1, O4](bug-u1-o4-handover.md) | A fetch went round and round the peers that had been cut off | fixed |
 | [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | fixed |
 | [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | partly fixed |
