@@ -275,6 +275,18 @@ fn a_power_cut_just_after_a_read_of_a_file_does_not_have_it_logged_again() {
     assert_eq!(logged(&site, 4), counted(4));
 }
 
+/// Without its marks, a read that comes again after a power cut would be stored again.
+#[test]
+fn the_marks_of_a_read_of_a_file_are_synced_with_its_rows() {
+    let site = Site::start();
+    site.run(GAUGE, "");
+    site.write("rows.csv", "1\n2\n3\n");
+    let rows = File::open(site.path("rows.csv")).unwrap();
+    let mut gauge = Program::spawn_on(&mut gauge_with_recorded_syncs(&site, "spool/messages", 0), rows);
+    assert_eq!(gauge.exit_code(), Some(0));
+    assert!(fs::read(site.path("synced")).is_ok_and(|marks| !marks.is_empty()), "no mark was synced");
+}
+
 #[test]
 fn a_port_that_hangs_up_keeps_its_header() {
     let (site, (port, mut logger)) = (Site::start(), serial_port());
