@@ -78,6 +78,10 @@ That reader also cut the power, by shutting an ext4 down without a flush and giv
 It is now synced after each read of a file, and 45 cuts turned 9,000 rows into 9,456. `a_power_cut_does_not_have_a_file_logged_again` records what is synced through a preloaded library, and fails without that.
 A cut between the storing of a read and that sync still had the read logged twice, since the note that it was pending had not been synced. That note is now synced first, which costs two more syncs for each 4 KiB of a file.
 `a_power_cut_just_after_a_read_of_a_file_does_not_have_it_logged_again` had each of its three rows logged twice without that.
+Another reader showed that this was not enough: 150 cuts, aimed at the moment of storing, doubled 14,635 rows of 30,000, since a file's marks were not synced either. They now are, for one more sync a read
+(`the_marks_of_a_read_of_a_file_are_synced_with_its_rows`). With that, 269 aimed cuts and 110 at random left each of 75,800 rows in the log once. That reader had proposed the mend, and has not attacked it as built.
+A stand-in for it, `chattr +S` on the marks, had doubled one read in 138 cuts, which was not traced.
+A first batch of those runs stopped short of the file's end. They ran side by side in one mount namespace, so that each kept the others' dead file systems alive. Two of their disks were mounted anew, and no row was missing.
 
 The rule of 500 ms was only read, and given an expected failure. It sets aside true rows that `65501da` logged, but it was kept, since a false level is worse. The two tests that were expected failures have their old inputs and assertions.
 

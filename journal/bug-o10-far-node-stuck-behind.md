@@ -39,6 +39,11 @@ Those seeds also showed [T2](bug-t2-far-nodes.md) at its worst so far for 5% los
 
 `a_longer_round_trip_does_not_stretch_an_old_backoff` in `crates/protocol/src/sync/fetch.rs` fails without the fix. It drives the fetch alone, and shows the traced cause. The whole standstill has not been reproduced, so no test shows it.
 
+## Attempts to break it
+
+A second reader read the fix and found no fault: it can only shorten a backoff, and a liar's next failure is charged at the new retry.
+The first case, `far -nodes 7 -gauges 100 -seed 23`, was run once more, with a development build on full cores. No node's log shows a catch-up. The run failed `timely` in two stages of nine, at 3.3 and 3.5 s, which is [T2](bug-t2-far-nodes.md).
+
 ## What is left
 
 - Run the plan `far` many times. That would show whether the real run had another cause too, such as the reads of a real store.
