@@ -29,6 +29,11 @@ But a pause makes *every* correct node's lead grow. So if a node shows a lead, a
 A node with a right clock never gets an error of more than the `Date`'s coarseness and delay, since the later answers include those of more correct nodes than there are liars. An error shrinks when the node's lead falls below it.
 The rules are unchanged, and the difference still only adds to a reading's age. So no header gives a `clear` that the follower's own clock would not.
 
+That still let liars hide a pause of the follower's machine, if they had sided with that node from the start and stopped as the pause came, since the lag then did not grow.
+So a reading that the follower sees come into the log now also ages by a *steady clock* (`client/src/steady.rs`). That is the monotonic clock, plus what it has lost. Each witness's clock serves as a stopwatch, whatever time it shows,
+and when more of them have run ahead than could be liars, the steady clock follows. It never goes back. A stopwatch that is behind it is set anew, so liars can use one jump of a correct clock only once.
+The date of an answer that a later one has overtaken is dropped, since it may be from before a pause, and made the other nodes' leads look like errors.
+
 A gate on another machine can now challenge its follower. With `--challenge` it publishes a nonce under the secret's MAC, and believes only a state that names it, for no longer than that state's life from the moment when it asked.
 The follower needs the option too. It answers a challenge only while that is dated within 5 s of its own clock, so a stranger can make its states no longer.
 
@@ -39,6 +44,10 @@ with nothing but the log they cannot pass it. `nodes_whose_clocks_are_ahead_cost
 `a_follower_whose_clock_is_behind_the_nodes_believes_a_gauge_only_once_it_has_seen_it_report` in `cli/gates.rs` has real nodes, with one and then all of them dated ahead.
 `a_gate_that_challenges_believes_no_old_state_though_its_clock_is_behind` has a real broker, which is restarted once. It dates an old `clear` as a slow clock would see it, and sends that in a flood.
 A further reader found the former expected failure weaker by itself, since it is handed the lag that the follower must find out. The test with real nodes covers that step.
+
+`a_liar_who_has_always_sided_with_a_clock_that_is_ahead_hides_no_pause` in `cli/gates.rs` has a real follower and real headers, and fails without the steady clock. The test of that name in `steady.rs` has the leads of the former expected failure,
+which asked the same of the lag. `an_answer_from_before_a_pause_that_was_overtaken_hides_no_pause` moved to `http.rs`, where that answer is now dropped.
+`whatever_the_clocks_show_and_a_liar_says_each_pause_is_counted_once` has 200 random runs with wrong clocks, a silent node and a liar. No machine was really paused: the tests move the nodes' dates, which is all that a follower sees of it.
 
 The first case was run on four real nodes, with a follower whose system clock was put back an hour, and a gauge that had died an hour before. The programs of `01c2cc0` and `65501da` said `clear`, and the new one `unknown`.
 
@@ -74,6 +83,9 @@ passed 3 of 3 with that delay and 6 of 6 without it, and failed 3 of 3 for its s
 
 Nothing on the wire. If more than a third of the nodes are ahead by over a minute, a gauge counts as silent that much sooner, until the follower has seen it report.
 
+Liars who side with one correct node that is ahead, before the follower has had a later challenge answered, hold a gate at `unknown` in the same way, until each gauge's next reading. The follower then sees just what it would
+if its own clock and one node's were behind, and a liar agreed with those. The first half of the test of the steady clock in `cli/gates.rs` shows that wait, and its end.
+
 With `--challenge` there is a new topic, a third connection of the follower's, and about 27 bytes in the state for each question of the last 5 s. Without it nothing changes.
 
 ## What is left
@@ -84,10 +96,5 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
   A follower that starts at 13:01 reads the same log, since seals bear no time. To refuse both would close every gate at each restart until its gauges report again, which is what `--from end` does. Times in seals were not tried.
 - **A gate without `--challenge` whose clock is behind** (`known_issue_a_gate_that_only_listens_…`). If its clock is an hour behind and all messages are held up for an hour, it sees just what it sees when all is well.
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
-- **Liars who have sided with a correct node that is ahead ever since the follower started** can stop doing so just as its clock stops, and so hide a pause as long as that lead (`known_issue_a_liar_who_has_always_sided_…` in `leads.rs`).
-  The follower then goes by its own clock, as it did before any fix. The first fix had this too. Keeping each node's lead with each gauge would mend it.
-- Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer.
+- For a reading from before the follower's start, or one that it read while it caught up, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer.
 - The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before.
-- **A correct node's answer from before a pause, that comes after a later one of its own,** makes the other nodes' leads look like errors, if a liar denies the pause and a third correct node is silent (`known_issue_an_answer_from_before_a_pause_…` in `leads.rs`).
-  The pause is then hidden until that third node answers, and the follower goes by its own clock. This came with the learning of errors: before it, the next answer showed the pause again.
-  No mend was tried. It should do to drop the `Date` of an answer to an older challenge than the node's last.

@@ -57,21 +57,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a pause is hidden")]
-    fn known_issue_a_liar_who_has_always_sided_with_a_clock_that_is_ahead_hides_no_pause() {
-        let lags = lags([[900, 900, 0, 0], [900, 900, 0, 0], [1_500, 0, 600, 600]].into_iter().zip(0..));
-        assert!(lags[2] >= lags[1] + 600, "a pause is hidden");
-    }
-
-    #[test]
-    #[should_panic(expected = "a pause is hidden")]
-    fn known_issue_an_answer_from_before_a_pause_that_was_overtaken_hides_no_pause() {
-        // Node 2 is silent and node 3 lies. In the third step, node 1's answer from before the pause comes at last.
-        let steps = [[600, 0, 0, 0], [600, 600, 0, 0], [600, 0, 0, 0], [600, 600, 0, 0]];
-        assert_eq!(lags(steps.into_iter().zip(0..))[3], 600, "a pause is hidden");
-    }
-
-    #[test]
     fn a_clock_that_is_set_right_shows_a_later_pause() {
         let steps = [[900, 0, 0, 0], [900, 0, 0, 0], [0; 4], [0; 4], [60, 0, 60, 0]];
         assert_eq!(lags(steps.into_iter().zip(0..)), [0, 0, 0, 0, 60]);

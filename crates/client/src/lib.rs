@@ -16,6 +16,7 @@ mod panel;
 mod policy;
 mod reader;
 mod sensor;
+mod steady;
 mod verify;
 mod window;
 mod witnesses;
