@@ -3,6 +3,7 @@ package main
 // Whether a node that calls itself healthy is so, and whether one that says it is catching up is behind.
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -30,7 +31,8 @@ func (j *Judge) unready(e *Event) bool {
 }
 
 // outOfTouch says whether a node has had no new seal for lateMs, and that not for a rest alone: it has missed a round for a second,
-// or it was paused for about a second or more. Seals bear no time, so all that such a node can know is that its log may be that far behind.
+// or has held a waiting reading all that time, or was paused for about a second or more.
+// Seals bear no time, so all that such a node can know is that its log may be that far behind.
 // Seals that waited for it through a pause do not count, as docs/operating.md says.
 func (j *Judge) outOfTouch(p int, at float64) bool {
 	round, before, pausedAt := newest(j.rounds[p], at), newest(j.rounds[p], at-lateMs+slack), math.Inf(1)
@@ -44,7 +46,33 @@ func (j *Judge) outOfTouch(p int, at float64) bool {
 			pausedAt = math.Inf(1)
 		}
 	}
-	return round == before && newest(j.rounds[-1], at-1000) > round
+	waited := slices.ContainsFunc(j.waiting[p], func(e *Event) bool {
+		return e.At < at-lateMs+slack && newest(j.rounds[p], e.From) == round && j.life(p, e.From) == j.life(p, at)
+	})
+	return round == before && (waited || newest(j.rounds[-1], at-1000) > round)
+}
+
+// levelMs is how long a node may go on saying that it is catching up, while it is connected to a valley that keeps time.
+const levelMs = 30000
+
+// getsLevel times each spell of such refusals. A cut, a stage without a promise, or a fault of the node's own starts the time anew.
+func (j *Judge) getsLevel() {
+	since, isTimely, isCut := map[int]float64{}, false, false
+	for i := range j.events {
+		switch e, a := &j.events[i], j.events[i].Answer; {
+		case e.Kind == "stage":
+			isTimely = e.Code == timely
+		case e.Kind == "weather":
+			isCut = !strings.Contains(e.Text, "Cut:false") || !strings.Contains(e.Text, "Deaf:[] Mute:[]")
+		case !isTimely || isCut:
+			clear(since)
+		case e.Kind == "start" || e.Kind == "signal" || a != nil && a.Seal != nil:
+			delete(since, e.Proc)
+		case a != nil && strings.Contains(a.Error, "catching up") && j.correct(e):
+			since[e.Proc] = cmp.Or(since[e.Proc], e.At)
+			j.need(e.From-since[e.Proc] < levelMs, "gets-level", e, "it has been catching up for %.0f ms", e.From-since[e.Proc])
+		}
+	}
 }
 
 // current is the size that a log must have if its node tells where it ends: all that had been saved 5 s before.

@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // Node 0 says at 17.16 s that it is catching up. The first two histories are those of runs of `lull`. A pause is from 12 to 14.4 s.
 func TestOnlyANodeThatIsBehindMaySaySo(t *testing.T) {
@@ -56,5 +59,38 @@ func TestARestAloneExcusesNoRefusal(t *testing.T) {
 	}
 	if j.weathers = []*Event{{At: 25000, Text: "Cut:true"}}; j.calm(request) {
 		t.Error("there was a cut")
+	}
+}
+
+// Node 0 last had a seal at 10 s. The others show a newer one, with an entry, 0.4 s before it refuses.
+func TestANodeThatHasLongHeldAReadingWasNotResting(t *testing.T) {
+	for saidWaitingAt, isTrue := range map[float64]bool{11000: true, 9000: false, 13000: false} {
+		start := &Event{Kind: "start", At: 400}
+		j := &Judge{history: map[int][]*Event{0: {start}}, served: map[*Event]float64{start: 2000},
+			shown:   map[int][]Shown{0: {{10000, 83}}, -1: {{10000, 83}, {16760, 93}}},
+			rounds:  map[int][]Shown{0: {{10000, 148}}, -1: {{10000, 148}, {16760, 163}}},
+			waiting: map[int][]*Event{0: {{From: saidWaitingAt, At: saidWaitingAt}}}}
+		if j.unready(&Event{From: 17160, At: 17161}) != isTrue {
+			t.Errorf("after `waiting` at %.0f ms, the refusal should be judged %v", saidWaitingAt, isTrue)
+		}
+	}
+}
+
+func TestAConnectedNodeMustGetLevel(t *testing.T) {
+	refusal := func(at float64) Event { return Event{From: at, At: at, Answer: &Answer{Error: "it is catching up"}} }
+	for name, h := range map[string]struct {
+		between  Event
+		isBroken bool
+	}{
+		"far away":  {Event{Kind: "weather", Text: fmt.Sprintf("%+v", Weather{Far: []int{0}})}, true},
+		"deaf":      {Event{Kind: "weather", Text: fmt.Sprintf("%+v", Weather{Deaf: []int{0}})}, false},
+		"restarted": {Event{Kind: "start"}, false},
+		"served":    {Event{Answer: &Answer{Seal: &Seal{}}}, false},
+	} {
+		n = 4
+		j := &Judge{events: []Event{{Kind: "stage", Code: timely}, refusal(16000), h.between, refusal(50000)}, cases: map[string]int{}, broken: map[string][]string{}}
+		if j.getsLevel(); (j.broken["gets-level"] != nil) != h.isBroken {
+			t.Errorf("%s: a breach should be %v", name, h.isBroken)
+		}
 	}
 }

@@ -36,6 +36,7 @@ type Judge struct {
 	shown     map[int][]Shown // each process's longest log so far; under -1, anyone's
 	rounds    map[int][]Shown // the same, with each one's newest round in place of a size
 	served    map[*Event]float64
+	waiting   map[int][]*Event // each process's answers that an entry waits
 	weathers  []*Event
 	machine   []*Event
 	stageList []*Event
@@ -170,7 +171,8 @@ func receipts(a *Answer) (found []Outcome) {
 
 func judge(record []Event, out io.Writer) *Judge {
 	j := &Judge{events: slices.Clone(record), broken: map[string][]string{}, cases: map[string]int{}, notes: map[string]int{}, bySensor: map[int][]int64{},
-		signedAt: map[string]float64{}, history: map[int][]*Event{}, twinAt: map[int]float64{}, shown: map[int][]Shown{}, rounds: map[int][]Shown{}, served: map[*Event]float64{}}
+		signedAt: map[string]float64{}, history: map[int][]*Event{}, twinAt: map[int]float64{}, shown: map[int][]Shown{}, rounds: map[int][]Shown{}, served: map[*Event]float64{},
+		waiting: map[int][]*Event{}}
 	j.finalLog(out)
 	each(8, func(worker int) {
 		for i := worker; i < len(j.events); i += 8 {
@@ -186,6 +188,7 @@ func judge(record []Event, out io.Writer) *Judge {
 	j.answers()
 	j.addresses()
 	j.health()
+	j.getsLevel()
 	j.mistakes()
 	if lying {
 		j.believed()
@@ -307,6 +310,9 @@ func (j *Judge) growth() {
 	payloads, heads := map[[2]uint64]string{}, map[int64]*Seal{}
 	for i := range j.events {
 		e, a := &j.events[i], j.events[i].Answer
+		if a != nil && slices.ContainsFunc(a.Outcomes, func(o Outcome) bool { return o.State == "waiting" }) {
+			j.waiting[e.Proc] = append(j.waiting[e.Proc], e)
+		}
 		if a == nil || a.Seal == nil {
 			continue
 		}
