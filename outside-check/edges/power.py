@@ -1,0 +1,62 @@
+"""A folder that can lose its power, under a program that has power.c loaded."""
+
+import os
+import shutil
+import uuid
+
+SECTOR = 512
+
+
+class Disk:
+    def __init__(self, folder):
+        self.folder, self.synced = folder, folder.with_suffix(".synced")
+        folder.mkdir(parents=True, exist_ok=True)
+        self.boot()
+        self.sync()
+
+    def boot(self):
+        self.folder.with_suffix(".boot").write_text(f"{uuid.uuid4()}\n")
+
+    def until(self, moment):
+        return {"SYNCED": str(self.synced), "BOOT": str(self.folder.with_suffix(".boot")), "CUT_AT": str(moment)}
+
+    def names(self):
+        return "".join(f"{file.stat().st_ino} {file.name}\n" for file in self.folder.iterdir())
+
+    def copy(self, name):
+        return (self.synced / name).read_bytes() if (self.synced / name).exists() else b""
+
+    def sync(self):
+        shutil.rmtree(self.synced, ignore_errors=True)
+        self.synced.mkdir()
+        (self.synced / str(self.folder.stat().st_ino)).write_text(self.names())
+        for file in self.folder.iterdir():
+            os.link(file, self.synced / f"held-{file.stat().st_ino}")
+            shutil.copy(file, self.synced / str(file.stat().st_ino))
+
+    def cut_power(self, dice, scrambles=False):
+        """Each sector that was not synced is old or new. If it scrambles, the very bytes that differ may be anything."""
+        for file in self.folder.iterdir():
+            if not (held := self.synced / f"held-{file.stat().st_ino}").exists():
+                os.link(file, held)
+
+        def tear(old, new, odds):
+            if old != new and scrambles and dice.random() < odds / 2:
+                return bytes(a if a == b else dice.choice([a, b, dice.randrange(256)]) for a, b in zip(old, new))
+            return new if dice.random() < odds else old
+
+        files = {}
+        for line in dice.choice([self.names(), self.copy(str(self.folder.stat().st_ino)).decode()]).splitlines():
+            inode, name = line.split()
+            old, new, odds = self.copy(inode), self.copy(f"held-{inode}"), dice.choice([0, 0.5, 0.5, 1])
+            size = len(new if dice.random() < odds else old)
+            if old != new:
+                old, new = old.ljust(size, b"\0"), new + old[len(new) :]
+                old = b"".join(tear(old[at : at + SECTOR], new[at : at + SECTOR], odds) for at in range(0, size, SECTOR))
+            files[name] = old[:size]
+        for file in self.folder.iterdir():
+            file.unlink()
+        for name, content in files.items():
+            (self.folder / name).write_bytes(content)
+        self.boot()
+        self.sync()

@@ -1,0 +1,104 @@
+"""P77 and P80. Gauges with every fault of time feed four followers: one that is left alone, one that keeps being stopped and
+killed, one whose disk fails now and then, and one that starts at the end. All must write the same documents, and `verify` must pass them."""
+
+import json
+import re
+import signal
+import time
+
+from valley import Valley, dice, failing, gap, reading
+
+GAUGES, MINUTE = 48, 60_000
+RULES = [
+    'kind = "level"\nabove = 3.0\nclear = 2.0\nhold = "3m"',
+    'kind = "level"\ntake = "rise"\nwindow = "10m"\nabove = 1.5\nclear = 0.5\nsilent_after = "5m"',
+    'kind = "rain"\ntake = "sum"\nwindow = "10m"\nabove = 20\nclear = 8\nhold = "2m"\nsilent_after = "5m"',
+    'kind = "rain"\ntake = "sum"\nwindow = "1h"\nabove = 90',
+]
+
+
+def samples(at):
+    """A logger's times, levels and rain, and None for a gap."""
+    sent, held, level, wet = [], [], 1000, False
+    while True:
+        at += dice.choice([MINUTE] * 6 + [0, 1000, dice.randrange(4 * MINUTE)])
+        wet ^= dice.random() < 0.08
+        level = max(0, min(5000, level + dice.randrange(-100, 600) * (1 if wet else -1)))
+        sent.append((at, level, dice.choice([2, 2, 5, 9]) if wet else dice.choice([0, 0, 0, 1])))
+        fault, jump = dice.randrange(120), dice.choice([2, 7, 30, 200, 3000, 600_000]) * MINUTE
+        if fault < 2:
+            yield from sent[-dice.choice([2, 5, 30, 70]) :][:: dice.choice([1, 1, -1])]
+        elif fault == 2:
+            at += jump * dice.choice([1, -1])
+        elif fault == 3:
+            yield (at + jump * dice.choice([1, -1]), *sent[-1][1:])
+        elif fault == 4:
+            yield None
+        elif fault < 9:
+            held.append(sent[-1])
+        elif fault < 11:
+            yield from held[:: dice.choice([1, -1])]
+            held.clear()
+        else:
+            yield sent[-1]
+
+
+def follow(valley, name, **options):
+    files = ["--state", f"{name}.state", "--alerts", name, "--bookmark", f"{name}.bookmark"]
+    return valley.spawn(name, "follow", "--rules", "rules.toml", *files, **options)
+
+
+def documents(valley, name, size):
+    deadline = time.time() + 60
+    while not (state := valley.dir / f"{name}.state").exists() or json.loads(state.read_text())["index"] < size:
+        assert time.time() < deadline, f"{name} has not read the log"
+        time.sleep(0.2)
+    found, count = {}, -1
+    while len(found) != count:
+        count = len(found)
+        time.sleep(3)
+        found = {f.name: re.sub(r"(?s)<resource>.*</resource>", "", f.read_text()) for f in (valley.dir / name).glob("[!.]*.xml")}
+    return found, {rule: (s["high"], s["changes"]) for rule, s in json.loads(state.read_text())["rules"].items()}
+
+
+with Valley(GAUGES) as valley:
+    text = 'sender = "check@example.org"\n'
+    for i, rule in enumerate(RULES):
+        text += f'[[rule]]\nname = "each-{i}"\nheadline = "High"\n{rule}\n'
+        for first in range(0, 12, 3):
+            gauges = ", ".join(f"gauge-{g} = {g}" for g in range(first, first + 3))
+            text += f'[[rule]]\nname = "two-{i}-{first}"\nheadline = "High"\nagree = 2\ngauges = {{ {gauges} }}\n{rule}\n'
+    (valley.dir / "rules.toml").write_text(text)
+    valley.up()
+    loggers, size = [samples(int(time.time() * 1000) - 240 * MINUTE) for _ in range(GAUGES)], 0
+    follow(valley, "steady")
+    restarted, ailing = follow(valley, "restarted"), follow(valley, "ailing")
+    for number in range(1, 241):
+        payloads = []
+        for g, logger in enumerate(loggers):
+            s = next(logger)
+            payloads.append(reading(g, number, s[0], (1, -3, s[1]), (2, 0, s[2])) if s else gap(g, number, number))
+        valley.save(payloads)
+        size += len(payloads)
+        if dice.random() < 0.3:
+            time.sleep(0.25)
+            valley.need(restarted.poll() is None, "stays-up", "the follower ended by itself")
+            restarted.send_signal(dice.choice([signal.SIGTERM] * 4 + [signal.SIGKILL]))
+            restarted.wait()
+            restarted = follow(valley, "restarted")
+            ailing.terminate()
+            ailing.wait()
+            ailing = follow(valley, "ailing", before=failing(dice, 10))
+    ailing.terminate()
+    ailing.wait()
+    follow(valley, "ailing")
+    follow(valley, "late")
+    steady, rules = documents(valley, "steady", size)
+    for name in "restarted", "ailing", "late":
+        found, own = documents(valley, name, size)
+        for file in sorted(steady.keys() | found.keys()):
+            valley.need(steady.get(file) == found.get(file), "same-alerts", f"{file} of {name}: {file in steady}, {file in found}")
+        valley.need(own == rules, "same-alerts", f"{name} ends with other states: {[r for r in rules if rules[r] != own[r]]}")
+    valley.need(len(steady) > 500, "same-alerts", "the run did next to nothing")
+    verdict = valley.run("verify", "--rules", "rules.toml", *(f"steady/{file}" for file in sorted(steady)), timeout=200)
+    valley.need(verdict.returncode == 0, "true-tools", f"exit code {verdict.returncode}: {verdict.stderr[-400:]}")

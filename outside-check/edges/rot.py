@@ -1,0 +1,62 @@
+"""P65 and P68. Gauges store rows with no link, and are stopped. One file of each spool is then damaged or removed.
+That may cost only the rows whose bytes were hit, and each of those must show as a gap or be named. None may come twice."""
+
+import os
+import random
+import re
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from valley import SEED, Valley, parse
+
+GAUGES, ROWS = int(os.environ.get("GAUGES", 120)), 40
+
+
+def rows(first, count):
+    return "".join(f"flow={100_000 + value}\n" for value in range(first, first + count))
+
+
+def trial(g):
+    dice, spool = random.Random(f"{SEED} {g}"), valley.dir / f"spool-{g}"
+    args, saved = ["gauge", "--key", f"sensors/{g}.key", "--spool", spool], dice.choice([0, 3, 30])
+    if saved:
+        valley.run(*args, input=rows(0, saved), check=True)
+    gauge = valley.spawn(f"gauge-{g}", *args, "--roster", "no-link.toml", stdin=subprocess.PIPE, text=True, bufsize=1)
+    for value in range(saved, saved + ROWS):
+        gauge.stdin.write(rows(value, 1))
+        time.sleep(0.01)
+    time.sleep(0.5)
+    gauge.terminate()
+    gauge.wait()
+    backlog = valley.run("backlog", spool).stdout
+    valley.need(backlog.startswith(f"{ROWS} waiting"), "true-backlog", f"gauge {g}: {backlog[:40]}")
+    file = dice.choice([file for file in sorted(spool.iterdir()) if file.read_bytes().strip(b"\0")])
+    content = file.read_bytes()
+    how, at = dice.choice(["changed", "changed", "zeroed", "cut", "removed"]), dice.randrange(len(content.rstrip(b"\0")))
+    sector = content[at - at % 512 :][:512]
+    file.write_bytes({
+        "changed": content[:at] + bytes([content[at] ^ 1 << dice.randrange(8)]) + content[at + 1 :],
+        "zeroed": content[: at - at % 512] + bytes(len(sector)) + content[at - at % 512 + 512 :],
+    }.get(how, content[:at]))  # fmt: skip
+    if how == "removed":
+        file.unlink()
+    holds_rows = file.suffix == ".entries" or file.name == "unnumbered"
+    may_lose = holds_rows * {"changed": 2, "zeroed": 8}.get(how, ROWS)
+    last = valley.run(*args, input=rows(saved + ROWS, 5))
+    return saved + ROWS + 5, may_lose, last, f"gauge {g}, with {saved} saved and {file.name} {how} at {at}"
+
+
+with Valley(GAUGES) as valley:
+    valley.up()
+    (valley.dir / "no-link.toml").write_text(re.sub(r"http://127.0.0.1:", "http://127.0.0.77:", (valley.dir / "roster.toml").read_text()))
+    with ThreadPoolExecutor(6) as pool:
+        trials = list(pool.map(trial, range(GAUGES)))
+    log = [parse(entry) for entry in valley.log()]
+    for g, (count, may_lose, last, about) in enumerate(trials):
+        own = [measurements for sensor, _, _, measurements in log if sensor == g]
+        values = [measurements[0][2] - 100_000 for measurements in own if measurements]
+        lost, about = set(range(count)) - set(values), f"{about}, logged {len(values)} of {count}: {last.stderr[-200:]}"
+        valley.need(len(lost) <= may_lose and max(lost, default=0) < count - 5, "gauge-keeps", about)
+        valley.need(len(set(values)) == len(values), "gauge-once", about)
+        valley.need(not lost or None in own or last.stderr, "names-loss", about)

@@ -1,0 +1,81 @@
+"""P63 to P66. Gauges read files of numbered rows, with and without a link. They are killed at a sync, or lose their
+power there, which tears what was not synced. The log must then have each row once, in order, and under its own header."""
+
+import os
+import random
+import re
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from power import Disk
+from valley import EARLIER, PROGRAM, SEED, Valley, parse, reading
+
+GAUGES = int(os.environ.get("GAUGES", 100))
+
+
+def trial(g):
+    dice = random.Random(f"{SEED} {g}")
+    disk, source, story = Disk(valley.dir / f"disk-{g}/spool"), valley.dir / f"rows-{g}", []
+    timed, cuts, rows, kind = dice.random() < 0.5, dice.random() < 0.75, [], 1
+    lines = ["time,level"] if timed else []
+    for value in range(1, dice.choice([3, 30, 30, 900])):
+        if dice.random() < 0.05:
+            kind = 4 - kind
+            lines.append("time," * timed + {1: "level", 3: "flow"}[kind])
+        lines.append(f"{1_700_000_000 + value}," * timed + str(100_000 + value))
+        rows.append((kind, 0, 100_000 + value))
+    source.write_text("\n".join(lines) + dice.choice(["", "\n"]))
+
+    def run(roster, cut_at, patience, program=PROGRAM):
+        with open(source) as rows_in, open(valley.dir / f"gauge-{g}.log", "a") as log:
+            log.write(f"-- {roster}, to be ended at {cut_at}\n")
+            log.flush()
+            env = {**power, **disk.until(cut_at)}
+            args = ["--roster", roster, "--key", f"sensors/{g}.key", "--spool", disk.folder]
+            gauge = valley.spawn(f"gauge-{g}", "gauge", *args, stdin=rows_in, env=env, program=program)
+        try:
+            gauge.wait(patience)
+        except subprocess.TimeoutExpired:
+            gauge.kill()
+        story.append((roster, cut_at, gauge.wait()))
+        return gauge.returncode
+
+    def is_logged():  # A file that was saved to its end is read anew, as the documents say.
+        return (disk.folder / "input-saved").exists()
+
+    if is_old := dice.random() < 0.4:  # The spool is an old copy, or the key was used elsewhere.
+        story.append("old spool")
+        valley.run("gauge", "--key", f"sensors/{g}.key", "--spool", disk.folder, input="battery=1\n", check=True, executable=EARLIER)
+        valley.save([reading(g, 2 + i, 0, (4, 0, 1)) for i in range(dice.choice([1, 5, 100]))])
+        disk.sync()
+    for start in range(dice.randrange(1, 7)):
+        roster = dice.choice(["roster.toml", "no-link.toml"])
+        if run(roster, dice.randrange(dice.choice([8, 20, 50])), 1.5, PROGRAM if start else EARLIER) >= 0 or is_logged():
+            break
+        if cuts and dice.random() < 0.7:
+            story.append("power cut")
+            disk.cut_power(dice)
+    else:
+        run("roster.toml", -1, 40)
+    return rows, story, disk, is_old
+
+
+with Valley(GAUGES) as valley:
+    valley.up()
+    power, roster = valley.preload("power"), (valley.dir / "roster.toml").read_text()
+    (valley.dir / "no-link.toml").write_text(re.sub(r"http://127.0.0.1:\d(\d+)", r"http://127.0.0.77:1\1", roster))
+    with ThreadPoolExecutor(6) as pool:
+        trials = list(pool.map(trial, range(GAUGES)))
+    log = [parse(entry) for entry in valley.log()]
+    for g, (rows, story, disk, is_old) in enumerate(trials):
+        logged = [measurements[0] for sensor, _, _, measurements in log if sensor == g and measurements and measurements[0][0] != 4]
+        about = f"gauge {g} logged {len(logged)} of {len(rows)} rows, after {story}"
+        sound = valley.need(set(logged) <= set(rows), "whole-rows", about)
+        sound &= valley.need(set(logged) >= set(rows), "gauge-keeps", about)
+        sound &= valley.need(len(set(logged)) == len(logged), "gauge-once", about)
+        sound &= valley.need(is_old or list(dict.fromkeys(logged)) == [row for row in rows if row in logged], "gauge-order", about)
+        sound &= valley.need(all(isinstance(step, str) or step[2] <= 0 for step in story), "stays-up", about)
+        if sound:
+            shutil.rmtree(disk.folder)
+        shutil.rmtree(disk.synced)
