@@ -47,6 +47,9 @@ With two, three, five or all such peers, the median p99 of five seeds rose from 
 A `Hush` now names the sender's newest seal, and is honoured only if that is newer than in its last one. A node stays hushed only while a seal comes every 0.5 s, so true requests still follow each other in time.
 The test is `a_replayed_hush_keeps_no_node_out_of_the_rounds`. In 15 seeds each of `flapping` and of three other valleys with thin or far nodes, the same seeds missed as before. A fourth reader read this mend and found no fault: it only honours fewer requests, and a liar's round counts against that liar alone. That reader ran the swarm's 17,000 seeds on it, and built no attack.
 
+A fifth reader **broke it with a whole series.** Each request of a long hush is newer than the one before. So a peer that had missed them, or had restarted since, honoured them all if they were replayed in order, for 0.7 s each and however old they were.
+A request now counts only if its seal is at most 4 s of rounds behind the receiver's. The test is `an_old_hush_that_is_replayed_in_order_keeps_no_node_out_of_the_rounds`.
+
 ## What it cost
 
 Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs a hushed node waits up to 0.5 s for it, and for its fetch.
@@ -54,5 +57,5 @@ Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs
 ## What is left
 
 [`flapping`](../scenarios/known-issues/flapping.toml) still misses in about one seed of thirty, and in every seed at half that bandwidth, which is [its expected failure](expected-misses.md). Valleys of over 128 nodes have neither part of the fix, since a node there hears from few peers, and would have to ask a thousand.
-A recorded hush that a peer has missed, or has forgotten in a restart, can still be replayed to it once, for 0.7 s.
+Requests that a peer has missed, or has forgotten in a restart, can still be replayed to it once each, until the valley has sealed 4 s of rounds more.
 A follower asks several nodes, so one late node does not delay a gate.

@@ -149,3 +149,17 @@ fn a_replayed_hush_keeps_no_node_out_of_the_rounds() {
     let is_served = is_served_despite(|_| Message::Hush(JOINED));
     assert!(!is_served[0] && is_served[10..].contains(&true), "a replay is honoured: {is_served:?}");
 }
+
+/// A node that has restarted, or was away, has heard none of a long hush's requests. Each is newer than the one before.
+#[test]
+fn an_old_hush_that_is_replayed_in_order_keeps_no_node_out_of_the_rounds() {
+    let mut node = Puppet::serving(JOINED + 50);
+    let peer = node.peers()[3];
+    let is_served = |&old: &Round| {
+        assert_eq!(node.hear(peer, &Message::Hush(old)), Ok(()));
+        node.said.clear();
+        node.seal_round(JOINED + 50 + old, &[], &[]);
+        node.said.iter().any(|(to, said)| *to == peer && matches!(said, Message::Certificate(_)))
+    };
+    assert!((1..=20).filter(is_served).count() >= 10);
+}
