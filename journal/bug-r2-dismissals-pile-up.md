@@ -2,7 +2,8 @@
 
 Status: partly fixed.
 
-One liar now adds about 25 rounds a minute, and after five minutes the valley resumes in 2 to 4.3 s. After 25 minutes it took 6.8 s. An attacker on the correct nodes' own links can still pile them up.
+In a valley of up to 128, liars now bring the pile to about 100 rounds, and then add three each time that the outage doubles. After 25 minutes it had 122, and the valley resumed in 2.1 s, where it had 638 and took 6.8 s.
+In larger valleys each liar still adds about 25 rounds a minute. An attacker on the correct nodes' own links can still pile them up in any.
 
 ## How it showed
 
@@ -26,10 +27,17 @@ Our own attacks on that found four more things, which are mended too:
 - **The returning node found the pile's last certificates only by chance,** which once took 3 s. In a long pile it now asks for them as quickly as for the rest.
 - **The pile multiplied a period that the outage had lengthened,** to 1.5 s a round. It now adds to the period.
 
+That left a liar one appeal in each lane every 10 s. Its appeal looks just like that of a correct node which has echoed a losing candidate, so we had argued that a longer wait for the one is a longer stall for the other.
+But that holds only while a node can get into such a split with nobody else knowing. So **over 30 rounds past the limit, a node first backs an author, and echoes only once a quorum has.** Any split then has more than f correct witnesses,
+who have backed the loser or have restarted. Only they appeal, and it takes the appeals of more than f nodes. The liars' own are worth nothing there. Shallower piles are handled as before.
+
 ## The test
 
 `a_liar_that_keeps_having_authors_dismissed_piles_up_no_rounds` was the expected failure, and has the same liar and assertion. Two more in `plots.rs` have a liar that also appeals, stands for every lane and claims a lost journal,
 and they time the resumption. Three in `piles.rs` cover single rules, and three planted bugs named `pile-…` take parts out.
+
+`a_liar_that_keeps_appealing_piles_up_no_rounds` was the second expected failure, and has kept its liar, seed and limit. In `liars_that_keep_appealing_add_no_rounds_to_a_deep_pile` the liars also play along with the backing.
+Four executions named `deep_in_a_pile_…` cover its single rules, with three planted bugs named `deep-pile-…`.
 
 ## Attempts to break it
 
@@ -65,17 +73,30 @@ Without the cap that was 139 rounds, 2.4 MB and 3.5 s. So the cap brings this bu
 On three real processes of four, a firewall dropped one node's datagrams of over 400 bytes both ways for seven minutes, under load. A reading was saved 0.2 s after that ended.
 But rounds went on being sealed meanwhile, and the pile was only 27 rounds at the end, so that run says nothing of appeals at the limit.
 
+With backing, against liars that appeal, stand, back and claim lost journals, one seed each:
+
+| Nodes, liars, loss | The outage | Rounds after two minutes | At the end | Resumes in |
+|---|--:|--:|--:|--:|
+| 4, 1, none | 25 minutes | 104 | 122 | 2.1 s |
+| 4, 1, 20% | 25 minutes | 103 | 121 | 2.2 s |
+| 7, 2, 20% | 7 minutes | 107 | 113 | 2.0 s |
+| 10, 3, 20% | 7 minutes | 110 | 116 | 2.6 s |
+
+The storm of 900 s that broke the first version now leaves 117 rounds, and the valley resumes in 0.7 s.
+
 ## What it cost
+
+Backing is a further message within version 1. Deep in a pile, each echo waits for it, by up to 0.4 s and any loss. A node that does not know the message backs nobody, so a quorum that needs one stays stalled there until it is upgraded.
 
 The wire has a new message, within version 1. A node of `65501da` drops a datagram that holds one and sends none, so in a mixed valley a dismissal at the limit can take 20 s.
 If links are so bad that a correct node has to appeal again and again with no seal between, its appeals too are granted later, by up to 10 s. Any other accuser's appeal will do meanwhile.
 
 ## What is left
 
-A liar that keeps appealing has a dismissal in each lane every 10 s, as `known_issue_a_liar_that_keeps_appealing_piles_up_no_rounds` shows. Its appeal looks just like that of a correct node whose slot is split while the absent node is dead,
-so a longer wait for the one is a longer stall for the other. After a long outage the valley then takes over 5 s to resume.
+Valleys of over 128 nodes do without backing, since each node would have to hear from a quorum. There a liar that keeps appealing still has a dismissal in each lane every 10 s. A signed backing, added up like any vote, would do for them, and was not built.
+Each liar also has nine rounds for a lost journal, once. So 333 liars that a quorum needs can still add thousands of rounds, which slow down as before. That was not run.
 
-Each liar has its own appeals, and nine rounds for a lost journal. So 333 liars that a quorum needs can still add thousands of rounds, which slow down as before. That was not run.
+A liar that wins an election can fail that term, as any author can. It wins one in three, and a correct author then stays.
 
 An attacker who lets the correct nodes' votes through, but no vertices and no votes for seals, makes accusers of them all. The pile then grows with the square root of time, as `known_issue_an_attacker_on_every_link_piles_up_no_rounds` shows.
 No rule on when to vote can bound that and resume within 5 s. Take two runs that are the same until some moment: in one the attack goes on, and in the other the links are mended and the authors have died. In the second the nodes must dismiss them within seconds,
