@@ -170,7 +170,7 @@ func main() {
 	flag.StringVar(&dir, "dir", "", "the folder for the valley and the record")
 	flag.Uint64Var(&seed, "seed", 1, "draws the faults and the load")
 	flag.IntVar(&honest, "gauges", 0, "honest gauges (default: by the plan and the size)")
-	flag.IntVar(&spells, "spells", 8, "how many spells of faults chaos, lull, dry and wayout have")
+	flag.IntVar(&spells, "spells", 8, "how many spells of faults chaos, lull, dry, ailing and wayout have")
 	flag.StringVar(&settings, "settings", "", "more options for `roster assemble`, such as --lanes=1")
 	flag.BoolVar(&wired, "wire", false, "an attacker replays datagrams, and in the plans with spells also delays them")
 	flag.BoolVar(&slowed, "slow", false, "the nodes' disks are slow, and their clocks jump about")
@@ -193,7 +193,7 @@ func main() {
 		fmt.Println("the plan upgrade needs -earlier, with the whole path of a program")
 		os.Exit(2)
 	}
-	if resting, dry, hanging, fielded = plan.resting, *name == "dry", *name == "hung", *name == "field" || upgrading; *again {
+	if resting, dry, hanging, fielded = plan.resting, *name == "dry", *name == "hung" || *name == "ailing", *name == "field" || upgrading; *again {
 		readRecord()
 	} else {
 		if setSize(*size); honest == 0 && plan.resting {

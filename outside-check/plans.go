@@ -30,6 +30,7 @@ var (
 		"disks":    {steps: disksPlan},
 		"handover": {steps: handoverPlan},
 		"hung":     {steps: hungPlan},
+		"ailing":   {steps: ailingPlan},
 		"behind":   {steps: behindPlan},
 		"relapse":  {steps: relapsePlan, resting: true},
 		"field":    {steps: fieldPlan},
@@ -472,6 +473,32 @@ func hungPlan() {
 		v := victims(f)
 		stage(fmt.Sprint("f disks hang in ", kinds), timely, 10000, func() { hang(v, kinds...) })
 		stage("they go on", timely, 4000, func() { hang(v); mended() })
+	}
+}
+
+// ailingPlan mixes hung disks with kills, wipes and rot, so that entries which wait in memory for a write are lost there.
+func ailingPlan() {
+	stage("calm", timely, 10000, nothing)
+	for range spells {
+		v, kinds := some(pick(dice, f, f+1, n), nodes), pick(dice, []string{"writes"}, []string{"syncs"}, []string{"reads"}, []string{"reads", "writes"})
+		spoilt, disk := some(f, nodes), pick(dice, "empty", "rotten", "rot", "sound")
+		stage(fmt.Sprintf("%d hang in %v, f %s", len(v), kinds, disk), free, 1000+dice.IntN(6000), func() {
+			if disk == "rot" {
+				for _, p := range spoilt {
+					rot(p, 5)
+				}
+				askAgain()
+			} else if disk != "sound" {
+				swapDisks(spoilt, disk)
+			}
+			sleep(dice.IntN(300))
+			hang(v, kinds...)
+		})
+		kill(pick(dice, v, v, nodes, nil)...)
+		stage("  they go on, or start again", resume, 5000, func() { hang(v); start(nodes...) })
+		if stage("  after", timely, 4000, mended); stuck.Load() {
+			return
+		}
 	}
 }
 
