@@ -165,7 +165,7 @@ impl Puppet {
 
     /// A client asks where the log ends.
     pub fn want_current(&mut self) {
-        self.node.as_mut().expect("the node has power").want_current(self.now);
+        self.node.as_mut().expect("the node has power").want_current(self.now, self.now);
         self.step();
     }
 

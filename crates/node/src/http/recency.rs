@@ -1,8 +1,8 @@
 //! Answers that say where the log ends: a last number, a newest reading, a 404.
 //!
 //! An entry proves itself however old the log is, but nothing proves that there is no later one. So such an answer is
-//! given only from a log that was level with the valley's within the last 5 s. Only a poll of its peers can show
-//! that, so the node makes one while clients ask, and the first of them waits for it.
+//! given only from a log that holds all that the valley had sealed when the request came. Only a poll of the node's peers
+//! that began later can show that, and the request waits for one.
 
 use std::convert::Infallible;
 use std::sync::PoisonError;
@@ -17,8 +17,13 @@ use tokio::time::timeout;
 
 use super::Api;
 use super::failure::Failure;
-use crate::bridge::REMIND_EVERY;
 use crate::condition::{STALE_MS, WAKING_MS};
+
+/// How often a waiting client reminds the engine, which gives up a poll that takes too long.
+const REMIND_EVERY: Duration = Duration::from_millis(500);
+
+/// The round of the log, and when it was last shown to be current.
+pub(super) type News = (Round, Option<Duration>);
 
 /// What a client asks of the log's age.
 #[derive(Clone, Copy, PartialEq)]
@@ -40,9 +45,9 @@ impl<S: Sync> FromRequestParts<S> for Recency {
 }
 
 impl Api {
-    /// Whether the log was level with the valley's a moment ago. Ask before reading it.
-    pub(super) fn is_current(&self) -> bool {
-        self.clock.now() < self.bridge.current_until()
+    /// Whether the log holds all that the valley had sealed at that moment. Ask before reading it.
+    pub(super) fn is_current_as_of(&self, at: Duration) -> bool {
+        *self.bridge.current_at.borrow() >= Some(at)
     }
 
     /// The newest seal, if the client may be told that the log ends there.
@@ -56,35 +61,34 @@ impl Api {
             return self.seal();
         }
         let (mut seals, mut dates) =
-            (self.bridge.sealed_round.subscribe(), self.bridge.current_until.subscribe());
-        let (first, mut since) = (self.seal()?.head.round, None);
+            (self.bridge.sealed_round.subscribe(), self.bridge.current_at.subscribe());
+        let asked_at = self.clock.now();
         loop {
-            self.bridge.want_current(self.clock.now());
-            let (is_current, seal) = (self.is_current(), self.seal()?);
-            if is_current || seal.head.size >= size {
+            // In this order, so that the seal is no older than the date.
+            let current_at = *dates.borrow_and_update();
+            let seal = self.seal()?;
+            if current_at >= Some(asked_at) || seal.head.size >= size {
                 return Ok(seal);
             }
-            // Peers may name a round that too few have entered. It also shows whether the valley can seal at all.
-            self.bridge.want_seal();
-            // A log that moves may be only a moment behind, and gets all the time for which a poll is good.
-            let patience = Duration::from_millis(if seal.head.round > first { STALE_MS } else { WAKING_MS });
-            let since = *since.get_or_insert_with(|| self.doubted_since(first));
-            let wait = (since + patience).saturating_sub(self.clock.now());
+            self.bridge.want_current(asked_at);
+            // A log that moves may be only a moment behind, and gets longer than one of which there is no news.
+            let patience = |ms| (Duration::from_millis(ms) + self.bridge.poll_time()).min(self.disk_wait());
+            let doubt_ends = self.doubted_since((seal.head.round, current_at)) + patience(WAKING_MS);
+            let wait = doubt_ends.min(asked_at + patience(STALE_MS)).saturating_sub(self.clock.now());
             if wait.is_zero() {
                 return Err(Failure::old_log());
             }
             let news = async {
                 tokio::select! { _ = seals.changed() => {}, _ = dates.changed() => {} }
             };
-            let _ = timeout(wait.min(REMIND_EVERY * 5), news).await;
+            let _ = timeout(wait.min(REMIND_EVERY), news).await;
         }
     }
 
-    /// When the wait began. All clients share one while the log stays at a round, so a node that is cut off soon refuses
-    /// at once.
-    fn doubted_since(&self, round: Round) -> Duration {
+    /// When a client began to wait for later news. All share that wait, so a node that is cut off soon refuses at once.
+    fn doubted_since(&self, news: News) -> Duration {
         let mut doubt = self.doubt.lock().unwrap_or_else(PoisonError::into_inner);
-        doubt.take_if(|&mut (doubted, at)| doubted < round || at < self.bridge.current_until());
-        doubt.get_or_insert((round, self.clock.now())).1
+        doubt.take_if(|(doubted, _)| *doubted != news);
+        doubt.get_or_insert((news, self.clock.now())).1
     }
 }

@@ -367,7 +367,7 @@ fn held_up_by_a_write(equip: fn(Store) -> Store) -> (Rig, Switch) {
 fn a_log_that_stands_still_behind_a_hung_write_is_not_served() {
     let (rig, switch) = held_up_by_a_write(|store| store);
     assert_eq!(rig.submit(&[rig.reading(2, 1, 0)], 1000).0, 503);
-    until(|| rig.get("/v1/sensors/1").status() == 503);
+    until(|| rig.get_however_old("/v1/sensors/1").status() == 503);
     assert_eq!(rig.submit(&[rig.reading(2, 1, 0)], 30_000).1.outcomes, [Outcome::refused(Reason::NotReady)]);
     drop(switch);
     until(|| rig.get("/v1/sensors/1").status() == 200);

@@ -146,7 +146,7 @@ fn one_stolen_key_cannot_fill_the_queue_for_a_busy_protocol() {
         connect(&rig, &format!("POST /v1/entries?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}"))
     };
     // Strangers from one address are served in order, so this returns once earlier requests have been read.
-    let catch_up = || assert_eq!(rig.get("/v1/log").status(), 200);
+    let catch_up = || assert_eq!(rig.get_however_old("/v1/log").status(), 200);
 
     let stuck = rig.script();
     let _thief: Vec<_> = (0..1200).map(|_| post(0)).collect();
@@ -167,7 +167,7 @@ fn a_stolen_key_gets_no_more_than_one_full_run_ahead_of_a_gauge() {
         connect(&rig, &format!("POST /v1/entries?wait_ms=30000 HTTP/1.1\r\n{head}\r\n\r\n{body}"))
     };
     // Each of these takes a turn, and a full run is read in a few.
-    let catch_up = || (0..50).for_each(|_| assert_eq!(rig.get("/v1/log").status(), 200));
+    let catch_up = || (0..50).for_each(|_| assert_eq!(rig.get_however_old("/v1/log").status(), 200));
 
     let stuck = rig.script();
     let _thief: Vec<_> = (0..8).map(|run| (post(0, 64 * run + 1..64 * run + 65), catch_up())).collect();

@@ -6,7 +6,7 @@ use tidewatch_client::api::{
 use tidewatch_proof::{Entry, Receipt, merkle};
 use tidewatch_protocol::Phase;
 
-use crate::rig::{Rig, decode, lines, until};
+use crate::rig::{PATIENCE, Rig, decode, lines, until};
 
 fn check(rig: &Rig, page: &Page) {
     page.seal.verify(&rig.valley.roster).unwrap();
@@ -119,20 +119,19 @@ fn nothing_from_the_log_is_served_before_the_node_is_level() {
     }
 }
 
-/// Stops the seals, and waits until the node has noticed that its log is just over 5 s old.
-pub(crate) fn age_the_log(rig: &Rig) {
+/// Stops the seals and the answers to polls. The log was current until this very moment.
+pub(crate) fn cut_off(rig: &Rig) {
     let mut script = rig.script();
-    (script.sealing, script.is_called, script.log_age) = (false, false, Duration::from_millis(5_001));
-    drop(script);
-    until(|| rig.get_however_old("/v1/log").headers().contains_key("tidewatch-may-be-old"));
+    (script.sealing, script.reminders, script.poll_takes) = (false, 0, None);
 }
 
 #[test]
 fn a_node_whose_log_may_be_old_serves_what_is_proven_and_tells_of_no_end() {
     let rig = Rig::serving();
     let entries = rig.fill(3);
-    assert!(!rig.get("/v1/log").headers().contains_key("tidewatch-may-be-old"));
-    age_the_log(&rig);
+    assert!(!rig.get("/v1/log?from=3").headers().contains_key("tidewatch-may-be-old"));
+    cut_off(&rig);
+    assert!(rig.get("/v1/log").headers().contains_key("tidewatch-may-be-old"));
     let signed = format!("/v1/sensors/0?nonce={}", hex::encode([0; 32]));
     for (path, code) in [
         ("/v1/sensors/0", 200),
@@ -157,18 +156,18 @@ fn a_node_whose_log_may_be_old_serves_what_is_proven_and_tells_of_no_end() {
 }
 
 #[test]
-fn a_node_that_has_rested_calls_a_round_and_answers_from_its_seal() {
+fn a_node_answers_from_what_it_has_logged_while_the_client_waited() {
     let rig = Rig::serving();
     for number in 1..=2 {
-        age_the_log(&rig);
+        cut_off(&rig);
         std::thread::scope(|scope| {
             let last = scope.spawn(|| decode::<SensorLast>(rig.get("/v1/sensors/0")).1.last);
-            until(|| rig.script().is_called);
+            until(|| rig.script().reminders > 0);
             let (entry, size) = (rig.reading(0, number, 0), number);
             rig.script().waiting.push(entry);
             rig.script().sealing = true;
             until(|| decode::<Page>(rig.get_however_old("/v1/log")).1.seal.head.size == size);
-            rig.script().log_age = Default::default();
+            rig.script().poll_takes = Some(Duration::ZERO);
             assert_eq!(last.join().unwrap(), number);
         });
     }
@@ -177,14 +176,13 @@ fn a_node_that_has_rested_calls_a_round_and_answers_from_its_seal() {
 #[test]
 fn only_a_client_that_needs_a_current_log_has_the_node_poll_and_its_wait_ends_with_no_new_seal() {
     let rig = Rig::serving();
-    age_the_log(&rig);
-    rig.script().reminders = 0;
+    cut_off(&rig);
     assert_eq!(rig.get_however_old("/v1/sensors/0").status(), 200);
     assert_eq!(rig.script().reminders, 0);
     std::thread::scope(|scope| {
         let code = scope.spawn(|| rig.get("/v1/sensors/0").status());
         until(|| rig.script().reminders > 0);
-        rig.script().log_age = Duration::ZERO;
+        rig.script().poll_takes = Some(Duration::ZERO);
         assert_eq!(code.join().unwrap(), 200);
     });
 }
@@ -193,7 +191,7 @@ fn only_a_client_that_needs_a_current_log_has_the_node_poll_and_its_wait_ends_wi
 #[test]
 fn a_refusal_in_an_outage_does_not_use_up_the_wait_of_the_first_client_after_it() {
     let rig = Rig::serving();
-    age_the_log(&rig);
+    cut_off(&rig);
     assert_eq!(rig.get("/v1/sensors/0").status(), 503);
     let round = || decode::<Page>(rig.get_however_old("/v1/log")).1.seal.head.round;
     let before = round();
@@ -203,17 +201,27 @@ fn a_refusal_in_an_outage_does_not_use_up_the_wait_of_the_first_client_after_it(
     std::thread::scope(|scope| {
         let code = scope.spawn(|| rig.get("/v1/sensors/0").status());
         until(|| rig.script().reminders > 1);
-        rig.script().log_age = Duration::ZERO;
+        rig.script().poll_takes = Some(Duration::ZERO);
         assert_eq!(code.join().unwrap(), 200);
     });
 }
 
+/// Seals keep coming, so only the request's own deadline ends its wait.
 #[test]
-fn a_node_that_stays_just_5_s_behind_refuses_and_holds_no_reader_for_ever() {
+fn a_node_that_stays_behind_refuses_and_holds_no_reader_for_ever() {
     let rig = Rig::serving();
-    age_the_log(&rig);
-    rig.script().log_age = Duration::from_secs(5);
+    rig.script().poll_takes = Some(2 * PATIENCE);
     assert_eq!(rig.get("/v1/sensors/0").status(), 503);
+}
+
+#[test]
+fn a_client_waits_for_as_long_as_a_poll_takes_on_long_links() {
+    let rig = Rig::serving();
+    let mut script = rig.script();
+    (script.sealing, script.poll_time) = (false, PATIENCE);
+    script.poll_takes = Some(Duration::from_millis(5_500));
+    drop(script);
+    assert_eq!(rig.get("/v1/sensors/0").status(), 200);
 }
 
 /// On a slow link, seals can be too old to tell where the log ends. What they prove needs no such word.
@@ -222,11 +230,11 @@ fn a_reader_that_waits_at_the_end_of_an_old_log_gets_an_entry_as_soon_as_it_is_t
     for path in ["/v1/log?from=1", "/v1/receipts/1", "/v1/consistency?from=1&to=2"] {
         let rig = Rig::serving();
         rig.fill(1);
-        age_the_log(&rig);
+        cut_off(&rig);
         rig.script().waiting.push(rig.reading(0, 2, 0));
         std::thread::scope(|scope| {
             let code = scope.spawn(|| rig.get(path).status());
-            until(|| rig.script().is_called);
+            until(|| rig.script().reminders > 0);
             rig.script().sealing = true;
             assert_eq!(code.join().unwrap(), 200, "{path}");
         });

@@ -35,7 +35,11 @@ pub(crate) struct Script {
     /// Whether a client has asked for a new seal.
     pub(crate) is_called: bool,
     pub(crate) voted: Round,
-    pub(crate) log_age: Time,
+    /// How long its peers take to show the log current, unless they do not answer.
+    pub(crate) poll_takes: Option<Time>,
+    /// What [`Engine::poll_time`] says.
+    pub(crate) poll_time: Time,
+    current_at: Time,
     /// How often the engine has heard that a client asks where the log ends.
     pub(crate) reminders: usize,
     pub(crate) refusal: Option<Refusal>,
@@ -80,7 +84,9 @@ impl Rig {
             sealing: true,
             is_called: false,
             voted: 0,
-            log_age: Time::ZERO,
+            poll_takes: Some(Time::ZERO),
+            poll_time: Time::ZERO,
+            current_at: Time::ZERO,
             reminders: 0,
             refusal: None,
             waiting: vec![],
@@ -265,7 +271,7 @@ impl Engine for Scripted {
         self.script.lock().unwrap().is_called = true;
     }
 
-    fn want_current(&mut self, _: Time) {
+    fn want_current(&mut self, _: Time, _: Time) {
         self.script.lock().unwrap().reminders += 1;
     }
 
@@ -281,8 +287,15 @@ impl Engine for Scripted {
         Time::from_millis(250)
     }
 
-    fn log_age(&self, _: Time) -> Time {
-        self.script.lock().unwrap().log_age
+    fn log_age(&self, now: Time) -> Time {
+        let mut script = self.script.lock().unwrap();
+        let shown = script.poll_takes.map(|takes| now.saturating_sub(takes));
+        script.current_at = script.current_at.max(shown.unwrap_or_default());
+        now - script.current_at
+    }
+
+    fn poll_time(&self) -> Time {
+        self.script.lock().unwrap().poll_time
     }
 
     fn voted(&self) -> Round {

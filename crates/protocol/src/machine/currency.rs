@@ -6,6 +6,8 @@
 //! of a quorum holds that seal's entries, however late the answers came, and whatever liars said. A liar that names too
 //! great a height is only left out of that quorum.
 //!
+//! That shows nothing of later seals, so a client waits for a poll that began after it asked. All who wait share the next.
+//!
 //! A poll is a [`Hello`]. An older program takes it for a starting node's, and names a height that is no lower.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,7 +17,7 @@ use tidewatch_proof::{NodeId, Round};
 
 use super::Machine;
 use crate::context::Context;
-use crate::tuning::{BEHIND_MAX, POLL_BATCH_MAX, POLL_BATCH_PAUSE, POLL_EVERY, POLL_PASS_PAUSE};
+use crate::tuning::*;
 use crate::wire::message::{Answer, Hello, Message};
 use crate::wire::vote::Certificate;
 use crate::{Engine, Phase, Rejected, Time};
@@ -26,6 +28,11 @@ pub(crate) struct Currency {
     current_at: Option<Time>,
     /// The polls since that one, oldest first. A log that is a moment behind reaches one after the next has begun.
     polls: VecDeque<Poll>,
+    /// Whether a client has asked since the last poll began, and when the next may begin.
+    is_wanted: bool,
+    begin_at: Time,
+    /// When a round may next be called for a poll that is overdue.
+    call_at: Time,
     /// The peers that have yet to be asked in this pass, when the next of them are, and when another pass may begin.
     unasked: Vec<NodeId>,
     batch_at: Time,
@@ -35,6 +42,8 @@ pub(crate) struct Currency {
 struct Poll {
     nonce: [u8; 16],
     began_at: Time,
+    /// The newest round that had begun by then, and so will be sealed.
+    begun: Round,
     /// The lowest height that each node has named since then.
     heights: BTreeMap<NodeId, Round>,
 }
@@ -60,14 +69,23 @@ impl Currency {
         }
     }
 
-    /// Begins a poll unless one has just begun, and returns its nonce.
-    fn begin(&mut self, cx: &mut Context) -> Option<[u8; 16]> {
-        let last = self.polls.back().map(|poll| poll.began_at).or(self.current_at);
-        if last.is_some_and(|at| cx.now < at + POLL_EVERY) {
+    /// Notes that a client has waited since `asked_at`.
+    pub(crate) fn want(&mut self, cx: &mut Context, asked_at: Time) {
+        if self.polls.back().map(|poll| poll.began_at).or(self.current_at) < Some(asked_at) {
+            self.is_wanted = true;
+            cx.after(self.begin_at.saturating_sub(cx.now));
+        }
+    }
+
+    /// Begins a poll if one is wanted and its time has come, and returns its nonce.
+    fn begin(&mut self, cx: &mut Context, begun: Round) -> Option<[u8; 16]> {
+        if !self.is_wanted || !cx.is_due(self.begin_at) {
             return None;
         }
+        self.is_wanted = false;
+        self.begin_at = self.begin_at.max(cx.now.saturating_sub(POLL_PAUSE_MAX)) + poll_pause(cx);
         let nonce = cx.rng.random();
-        self.polls.push_back(Poll { nonce, began_at: cx.now, heights: BTreeMap::new() });
+        self.polls.push_back(Poll { nonce, began_at: cx.now, begun, heights: BTreeMap::new() });
         self.pass_at = cx.now;
         Some(nonce)
     }
@@ -79,13 +97,25 @@ impl Currency {
             self.current_at = Some(self.polls[index].began_at);
             self.polls.drain(..=index);
         }
-        self.polls.retain(|poll| cx.now < poll.began_at + BEHIND_MAX);
+        self.polls.retain(|poll| cx.now < poll.began_at + BEHIND_MAX + poll_time(cx));
     }
 
-    /// Asks the next few peers that have not answered. The rounds up to `begun` will be sealed, so a quorum that
-    /// names no later one is enough.
-    fn ask(&mut self, cx: &mut Context, begun: Round, hello: impl FnOnce([u8; 16]) -> Hello) {
-        let open = self.polls.back().filter(|poll| !poll.has_quorum_up_to(begun, cx.params.quorum()));
+    /// Whether to call a round now. Peers may have named one that too few have entered, and it shows whether the valley can
+    /// seal at all.
+    fn calls(&mut self, cx: &mut Context) -> bool {
+        let Some(oldest) = self.polls.front() else { return false };
+        let is_due = cx.is_due(self.call_at.max(oldest.began_at + cx.timers.round_trip() + POLL_CALL_AFTER));
+        if is_due {
+            self.call_at = cx.after(POLL_CALL_AFTER);
+        }
+        is_due
+    }
+
+    /// Asks the next few peers that have not answered, until a quorum names no round but those that are sealed, or had
+    /// begun before the poll. Liars that name a later one must not end the asking.
+    fn ask(&mut self, cx: &mut Context, sealed: Round) {
+        let quorum = cx.params.quorum();
+        let open = self.polls.back().filter(|poll| !poll.has_quorum_up_to(poll.begun.max(sealed), quorum));
         let Some(Poll { nonce, heights, .. }) = open else { return self.unasked.clear() };
         if self.unasked.is_empty() && cx.is_due(self.pass_at) {
             self.unasked.extend(cx.peers.all().filter(|&peer| peer != cx.me));
@@ -97,16 +127,29 @@ impl Currency {
         if !self.unasked.is_empty() && cx.is_due(self.batch_at) {
             self.unasked.retain(|peer| !heights.contains_key(peer));
             let batch = self.unasked.drain(..self.unasked.len().min(POLL_BATCH_MAX));
-            cx.outbox.send_all(batch, &Message::Hello(hello(*nonce)));
+            cx.outbox.send_all(batch, &Message::Hello(Hello::poll(*nonce, sealed)));
             self.batch_at = cx.after(POLL_BATCH_PAUSE);
         }
     }
 }
 
+/// How long the valley's size and distances can make a client wait for a poll.
+pub(super) fn poll_time(cx: &Context) -> Time {
+    poll_pause(cx) + (cx.timers.round_trip() * POLL_TRIPS).min(POLL_TRIPS_TIME_MAX)
+}
+
+fn poll_pause(cx: &Context) -> Time {
+    (POLL_PAUSE_PER_PEER * (cx.params.nodes as u32 - 1)).min(POLL_PAUSE_MAX)
+}
+
 impl Machine {
     /// Begins a poll, if one is due, and gives this node's own answer.
     pub(super) fn begin_poll(&mut self) {
-        let Some(nonce) = self.currency.begin(&mut self.cx) else { return };
+        if self.currency.calls(&mut self.cx) {
+            self.demand.want_seal();
+        }
+        let begun = self.pace.entered().max(self.dag.top());
+        let Some(nonce) = self.currency.begin(&mut self.cx, begun) else { return };
         self.currency.on_answer(self.cx.me, self.poll_answer(nonce));
     }
 
@@ -123,7 +166,7 @@ impl Machine {
         if self.currency.polls.is_empty() {
             return;
         }
-        let (sealed, begun) = (self.dag.sealed(), self.pace.entered().max(self.dag.top()));
+        let sealed = self.dag.sealed();
         let Some(logged) = self.storage.seal().map(|seal| seal.head) else {
             return self.currency.polls.clear();
         };
@@ -133,7 +176,7 @@ impl Machine {
         self.currency.reach(&self.cx, if is_level { sealed } else { logged.round });
         // In a cut or an outage, asking would only add to the traffic.
         if self.lag.age_after(sealed, self.cx.now) < BEHIND_MAX {
-            self.currency.ask(&mut self.cx, begun, |nonce| Hello::poll(nonce, sealed));
+            self.currency.ask(&mut self.cx, sealed);
         }
     }
 
@@ -158,11 +201,12 @@ mod tests {
             cx.now = began_at;
             while currency.current_at.is_none() {
                 let answer = |nonce| Answer { nonce, sound: true, sealed: 0, height: 0 };
+                currency.want(&mut cx, began_at);
                 currency
-                    .begin(&mut cx)
+                    .begin(&mut cx, 0)
                     .into_iter()
                     .for_each(|nonce| currency.on_answer(cx.me, answer(nonce)));
-                currency.ask(&mut cx, 0, |nonce| Hello::poll(nonce, 0));
+                currency.ask(&mut cx, 0);
                 let mut sent = Vec::new();
                 cx.outbox.flush(cx.now, Time::ZERO, &mut cx.congestion, &mut sent);
                 for (peer, payload) in sent {

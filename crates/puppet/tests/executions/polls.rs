@@ -8,7 +8,7 @@ use tidewatch_puppet::{Disk, Puppet, head, reading};
 
 use crate::{JOINED, NEXT};
 
-/// From this age on, a node gives no last number and no 404.
+/// Older than any request that these tests make.
 pub(crate) const OLD: Time = Time::from_secs(5);
 
 /// A client asks where the log ends, and all peers answer that they have come this far.
@@ -161,20 +161,51 @@ fn an_answer_to_a_poll_names_a_round_as_soon_as_the_node_has_voted_to_seal_it() 
     assert_eq!(answer(&mut node), Some((NEXT, false)), "its disk may be an old one");
 }
 
+/// Clients ask every 10 ms for 10 s. The first 2 s' worth of polls are made up for from the lull before.
 #[test]
-fn clients_cause_one_poll_in_2_s_and_none_once_they_have_left_or_the_valley_has_stalled() {
+fn clients_cause_20_hellos_a_second_and_none_once_they_have_left_or_the_valley_has_stalled() {
     let (mut node, mut count) = (asked(), 0);
-    for _ in 0..100 {
+    for _ in 0..1_000 {
+        assert!(node.status().round == JOINED || count > 200, "polls that are answered call no round");
         node.want_current();
         let asked = hellos(&mut node);
         count += asked.len();
         answer(&mut node, &asked, JOINED);
-        node.wait_ms(100);
+        node.wait_ms(10);
     }
+    assert!((200..=240).contains(&count), "{count}");
+    node.wait_ms(300);
+    let last = hellos(&mut node);
+    answer(&mut node, &last, JOINED);
     node.wait_ms(5_000);
-    assert_eq!((count, hellos(&mut node).len()), (5 * node.peers().len(), 0));
+    assert_eq!(hellos(&mut node), []);
     node.want_seal();
     node.wait_ms(6_000);
     node.want_current();
     assert_eq!(hellos(&mut node), []);
+}
+
+/// Its answers may have been given before the later client came.
+#[test]
+fn a_poll_that_is_under_way_does_not_serve_a_later_client_and_the_next_begins_by_itself() {
+    let mut node = asked();
+    for _ in 0..20 {
+        let asked = hellos(&mut node);
+        node.wait_ms(30);
+        node.want_current();
+        answer(&mut node, &asked, JOINED);
+        assert!(node.log_age() >= Time::from_millis(30));
+    }
+    node.wait_ms(300);
+    node.welcome(JOINED);
+    assert!(node.log_age() <= Time::from_millis(300));
+}
+
+/// It may be the only one that is left of those that have voted in that round.
+#[test]
+fn a_poll_that_waits_for_a_round_has_the_node_call_it() {
+    let mut node = asked();
+    node.welcome(NEXT);
+    node.wait_ms(1_000);
+    assert_eq!(node.status().round, NEXT);
 }

@@ -181,6 +181,11 @@ impl Resource {
     pub(super) fn has_receipt(self) -> bool {
         matches!(self, Self::Receipt | Self::SeparateReceipt | Self::Latest)
     }
+
+    /// Whether a request that has to wait is acknowledged, and answered later.
+    pub(super) fn may_be_separate(self) -> bool {
+        matches!(self, Self::SeparateReceipt | Self::Latest)
+    }
 }
 
 impl Answer {
