@@ -1,6 +1,6 @@
 # N1. A node that was paused or cut off said `healthy`, and answered from its old log, all through its catch-up
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -20,19 +20,24 @@ Missing rounds with no entries do not count. It serves again when it is within 1
 After a pause, no seal counts as progress until a peer has answered a new probe, since old seals wait at the socket. And the status is taken after the node's step, not between its input and its step.
 Each seal that the log lacks has its own clock. With one clock for the oldest alone, a node that fetched slowly served until it was nearly 10 s behind.
 
-**An answer that tells where the log ends needs a log that was level with the valley's within 5 s.** Those are last numbers, over CoAP too, lists of newest readings, empty pages and 404s. All else is proven, or promises nothing, and is served as before.
+**An answer that tells where the log ends needs a log that holds all that the valley had sealed when the request came.** Those are last numbers, over CoAP too, lists of newest readings, empty pages and 404s. All else is proven, or promises nothing, and is served as before.
 
-- Only a *poll* dates the log. While clients ask, the node sends its peers a new nonce every 2 s, and each names the newest round whose seal it has voted for or seen. Once the log has reached the rounds of a quorum, it is as new as the nonce.
+- Only a *poll* dates the log. After a request has come, the node sends its peers a new nonce, and each names the newest round whose seal it has voted for or seen. Once the log has reached the rounds of a quorum, it is as new as the nonce.
   A seal that existed by then was signed by a quorum, which shares a correct node with the one that answered, and that node named the seal's round or a later one. Neither liars nor delays enter into that.
   Peers that have lost their journals, or have yet to rejoin, do not count. Nor does a liar that names too high a round, so the 2f+1 correct nodes are enough.
 - The poll is the hello of a starting node, with marks that no such node sends, so no message is new. By reading, an older program answers it with the highest round that it has entered, which is safe and a little slower.
-- The HTTP thread is given the moment at which the log stops being current, so that it needs no turn of the protocol's thread to notice a pause.
-- The first client waits for the poll for up to 3 s, or 5 s if the log moves, and has the node call a round. All clients share that wait while the log stands still, so a node that is cut off soon refuses at once.
-  A gauge waits only 1.5 s and then leaves. So a node that ran out of that time while seals came keeps polling for a minute.
+- A poll serves only the requests that came before it began, so no limit of age is left. All that wait share the next. Polls are 50 ms apart for each peer, and 2 s at most, so strangers cause 20 hellos a second, or one poll in 2 s among more than 41 nodes.
+- A client waits for 3 s, or 5 s if the log moves, and besides for that pause and four round trips. All share the wait while there is no news, so a node that is cut off soon refuses at once. A poll that is overdue has the node call a round.
+- CoAP's `/l` waits as long. The node acknowledges its copies meanwhile, by which the firmware already tells a node that is at work from a dead one, and gives the next more time.
+- A page with entries waits for nothing, and so always says `Tidewatch-May-Be-Old`.
 - In an outage of the whole valley the old log is right, and all that readers have. They get it with `Cache-Control: max-stale`. The page sends that, since its banner tells of the outage.
   So do the Rust reader and Python, which never go by one node's word on the end, and `tidewatch audit`.
 
 ## The test
+
+`a_node_that_has_just_been_cut_off_gives_no_old_last_number` was the last expected failure. It demanded a log that counts as 5 s old after a cut of 3 s, and no age is good enough any more. It now demands, after cuts of 1 ms and 3 s, that the log
+not count as current for a request until peers have answered a later poll. In the node's tests the helper `cut_off` leaves the log current until the very moment of the cut, where it used to age it by 5 s.
+`a_poll_that_is_under_way_…` and `clients_cause_20_hellos_…` test the sharing and the pace, and `a_gauge_is_told_…` and `requests_for_a_last_entry_…` test `/l`. The tests of the earlier forms follow.
 
 In the node's tests, `a_node_whose_log_may_be_old_…` asks every path over HTTP and CoAP, and `a_node_that_has_rested_calls_a_round_and_answers_from_its_seal` is the honest case.
 In `fetches.rs`, `a_node_that_hears_no_seal_gives_no_old_last_number` was the expected failure. It demanded that the node leave `Serving` within 10 s, which would refuse proven entries and new readings too.
@@ -132,21 +137,34 @@ That reader also checked the changed tests. Each old one demanded that seals alo
 
 Real valleys of 1,000 nodes were not tried.
 
+### A poll for each request
+
+Until then a poll was good for 5 s, so for the first 5 s of a cut a node still gave old answers. A cut and a rest look the same to it, so nothing but a later poll can end that.
+Readers asked every real node for a last number without a pause of over 0.1 s, and compared it with what had been saved before they asked. The machine was overloaded by other work.
+
+| Valley | `ad12451`: old answers | Now: old answers | Refused | Median and longest wait |
+|---|--:|--:|--:|--:|
+| 4 nodes, one cut off at a time for 0.5 to 6 s | 317 of 2,732 | 0 of 1,077 | 131 | 0.09 s, 3.0 s |
+| 4, one dead, 20% loss, round trips of 40 ms | 20 of 1,608 | 0 of 446 | 0 | 0.14 s, 0.7 s |
+| 13, four dead, the same links | 115 of 4,720 | 0 of 482 | 0 | 0.5 s, 1.1 s |
+| 4, one dead, 20% loss, round trips of 0.6 s | not run | 0 of 189 | 0 | 0.9 s, 2.1 s |
+| The same at 1.2 s, at rest | not run | 0 of 94 | 0 | 1.8 s, 4.2 s |
+| The same at 2.2 s, busy | not run | 0 of 74 | 0 | 3.3 s, 7.7 s |
+
+So the old program gave old numbers with no cut at all, from a node that was a moment behind. The firmware's C example, unchanged, lost its spool twice on such links.
+At 1.2 s it had its reading saved under a new number after 2.5 to 11.5 s with both programs, and at 2.2 s after 11 and 15 s with the new one.
+
+Its author found two faults before it landed. A request for `/l` now stays open, so copies of one entry could have filled the places that new readings need. And the node stopped asking silent peers once a quorum had named
+a round that it had entered, so liars could name the one that it was about to call. Only rounds that had begun before the poll count now. Liars can thus hold an answer up only until such a round is sealed.
+
 ## What it cost
 
 A node that is 5 s behind sends gauges and readers elsewhere, and one that keeps falling that far behind goes on doing so. One that was paused during a rest may do so for a moment at the next seal.
 
-A node that clients ask for the log without `max-stale` sends each peer a hello every 2 s, and gets an answer. Among 1,000 nodes that is 500 small datagrams a second each way, and twice as many for each node if all are asked. A peer with a newer seal sends that too.
-Silent peers are asked again, at up to 3,200 datagrams a second, until a quorum has answered or a round has waited 5 s. On 13 resting nodes that were all asked, each sent 1.5 kB/s, where the rounds that they used to call took 2.2 kB/s.
-A client that comes after 5 s without one now waits for a poll in a busy valley too, and on a node that is behind, until the log has reached what the peers named. A page says `Tidewatch-May-Be-Old` until then.
+Every answer that tells where the log ends now takes a round trip between nodes, unless the client sends `max-stale`. One client that asks in turn gets about 7 such answers a second from four nodes, and one in 2 s from more than 41.
+Four resting nodes that were all asked without end each sent 4.2 kB/s, where they had sent 0.7. Among more than 41 nodes the traffic is as it was: among 1,000, that is 500 small datagrams a second each way, and twice as many for each node if all are asked.
+Silent peers are asked again, at up to 3,200 datagrams a second, until a quorum has answered or a round has waited 5 s. `/l` shares the places of requests for old receipts, and so [their limits](bug-n5-coap-crowd.md#what-is-left).
 In an outage such clients get 503, where they got an answer that was right.
 The quiet audit's readers send `max-stale`, so that the valley still rests.
-
-## What is left
-
-For the first 5 s of a cut, a node still gives old last numbers and 404s. `known_issue_a_node_that_has_just_been_cut_off_gives_no_old_last_number` shows it.
-Take two histories in which a node hears nothing after a seal. In one the valley rests, and in the other the node is cut off and a reading is saved. Its input is the same, and the right last number is not.
-So it can be sure only by a poll that begins after each request has come. That is possible, and would have every read wait for a quorum.
-A shorter bound would shorten the harm and not end it. The whole cure is [in the clients](bug-k6-old-end-of-the-log.md), which ask a quorum.
 
 `too_far_ahead`, and CoAP's word on which entries are missing, are still given from an old log. They say what this node needs to be sent, and to send it again is harmless.

@@ -273,7 +273,7 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	for i, raw := range x.Replies {
 		m, ok := decode(raw)
 		if m.code == 0 {
-			ok = ok && path == "w" && m.kind == 2
+			ok = ok && (path == "w" || path == "l") && m.kind == 2
 		} else {
 			piggybacked := request.kind == 0 && (i == 0 || x.Copies == 2 && m.kind == 2) // the empty one may be the copy's
 			ok = ok && bytes.Equal(m.token, request.token) && m.kind == map[bool]int{true: 2, false: 1}[piggybacked]
