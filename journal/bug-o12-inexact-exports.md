@@ -1,6 +1,6 @@
 # O12. JSON and SenML exports are off in the last digits of extreme values
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -11,6 +11,10 @@ CSV was exact, and so were all three formats for the 1,500 readings with up to e
 
 `Measurement::to_f64` scales by a power of ten, which a float holds exactly only up to 10²².
 
+## The fix
+
+It now parses the decimal text, which rounds once. `a_measurement_is_the_nearest_float_at_every_exponent` tries three values at all 256 exponents. `values.py` was not run again.
+
 ## What is left
 
-No fix has been tried. Parsing the decimal text would round correctly.
+The SenML pack with `"bver":99` is still logged.

@@ -120,8 +120,8 @@ impl Measurement {
 
     /// The quantity as a float, for charts and exports.
     pub fn to_f64(&self) -> f64 {
-        let scale = 10f64.powi(self.exponent.unsigned_abs().into());
-        if self.exponent < 0 { f64::from(self.value) / scale } else { f64::from(self.value) * scale }
+        // A power of ten past 10^22 is not exact as a float, so scaling by one would round twice.
+        format!("{}e{}", self.value, self.exponent).parse().expect("two integers make a float")
     }
 }
 

@@ -87,3 +87,12 @@ fn decimals_keep_their_digits() {
         assert!(text.parse::<Measurement>().is_err(), "{text}");
     }
 }
+
+#[test]
+fn a_measurement_is_the_nearest_float_at_every_exponent() {
+    for (value, exponent) in [-1, 7, i32::MAX].into_iter().flat_map(|it| (-128..=127).map(move |at| (it, at)))
+    {
+        let measurement = Measurement { value, exponent, .."level=1".parse().unwrap() };
+        assert_eq!(measurement.to_f64(), measurement.decimal().parse::<f64>().unwrap(), "{value}e{exponent}");
+    }
+}
