@@ -72,7 +72,9 @@ impl Deriver {
         let mut derived =
             Derived { alerts: rules.apply(&mut self.memory, index, entry, 0), unproved: Vec::new() };
         for (alert, is_borne_out) in self.earlier.apply(rules, &self.memory, index, entry) {
-            if is_borne_out { &mut derived.alerts } else { &mut derived.unproved }.push(alert);
+            if !derived.alerts.contains(&alert) && !derived.unproved.contains(&alert) {
+                if is_borne_out { &mut derived.alerts } else { &mut derived.unproved }.push(alert);
+            }
         }
         derived
     }

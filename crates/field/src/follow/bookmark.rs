@@ -9,12 +9,13 @@ use tidewatch_proof::Hash;
 use super::FollowError;
 use super::outbox::Outbox;
 use crate::durable::replace;
-use crate::rules::{FirstMemory, Memory, SecondMemory};
+use crate::rules::{FirstMemory, Memory, SecondMemory, ThirdMemory};
 use crate::state::wall_ms;
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
 /// What follows the checksum. The first format has no such mark, and begins with the network.
-const FORMAT: &[u8] = b"tidewatch bookmark 3";
+const FORMAT: &[u8] = b"tidewatch bookmark 4";
+const THIRD_FORMAT: &[u8] = b"tidewatch bookmark 3";
 const SECOND_FORMAT: &[u8] = b"tidewatch bookmark 2";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -37,8 +38,8 @@ pub(super) struct Bookmark {
 
 /// A bookmark of the first format.
 type First = (Hash, Option<Hash>, Option<u64>, Option<u64>, FirstMemory, Outbox, u64);
-/// One of the second.
-type Second = (Hash, Option<Hash>, Option<u64>, Option<u64>, SecondMemory, Outbox, u64, Outbox);
+/// One of the second or the third.
+type Later<M> = (Hash, Option<Hash>, Option<u64>, Option<u64>, M, Outbox, u64, Outbox);
 
 impl Bookmark {
     /// The bookmark kept at `path`, or this one if there is none yet.
@@ -69,22 +70,20 @@ impl Bookmark {
 
     fn of_earlier_format(body: &[u8]) -> io::Result<Self> {
         if let Some(body) = body.strip_prefix(SECOND_FORMAT) {
-            let (network, rules, from, next, memory, outbox, unexported, unfiled): Second =
-                borsh::from_slice(body)?;
-            return Ok(Self {
-                network,
-                rules,
-                from,
-                next,
-                memory: memory.upgrade(),
-                outbox,
-                unexported,
-                unfiled,
-            });
+            return Self::of_later_format(body, SecondMemory::upgrade);
+        }
+        if let Some(body) = body.strip_prefix(THIRD_FORMAT) {
+            return Self::of_later_format(body, ThirdMemory::upgrade);
         }
         let (network, rules, from, next, memory, outbox, unexported): First = borsh::from_slice(body)?;
         let (memory, unfiled) = (memory.upgrade(wall_ms()), Outbox::default());
         Ok(Self { network, rules, from, next, memory, outbox, unexported, unfiled })
+    }
+
+    fn of_later_format<M: BorshDeserialize>(body: &[u8], upgrade: fn(M) -> Memory) -> io::Result<Self> {
+        let (network, rules, from, next, memory, outbox, unexported, unfiled): Later<M> =
+            borsh::from_slice(body)?;
+        Ok(Self { network, rules, from, next, memory: upgrade(memory), outbox, unexported, unfiled })
     }
 }
 
@@ -168,5 +167,30 @@ mod tests {
         let alerts = rules.apply(&mut memory, 6, &entry, NEWEST_MS).into_iter();
         let alerts = Vec::from_iter(alerts.map(|it| (it.rule, it.evidence, it.clears.map(|at| at.index))));
         assert_eq!(alerts, [(0, vec![6], Some(0)), (2, vec![6, 3, 4], None)]);
+    }
+
+    /// The rules of `ad12451` left it. It is like the second, but 45 dry readings came first.
+    const THIRD: &[u8] = include_bytes!("../../tests/third-format.memory");
+
+    #[test]
+    fn a_bookmark_of_the_third_format_opens_with_its_windows_and_what_it_knew_of_copies() {
+        let roster = Valley::new([1; 32], 4, 16).unwrap().roster;
+        let rules = Rules::from_toml(include_str!("../../../../examples/rules.toml"), &roster).unwrap();
+        let head = borsh::to_vec(&([7u8; 32], Some(rules.fingerprint()), Some(0u64), Some(51u64))).unwrap();
+        let tail = borsh::to_vec(&(Outbox::default(), 2u64, Outbox::default())).unwrap();
+        let kept = Bookmark::of_earlier_format(&[THIRD_FORMAT, &head, THIRD, &tail].concat()).unwrap();
+        let Bookmark { next, mut memory, unexported, .. } = kept;
+        assert_eq!((next, unexported, memory.recall(&rules, &[])), (Some(51), 2, 0));
+
+        let mut read = |index, time_ms, values: &str| {
+            let measurements = values.split(' ').map(|value| value.parse().unwrap()).collect();
+            let reading = Reading { sensor: SensorId(0), number: 9, time_ms, measurements };
+            let entry = Entry::new(&Payload::Reading(reading), [0; 64]).unwrap();
+            let alerts = rules.apply(&mut memory, index, &entry, NEWEST_MS).into_iter();
+            Vec::from_iter(alerts.map(|it| (it.rule, it.evidence, it.clears.map(|at| at.index))))
+        };
+        assert_eq!(read(51, NEWEST_MS - 900_000, "level=2.6 rain=9"), []);
+        let expected = [(0, vec![52], Some(0)), (2, vec![52, 48, 49], None)];
+        assert_eq!(read(52, NEWEST_MS + 1, "level=2 rain=6"), expected);
     }
 }

@@ -1,7 +1,8 @@
-//! The documents that followers wrote before the rules told copies from new readings. Only `verify` needs them.
+//! The documents that followers wrote before the rules remembered each reading. Only `verify` needs them.
 //!
 //! The first rules counted every reading in full, and a late one at the newest time. Some of their documents were false,
-//! and some of [the second rules'](super::second) too, so each is set against what the present rules know.
+//! and so were some of [the second rules'](super::second), and of the third, which had no [archive](super::archive).
+//! So each is set against what the present rules know.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,11 +10,17 @@ use tidewatch_proof::{Entry, Payload, SensorId};
 
 use super::second::SecondRule;
 use super::window::{Figure, Window};
-use super::{Alert, High, Memory, Millionths, Moment, Rule, RuleMemory, Rules, raise_together};
+use super::{Alert, Gauge, High, Memory, Millionths, Moment, Rule, RuleMemory, Rules, raise_together};
 
 /// What the earlier rules remember of the log so far, by each rule's place in its file.
 #[derive(Default)]
-pub(crate) struct Earlier(BTreeMap<usize, (EarlierRule, SecondRule)>);
+pub(crate) struct Earlier {
+    rules: BTreeMap<usize, (EarlierRule, SecondRule, Unsure)>,
+    third: Memory,
+}
+
+/// For the first, second and third rules: the gauges that went high with a figure that the present ones do not give.
+type Unsure = [BTreeSet<SensorId>; 3];
 
 #[derive(Default)]
 struct EarlierRule {
@@ -35,9 +42,11 @@ impl Earlier {
         entry: &Entry,
     ) -> Vec<(Alert, bool)> {
         let (sensor, payload) = (entry.sensor(), entry.payload());
+        self.third.is_third = true;
+        let thirds = rules.apply(&mut self.third, index, entry, 0);
         let watching = (0..).zip(&rules.rules).filter(|(_, rule)| rule.gauges.contains_key(&sensor));
         let apply = |(place, rule): (usize, &Rule)| {
-            let (first, second) = self.0.entry(place).or_default();
+            let (first, second, unsure) = self.rules.entry(place).or_default();
             let Payload::Reading(reading) = &payload else {
                 first.gauges.entry(sensor).or_default().0.unbroken_since = None;
                 first.low.remove(&sensor);
@@ -47,17 +56,34 @@ impl Earlier {
             let value =
                 Millionths::of(reading.measurements.iter().find(|measured| measured.kind == rule.kind)?);
             let at = Moment { index, time_ms: reading.time_ms };
-            let alerts =
-                [first.read(place, rule, sensor, at, value), second.read(place, rule, sensor, at, value)];
             let present = present.rules.get(&place)?;
             let tracks = &present.gauges[&sensor].tracks;
-            let is_doubted = tracks.present.is_doubted;
-            let judge = |alert| {
-                let is_borne_out = !is_doubted && present.bears_out(rule, sensor, &alert);
-                (alert, is_borne_out)
-            };
-            (!is_doubted || !tracks.past.has_just_copied())
-                .then(|| Vec::from_iter(alerts.into_iter().flatten().map(judge)))
+            // The third rules were tipped by a copy only if they had forgotten it, and it may be a fresh reading.
+            let is_kept = |_: &Alert| !tracks.present.is_doubted || !tracks.past.has_just_copied();
+            let alerts = [
+                first.read(place, rule, sensor, at, value).filter(is_kept),
+                second.read(place, rule, sensor, at, value).filter(is_kept),
+                thirds.iter().find(|alert| alert.rule == place).cloned(),
+            ];
+            let highs = [&first.high, &second.memory.high, &self.third.rules[&place].high];
+            let judge =
+                |((alert, highs), unsure): ((Option<Alert>, &BTreeMap<_, High>), &mut BTreeSet<_>)| {
+                    if let Some(high) =
+                        highs.get(&sensor).filter(|high| high.evidence.first() == Some(&index))
+                    {
+                        let is_sure =
+                            present.gives(sensor, high.figure) && !present.is_high_after(sensor, at);
+                        _ = if is_sure { unsure.remove(&sensor) } else { unsure.insert(sensor) };
+                    }
+                    let alert = alert?;
+                    let has_true_figures = match alert.clears {
+                        Some(_) => present.gives(sensor, alert.gauges[0].1),
+                        None => alert.gauges.iter().all(|(sensor, _)| !unsure.contains(sensor)),
+                    };
+                    let is_borne_out = has_true_figures && present.bears_out(rule, sensor, &alert);
+                    Some((alert, is_borne_out))
+                };
+            Some(Vec::from_iter(alerts.into_iter().zip(highs).zip(unsure).filter_map(judge)))
         };
         watching.filter_map(apply).flatten().collect()
     }
@@ -117,9 +143,18 @@ impl RuleMemory {
         match (alert.clears, rule.agree) {
             (Some(_), None) => is_down(&sensor),
             (Some(_), Some(agree)) => rule.gauges.keys().filter(|it| !is_down(it)).count() < agree,
-            // Nor does a flood that is dated after the reading.
-            (None, _) if self.high.get(&sensor).is_some_and(|high| high.is_history(alert.at)) => false,
             (None, _) => alert.gauges.iter().all(|(sensor, _)| may_be_high(sensor)),
         }
+    }
+
+    /// Whether the gauge's last reading is no copy, and has this figure.
+    fn gives(&self, sensor: SensorId, Millionths(figure): Millionths) -> bool {
+        let Gauge { tracks, sure_figures: (least, most), .. } = &self.gauges[&sensor];
+        !tracks.present.is_doubted && (*least..=*most).contains(&figure)
+    }
+
+    /// A flood that is dated after a reading says nothing of that one's alert.
+    fn is_high_after(&self, sensor: SensorId, at: Moment) -> bool {
+        self.high.get(&sensor).is_some_and(|high| high.is_history(at))
     }
 }

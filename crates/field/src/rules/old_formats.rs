@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::BorshDeserialize;
 use tidewatch_proof::SensorId;
 
-use super::track::{Doubt, Track, Tracks};
+use super::track::{Doubt, ThirdTracks, Track, Tracks};
 use super::window::{FirstWindow, Sample};
 use super::{AHEAD_MS_MAX, Gauge, High, Memory, Millionths, Moment, RuleMemory};
 
@@ -13,6 +13,9 @@ pub(crate) type FirstMemory = OldMemory<FirstGauge, (Moment, Millionths, Vec<u64
 
 #[derive(BorshDeserialize)]
 pub(crate) struct SecondMemory(OldMemory<SecondGauge, High>);
+
+#[derive(BorshDeserialize)]
+pub(crate) struct ThirdMemory(OldMemory<(ThirdTracks, u64, u64, u64, bool), High>);
 
 #[derive(BorshDeserialize)]
 pub(crate) struct OldMemory<G, H> {
@@ -99,6 +102,15 @@ impl FirstMemory {
 impl SecondMemory {
     pub(crate) fn upgrade(self) -> Memory {
         self.0.convert(SecondGauge::upgrade, |high, _| high)
+    }
+}
+
+impl ThirdMemory {
+    pub(crate) fn upgrade(self) -> Memory {
+        let gauge = |(tracks, heard_ms, measured_ms, whole_ms, is_timely): (ThirdTracks, _, _, _, _), _| {
+            Gauge { tracks: tracks.upgrade(), heard_ms, measured_ms, whole_ms, is_timely, ..Gauge::default() }
+        };
+        self.0.convert(gauge, |high, _| high)
     }
 }
 

@@ -1,4 +1,5 @@
-//! What a gauge has said before, as far as that fits in a fixed space. It tells a copy from a new reading.
+//! What a gauge has said before, as far as that fits in the bookmark. [The archive](super::archive) has the rest, and
+//! starts from this if it is lost. The third rules had no archive, and told a copy from a new reading by this alone.
 
 use std::collections::VecDeque;
 
@@ -27,7 +28,7 @@ pub(super) struct Past {
 
 /// A reading's time, and a hash of its value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Print(u64, u16);
+pub(super) struct Print(pub(super) u64, pub(super) u16);
 
 /// Whether a reading has been in the log before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,9 +37,9 @@ pub(super) enum Novelty {
     New,
     /// One with its time and its value has. It is in turn if the last reading was a copy of the one before that.
     Copy { is_in_turn: bool },
-    /// It is dated among forgotten readings, within a day of their end or well after the newest.
+    /// It is dated among forgotten readings. For the third rules: within a day of their end, or well after the newest.
     Unsure,
-    /// It is dated further back among them. If its clock was set back so far, the gauge cannot be made to wait.
+    /// For the third rules: it is dated further back among them, and was believed.
     Distant,
 }
 
@@ -80,8 +81,16 @@ impl Past {
         Self { spans: vec![(0, newest_ms)], ..Self::default() }
     }
 
-    /// Judges a reading, and remembers it if it is new. `trusted_ms` is the time of the last that was no copy.
-    pub(super) fn note(&mut self, rule: &Rule, print: Print, trusted_ms: u64) -> Novelty {
+    /// Takes a reading that the archive has judged.
+    pub(super) fn note(&mut self, rule: &Rule, print: Print, novelty: Novelty) {
+        self.copied = novelty.is_copy().then_some(0);
+        if novelty == Novelty::New {
+            self.remember(rule, print);
+        }
+    }
+
+    /// Judges a reading as the third rules did. `trusted_ms` is the time of the last that was no copy.
+    pub(super) fn guess(&mut self, rule: &Rule, print: Print, trusted_ms: u64) -> Novelty {
         let last_copied = self.copied.take();
         if let Some((place, _)) = (0..).zip(&self.recent).find(|(_, recent)| **recent == print) {
             self.copied = Some(place);
@@ -95,12 +104,17 @@ impl Past {
                 return Novelty::Unsure;
             }
             Some(_) => return Novelty::Distant,
-            None => self.recent.push_back(print),
-        }
-        if self.recent.len() > RECENT_MAX {
-            self.forget_oldest(rule, print.0);
+            None => self.remember(rule, print),
         }
         Novelty::New
+    }
+
+    pub(super) fn recent(&self) -> impl Iterator<Item = Print> {
+        self.recent.iter().copied()
+    }
+
+    pub(super) fn spans(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.spans.iter().copied()
     }
 
     /// Notes a figure above the threshold.
@@ -149,6 +163,13 @@ impl Past {
 
     pub(super) fn was_above_at(&self, time_ms: u64) -> bool {
         self.floods.back().is_some_and(|flood| flood.last_ms == time_ms)
+    }
+
+    fn remember(&mut self, rule: &Rule, print: Print) {
+        self.recent.push_back(print);
+        if self.recent.len() > RECENT_MAX {
+            self.forget_oldest(rule, print.0);
+        }
     }
 
     fn forget_oldest(&mut self, rule: &Rule, present_ms: u64) {

@@ -14,7 +14,7 @@ pub(super) struct SecondRule {
     /// Each gauge's window, and since when its figure has been at or below the clearing level.
     gauges: BTreeMap<SensorId, (SecondWindow, Option<u64>)>,
     /// Which gauges are high and low. From there to a document, the rules have not changed.
-    memory: RuleMemory,
+    pub(super) memory: RuleMemory,
 }
 
 #[derive(Default)]

@@ -10,6 +10,8 @@ use std::mem::{replace, take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::archive::{Seen, Tally};
+use super::backlog::{Backward, Lookalikes};
 use super::ceiling::Ceiling;
 use super::past::{Flood, Novelty, Past, Print};
 use super::window::{Figure, Window, bucket_ms};
@@ -31,7 +33,15 @@ pub(super) struct Tracks {
     trusted_ms: u64,
     /// The window as it was before a silence emptied it, until a reading in order shows that no wild timestamp made that.
     before_silence: Option<Box<Window>>,
+    pub(super) tally: Tally,
+    /// While new readings come newest first.
+    backward: Option<Box<Backward>>,
+    lookalikes: Option<Box<Lookalikes>>,
 }
+
+/// What the third format of the bookmark has of [`Tracks`].
+#[derive(BorshDeserialize)]
+pub(super) struct ThirdTracks(Track, Vec<Track>, Past, u64, Option<Box<Window>>);
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Track {
@@ -66,6 +76,8 @@ pub(super) struct Doubt {
 /// What a reading shows.
 pub(super) struct Verdict {
     pub(super) figure: Figure,
+    /// The highest figure that rests on no history.
+    pub(super) sure: Millionths,
     /// Whether the figure is above the threshold, and is not that of a flood which is being sent again.
     pub(super) is_above: bool,
     /// Whether it has been at the clearing level or below for the hold.
@@ -80,11 +92,18 @@ pub(super) struct Verdict {
     pub(super) may_precede_flood: bool,
 }
 
+impl ThirdTracks {
+    pub(super) fn upgrade(self) -> Tracks {
+        let Self(present, left, past, trusted_ms, before_silence) = self;
+        Tracks { present, left, past, trusted_ms, before_silence, ..Tracks::default() }
+    }
+}
+
 impl Tracks {
     /// For a gauge whose earlier readings are not known. Times after `heard_ms` may be wild, and cover nothing.
     pub(super) fn new(present: Track, left: Vec<Track>, heard_ms: u64) -> Self {
         let past = Past::until(left.first().unwrap_or(&present).newest_ms().min(heard_ms));
-        Self { trusted_ms: present.newest_ms(), present, left, past, before_silence: None }
+        Self { trusted_ms: present.newest_ms(), present, left, past, ..Self::default() }
     }
 
     /// Notes that readings are missing, whichever track is the true one.
@@ -92,9 +111,16 @@ impl Tracks {
         self.left.iter_mut().chain([&mut self.present]).for_each(Track::break_off);
     }
 
-    pub(super) fn push(&mut self, rule: &Rule, at: Moment, value: Millionths) -> Verdict {
+    /// Takes a reading. With no `seen`, it does so as the third rules did, which only `verify` needs.
+    pub(super) fn push(
+        &mut self,
+        rule: &Rule,
+        mut seen: Option<&mut Seen>,
+        at: Moment,
+        value: Millionths,
+    ) -> Verdict {
         let (print, newest_ms) = (Print::of(at.time_ms, value), self.present.newest_ms());
-        let noted = self.past.note(rule, print, self.trusted_ms);
+        let noted = self.judge(rule, seen.as_deref_mut(), print);
         // A gauge can give many readings within one timestamp, and they can be alike.
         let novelty = if at.time_ms == newest_ms && !self.present.is_doubted { Novelty::New } else { noted };
         let (is_new, is_doubted) = (novelty == Novelty::New, novelty.is_doubted());
@@ -102,35 +128,43 @@ impl Tracks {
         // But a level that repeats an earlier one of its timestamp need not be the last of them.
         let is_superseded =
             is_new && noted.is_copy() && !self.past.is_newest(print) && rule.take != Take::Sum;
-        let is_lost = is_new && self.passes_lost_readings(rule, at.time_ms);
-        self.change_track(rule, at.time_ms, novelty);
-        if is_superseded {
-            // It bears on a rise until the window's start has passed the next reading.
-            let next_by_ms = at.time_ms.saturating_add(rule.silent_after_ms);
-            self.present.doubt_with(rule, Ceiling::default(), next_by_ms);
-        } else if let Novelty::Copy { is_in_turn } = novelty
-            && (!is_in_turn || self.past.has_shared_times())
-        {
-            // If it has the time of a track that waits, it may be that track's next reading, which looks alike.
-            for left in self.left.iter().filter(|left| left.newest_ms() == at.time_ms) {
-                self.present.doubt_with(rule, left.ceiling(rule), at.time_ms);
-            }
-        }
+        // What is dated among forgotten readings may be fresh, and no track can keep a history from ageing it.
+        let is_lost = is_new && self.passes_lost_readings(rule, seen.as_deref(), at.time_ms)
+            || novelty == Novelty::Unsure && seen.is_some();
+        let (backward, unseen_rain) = if seen.is_some() {
+            (self.go_backward(rule, at, value, is_new), self.weigh_lookalikes(rule, print, value, novelty))
+        } else {
+            (None, 0)
+        };
+        // Readings that come newest first are not taken to follow one another.
+        let carried = self.carry_rain(rule, at.time_ms, is_new && seen.is_some());
+        self.change_track(
+            rule,
+            at.time_ms,
+            novelty,
+            backward.as_ref().map(|_| Window::default()).or(carried),
+        );
+        self.doubt_shared_time(rule, at.time_ms, novelty, is_superseded);
         let track = &mut self.present;
         track.is_all_copies &= novelty.is_copy();
         track.replayed = self.past.flood_at(print, at.time_ms < newest_ms).or(track.replayed);
-        let mut figure = track.add(rule, at, value);
+        let mut figure = track.add(rule, at, value).or_higher(backward);
 
         // A reading that is a little late belongs in each window that was left, since any may be the true one.
         let is_near = |left: &Track| left.is_just_after(rule, at.time_ms);
         let is_late = self.left.iter().any(is_near);
         let is_old = is_doubted || is_superseded || is_late;
         track.has_own_clock |= is_out_of_order && !is_late;
-        for left in
-            self.left.iter_mut().filter(|it| is_near(it) && !novelty.is_copy() && !track.has_own_clock)
-        {
+        // Readings that come newest first belong in the window that they went back from, however late they are.
+        let from_ms = self.backward.as_ref().filter(|it| it.is_sure).map(|it| it.from_ms);
+        let belongs = |it: &Track| {
+            is_near(it) && !novelty.is_copy() && !track.has_own_clock || Some(it.newest_ms()) == from_ms
+        };
+        for left in self.left.iter_mut().filter(|it| belongs(it)) {
             figure = figure.or_higher(left.window.add_late(rule, at, value, is_new));
         }
+        let sure = if track.doubt.is_none() { figure.most } else { figure.least };
+        figure.most.0 = figure.most.0.max(figure.least.0.saturating_add(unseen_rain));
         let is_replayed = track.replayed.is_some_and(|flood| flood.explains(at.time_ms, figure.least));
         let is_unexplained = novelty == Novelty::Unsure && figure.most > rule.above && !is_replayed;
         // A new reading out of order shows that times are wrong, its own perhaps, or that readings were missing.
@@ -148,22 +182,77 @@ impl Tracks {
             is_surely_low: track.is_low && (is_new || self.left.iter().all(|left| left.is_low)),
             may_precede_flood: noted != Novelty::New && self.past.was_above_at(at.time_ms),
             figure,
+            sure,
             is_held,
             is_old,
             is_doubted,
         }
     }
 
-    /// Whether a reading goes past the start of a silence, and joins no track that has the readings from before that.
-    /// A wild timestamp may have made the silence, and then they belong in its window.
-    fn passes_lost_readings(&self, rule: &Rule, time_ms: u64) -> bool {
-        let joined_ms = self.left.iter().map(Track::newest_ms).filter(|it| *it <= time_ms).max();
-        let known_ms = joined_ms.unwrap_or(0).max(self.trusted_ms);
-        !self.left.is_empty() && self.past.silences(rule).any(|it| known_ms < it && it <= time_ms)
+    fn judge(&mut self, rule: &Rule, seen: Option<&mut Seen>, print: Print) -> Novelty {
+        let Some(seen) = seen else { return self.past.guess(rule, print, self.trusted_ms) };
+        let novelty = seen.note(rule, &mut self.tally, &self.past, print);
+        self.past.note(rule, print, novelty);
+        novelty
     }
 
-    /// Makes present the track that a reading of this time belongs to.
-    fn change_track(&mut self, rule: &Rule, time_ms: u64, novelty: Novelty) {
+    /// If new rain goes back by no more than the window, the rain before the jump counts with it. What is left in a
+    /// window that is moved back fell within one window's length, whether the rain was held back or the clock set back.
+    fn carry_rain(&self, rule: &Rule, time_ms: u64, is_new: bool) -> Option<Window> {
+        let back_ms = self.present.newest_ms().saturating_sub(time_ms);
+        (is_new && rule.take == Take::Sum && rule.silent_after_ms < back_ms && back_ms <= rule.window_ms)
+            .then(|| self.present.window.pressed_back(rule, time_ms))
+    }
+
+    /// From the second short step back in a row, gives the figure of those readings in their own order.
+    fn go_backward(&mut self, rule: &Rule, at: Moment, value: Millionths, is_new: bool) -> Option<Figure> {
+        let (kept, last) = (self.backward.take(), self.present.window.newest()?);
+        let back_ms = last.0.time_ms.checked_sub(at.time_ms)?;
+        let is_step = back_ms <= rule.silent_after_ms.max(rule.window_ms) && (back_ms > 0 || kept.is_some());
+        (is_step && is_new && !self.present.is_doubted && rule.take != Take::Latest).then_some(())?;
+        let is_second = kept.is_some() && back_ms > 0;
+        let backward = self.backward.insert(kept.unwrap_or_else(|| Box::new(Backward::new(rule, last))));
+        backward.is_sure |= is_second;
+        Some(backward.add(rule, at, value)).filter(|_| backward.is_sure)
+    }
+
+    /// For a new reading: the most rain that was taken for a copy, and may have fallen within its window.
+    fn weigh_lookalikes(&mut self, rule: &Rule, print: Print, rain: Millionths, novelty: Novelty) -> i64 {
+        let is_at_end = print.0 == self.trusted_ms;
+        if rule.take == Take::Sum && novelty.is_copy() && (is_at_end || !self.present.is_doubted) {
+            self.lookalikes.get_or_insert_default().note(print, rain, is_at_end);
+        }
+        self.lookalikes.as_mut().filter(|_| novelty == Novelty::New).map_or(0, |it| it.age(rule, print.0))
+    }
+
+    /// Allows for a reading that shares its timestamp not to be what it seems.
+    fn doubt_shared_time(&mut self, rule: &Rule, time_ms: u64, novelty: Novelty, is_superseded: bool) {
+        if is_superseded {
+            // It bears on a rise until the window's start has passed the next reading.
+            let next_by_ms = time_ms.saturating_add(rule.silent_after_ms);
+            self.present.doubt_with(rule, Ceiling::default(), next_by_ms);
+        } else if let Novelty::Copy { is_in_turn } = novelty
+            && (!is_in_turn || self.past.has_shared_times())
+        {
+            // If it has the time of a track that waits, it may be that track's next reading, which looks alike.
+            for left in self.left.iter().filter(|left| left.newest_ms() == time_ms) {
+                self.present.doubt_with(rule, left.ceiling(rule), time_ms);
+            }
+        }
+    }
+
+    /// Whether a reading goes past the start of a silence, and joins no track that has the readings from before that.
+    /// A wild timestamp may have made the silence, and then they belong in its window.
+    fn passes_lost_readings(&self, rule: &Rule, seen: Option<&Seen>, time_ms: u64) -> bool {
+        let joined_ms = self.left.iter().map(Track::newest_ms).filter(|it| *it <= time_ms).max();
+        let known_ms = joined_ms.unwrap_or(0).max(self.trusted_ms);
+        let archived = seen.into_iter().filter_map(|seen| seen.silence_before(rule, time_ms));
+        let mut silences = self.past.silences(rule).chain(self.tally.ends()).chain(archived);
+        !self.left.is_empty() && silences.any(|it| known_ms < it && it <= time_ms)
+    }
+
+    /// Makes present the track that a reading of this time belongs to. If it jumps back, `window` can be given for it.
+    fn change_track(&mut self, rule: &Rule, time_ms: u64, novelty: Novelty, window: Option<Window>) {
         let (is_new, is_doubted, last_ms) = (novelty == Novelty::New, novelty.is_doubted(), self.trusted_ms);
         if novelty == (Novelty::Copy { is_in_turn: false }) && self.present.is_all_copies {
             // A history may begin here, and what came before may have been fresh. So that must not age with it.
@@ -177,6 +266,9 @@ impl Tracks {
             && !self.left.is_empty();
         if time_ms < self.present.newest_ms() || is_doubted && !self.present.is_doubted && !goes_on {
             self.split(rule, time_ms, is_new);
+            if let Some(window) = window {
+                self.present.window = window;
+            }
         }
         // So what may be a copy never moves on a track that was sure of its readings.
         let is_reached = |left: &mut Track| {

@@ -30,8 +30,10 @@ fn search(clock: Clock) {
             let timeless = rules.apply(&mut clockless, index, &entry, 0);
             assert_eq!(format!("{alerts:?}"), format!("{timeless:?}"), "{place}: documents need no clock");
             if index % 7 == 0 {
+                let archive = std::mem::take(&mut clockless.archive);
                 clockless =
                     borsh::to_vec(&clockless).and_then(|it| borsh::from_slice(&it)).expect("a stored form");
+                clockless.archive = archive;
             }
             answer = rules.states(&memory, event.now_ms())["r"].answer;
             stands = alerts.first().map_or(stands, |alert| alert.clears.is_none());

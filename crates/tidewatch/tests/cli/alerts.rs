@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use crate::gauges::GAUGE;
 use crate::harness::{Program, Site};
 use crate::mosquitto::Mosquitto;
 
@@ -51,6 +52,35 @@ fn a_restarted_follower_raises_the_same_alerts_as_one_that_never_stopped() {
     *damaged.last_mut().unwrap() ^= 1;
     fs::write(site.path("gate"), damaged).unwrap();
     assert!(site.fail(resumable, "").contains("is damaged"));
+}
+
+#[test]
+fn a_restarted_follower_still_knows_each_reading_and_says_so_if_it_does_not() {
+    let site = Site::start();
+    let follow = "follow --rules rules.toml --alerts alerts --bookmark gate --json";
+    let log = |rows: &[(u64, u32)]| {
+        let rows = rows.iter().map(|(hour, level)| format!("{},{level}\n", 1_700_000_000 + 3_600 * hour));
+        site.run(&format!("{GAUGE} --columns time,level"), &String::from_iter(rows));
+    };
+    let (mut follower, flood) = (site.spawn(follow), 10..20);
+    log(&Vec::from_iter((0..100).map(|hour| (hour, if flood.contains(&hour) { 4 } else { 1 }))));
+    follower.indices_up_to(99);
+    follower.stop();
+    // The clock is set back by days, into that flood, and the river is high. Then an old reading is sent again.
+    log(&[(15, 3), (30, 1)]);
+    let mut follower = site.spawn(follow);
+    follower.indices_up_to(101);
+    let raised = follower.wait_for("-100-ford-high:");
+    follower.stop();
+    assert!(
+        !follower.has_said("-101-ford-high:") && !follower.has_said("damaged"),
+        "{:#?}",
+        follower.lines()
+    );
+    site.run(&format!("verify --rules rules.toml {}", file_of(&raised)), "");
+
+    fs::remove_file(site.path("gate.readings")).unwrap();
+    site.spawn(follow).wait_for("gate.readings is missing or damaged");
 }
 
 #[test]

@@ -1,0 +1,259 @@
+//! The time and the value of each reading that a rule has seen. They tell a copy from a new reading.
+//!
+//! They are too many to be written anew with each bookmark. So they are kept beside it, in a file that only grows, and
+//! the bookmark has their [`Tally`]. The file may be ahead of the bookmark, since the tally says where to stop.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::SensorId;
+
+use super::past::{Novelty, Past, Print};
+use super::{Memory, Rule, Rules};
+
+/// The readings that a rule remembers. Each of its gauges has an equal share, so none can push out another's.
+const READINGS_MAX: u32 = 1 << 20;
+/// A share is cut into this many blocks. When they are full, the oldest is forgotten.
+const BLOCKS_MAX: u32 = 16;
+/// However many gauges there are, a block has room for this many readings.
+const BLOCK_READINGS_MIN: u32 = 64;
+/// The pauses between forgotten readings that are kept: the longest before the present, and the first after it.
+const PAUSES_BEFORE_MAX: usize = 8;
+const PAUSES_AFTER_MAX: usize = 256;
+/// A [`Record`] and its checksum.
+pub(crate) const RECORD_BYTES: usize = 26;
+
+/// The readings that rules remember one by one. A stored [`Memory`] leaves them out.
+#[derive(Debug, Clone, Default)]
+pub struct Archive(pub(super) BTreeMap<Owner, Seen>);
+
+/// What a bookmark needs of the file: for each gauge under each rule, the serials of its readings.
+pub(crate) struct Needed(BTreeMap<Owner, Range<u32>>);
+
+/// A rule's place in its file, and one of its gauges.
+type Owner = (u32, SensorId);
+/// A reading in the file. Its serial is the number of the gauge's different readings that came before it.
+type Record = (Owner, u32, Print);
+
+/// One gauge's readings.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Seen {
+    /// Oldest first, each with the serial of its first reading. A reading is a print and its serial.
+    blocks: VecDeque<(u32, Block)>,
+    /// The serials before this are in the file, and those before `writing` will be if the write under way succeeds.
+    written: u32,
+    writing: u32,
+}
+
+type Block = BTreeSet<(u64, u16, u32)>;
+
+/// What the bookmark has of one gauge's readings.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Tally {
+    count: u32,
+    /// Of those that are remembered. It shows that a file has the very same.
+    checksum: u32,
+    /// The stretches of time in which there may have been others, in order.
+    forgotten: Option<Vec<(u64, u64)>>,
+    /// If the last reading was a copy, the serial of the one that it repeats.
+    copied: Option<u32>,
+}
+
+impl Memory {
+    /// The records that the file lacks. They are given again until [`Self::note_written`] is called.
+    pub(crate) fn unwritten(&mut self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for (owner, seen) in &mut self.archive.0 {
+            let blocks =
+                seen.blocks.iter().filter(|(first, block)| first + block.len() as u32 > seen.written);
+            let readings = blocks.flat_map(readings).filter(|(serial, _)| *serial >= seen.written);
+            readings.for_each(|(serial, print)| write((*owner, serial, print), &mut bytes));
+            seen.writing = seen.count();
+        }
+        bytes
+    }
+
+    pub(crate) fn note_written(&mut self) {
+        self.archive.0.values_mut().for_each(|seen| seen.written = seen.writing);
+    }
+
+    pub(crate) fn needed(&self, rules: &Rules) -> Needed {
+        Needed(self.tallies(rules).map(|(owner, rule, tally)| (owner, tally.serials(rule))).collect())
+    }
+
+    /// Takes up the file. Returns for how many gauges it lacks readings: only their stretches of time are then known.
+    pub(crate) fn recall(&mut self, rules: &Rules, file: &[u8]) -> usize {
+        let (records, mut archive, mut lost) = (self.needed(rules).records(file), Archive::default(), 0);
+        for (owner, rule, tally) in self.tallies(rules) {
+            let (mut seen, mut checksum) = (Seen::default(), 0);
+            for (&(_, serial), &print) in records.range((owner, 0)..(owner, tally.count)) {
+                seen.insert(rule, serial, print);
+                checksum ^= digest((serial, print));
+            }
+            if (seen.count(), checksum) == (tally.count, tally.checksum) {
+                archive.0.insert(owner, Seen { written: tally.count, writing: tally.count, ..seen });
+            } else {
+                lost += 1;
+            }
+        }
+        self.archive = archive;
+        lost
+    }
+
+    fn tallies<'a>(&'a self, rules: &'a Rules) -> impl Iterator<Item = (Owner, &'a Rule, &'a Tally)> {
+        self.rules.iter().flat_map(|(&place, memory)| {
+            let (rule, gauges) = (&rules.rules[place], memory.gauges.iter());
+            gauges.map(move |(sensor, gauge)| ((place as u32, *sensor), rule, &gauge.tracks.tally))
+        })
+    }
+}
+
+impl Needed {
+    pub(crate) fn bytes(&self) -> u64 {
+        self.0.values().map(|serials| u64::from(serials.end - serials.start) * RECORD_BYTES as u64).sum()
+    }
+
+    /// The file without the records that are not needed.
+    pub(crate) fn compact(&self, file: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for ((owner, serial), print) in self.records(file) {
+            write((owner, serial, print), &mut bytes);
+        }
+        bytes
+    }
+
+    /// A later record replaces an earlier one with its serial, and one that is damaged is passed over.
+    fn records(&self, file: &[u8]) -> BTreeMap<(Owner, u32), Print> {
+        let mut records = BTreeMap::new();
+        for bytes in file.chunks_exact(RECORD_BYTES) {
+            if let Ok((record @ (owner, serial, print), checksum)) = borsh::from_slice::<(Record, u32)>(bytes)
+                && self.0.get(&owner).is_some_and(|serials| serials.contains(&serial))
+                && digest(record) == checksum
+            {
+                records.insert((owner, serial), print);
+            }
+        }
+        records
+    }
+}
+
+impl Seen {
+    /// Judges a reading, and remembers it. `past` has the readings before it.
+    pub(super) fn note(&mut self, rule: &Rule, tally: &mut Tally, past: &Past, print: Print) -> Novelty {
+        if [0, u32::MAX].contains(&tally.count) || self.count() != tally.count {
+            // The bookmark is new, or of an earlier format, or has lost its file, or its serials have run out.
+            (*self, *tally) =
+                (Self::default(), Tally { forgotten: tally.forgotten.take(), ..Tally::default() });
+            tally.forget(rule, past.spans().collect(), print.0);
+            past.recent().for_each(|print| self.remember(rule, tally, print));
+        }
+        let last_copied = std::mem::replace(&mut tally.copied, self.serial_of(print));
+        if let Some(serial) = tally.copied {
+            return Novelty::Copy { is_in_turn: last_copied.is_some_and(|last| last + 1 == serial) };
+        }
+        let is_forgotten =
+            tally.forgotten.iter().flatten().any(|(first, last)| (*first..=*last).contains(&print.0));
+        self.remember(rule, tally, print);
+        if is_forgotten { Novelty::Unsure } else { Novelty::New }
+    }
+
+    /// The time of the last reading before `time_ms`, if the gauge fell silent after it. That of `time_ms` is left out.
+    pub(super) fn silence_before(&self, rule: &Rule, time_ms: u64) -> Option<u64> {
+        let blocks = || self.blocks.iter().map(|(_, block)| block);
+        let last_ms = blocks().filter_map(|it| it.range(..(time_ms, 0, 0)).next_back()).max()?.0;
+        let next = blocks().filter_map(|it| it.range((time_ms.saturating_add(1), 0, 0)..).next()).min()?;
+        (next.0 - last_ms > rule.silent_after_ms).then_some(last_ms)
+    }
+
+    fn serial_of(&self, Print(time_ms, hash): Print) -> Option<u32> {
+        let alike = (time_ms, hash, 0)..=(time_ms, hash, u32::MAX);
+        self.blocks.iter().find_map(|(_, block)| block.range(alike.clone()).next()).map(|found| found.2)
+    }
+
+    fn count(&self) -> u32 {
+        self.blocks.back().map_or(0, |(first, block)| first + block.len() as u32)
+    }
+
+    fn remember(&mut self, rule: &Rule, tally: &mut Tally, print: Print) {
+        if self.insert(rule, tally.count, print) {
+            self.forget_oldest(rule, tally);
+        }
+        tally.checksum ^= digest((tally.count, print));
+        tally.count += 1;
+    }
+
+    /// Returns whether there is now a block too many.
+    fn insert(&mut self, rule: &Rule, serial: u32, Print(time_ms, hash): Print) -> bool {
+        let first = serial - serial % block_readings(rule);
+        if self.blocks.back().is_none_or(|last| last.0 != first) {
+            // A set that is built in one go takes half the memory.
+            self.blocks.back_mut().into_iter().for_each(|(_, full)| *full = take(full).into_iter().collect());
+            self.blocks.push_back((first, Block::new()));
+        }
+        self.blocks.back_mut().expect("one was just added").1.insert((time_ms, hash, serial));
+        self.blocks.len() as u32 > BLOCKS_MAX
+    }
+
+    fn forget_oldest(&mut self, rule: &Rule, tally: &mut Tally) {
+        let Some(oldest) = self.blocks.pop_front() else { return };
+        tally.checksum = readings(&oldest).fold(tally.checksum, |checksum, it| checksum ^ digest(it));
+        let times = readings(&oldest).map(|(_, print)| (print.0, print.0)).collect();
+        // A few wild timestamps do not move the middle one of the last full block.
+        let full = &self.blocks[self.blocks.len() - 2].1;
+        tally.forget(rule, times, full.iter().nth(full.len() / 2).map_or(0, |middle| middle.0));
+    }
+}
+
+impl Tally {
+    /// The times at which stretches of forgotten readings end.
+    pub(super) fn ends(&self) -> impl Iterator<Item = u64> {
+        self.forgotten.iter().flatten().map(|(_, last)| *last)
+    }
+
+    fn serials(&self, rule: &Rule) -> Range<u32> {
+        let size = block_readings(rule);
+        self.count.div_ceil(size).saturating_sub(BLOCKS_MAX) * size..self.count
+    }
+
+    /// Adds stretches, and joins them until few are left. None is dropped, or its readings would be taken for new ones.
+    fn forget(&mut self, rule: &Rule, mut stretches: Vec<(u64, u64)>, present_ms: u64) {
+        stretches.extend(self.forgotten.take().into_iter().flatten());
+        stretches.sort_unstable();
+        let Some((first_ms, mut last_ms)) = stretches.first().copied() else { return };
+        let mut pauses = Vec::new();
+        for (from_ms, to_ms) in stretches {
+            pauses.extend(
+                (from_ms.saturating_sub(last_ms) > rule.silent_after_ms).then_some((last_ms, from_ms)),
+            );
+            last_ms = last_ms.max(to_ms);
+        }
+        let after = pauses.split_off(pauses.partition_point(|(_, to_ms)| *to_ms <= present_ms));
+        pauses.sort_by_key(|(from_ms, to_ms)| std::cmp::Reverse(to_ms - from_ms));
+        pauses.truncate(PAUSES_BEFORE_MAX);
+        pauses.sort_unstable();
+        pauses.extend(after.into_iter().take(PAUSES_AFTER_MAX));
+        let firsts = [first_ms].into_iter().chain(pauses.iter().map(|(_, to_ms)| *to_ms));
+        self.forgotten =
+            Some(firsts.zip(pauses.iter().map(|(from_ms, _)| *from_ms).chain([last_ms])).collect());
+    }
+}
+
+fn block_readings(rule: &Rule) -> u32 {
+    (READINGS_MAX / BLOCKS_MAX / rule.gauges.len() as u32).max(BLOCK_READINGS_MIN)
+}
+
+fn readings((_, block): &(u32, Block)) -> impl Iterator<Item = (u32, Print)> {
+    block.iter().map(|&(time_ms, hash, serial)| (serial, Print(time_ms, hash)))
+}
+
+fn write(record: Record, bytes: &mut Vec<u8>) {
+    (record, digest(record)).serialize(bytes).expect("writing to memory cannot fail");
+}
+
+fn digest(value: impl BorshSerialize) -> u32 {
+    let mut bytes = [0; RECORD_BYTES];
+    value.serialize(&mut &mut bytes[..]).expect("a record has room");
+    u32::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash is longer"))
+}
