@@ -2,8 +2,7 @@
 
 Status: partly fixed.
 
-History, overlapping uploads, gaps, wild timestamps and clocks that are set back by up to a day give no `clear` in a flood any more, as far as a search can tell. What is left needs a clock that was wrong by over a day,
-or is a log that two histories share, or is a false alert from readings that come newest first.
+History, overlapping uploads, gaps, wild timestamps and clocks that are set back by any amount give no `clear` in a flood any more, as far as a search can tell, but for logs that two histories share. [What is left](#what-is-left) has the proof for each.
 
 ## How it showed
 
@@ -31,14 +30,38 @@ a rise that was sent again counted toward an agreement, and some logs with wild 
 
 The rules no longer guess. They are in `field/src/rules/`.
 
-- **`past.rs` tells copies from new readings.** It holds a gauge's last 40 readings, the stretches of time that earlier ones covered, and its last 16 floods. What may be a copy never brings a gauge down, and a copy raises nothing.
+- **`archive.rs` tells copies from new readings.** What may be a copy never brings a gauge down, and a copy raises nothing. Up to `ad12451` there was only `past.rs`, with a gauge's last 40 readings, the stretches of time that earlier ones covered,
+  and its last 16 floods. [The archive](#the-archive) came later.
 - **`track.rs` follows both readings of each jump.** The track that is left waits unchanged, which is right if a history follows. A copy of it is moved back in time and takes the readings as fresh, which is right if the clock was wrong.
   When the gauge passes the time that it left, the two become one, with the later gap, the shorter hold and the higher figure. So the result is safe for any mix of the two kinds, and a true history costs no wait.
 - **`ceiling.rs` is that higher figure:** for each time, the most rain since or the lowest level since. Two are joined by taking the worse at each time, so an upload that repeats the last hour does not double it.
 - A *new* reading that is out of order counts as a gap.
 
 From the earlier mends it keeps that no reading ends an alert if it is dated before the gauge was last above `clear`. Documents still depend on the log alone. The follower's clock ends the *state's* alert in one case:
-the flood was dated over a day ahead, and the gauge has since been low for the hold by current readings.
+the flood was dated ahead, and the gauge has since been low for the hold by current readings.
+
+### The archive
+
+Five of the cases that `ad12451` left had one cause: after 40 readings it had to guess what was a copy. It believed a reading that was dated over a day back among forgotten ones, let a history age fresh ones that were dated there,
+took a new flood for an old one, and dropped the ninth stretch of time.
+
+- **Each rule remembers the time and a 16-bit hash of the value of 2²⁰ readings,** in equal shares, and at least 960 for each gauge. Two values that collide at one timestamp look like a copy, which is the safe side. The silences are read from it too.
+- **Past that bound it takes the safe side.** No stretch of time is dropped any more. A reading that is dated in one never ends an alert, and counts as a gap, so no history can age it. The bound thus costs time, but gives no `clear` and no all-clear.
+- **It is kept in a file beside the bookmark,** which gains records before each bookmark is written, and loses others only afterwards. The bookmark has each gauge's count and a checksum. So a file that is ahead does no harm,
+  and one that is lost, damaged or another bookmark's is noticed, and its readings count as forgotten.
+
+A set on the disk with no bound was weighed and not built. The loop that runs the rules would have had to wait for the disk, a full disk would have changed documents, and a stolen key could have filled it. A follower with no bookmark and `verify` would have needed one too.
+No heuristic could be deleted, since `verify` must still derive the documents of `ad12451`. But only `verify` runs `Past::guess` now.
+
+Four smaller mends came with it.
+
+- **Readings that come newest first** (`backlog.rs`). No clock is set back at each reading. So from the second step back in a row they have a window whose time runs backward, and they join the track that they went back from.
+  That window is what the try below lacked.
+- **Rain that looks like the first reading of a history, or has the time of the last new one,** may be fresh. The window's largest counts against `clear` until new readings have aged it.
+  A history that begins where the last one did is exempt, or a logger whose first reading was a cloudburst would never be `clear`.
+- **A flood that was dated up to a day ahead** holds the gate only until new low readings have kept pace with the follower's clock for `silent_after`, to within a tenth of that and a minute, with none dated ahead.
+  To be fooled, the clock must still be ahead, and the logger must send no fresh reading but a backlog, at the speed at which it was made and late by just the clock's error. That is the held-back reading that is dated ahead, below.
+- **Rain that goes back by no more than the window** counts with the rain before the jump. [A8](bug-a8-readings-logged-twice.md#the-fix) has that.
 
 ## The test
 
@@ -47,6 +70,11 @@ a document for each `alert`, an `alert` for each flood under a right clock, and 
 
 Eleven expected failures of this bug and of [A8](bug-a8-readings-logged-twice.md) in `rules.rs` now pass with their logs and assertions as they were, and so do all the tests of the earlier mends.
 The first case of A7 was run again on four real nodes: `01c2cc0` wrote the all-clear, and the new program stayed at `alert`. It opened the bookmarks that both earlier programs had written there.
+
+With the archive, twelve more expected failures of the two bugs pass with their logs and assertions. The tests' helpers now carry the archive across the restart that they make at each reading, as the file does.
+`a_power_cut_at_any_step_changes_no_document_…` and `a_file_that_is_lost_or_damaged_…` in `follow/archive.rs` test that file, and `a_restarted_follower_still_knows_each_reading_…` does so with real processes.
+The tests whose names have `left_the_archive` go past its bound. On four real nodes, a clock was set back by 90 hours, a flood came, and an old reading was sent again. `ad12451` wrote an all-clear, and `verify` now calls that `UNVERIFIED`.
+The new program wrote none until a new low reading came, whether it had read the whole log or had taken up the bookmark of `ad12451`.
 
 ## Attempts to break it
 
@@ -108,7 +136,7 @@ A third reader asked whether the all-clear *document* could still come early whe
 - **A wild time ahead, and then held-back readings,** gave an all-clear five minutes after 35 mm. That is mended, from the log alone. A new reading that passes the start of a silence, and joins no track that has the readings from before it, now counts as a gap.
   `a_wild_timestamp_and_then_readings_that_were_held_back_give_no_all_clear` and `rain_that_a_wild_timestamp_hid_keeps_back_the_all_clear` fail without that.
   Both searches were run against the rules before that mend, reading by reading: 36,000 logs of the first model, and 24,000 of the second, with a wild clock added. None had a new `clear` or all-clear in a flood, or lost an `alert`.
-- **A history just after a clock was set right** is not mended, and is below.
+- **A history just after a clock was set right** was mended only by [the archive](#the-archive).
 
 The ceiling that is built in one pass was set against the one before it on 4,800 logs, and no document or state differed.
 
@@ -120,48 +148,58 @@ A fourth reader broke the mend for a wild time ahead in two ways.
 - **One held-back reading before the wild time** hid the start of the silence, and the all-clear again came five minutes after 35 mm. A step back now counts as such a start too, and `a_wild_timestamp_among_readings_that_were_held_back_gives_no_all_clear` fails without that.
   Against the rules before it, 18,000 logs of the first model and 12,000 of the second had no new `clear` or all-clear in a flood, and lost no `alert`. In the first model one more log had a false alert.
   In the second, `verify` derived every document of `01c2cc0` and `65501da` whose reading was no copy. In about a third of those logs the memory was also stored and read back at each reading, which changed no document or state, and `verify` derived the same documents.
-- **More than eight stretches of time** make the rules forget the silence. That is not mended, and is below.
+- **More than eight stretches of time** make the rules forget the silence. That was mended only by [the archive](#the-archive).
 
 A fifth reader ran the rules with and without that step back on 3,000 random logs of one gauge (a sum, a held level and a rise), with held-back readings and times up to 500 minutes ahead.
 No state became `clear`, and no `alert` was lost. In 14 logs an alert document was not issued, and the gate said `alert` at that reading. The cost is on the safe side: in 527 logs some `clear` became `unknown`, and in 253 it became `alert`, with an all-clear that was put off.
 In 47 logs the state still differed after 175 minutes of low readings in order. In the four of those that were read, a gate that had been `clear` for a while turned `unknown`.
 
+The archive's author ran both models again, with a clock that is days ahead added to the second. These are the logs with such an answer, among 18,000 of the first and 5,600 of the second. Nobody else has yet tried to break it.
+
+| | `01c2cc0` | `ad12451` | With the archive |
+|---|--:|--:|--:|
+| `clear` in a flood | 763 and 129 | 0 and 72 | 0 and 71 |
+| An all-clear in a flood | 3,207 and 786 | 2 and 223 | 2 and 223 |
+| A flood with no `alert` | 4,504 and 906 | 1,245 and 313 | 1,182 and 255 |
+| A false alert | 7,824 and 177 | 2,565 and 134 | 2,131 and 126 |
+| Not `clear` in the end | 3,771 and 256 | 1,921 and 268 | 1,921 and 268 |
+
+No log had a `clear` in a flood where `ad12451` had none. One had such an all-clear, from a held-back reading that was dated ahead. Nearly all that are left in the second model have a clock that steps forward or is coarser than the window, and none a right one.
+Single logs did get worse in the other rows: 40 lacked an `alert` at a reading where `ad12451` had one, and 63 had a false alert where it had none. Of those that were read, the first had mostly had it from an old flood that was sent again, and the second were rain that now counts across a jump. Those with an agreement were not read.
+Where nothing is sent twice, the first model's false alerts went from 509 to 512, and its missing ones from 448 to 424.
+With shares of only 64 readings (11,800 logs), and with the archive lost at every 61st reading (9,000), there was no new `clear` or all-clear in a flood either. `verify` refused no document of `ad12451` in the second model.
+
+The search broke the first form of the window for readings that come newest first: the rain from before the outage no longer counted, and 8 of 700 such logs lost an alert. They now join that track however late they are, and it is 2.
+
 ## What it cost
 
-The bookmark has a third format. The first two are still read, and an older program refuses the third. A gauge in order takes no more than before, and `memory_and_evidence_are_bounded` is unchanged. One whose times jump about takes up to 80 kB for each rule.
+The bookmark has a fourth format, and a file beside it. The first three are still read, and an older program refuses the fourth. A full archive took 22 MB of memory for a rule on three gauges, and 115 MB with all else for one on 4,000.
+The file has 26 bytes for each reading, and grows to twice what is needed. A reading takes up to 1 µs more, and up to 5 µs more from a stolen key.
+In the bookmark, a gauge in order takes 13 bytes more than before, and `memory_and_evidence_are_bounded` is unchanged. One whose times jump about takes up to 80 kB for each rule.
 
-- After a clock is set back, an all-clear can wait until the gauge is past its newest time, for up to a day. A flood that was dated up to a day ahead now holds the gate until that date, where it was about `hold` and `silent_after`.
+- After a clock is set back, an all-clear waits for a reading that is no copy. Among forgotten readings it waits until the gauge is past them, however long that is, and the gate is not `clear`. `ad12451` waited a day at most.
+- After an upgrade, or the loss of the file, all but 40 readings are forgotten, so the first history gives `unknown` for a window and the hold. A logger that keeps sending more than its share again is never `clear`.
 - So with a clock that is set back and no history, a gauge stays high for longer, and there are more false alerts: 224 of 2,000 logs, where `65501da` had 184 and `01c2cc0` 144.
 - After a wild time ahead, or a backlog that spans a silence, an all-clear can wait for one more window and hold.
-- Overlapping uploads can give `unknown` somewhat below the threshold.
-- After a clock is set back by over a day, into times that it has used, a gap keeps the gauge from counting toward an agreement's all-clear until it is past them.
+- Overlapping uploads can give `unknown` below the threshold, by the largest reading at their ends.
 
 ## What is left
 
-Each has a `known_issue_` test in `rules.rs`, and is a log that two histories share.
+Each has a `known_issue_` test in `rules.rs`, and is a log that two histories share, whatever is remembered. In the first two the rules take the safe side.
 
-- **A flood that was dated ahead has no all-clear document until that date** (`a_flood_that_was_dated_ahead_gets_…`). A high reading at noon and then low ones from ten o'clock are the same log whether the clock was set back,
-  or the logger filled in its morning during a flood. This errs on the safe side. If that date is within a day, the gate is held too (`a_flood_that_was_dated_hours_ahead_…`).
-  `65501da` let it go, and so gave `clear` in a flood when the low readings were a history.
-- **A timestamp that is ahead by up to `silent_after`** can bring an all-clear that much too soon (`a_timestamp_that_is_a_little_ahead_…`). Up to that reading, the log is that of a sound gauge that paused, which must have its all-clear.
-  The gate is safe, since the follower's clock shows that the reading is from the future.
+- **A flood that was dated ahead has no all-clear document until that date** (`a_flood_that_was_dated_ahead_gets_…`). A high reading at noon and then new low ones from ten o'clock are the same log whether the clock was set back,
+  or the logger filled in its morning during a flood. Only their arrival differs, and documents must depend on the log alone, or `verify` could not derive them.
+- **That gauge can make up an agreement meanwhile** (`a_gauge_that_came_down_after_its_clock_…`). It is the same log, and if the low readings were held back, the agreement must have its alert. This came with the fix, and to undo it would bring back A7.
+
+In the others the safe side would fail a sound gauge, and a test demands the answer that it needs.
+
+- **A timestamp that is ahead by up to `silent_after`** can bring an all-clear that much too soon (`a_timestamp_that_is_a_little_ahead_…`). Up to that reading, the log is that of a sound gauge that paused,
+  whose all-clear `the_rules_agree_with_a_simple_implementation` demands. The gate is safe, since the follower's clock shows that the reading is from the future.
 - **A dip that is sent again within the timestamp at which the river rose anew** (`a_dip_that_is_sent_again_…`), if both levels repeat exactly. It is the log of a river that dipped twice. The gate says `unknown`.
   To withhold that all-clear would be safer, but `one_gauge_cannot_speak_for_two` demands it of this very log.
-- **A clock that is set back by over a day, into times that it has used, and then a history** (`a_forgotten_reading_…`) can give an all-clear and `clear`. With a memory of every reading the two could be told apart.
-  With a bounded one, the only safe choice is to believe no low reading until the gauge is past its old time, which may be a year. The line was drawn at a day. In 1,200 such logs, of three days each and with a clock 37 hours ahead,
-  2 had a false `clear` and 10 a false all-clear, where `65501da` had 2 and 111, and `01c2cc0` 76 and 337.
-- **A low reading that was held back and is dated ahead** (`a_reading_that_was_held_back_and_is_dated_ahead_…`) gives an all-clear at once under a rule with no window and no hold. It is the log of a gauge that was silent while the river fell.
-  `65501da` gives it too. The gate says `unknown`, unless that time is within a minute of the follower's.
-- **A history just after a clock is set back into forgotten times** (`a_history_from_before_a_clock_was_set_right_brings_…`) ages the fresh rain, and the all-clear can come up to a window too soon.
-  With the old readings forgotten, it is the log of two histories that overlap. The state waits, by the follower's clock.
-- **A gauge whose clock is set back in a flood stays high,** and can make up an agreement (`a_gauge_that_came_down_after_its_clock_…`). This came with the fix, and is of the kind that makes 224 false alerts of `01c2cc0`'s 144.
-  It is the log of A7, where the low readings are a history and the agreement must have its alert. So to undo it would bring back the worse bug.
-
-A wild time in a flood, and then a backlog of over 40 readings from before seven or more silences, can give an all-clear too soon (`a_wild_timestamp_and_a_backlog_from_before_many_silences_…`), though in that test the gate does not say `clear`.
-The flood's stretch is then the furthest of nine, and is dropped. It was so before the mend too. No mend was tried: joining it to its neighbour would make new readings look like copies, which can lose alerts.
-
-Readings that come newest first can raise a false alert (`a_river_that_falls_slowly_…`, `rain_that_comes_newest_first_…`), since each step back is also followed as a clock that was set back. That is more frequent than under `65501da`.
-It may well be mendable, and the tries above failed. A mend must first give the held-back readings a window of their own, in their own order.
-
-Two more need an exact coincidence, and can give `clear` (`rain_that_looks_like_a_copy_is_not_aged_by_a_history_that_goes_on_…`, `a_tip_that_looks_like_the_end_of_a_whole_history_…`). Each is also the log of a plain history, which must leave a dry day `clear`.
-A fresh reading with the very time and value of an earlier one can be missed by the ceiling if a history goes on at once from that very reading, or if it ends a whole history of a gauge that has not shared a timestamp before.
+- **A low reading that was held back and is dated ahead** (`a_reading_that_was_held_back_and_is_dated_ahead_…`) gives an all-clear at once under a rule with no window and no hold. The gate says `unknown`, unless the reading arrives at about the time that it bears.
+  Then the entries, and the times of their arrival too, are those of a sound gauge that was silent while the river fell, for which `the_rules_agree_…` demands the all-clear and `clear`.
+  To wait for a second reading would not help, since a logger can hold back any number.
+- **Fresh rain that repeats readings from the middle of a history, in their turn,** is missed, and the gate can say `clear` (`rain_that_looks_like_the_middle_of_a_history_…`). So is rain that looks like the reading at which the last history began too.
+  Both are the log of a plain history, and `a_logger_that_sends_all_its_history_each_time_…` demands `clear` of one that has two such readings.
+  To count just one from anywhere would pass that test, but such a logger would never be `clear` again after a cloudburst.

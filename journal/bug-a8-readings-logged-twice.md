@@ -15,13 +15,17 @@ A reading that was dated before the newest was counted at the newest time, and e
 ## The fix
 
 [The rules now tell copies from new readings](bug-a3-a7-k3-history-sent-again.md#the-fix). A copy raises nothing, but counts against `clear`, since a fresh reading can look alike. A new reading that is a little late counts both at its own
-place and as if it followed the newest. A history from further back than the last 40 readings raises no flood that it enters by that flood's very first reading, or in the middle, as long as its figure is no higher than it was.
-A window outlives one timestamp that is far ahead.
+place and as if it followed the newest. A history from further back than [the archive](bug-a3-a7-k3-history-sent-again.md#the-archive) raises no flood that it enters by that flood's very first reading, or in the middle, as long as its figure is no higher than it was.
+A window outlives one timestamp that is far ahead. Within the archive, no old flood is raised again, and a new one has its alert whatever its date. `ad12451` had none for a flood that was dated within a forgotten one, and was no higher.
+
+Rain that goes back by more than `silent_after`, but no more than the window, takes the window with it, moved back in time. If it was held back, all that is left in that window is dated within one window's length.
+If the clock was set back, it fell within one, but for the pause at the jump, which no log shows. A first try gave such rain its own place if it filled a silence. That raised a false alert in `the_window_that_was_the_lower_…`, and was dropped.
 
 A bucket can tip twice within one timestamp, and the two readings are then alike. Of those that repeat the reading just before them, only the window's largest is doubted. An alert needs the sum without it, and `clear` the sum with it.
 
-`verify` also runs the rules of `01c2cc0` and `65501da`, which are kept in `rules/earlier.rs` and `rules/second.rs`. It refuses a document of theirs that a copy tipped. It passes an all-clear that the present rules could give too,
+`verify` also runs the rules of `01c2cc0` and `65501da`, which are kept in `rules/earlier.rs` and `rules/second.rs`, and those of `ad12451`, which are the present ones without the archive and its mends. It refuses a document of the first two that a copy tipped. It passes an all-clear that the present rules could give too,
 and an alert if they find the gauge high, or would with tips that look alike.
+Each figure in it must also be one that the present rules gave for that gauge's reading, with no history counted. That closes the agreement that passed with 36 mm for 24.
 Of the rest it says `UNVERIFIED`, with exit code 3.
 
 ## The test
@@ -29,6 +33,10 @@ Of the rest it says `UNVERIFIED`, with exit code 3.
 In `field/tests/rules.rs`, `a_reading_that_is_logged_twice_raises_no_alert` fails with the rules of `01c2cc0`. `history_that_is_sent_again_raises_no_old_flood`, the two `a_rise_at_the_moment_when_a_clock_is_set_back_…` and the two
 `an_older_followers_…_is_verified` were expected failures. The last two now get what is derived from `verify`'s own `Deriver`, with the same logs and assertions. `an_older_followers_false_documents_are_not_verified`,
 `a_long_history_raises_no_old_flood_…` and `a_logger_that_sends_all_its_history_each_time_…` are new.
+
+Four more expected failures pass with the archive, with their logs and assertions: the seventeen floods, the flood within a forgotten one, the rain that was held back, and the figure in an agreement.
+`an_older_followers_alert_among_forgotten_times_is_not_refused` has the log of the second, and demanded that the present rules give *no* alert there. It now demands that the alert be verified.
+`an_older_followers_figure_that_counts_a_history_…` and `the_documents_of_rules_that_had_no_archive_…` are new.
 
 The first case of rain was run again on four real nodes. The program of `01c2cc0` raised the alert, and the new one said `unknown`. The new `verify` refused the old program's false all-clear of A7.
 It passed that alert of 32 mm, whose log is also that of two true tips.
@@ -53,21 +61,21 @@ The moved mutant still takes out the demand for a whole window.
 
 A third reader looked for false documents that `verify` passes, and found one kind. While a gauge was only kept high for safety, as after a flood that was dated ahead, any alert of an earlier version passed, even 36 mm of which 12 were a history.
 That is now `UNVERIFIED` (`a_flood_that_was_dated_ahead_bears_out_no_older_followers_alert`). In 14,400 logs with wrong clocks and held-back readings, about 30 had an earlier version's document that passed and was false by the model's truth, before that mend.
-The six that were read had a clock that was wrong unseen, or a rise across a silence, so that the present rules took the gauge to be in the same state. An exit code of 0 says that a follower could have written the document and that the log bears out its state. It does not vouch for an earlier version's figure.
+The six that were read had a clock that was wrong unseen, or a rise across a silence, so that the present rules took the gauge to be in the same state. An exit code of 0 did not then vouch for an earlier version's figure. Now it does.
 
 A fourth reader broke that mend. The same 36 mm passed if they came before the gauge had been low for a whole window. Now no earlier version's alert is borne out by a flood that is dated after its reading (`a_flood_that_was_dated_ahead_bears_out_…_before_the_gauge_is_down_either`).
 A true one of that kind is `UNVERIFIED` too, unless the present rules give the same document. In 12,000 logs no document of either version was refused whose reading was no copy.
 
 The third reader checked `an_alert_that_only_the_rules_of_65501da_gave_is_verified`. Its log and assertion were unchanged, so it was as strict as before. But it demanded only that the alert be derived, and passed on a mismatch of receipts. It now also demands the figure and the readings cited.
-The flood within a forgotten one was not tried again. A filter of each flood's readings could tell it from a history, but would change the bookmark.
 
-A fifth reader broke the fourth's mend with a rule of agreement. Only the flood of the gauge that gave the last reading is checked for its date, so the same 36 mm pass if another gauge completes the agreement. They passed before that mend too.
+A fifth reader broke the fourth's mend with a rule of agreement. Only the flood of the gauge that gave the last reading was checked for its date, so the same 36 mm passed if another gauge completed the agreement. Each gauge's figure is checked now.
 In 3,000 random logs of one gauge, wherever the present rules gave the same kind of document, that mend and the one for a step back together refused no earlier version's document, and only moved some to `UNVERIFIED`.
 
 ## What it cost
 
 A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. So it does if a clock is set back and the flood's reading repeats an earlier one exactly,
-or if it is set back into a forgotten flood and the new one is no higher. A reading of a falling river that was held back for some minutes can raise a false rise, as at `01c2cc0`: its log is that of a rise when the clock is set back.
+or if it is set back past the archive into an old flood, and the new one is no higher. More of the earlier versions' documents are `UNVERIFIED`, where their figure differs from the present one.
+A clock that is set back within a long pause can raise a false alert for rain, since the pause is not seen. A reading of a falling river that was held back for some minutes can raise a false rise, as at `01c2cc0`: its log is that of a rise when the clock is set back.
 
 ## What is left
 
@@ -76,8 +84,8 @@ Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear
 - **Tips that look alike.** 0:12 0:12 15:12 15:12 is 24 mm from a logger that doubles, which must raise nothing, and 48 mm from a bucket that tips twice, which must. Likewise 30.2 mm in like tips is 30 mm with one of them doubled.
   The log is the same, so no rule is right in both (`two_readings_that_are_each_logged_twice_…`, `rain_that_is_one_tip_too_much_…`). Only the gauge can prevent it, by giving each reading its own time.
 - **Rain that is dated hours wrong** has no alert (`rain_that_is_dated_hours_wrong_…`). Its log is that of rain which did fall hours ago and was held back. The gate says `unknown`.
-- **A history of more than 16 floods** raises the oldest again (`a_history_of_seventeen_floods_…`), and so can one that leaves out a flood's first reading. Any bounded memory forgets, and a flood that is not remembered must have its alert.
-- **Rain that was held back for longer than `silent_after`** does not count with the rain before it (`rain_that_was_held_back_for_longer_…`). That is the log of a clock that was set back. The gate says `unknown`.
-- **A new flood that is dated within a forgotten one, and is no higher,** has no alert until it is past that one's end (`a_flood_has_its_alert_though_the_clock_…`). The gate says `unknown`. Both earlier versions raised it, as they raised every old flood that was sent again.
-  Only a memory of each of the old flood's readings could tell the two apart.
-- **An earlier version's agreement can pass `verify` with a false figure** for a gauge whose flood was dated ahead (`a_flood_that_was_dated_ahead_bears_out_no_figure_…`). The present rules raise an agreement at that reading too, with another figure. No mend was tried.
+- **Rain that was held back for longer than `silent_after`** has no alert if the sum is too much only at its own place (`rain_that_was_held_back_counts_with_…`). That is also the log of a clock that was set back,
+  of which `the_window_that_was_the_lower_…` demands that it raise nothing. The gate says `unknown`.
+- **A history from before the archive, of more than 16 floods,** raises the oldest again (`a_history_of_seventeen_floods_that_have_left_the_archive_…`), and so can one that leaves out a flood's first reading.
+  A flood that is not remembered must have its alert, so this is the safe side. It takes a history of over 960 readings under a rule on 1,024 gauges or more, and of over 300,000 under one on three, or one from before an upgrade.
+  A new flood that is dated within one of those 16, and is no higher, has no alert until it is past its end, and the gate says `unknown`. Only a memory with no bound could tell these apart.
