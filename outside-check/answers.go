@@ -87,7 +87,7 @@ func (j *Judge) answers() {
 		}
 		if a.Error != "" {
 			j.note(fmt.Sprintf("%d, was serving %v: %s", e.Code, j.wasServing(e), digits.ReplaceAllString(a.Error, "N")))
-			j.need(e.Code != 404, "never-back", e, "404 for what it had shown") // polls ask only for that
+			j.need(e.Code != 404, map[bool]string{true: "not-old", false: "never-back"}[e.Kind == "chase"], e, "404 for what had been shown")
 			j.need(!strings.Contains(a.Error, "catching up") || j.unready(e), "true-refusals", e, "it says that it is catching up")
 			j.need(!strings.Contains(a.Error, "may be old") || !e.TakesOld && j.mayBeOld(e) && !j.calm(e), "true-refusals", e, "it says that its log may be old")
 			j.need(e.Code == 404 || e.Code == 503, "well-formed", e, "code %d to a sound request", e.Code)
@@ -97,9 +97,9 @@ func (j *Judge) answers() {
 			_, last := j.latest(sensor, j.known(e))
 			j.need(a.Last >= last, "not-stale", e, "last number %d, where its log had %d", a.Last, last)
 			_, last = j.latest(sensor, j.current(e))
-			j.need(a.Last >= last, "not-old", e, "last number %d, where %d had been saved 5.5 s before", a.Last, last)
+			j.need(a.Last >= last, "not-old", e, "last number %d, where %d had been saved before the request", a.Last, last)
 		} else if e.Kind == "page" && len(a.Entries) == 0 && a.Seal != nil {
-			j.need(a.Seal.Head.Size >= j.current(e), "not-old", e, "an empty page at %d, where %d had been saved 5.5 s before", a.Seal.Head.Size, j.current(e))
+			j.need(a.Seal.Head.Size >= j.current(e), "not-old", e, "an empty page at %d, where %d had been saved before the request", a.Seal.Head.Size, j.current(e))
 		} else if a.Protocol != nil {
 			spoiled := slices.ContainsFunc(j.history[e.Proc], func(h *Event) bool { return h.Kind == "disk" && h.At < e.At })
 			j.need(!a.Protocol.JournalLost || spoiled, "no-false-loss", e, "a sound journal is called lost")
@@ -147,7 +147,7 @@ func (j *Judge) list(e *Event) {
 	j.need(whole && (len(got) == len(own) || e.Answer.Next != nil), "true-lists", e, "%d readings listed, of %d", len(e.Answer.Readings), len(own))
 	j.need(e.Answer.Size >= j.known(e), "not-stale", e, "a list from a log of %d, where it had %d", e.Answer.Size, j.known(e))
 	_, last := j.latest(sensor, e.Answer.Size) // nothing can be added among the numbers that the log has passed
-	j.need(e.Answer.Size >= j.current(e) || last >= before-1, "not-old", e, "a list from a log of %d, where %d had been saved 5.5 s before", e.Answer.Size, j.current(e))
+	j.need(e.Answer.Size >= j.current(e) || last >= before-1, "not-old", e, "a list from a log of %d, where %d had been saved before the request", e.Answer.Size, j.current(e))
 }
 
 func (j *Judge) outcomes(e *Event, crowded func(int) bool) {
@@ -268,8 +268,13 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	if path == "w" && request.kind == 0 {
 		j.inTime(e, min(at[0], e.At), 0, "coap-in-time", "acknowledged")
 	}
-	doubts := path == "l" && j.mayBeOld(e) // it then waits for a seal
-	j.inTime(e, e.At, map[bool]float64{true: 1500}[path == "r" || path == "w" || doubts], "coap-in-time", "answered")
+	doubts, limit := path == "l" && j.mayBeOld(e), map[bool]float64{true: 1500}[path == "r" || path == "w"]
+	if path == "l" {
+		if limit = j.pollMs(e); request.kind == 0 {
+			j.inTime(e, min(at[0], e.At), 1500, "coap-in-time", "acknowledged")
+		}
+	}
+	j.inTime(e, e.At, limit, "coap-in-time", "answered")
 	for i, raw := range x.Replies {
 		m, ok := decode(raw)
 		if m.code == 0 {
@@ -315,7 +320,7 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 			}
 			j.need(said >= last, "coap-stale", e, "the last entry is said to be number %d, where its log had %d", said, last)
 			_, last = j.latest(sensor, j.current(e))
-			j.need(said >= last, "not-old", e, "the last entry is said to be number %d, where %d had been saved 5.5 s before", said, last)
+			j.need(said >= last, "not-old", e, "the last entry is said to be number %d, where %d had been saved before the request", said, last)
 		} else if word == 0 {
 			j.need(to > last, "not-stale", e, "number %d is waiting, where its log had %d", to, last)
 			j.need(path == "e" || e.At-e.From >= 1495, "not-early", e, "waiting after %.0f ms", e.At-e.From)

@@ -34,6 +34,7 @@ var (
 	unsaved, epoch atomic.Int64
 	requests       atomic.Int64
 	lastDue        atomic.Int64
+	lastSaved      = make(chan Outcome) // a receipt goes there only if the chaser is free
 	gauges         []*Gauge
 	lonely         uint64
 )
@@ -167,6 +168,7 @@ func startClients() {
 	go each(2*n, poll)
 	go each(n, follow)
 	if !resting || dry {
+		go chase()
 		go each(seldom(firstCheat-firstOdd, 2), func(i int) { odd(firstOdd + i) })
 		go each(seldom(min(firstHonest-firstCheat, 260/n), 1), func(i int) { cheat(firstCheat + i) })
 	}
@@ -260,6 +262,10 @@ func (g *Gauge) run() {
 			for _, o := range outcomes {
 				if o.State == "saved" {
 					settled[string(o.Entry)] = true
+					select {
+					case lastSaved <- o:
+					default:
+					}
 				}
 			}
 			for len(queue) > 0 && settled[string(queue[0])] {
@@ -521,6 +527,18 @@ func poll(p int) {
 			}
 			sleep(max(100, 8*n))
 		}
+	}
+}
+
+// chase takes a receipt the moment that it comes, and asks any node for that entry, its sensor's last number, or the page from there.
+func chase() {
+	r, c := random(9007), client(9007)
+	for o := range lastSaved {
+		sensor, _, _, _ := parse(o.Entry)
+		q := pick(r, [2]string{"chase", fmt.Sprint("/v1/receipts/", o.Index)}, [2]string{"last", fmt.Sprint("/v1/sensors/", sensor)},
+			[2]string{"page", fmt.Sprintf("/v1/log?from=%d&limit=20", o.Index)})
+		go ask(c, anyProcess(r), q[0], q[1])
+		sleep(100)
 	}
 }
 

@@ -75,17 +75,28 @@ func (j *Judge) getsLevel() {
 	}
 }
 
-// current is the size that a log must have if its node tells where it ends: all that had been saved 5 s before.
+// current is the size that a log must have if its node tells where it ends: all that anyone had seen saved before the request.
 func (j *Judge) current(e *Event) int64 {
-	return map[bool]int64{false: j.shownBy(-1, e.From-lateMs-slack)}[e.TakesOld]
+	return map[bool]int64{false: j.shownBy(-1, e.From)}[e.TakesOld]
 }
 
-// mayBeOld says whether a node may doubt its log's end. It may not if it has kept level for 3 s, on seals that kept coming.
+// mayBeOld says whether a node may doubt its log's end. It may not if it has kept level for 3 s, on seals that kept coming,
+// unless a fault came just before the request or during it, which can keep a quorum from answering its poll.
 func (j *Judge) mayBeOld(e *Event) bool {
 	round := func(ago float64) int64 { return newest(j.rounds[e.Proc], e.From-ago) }
 	disturbed := slices.ContainsFunc(j.history[e.Proc], func(h *Event) bool { return h.At > e.From-lateMs && h.At < e.At })
 	steady := round(3000) < round(2000) && round(2000) < round(1000) && round(1000) < round(0) && j.shownBy(e.Proc, e.From) >= j.shownBy(-1, e.From-1000)
-	return !steady || disturbed || j.delayed(e.From) > 1000
+	isNew := func(fault *Event) bool { return fault.At > e.From-1500 && fault.At < e.At }
+	for _, history := range j.history {
+		disturbed = disturbed || slices.ContainsFunc(history, isNew)
+	}
+	return !steady || disturbed || slices.ContainsFunc(j.weathers, isNew) || j.delayed(e.From) > 1000
+}
+
+// pollMs is how long a request may wait for its poll: the pause between two polls and two round trips, or 5 s more if the node may doubt.
+func (j *Judge) pollMs(e *Event) float64 {
+	pause, trip := min(2000, 50*float64(n-1)), 2*j.delayed(e.From)
+	return pause + map[bool]float64{false: 2 * trip, true: 5000 + 4*trip}[j.mayBeOld(e)]
 }
 
 // calm says whether nothing was amiss in the valley from 10 s before a request to its end. A round is then quick, even after a rest.
