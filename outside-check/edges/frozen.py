@@ -38,3 +38,12 @@ with Valley(1) as valley:
         valley.need(receipt.result()[0] != 404, "not-old", "404 for a receipt that was given 8 s before")
         is_old = code == 200 and answer["last"] < number
         valley.need(ready.result()[0] != 200 or not is_old, "says-unwell", "ready, with a log that is 8 s old")
+
+    valley.ready(0, 1, 2, 3)
+    for process in valley.nodes.values():
+        process.send_signal(signal.SIGSTOP)
+    time.sleep(8)
+    clock.seek(0)
+    clock.write(struct.pack("<q", behind + 7_990_000_000))
+    valley.nodes[0].send_signal(signal.SIGCONT)
+    valley.need(valley.ask(0, "/readyz")[0] != 200, "says-unwell", "ready, 8 s into an outage")
