@@ -1,12 +1,13 @@
-"""P77 and P80. Gauges with every fault of time feed four followers: one that is left alone, one that keeps being stopped and
-killed, one whose disk fails now and then, and one that starts at the end. All must write the same documents, and `verify` must pass them."""
+"""P77 and P80. Gauges with every fault of time feed followers: one that is left alone, one that keeps being stopped and
+killed, one whose disk fails now and then, one that loses power, and one that starts at the end. All must write the same documents, and `verify` must pass them."""
 
 import json
 import re
 import signal
 import time
 
-from valley import Valley, dice, failing, gap, reading
+from power import Disk
+from valley import EARLIER, Valley, dice, failing, gap, reading
 
 GAUGES, MINUTE = 48, 60_000
 RULES = [
@@ -44,7 +45,8 @@ def samples(at):
 
 
 def follow(valley, name, **options):
-    files = ["--state", f"{name}.state", "--alerts", name, "--bookmark", f"{name}.bookmark"]
+    files = ["--state", f"{name}.state", "--alerts", name, "--bookmark", f"{name}.disk/folder/bookmark"]
+    (valley.dir / f"{name}.disk/folder").mkdir(parents=True, exist_ok=True)
     return valley.spawn(name, "follow", "--rules", "rules.toml", *files, **options)
 
 
@@ -73,7 +75,14 @@ with Valley(GAUGES) as valley:
     loggers, size = [samples(int(time.time() * 1000) - 240 * MINUTE) for _ in range(GAUGES)], 0
     follow(valley, "steady")
     restarted, ailing = follow(valley, "restarted"), follow(valley, "ailing")
+    upgraded, power = follow(valley, "upgraded", program=EARLIER), valley.preload("power")
+    disk = Disk(valley.dir / "unplugged.disk/folder")
+    unplugged = follow(valley, "unplugged", env={**power, **disk.until(-1)})
     for number in range(1, 241):
+        if number == 120:
+            upgraded.terminate()
+            upgraded.wait()
+            upgraded = follow(valley, "upgraded")
         payloads = []
         for g, logger in enumerate(loggers):
             s = next(logger)
@@ -89,12 +98,17 @@ with Valley(GAUGES) as valley:
             ailing.terminate()
             ailing.wait()
             ailing = follow(valley, "ailing", before=failing(dice, 10))
-    ailing.terminate()
-    ailing.wait()
-    follow(valley, "ailing")
+            unplugged.terminate()
+            valley.need(unplugged.wait() <= 0, "stays-up", "the follower failed after a power cut")
+            disk.cut_power(dice, scrambles=True)
+            unplugged = follow(valley, "unplugged", env={**power, **disk.until(dice.randrange(60))})
+    for name, follower in ("ailing", ailing), ("unplugged", unplugged):
+        follower.terminate()
+        follower.wait()
+        follow(valley, name)
     follow(valley, "late")
     steady, rules = documents(valley, "steady", size)
-    for name in "restarted", "ailing", "late":
+    for name in "restarted", "ailing", "unplugged", "late":
         found, own = documents(valley, name, size)
         for file in sorted(steady.keys() | found.keys()):
             valley.need(steady.get(file) == found.get(file), "same-alerts", f"{file} of {name}: {file in steady}, {file in found}")
@@ -102,3 +116,6 @@ with Valley(GAUGES) as valley:
     valley.need(len(steady) > 500, "same-alerts", "the run did next to nothing")
     verdict = valley.run("verify", "--rules", "rules.toml", *(f"steady/{file}" for file in sorted(steady)), timeout=200)
     valley.need(verdict.returncode == 0, "true-tools", f"exit code {verdict.returncode}: {verdict.stderr[-400:]}")
+    own, _ = documents(valley, "upgraded", size)  # Earlier rules may have written other documents, but no false one.
+    verdict = valley.run("verify", "--rules", "rules.toml", *(f"upgraded/{file}" for file in sorted(own)), timeout=200)
+    valley.need(verdict.returncode in (0, 3), "true-tools", f"exit code {verdict.returncode} after an upgrade: {verdict.stderr[-400:]}")
