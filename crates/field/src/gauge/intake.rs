@@ -11,6 +11,18 @@ impl Gauge {
     /// Stores what is held, and only then lets the source acknowledge it. What cannot be stored stays held.
     /// With `sync_marks`, it is known again after a power cut too.
     pub(super) fn take(&mut self, sync_marks: bool) -> Result<(), Error> {
+        self.with_room(|gauge| gauge.take_once(sync_marks))
+    }
+
+    /// Tries again if the disk is full, and skipped rows have room to give back.
+    pub(super) fn with_room(&mut self, write: impl Fn(&mut Self) -> Result<(), Error>) -> Result<(), Error> {
+        match write(self) {
+            Err(Error::Spool(error)) if is_full(&error) && self.skipped.give_room() => write(self),
+            result => result,
+        }
+    }
+
+    fn take_once(&mut self, sync_marks: bool) -> Result<(), Error> {
         self.keep_skipped()?;
         if self.spool.is_new() {
             return self.put_aside();
@@ -37,16 +49,13 @@ impl Gauge {
         if lines.is_empty() {
             return Ok(());
         }
-        let (path, result) =
-            (self.spool.folder().join(skipped::FILE), skipped::append(self.spool.folder(), &lines));
-        let is_news = self.keeps_skipped != Some(result.is_ok());
-        let notice = match result {
-            Ok(()) => Notice::Kept(path),
+        let path = |name| self.spool.folder().join(name);
+        let (file, notice) = match self.skipped.append(&lines) {
+            Ok(name) => (Some(name), Notice::Kept(path(name))),
             Err(error) if is_full(&error) => return Err(error.into()),
-            Err(error) => Notice::NotKept(path, error.to_string()),
+            Err(error) => (None, Notice::NotKept(path(skipped::FILE), error.to_string())),
         };
-        self.keeps_skipped = Some(matches!(notice, Notice::Kept(_)));
-        if is_news {
+        if self.keeps_skipped.replace(file) != Some(file) {
             (self.tell)(notice);
         }
         for delivery in &mut self.held {

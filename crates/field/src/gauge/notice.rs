@@ -24,7 +24,7 @@ pub enum Notice {
         /// What is wrong with it.
         why: BadInput,
     },
-    /// Skipped rows are kept in this file. It is said once.
+    /// Skipped rows are kept in this file. It is said once, and again if they go to another.
     Kept(PathBuf),
     /// That file takes no more, for this reason.
     NotKept(PathBuf, String),

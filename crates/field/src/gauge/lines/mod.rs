@@ -64,9 +64,9 @@ pub(super) fn spawn(
     stop: watch::Receiver<bool>,
 ) -> io::Result<Arc<AtomicBool>> {
     let own = input.metadata()?;
-    if fs::metadata(spool.join(skipped::FILE))
-        .is_ok_and(|file| (file.dev(), file.ino()) == (own.dev(), own.ino()))
-    {
+    let mut kept =
+        [skipped::FILE, skipped::OVERFLOW_FILE].into_iter().flat_map(|name| spool.join(name).metadata());
+    if kept.any(|file| (file.dev(), file.ino()) == (own.dev(), own.ino())) {
         return Err(io::Error::other("the gauge adds to this very file, so move it out of the spool first"));
     }
     let mut stream = Stream::new(input, spool)?;
