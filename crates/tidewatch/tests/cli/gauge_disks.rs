@@ -108,6 +108,43 @@ fn what_a_pipe_holds_when_a_gauge_is_stopped_on_a_full_disk_is_logged_once() {
     assert_eq!(logged(&site, 5), counted(5));
 }
 
+#[test]
+fn what_a_pipe_holds_when_a_gauge_is_stopped_with_no_reserve_is_logged_once() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    site.nodes.fill_with(|| None);
+    fs::remove_file(site.path("spool/reserve")).unwrap();
+    symlink("/dev/null", site.path("spool/reserve")).unwrap();
+    let mut gauge = site.spawn(GAUGE);
+    gauge.type_line("2");
+    eventually(|| "a line to be stored".into(), || (waiting(&site) == 1).then_some(()));
+    fs::rename(site.path("spool/messages"), site.path("messages")).unwrap();
+    symlink("/dev/full", site.path("spool/messages")).unwrap();
+    gauge.type_line("3\n4");
+    gauge.signal(Signal::TERM);
+    assert_eq!(gauge.exit_code(), Some(1));
+    fs::rename(site.path("messages"), site.path("spool/messages")).unwrap();
+    restart_nodes(&mut site);
+    site.run(GAUGE, "");
+    site.run(GAUGE, "5\n");
+    assert_eq!(logged(&site, 3)[2], "3", "the pipe's rows ended with it");
+    assert_eq!(logged(&site, 5), counted(5));
+}
+
+/// The files are left as a start on a full disk leaves them.
+#[test]
+fn a_gauge_that_began_on_a_full_disk_takes_its_room_once_there_is_some() {
+    let site = Site::start();
+    let mut gauge = site.spawn(GAUGE);
+    gauge.type_line("1");
+    gauge.wait_for("saved number 1 ");
+    for name in ["spool/reserve", "spool/spare"] {
+        site.write(name, "");
+        let has_room = || fs::metadata(site.path(name)).is_ok_and(|file| file.len() > 0).then_some(());
+        eventually(|| format!("{name} to take its room"), has_room);
+    }
+}
+
 /// The copy needs room, and only what is behind the copy can be deleted.
 #[test]
 fn readings_that_must_be_signed_again_are_handed_in_on_a_full_disk() {

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::thread;
@@ -117,9 +117,8 @@ fn a_kill_loses_no_row_that_was_just_read_from_a_serial_port() {
     assert_eq!(logged(&site, 2)[1], "2", "a row that was read is lost");
 }
 
-#[test]
-#[should_panic(expected = "a row that found no room is lost")]
-fn known_issue_a_serial_ports_rows_are_lost_with_the_gauge_once_the_disk_and_the_reserve_are_full() {
+/// A gauge on a port is killed with a row that neither the disk nor the reserve has room for. This gives the log after the next.
+fn logged_around_a_row_that_found_no_room(meanwhile: impl Fn(&Site)) -> Vec<String> {
     let (site, (port, mut logger)) = (Site::start(), serial_port());
     fs::create_dir(site.path("spool")).unwrap();
     symlink("/dev/null", site.path("spool/reserve")).unwrap();
@@ -136,10 +135,28 @@ fn known_issue_a_serial_ports_rows_are_lost_with_the_gauge_once_the_disk_and_the
         || site.read("spool/input").lines().any(is_taken).then_some(()),
     );
     drop(gauge);
+    meanwhile(&site);
     fs::remove_file(site.path("spool/messages")).unwrap();
     logger.write_all(b"3\n\x04").unwrap();
     assert_eq!(start().exit_code(), Some(0));
-    assert_eq!(logged(&site, 2)[1], "2", "a row that found no room is lost");
+    logged(&site, 2)
+}
+
+#[test]
+fn a_serial_ports_rows_are_not_lost_with_the_gauge_once_the_disk_and_the_reserve_are_full() {
+    assert_eq!(logged_around_a_row_that_found_no_room(|_| ())[1], "2", "a row that found no room is lost");
+}
+
+#[test]
+#[should_panic(expected = "a row that found no room is lost")]
+fn known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_the_reserve_are_full() {
+    let empty_shared_memory = |site: &Site| {
+        let lock = fs::metadata(site.path("spool/lock")).unwrap();
+        let born = lock.created().unwrap().duration_since(UNIX_EPOCH).unwrap().as_nanos();
+        fs::remove_file(format!("/dev/shm/tidewatch-{}-{}-{born}", lock.dev(), lock.ino())).unwrap();
+    };
+    let logged = logged_around_a_row_that_found_no_room(empty_shared_memory);
+    assert_eq!(logged[1], "2", "a row that found no room is lost");
 }
 
 /// The disk may be full by the first start on a port. A kill would then cost its last rows, and its header.

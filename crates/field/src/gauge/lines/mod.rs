@@ -223,7 +223,7 @@ impl Lines {
             after.position += bytes.len() as u64;
         }
         let has_header = !after.columns.are_like(&self.bookmark.place.columns);
-        self.stream.begin_read(&self.spool);
+        self.stream.begin_read();
         let time_ms = Some(now.as_millisecond());
         self.bookmark.pending = Some(Pending { origin, length: bytes.len(), time_ms, after: after.clone() });
         // A file gives this read again after a power cut, and it must then be known for a repeat.
@@ -249,17 +249,11 @@ impl Lines {
             })))?;
         }
         self.has_let_go.store(self.ahead > 0 || self.stream.is_device(), Ordering::Relaxed);
-        let mut copy =
-            Some(Rows { samples: rows.samples.clone(), skipped: Vec::new(), kept: rows.kept.clone() });
+        let copy = Rows { samples: rows.samples.clone(), skipped: Vec::new(), kept: rows.kept.clone() };
         self.send_message(origin, rows)?;
         while self.ahead > 0 {
             if self.is_stalled() {
-                let may_read_on = !self.stream.is_file() && self.ahead < AHEAD_MAX;
-                let reserved = copy.take_if(|_| may_read_on).map(|rows| self.reserve.put(origin, &rows));
-                // Rows that stay in a pipe are lost too if the gauge gives up, since it usually ends with its reader.
-                self.has_let_go.fetch_or(reserved.is_some(), Ordering::Relaxed);
-                // Without room in the reserve, a pipe keeps its rows and holds its logger back. A device would drop them.
-                if reserved.is_some_and(|reserved| reserved.is_ok() || self.stream.is_device()) {
+                if !self.stream.is_file() && self.ahead < AHEAD_MAX && self.set_aside(origin, &copy) {
                     break;
                 }
                 if *self.stop.borrow() {
@@ -269,6 +263,18 @@ impl Lines {
             self.hear_gauge(POLL_PERIOD)?;
         }
         Ok(true)
+    }
+
+    /// Puts rows into the reserve, and tells whether they may now be taken from the input.
+    fn set_aside(&mut self, origin: Origin, rows: &Rows) -> bool {
+        // Rows that stay in a pipe are lost too if the gauge gives up, since it usually ends with its reader.
+        self.has_let_go.store(true, Ordering::Relaxed);
+        if self.reserve.put(origin, rows).is_ok() {
+            return true;
+        }
+        // Without room in the reserve, a pipe keeps its rows and holds its logger back. A device would drop them.
+        let must_leave = self.stream.is_device() || *self.stop.borrow();
+        must_leave && self.reserve.put_in_annex(origin, rows).is_ok() || self.stream.is_device()
     }
 
     fn is_stalled(&self) -> bool {

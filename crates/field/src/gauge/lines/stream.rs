@@ -28,6 +28,7 @@ const READ_FILE: &str = "input-read";
 pub(super) struct Stream {
     input: File,
     kind: Kind,
+    spool: PathBuf,
     taken: Option<File>,
     page: Option<(Page, PathBuf)>,
     /// What has been read from a device and not taken, by this gauge or the one before.
@@ -70,19 +71,16 @@ impl Stream {
             None => (None, false),
         };
         let name = name.unwrap_or_else(|| rand::random::<u64>().to_string());
-        let open =
-            || File::options().write(true).create(true).truncate(false).open(spool.join(TAKEN_FILE)).ok();
-        let taken = matches!(kind, Kind::Pipe(..)).then(open).flatten();
         // Whatever the input is, since the disk may be full at the first start on a device.
         Page::open(&spool.join(READ_FILE)).ok();
-        let page = match kind {
-            Kind::Socket => Some(spool.join(RECEIVED_FILE)),
-            Kind::Device => Some(spool.join(READ_FILE)),
-            Kind::File | Kind::Pipe(..) => None,
-        };
-        let page = page.and_then(|path| Some((Page::open(&path).ok()?, path)));
-        let held = page.as_ref().filter(|_| matches!(kind, Kind::Device)).map(|(page, _)| page.contents());
-        Ok(Self { input, kind, taken, page, held: held.unwrap_or_default(), name, is_unbroken, is_port })
+        let (spool, held) = (spool.into(), Vec::new());
+        let mut stream =
+            Self { input, kind, spool, taken: None, page: None, held, name, is_unbroken, is_port };
+        stream.open_files();
+        if let (Kind::Device, Some((page, _))) = (&stream.kind, &stream.page) {
+            stream.held = page.contents();
+        }
+        Ok(stream)
     }
 
     pub(super) fn is_file(&self) -> bool {
@@ -182,12 +180,27 @@ impl Stream {
     }
 
     /// A file that cannot be emptied is done without, since its contents would mislead the next start.
-    pub(super) fn begin_read(&mut self, spool: &Path) {
-        if self.taken.take_if(|file| file.set_len(0).is_err()).is_some() {
-            fs::remove_file(spool.join(TAKEN_FILE)).ok();
-        }
+    pub(super) fn begin_read(&mut self) {
         if !self.is_device() {
+            self.open_files();
             self.clear_page();
+        }
+        if self.taken.take_if(|file| file.set_len(0).is_err()).is_some() {
+            fs::remove_file(self.spool.join(TAKEN_FILE)).ok();
+        }
+    }
+
+    /// Those that it lacks, since the disk may have had no room for them before.
+    fn open_files(&mut self) {
+        let page = |name| Some((Page::open(&self.spool.join(name)).ok()?, self.spool.join(name)));
+        match self.kind {
+            Kind::Pipe(..) if self.taken.is_none() => {
+                let path = self.spool.join(TAKEN_FILE);
+                self.taken = File::options().write(true).create(true).truncate(false).open(path).ok();
+            }
+            Kind::Socket if self.page.is_none() => self.page = page(RECEIVED_FILE),
+            Kind::Device if self.page.is_none() => self.page = page(READ_FILE),
+            _ => {}
         }
     }
 
@@ -200,6 +213,10 @@ impl Stream {
     fn look(&mut self, wait: Duration) -> io::Result<Option<Vec<u8>>> {
         if !self.held.is_empty() {
             return Ok(Some(self.held.clone()));
+        }
+        if self.is_device() && self.page.is_none() {
+            self.open_files();
+            self.clear_page();
         }
         if !self.is_ready(wait)? {
             return Ok(None);

@@ -1,98 +1,246 @@
 //! Room that is taken while there is some, for rows that must leave their input before they can be stored.
 
+use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::Duration;
 use std::{io, thread};
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
 
-use super::records;
+use super::annex::Annex;
+use super::records::{self, PAGE_BYTES};
 use crate::gauge::source::{Origin, Rows};
 
 const FILE: &str = "reserve";
-/// About 20,000 rows that come one by one, which is 11 hours at one every 2 s.
+/// What is taken in advance: about 20,000 rows that come one by one, which is 11 hours at one every 2 s.
 const BYTES_MAX: u64 = 4 << 20;
+/// It takes no more than one of so many parts of the free room.
+const PARTS: u64 = 8;
+/// How often it looks for room that the disk did not have at the start.
+const TOP_UP_PERIOD: Duration = Duration::from_secs(1);
 
 /// Records, then zeros. It is only ever written in place, which a full disk allows.
 pub(in crate::gauge) struct Reserve {
-    file: Option<Arc<File>>,
+    path: PathBuf,
     /// Asks another thread for a sync. The reserve is for when the disk is slow, so its owner must not wait for one.
     sync: SyncSender<()>,
     used_bytes: u64,
+    annex: Option<Annex>,
+    /// Whether the annex has records. They come after the file's, so the file takes no others before them.
+    is_annex_used: bool,
 }
 
 impl Reserve {
     /// With the messages that it holds. They may be stored already, which their marks will show.
     pub(in crate::gauge) fn open(folder: &Path) -> io::Result<(Self, Vec<(Origin, Rows)>)> {
-        let (bytes, _) = records::salvage(&folder.join(FILE))?;
-        let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        let messages = records::decode::<(Origin, Rows)>(&bytes[..used]).into_iter();
+        let (path, [own, annexed]) = (folder.join(FILE), read(folder)?);
+        let (used_bytes, is_annex_used) = (own.len() as u64, !annexed.is_empty());
+        let messages = decode([own, annexed]).into_iter();
         let messages = messages.map(|(origin, rows)| (Origin { is_repeat: true, ..origin }, rows)).collect();
-        let file = take_room(&folder.join(FILE), BYTES_MAX, 8).ok().map(Arc::new);
-        let (sync, requests) = sync_channel(1);
-        if let Some(file) = file.clone() {
-            thread::spawn(move || requests.iter().for_each(|()| _ = file.sync_data()));
-        }
-        Ok((Self { file, sync, used_bytes: used as u64 }, messages))
+        take_room(&path, BYTES_MAX, PARTS).ok();
+        let ((sync, requests), theirs) = (sync_channel(1), path.clone());
+        thread::spawn(move || tend(&theirs, &requests));
+        Ok((Self { path, sync, used_bytes, annex: Annex::of(folder).ok(), is_annex_used }, messages))
     }
 
     pub(in crate::gauge) fn count(folder: &Path) -> io::Result<u64> {
-        let messages = records::decode::<(Origin, Rows)>(&records::salvage(&folder.join(FILE))?.0);
-        Ok(messages.iter().map(|(_, rows)| rows.samples.len() as u64).sum())
+        Ok(decode(read(folder)?).iter().map(|(_, rows)| rows.samples.len() as u64).sum())
     }
 
     pub(in crate::gauge) fn is_empty(&self) -> bool {
-        self.used_bytes == 0
+        self.used_bytes == 0 && !self.is_annex_used
     }
 
     /// Returns once this message would survive a kill. It survives a power cut as soon as the disk has synced it,
     /// which is no later than if it had stayed in its input.
     pub(in crate::gauge) fn put(&mut self, origin: Origin, rows: &Rows) -> io::Result<()> {
-        let (file, at) = (self.file.as_ref().ok_or(io::ErrorKind::NotFound)?, self.used_bytes);
-        let bytes = records::encode([(origin, rows)])?;
-        if at + bytes.len() as u64 > file.metadata()?.len() {
+        if self.is_annex_used {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.used_bytes += bytes.len() as u64;
+        let bytes = records::encode([(origin, rows)])?;
+        let (file, end) = (open(&self.path)?, self.used_bytes + bytes.len() as u64);
+        // The gauge may be held up by something other than a full disk.
+        if end > file.metadata()?.len() && end <= share(&self.path, PARTS)? {
+            lengthen(&self.path, end)?;
+        }
+        if end > file.metadata()?.len() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let at = std::mem::replace(&mut self.used_bytes, end);
         file.write_all_at(&bytes, at)?;
         // If a request is waiting already, its sync has yet to begin.
         self.sync.try_send(()).ok();
         Ok(())
     }
 
-    /// Returns once all that it holds would survive a power cut. The other thread ends with the process.
-    pub(in crate::gauge) fn flush(&self) -> io::Result<()> {
-        self.file.as_ref().filter(|_| !self.is_empty()).map_or(Ok(()), |file| file.sync_data())
+    /// For a message that [`Reserve::put`] has refused, and that its input cannot keep. It survives only a kill.
+    pub(in crate::gauge) fn put_in_annex(&mut self, origin: Origin, rows: &Rows) -> io::Result<()> {
+        let annex = self.annex.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        annex.append(&records::encode([(origin, rows)])?)?;
+        self.is_annex_used = true;
+        Ok(())
+    }
+
+    /// Returns once all that it holds would survive a power cut, or as much as the disk takes. The other thread ends
+    /// with the process.
+    pub(in crate::gauge) fn flush(&mut self) -> io::Result<()> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        let file = open(&self.path)?;
+        let synced = file.sync_data();
+        let Some(annex) = self.annex.as_ref().filter(|_| self.is_annex_used) else { return synced };
+        let bytes = annex.read()?;
+        let end = self.used_bytes + bytes.len() as u64;
+        let written = file.write_all_at(&bytes, std::mem::replace(&mut self.used_bytes, end));
+        file.sync_data().and(written).and_then(|()| annex.remove())
     }
 
     /// Once all that it holds is stored.
     pub(in crate::gauge) fn clear(&mut self) -> io::Result<()> {
-        if !self.is_empty() {
-            let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
-            // If zeros cannot be written, the room goes with the rows, and is taken again at the next start.
+        if self.used_bytes > 0 {
+            let file = open(&self.path)?;
+            // If zeros cannot be written, the room goes with the rows, and is taken again.
             file.write_all_at(&vec![0; self.used_bytes as usize], 0).or_else(|_| file.set_len(0))?;
+            // What it has taken beyond that is needed by readings.
+            if file.metadata()?.len() > BYTES_MAX {
+                file.set_len(BYTES_MAX)?;
+            }
             file.sync_data()?;
             self.used_bytes = 0;
+        }
+        if self.is_annex_used {
+            self.annex.iter().try_for_each(Annex::remove)?;
+            self.is_annex_used = false;
         }
         Ok(())
     }
 }
 
-/// Opens a file, and lengthens it with zeros to `bytes_max`, or as far as one of so many `parts` of the free room goes.
-pub(super) fn take_room(path: &Path, bytes_max: u64, parts: u64) -> io::Result<File> {
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    let (length, disk) = (file.metadata()?.len(), statvfs(path)?);
-    let wanted = bytes_max.min(disk.f_bavail * disk.f_frsize / parts).max(length);
-    // From its beginning, since a copy of it may have holes. Less room is better than none.
+/// What the file holds, and what its annex does.
+fn read(folder: &Path) -> io::Result<[Vec<u8>; 2]> {
+    let (mut own, _) = records::salvage(&folder.join(FILE))?;
+    own.truncate(own.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+    Ok([own, Annex::of(folder).and_then(|annex| annex.read()).unwrap_or_default()])
+}
+
+/// A message is in both if the disk has taken only a part of the annex.
+fn decode(parts: [Vec<u8>; 2]) -> Vec<(Origin, Rows)> {
+    let mut seen = BTreeSet::new();
+    let messages = records::decode::<(Origin, Rows)>(&parts.concat()).into_iter();
+    messages.filter(|(origin, _)| seen.insert(origin.key)).collect()
+}
+
+/// Syncs the file when asked, and otherwise takes room for it, until the reserve is dropped.
+fn tend(path: &Path, requests: &Receiver<()>) {
+    loop {
+        match requests.recv_timeout(TOP_UP_PERIOD) {
+            Ok(()) => _ = open(path).and_then(|file| file.sync_data()),
+            Err(RecvTimeoutError::Timeout) => _ = top_up(path, BYTES_MAX, PARTS),
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
+
+/// Lengthens a file with zeros to `bytes_max`, or as far as one of so many `parts` of the free room goes.
+pub(super) fn take_room(path: &Path, bytes_max: u64, parts: u64) -> io::Result<()> {
+    let file = open(path)?;
+    let length = file.metadata()?.len();
+    lengthen(path, bytes_max.min(share(path, parts)?).max(length))?;
+    if file.metadata()?.len() > length {
+        file.sync_all()?;
+        File::open(path.with_file_name("."))?.sync_all()?;
+    }
+    Ok(())
+}
+
+/// The same, but it writes nothing unless there is a page to gain.
+pub(super) fn top_up(path: &Path, bytes_max: u64, parts: u64) -> io::Result<()> {
+    let length = path.metadata().map_or(0, |file| file.len());
+    if length < bytes_max && share(path, parts)? >= length + PAGE_BYTES as u64 {
+        take_room(path, bytes_max, parts)?;
+    }
+    Ok(())
+}
+
+/// Less room is better than none, so the file may stay shorter.
+fn lengthen(path: &Path, wanted: u64) -> io::Result<()> {
+    // Zeros are only ever added at its end, since another thread may be writing records.
+    let mut file = File::options().append(true).open(path)?;
+    // From its beginning, since a copy of it may have holes.
     if fallocate(&file, FallocateFlags::empty(), 0, wanted) == Err(Errno::OPNOTSUPP) {
-        file.write_all_at(&vec![0; (wanted - length) as usize], length).ok();
+        file.write_all(&vec![0; wanted.saturating_sub(file.metadata()?.len()) as usize]).ok();
     }
-    if wanted > length {
-        file.sync_all().and_then(|()| File::open(path.with_file_name("."))?.sync_all()).ok();
+    Ok(())
+}
+
+fn share(path: &Path, parts: u64) -> io::Result<u64> {
+    let disk = statvfs(path.with_file_name("."))?;
+    Ok(disk.f_bavail * disk.f_frsize / parts)
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::Instant;
+
+    use super::*;
+    use crate::gauge::source::Key;
+
+    fn origin(key: u64) -> Origin {
+        Origin { key: Key::Lines(key), digest: 0, is_repeat: false }
     }
-    Ok(file)
+
+    fn keys(folder: &Path) -> Vec<Key> {
+        Reserve::open(folder).unwrap().1.into_iter().map(|(origin, _)| origin.key).collect()
+    }
+
+    /// An empty file is what a start on a full disk leaves.
+    #[test]
+    fn room_that_the_disk_lacked_at_the_start_is_taken_later() {
+        let (folder, start) = (tempfile::tempdir().unwrap(), Instant::now());
+        let (_reserve, path) = (Reserve::open(folder.path()).unwrap(), folder.path().join(FILE));
+        File::create(&path).unwrap();
+        while fs::metadata(&path).unwrap().len() < BYTES_MAX {
+            assert!(start.elapsed() < 60 * TOP_UP_PERIOD, "it takes no room until the next start");
+            thread::sleep(TOP_UP_PERIOD / 10);
+        }
+    }
+
+    #[test]
+    fn it_grows_past_its_size_while_the_disk_has_room_and_then_gives_that_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut reserve = Reserve::open(folder.path()).unwrap().0;
+        let rows = Rows { kept: "1".repeat(BYTES_MAX as usize / 2), ..Rows::default() };
+        (1..=3).for_each(|key| reserve.put(origin(key), &rows).unwrap());
+        assert_eq!(keys(folder.path()), [1, 2, 3].map(Key::Lines));
+        reserve.clear().unwrap();
+        assert_eq!(fs::metadata(folder.path().join(FILE)).unwrap().len(), BYTES_MAX);
+    }
+
+    #[test]
+    fn the_annex_keeps_its_order_and_goes_to_the_disk_at_the_end() {
+        let (folder, rows) = (tempfile::tempdir().unwrap(), Rows::default());
+        let lock = folder.path().join(super::super::LOCK);
+        File::create(&lock).unwrap();
+        let mut reserve = Reserve::open(folder.path()).unwrap().0;
+        reserve.put(origin(3), &rows).unwrap();
+        reserve.put_in_annex(origin(2), &rows).unwrap();
+        let mut reserve = Reserve::open(folder.path()).unwrap().0;
+        assert!(reserve.put(origin(1), &rows).is_err());
+        reserve.put_in_annex(origin(1), &rows).unwrap();
+        assert_eq!(keys(folder.path()), [3, 2, 1].map(Key::Lines));
+        reserve.flush().unwrap();
+        assert!(Annex::of(folder.path()).unwrap().read().is_err());
+        assert_eq!(keys(folder.path()), [3, 2, 1].map(Key::Lines));
+    }
 }

@@ -1,0 +1,85 @@
+//! Where the reserve goes on once the disk has no room for it: a file in shared memory, which outlasts the gauge but
+//! not the machine.
+//!
+//! Anybody may make files there, and the gauge signs what this one holds. So it must be the spool's owner's alone.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use rustix::fs::OFlags;
+use rustix::process::geteuid;
+
+const FOLDER: &str = "/dev/shm";
+
+pub(super) struct Annex {
+    path: PathBuf,
+    owner: u32,
+}
+
+impl Annex {
+    /// It is named after the spool's lock, so a spool that is emptied for another sensor does not inherit it.
+    pub(super) fn of(spool: &Path) -> io::Result<Self> {
+        let lock = fs::metadata(spool.join(super::LOCK))?;
+        // An inode's number alone is soon used again.
+        let born = lock.created()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        let name = format!("tidewatch-{}-{}-{born}", lock.dev(), lock.ino());
+        Ok(Self { path: Path::new(FOLDER).join(name), owner: lock.uid() })
+    }
+
+    pub(super) fn read(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.open(File::options().read(true))?.read_to_end(&mut bytes).map(|_| bytes)
+    }
+
+    pub(super) fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        self.open(File::options().append(true).create(true).mode(0o600))?.write_all(bytes)
+    }
+
+    pub(super) fn remove(&self) -> io::Result<()> {
+        match fs::remove_file(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn open(&self, options: &mut fs::OpenOptions) -> io::Result<File> {
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+        let file = options.custom_flags(flags.bits().cast_signed()).open(&self.path)?;
+        let found = file.metadata()?;
+        let is_own = [self.owner, geteuid().as_raw()].contains(&found.uid());
+        if !found.is_file() || !is_own || found.nlink() != 1 || found.mode() & 0o077 != 0 {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        Ok(file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use super::*;
+
+    #[test]
+    fn rows_that_another_user_may_have_written_are_not_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let at = |name| Annex { path: folder.path().join(name), owner: geteuid().as_raw() };
+        let (own, linked, second) = (at("own"), at("linked"), at("second"));
+        own.append(b"rows").unwrap();
+        assert_eq!(own.read().unwrap(), b"rows");
+        symlink(&own.path, &linked.path).unwrap();
+        assert!(linked.read().is_err() && linked.append(b"more").is_err());
+        fs::hard_link(&own.path, &second.path).unwrap();
+        assert!(second.read().is_err());
+        fs::remove_file(&second.path).unwrap();
+        fs::set_permissions(&own.path, fs::Permissions::from_mode(0o666)).unwrap();
+        assert!(own.read().is_err());
+        // Only root can give a file away.
+        fs::set_permissions(&own.path, fs::Permissions::from_mode(0o600)).unwrap();
+        let is_given = std::os::unix::fs::chown(&own.path, Some(own.owner + 1), None).is_ok();
+        assert_eq!(own.read().is_err(), is_given);
+    }
+}
