@@ -9,9 +9,8 @@ const BATCH_ROWS: usize = 2048;
 
 impl Gauge {
     /// Stores what is held, and only then lets the source acknowledge it. What cannot be stored stays held.
-    /// With `sync_marks`, it is known again after a power cut too.
-    pub(super) fn take(&mut self, sync_marks: bool) -> Result<(), Error> {
-        self.with_room(|gauge| gauge.take_once(sync_marks))
+    pub(super) fn take(&mut self) -> Result<(), Error> {
+        self.with_room(Self::take_once)
     }
 
     /// Tries again if the disk is full, and skipped rows have room to give back.
@@ -22,7 +21,7 @@ impl Gauge {
         }
     }
 
-    fn take_once(&mut self, sync_marks: bool) -> Result<(), Error> {
+    fn take_once(&mut self) -> Result<(), Error> {
         self.keep_skipped()?;
         if self.spool.is_new() {
             return self.put_aside();
@@ -33,8 +32,7 @@ impl Gauge {
         while !self.held.is_empty() {
             let mut held = std::mem::take(&mut self.held);
             let count = batch_length(&held);
-            let outcome =
-                self.store(&held[..count], sync_marks).and_then(|()| self.report(held.drain(..count)));
+            let outcome = self.store(&held[..count]).and_then(|()| self.report(held.drain(..count)));
             self.held = held;
             outcome?;
         }
@@ -89,7 +87,7 @@ impl Gauge {
         let mut rest = &deliveries[..];
         while !rest.is_empty() {
             let (batch, later) = rest.split_at(batch_length(rest));
-            self.store(batch, true)?;
+            self.store(batch)?;
             rest = later;
         }
         waiting.remove(self.spool.folder())?;
@@ -98,7 +96,7 @@ impl Gauge {
     }
 
     /// Signs and stores those samples that are not in the spool already.
-    fn store(&mut self, deliveries: &[Delivery], sync_marks: bool) -> Result<(), Error> {
+    fn store(&mut self, deliveries: &[Delivery]) -> Result<(), Error> {
         let (mut entries, mut changes) = (Vec::new(), Changes::default());
         for delivery in deliveries {
             match delivery {
@@ -117,7 +115,7 @@ impl Gauge {
                 Delivery::Notice(_) | Delivery::Failed(_) => {}
             }
         }
-        Ok(self.spool.append_marked(&entries, changes, sync_marks)?)
+        Ok(self.spool.append_marked(&entries, changes)?)
     }
 
     /// Tells the source and the operator of deliveries that are on disk.

@@ -304,6 +304,17 @@ fn the_marks_of_a_read_of_a_file_are_synced_with_its_rows() {
     assert!(fs::read(site.path("synced")).is_ok_and(|marks| !marks.is_empty()), "no mark was synced");
 }
 
+/// If the disk is slow to store a read, the reserve gets it too, and gives it again after a power cut.
+#[test]
+fn the_marks_of_a_read_of_a_pipe_are_synced_with_its_rows() {
+    let (site, (pipe, mut logger)) = (Site::start(), io::pipe().unwrap());
+    site.run(GAUGE, "");
+    let mut gauge = Program::spawn_on(&mut gauge_with_recorded_syncs(&site, "spool/messages", 0), pipe);
+    logger.write_all(b"1\n").unwrap();
+    gauge.wait_for("saved number 1 ");
+    assert!(fs::read(site.path("synced")).is_ok_and(|marks| !marks.is_empty()), "no mark was synced");
+}
+
 #[test]
 fn a_port_that_hangs_up_keeps_its_header() {
     let (site, (port, mut logger)) = (Site::start(), serial_port());
@@ -504,7 +515,9 @@ fn a_gauge_that_is_killed_again_and_again_on_a_pipe_logs_each_row_once() {
 /// Logs a row, and leaves the spool as a kill does just after the row's twin was taken from the input. A third follows.
 fn logged_around_a_kill_between_twins(input: OwnedFd, mut logger: impl Write) -> Vec<String> {
     let site = Site::start();
-    let start = || Program::spawn_on(&mut site.command(GAUGE), input.try_clone().expect("a copy"));
+    // A named pipe refuses a sync.
+    let mut command = gauge_with(&site, "int fdatasync(int file) { return 0; }");
+    let mut start = || Program::spawn_on(&mut command, input.try_clone().expect("a copy"));
     let mut gauge = start();
     logger.write_all(b"1\n").expect("it is open");
     gauge.wait_for("saved number 1 ");

@@ -84,7 +84,7 @@ impl Marks {
     }
 
     /// Writes the changes down, ahead of their entries.
-    pub(super) fn write(&mut self, changes: &Changes, sync: bool) -> io::Result<()> {
+    pub(super) fn write(&mut self, changes: &Changes) -> io::Result<()> {
         if changes.0.is_empty() {
             return Ok(());
         }
@@ -95,7 +95,7 @@ impl Marks {
         }
         self.needs_slots = true;
         let bytes = records::encode(&changes.0)?;
-        match records::append(&self.path, &bytes, sync) {
+        match records::append(&self.path, &bytes) {
             Err(error) if is_unreadable(&error) => {
                 durable::replace(&self.path, &[records::encode(&self.marks)?, bytes].concat())
             }
@@ -106,7 +106,7 @@ impl Marks {
     /// Writes down which samples are stored, so that their slots can be blanked.
     pub(super) fn release_slots(&mut self) -> io::Result<()> {
         if self.needs_slots && !self.marks.is_empty() {
-            records::append(&self.path, &records::encode(&self.marks)?, true)?;
+            records::append(&self.path, &records::encode(&self.marks)?)?;
         }
         self.needs_slots = false;
         Ok(())

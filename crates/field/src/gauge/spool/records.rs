@@ -61,14 +61,14 @@ pub(in crate::gauge) fn read_or_forget<T: DeserializeOwned>(path: &Path) -> io::
     })
 }
 
-/// Adds to a file. With `sync`, it returns once that would survive a power cut.
-pub(super) fn append(path: &Path, bytes: &[u8], sync: bool) -> io::Result<()> {
+/// Adds to a file, and returns once that would survive a power cut.
+pub(super) fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::options().append(true).create(true).open(path)?;
     if file.metadata()?.len() == 0 {
         File::open(path.parent().unwrap_or(Path::new(".")))?.sync_all()?;
     }
     file.write_all(bytes)?;
-    if sync { file.sync_data() } else { Ok(()) }
+    file.sync_data()
 }
 
 fn checksum(json: &[u8]) -> String {

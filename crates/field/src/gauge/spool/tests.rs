@@ -177,7 +177,7 @@ fn a_saved_message_is_still_known_while_an_earlier_segment_is_kept_for_its_bad_s
     let (mut spool, mut marked) = (open(&folder), Changes::default());
     let origin = Origin { key: Key::Packet(1), digest: 0, is_repeat: true };
     marked.mark(origin, &[0], &entries(last..=last));
-    spool.append_marked(&entries(1..=last + 1), marked, true).unwrap();
+    spool.append_marked(&entries(1..=last + 1), marked).unwrap();
     spool.progress.unread.insert((1, 1));
     spool.settle(last);
     spool.note_progress().unwrap();
@@ -198,12 +198,12 @@ fn a_mark_is_forgotten_through_a_power_cut_too() {
     let folder = tempdir().unwrap();
     let (mut spool, mut marked, mut forgotten) = (open(&folder), Changes::default(), Changes::default());
     marked.mark(Origin { key: Key::Packet(1), digest: 0, is_repeat: false }, &[0], &entries(1..=1));
-    spool.append_marked(&entries(1..=1), marked, true).unwrap();
+    spool.append_marked(&entries(1..=1), marked).unwrap();
     // This file takes any write and refuses a sync, which shows that one was asked for.
     let marks = folder.path().join(MARKS);
     fs::remove_file(&marks).and_then(|()| symlink("/dev/null", &marks)).unwrap();
     spool.forget(&mut forgotten, |_| true);
-    assert_eq!(spool.append_marked(&[], forgotten, true).unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    assert_eq!(spool.append_marked(&[], forgotten).unwrap_err().kind(), io::ErrorKind::InvalidInput);
 }
 
 #[test]
@@ -212,7 +212,7 @@ fn a_message_is_still_known_after_its_reading_was_signed_again() {
     let (mut spool, mut marked) = (open(&folder), Changes::default());
     let origin = Origin { key: Key::Packet(1), digest: 0, is_repeat: true };
     marked.mark(origin, &[0], &entries(1..=1));
-    spool.append_marked(&entries(1..=1), marked, true).unwrap();
+    spool.append_marked(&entries(1..=1), marked).unwrap();
     spool.append(&entries(2..=2)).and_then(|()| spool.end_move(1)).unwrap();
     drop(spool);
     assert!(open(&folder).missing(&Changes::default(), Some(origin), 1).is_empty());
@@ -238,7 +238,7 @@ fn a_kill_while_the_spare_is_spent_costs_no_reading_and_the_next_start_takes_it_
     spool.append(&entries(1..=50)).unwrap();
     spool.learn(100).unwrap();
     spool.spend_spare().unwrap();
-    let refusal = spool.append_marked(&entries(101..=101), Changes::default(), false).unwrap_err();
+    let refusal = spool.append_marked(&entries(101..=101), Changes::default()).unwrap_err();
     assert!(is_full(&refusal), "a new reading took the spare's room");
     // These fill more than a page, which is given back.
     for from in 1..=30 {

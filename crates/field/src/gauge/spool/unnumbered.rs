@@ -36,7 +36,7 @@ pub(in crate::gauge) fn append<'a>(
     let bytes = records::encode(messages.map(|(origin, samples)| {
         (origin.map_or_else(made_up, |origin| Origin { is_repeat: true, ..origin }), samples)
     }))?;
-    let append = || records::append(&folder.join(FILE), &bytes, true);
+    let append = || records::append(&folder.join(FILE), &bytes);
     match if bytes.is_empty() { Ok(()) } else { append() } {
         Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append()),
         result => result,
@@ -79,7 +79,7 @@ impl Unnumbered {
         };
         if !self.unread.is_empty() {
             let keys = records::encode(self.messages.iter().map(|(origin, _)| origin.key))?;
-            records::append(&folder.join(NUMBERED_FILE), &keys, true)?;
+            records::append(&folder.join(NUMBERED_FILE), &keys)?;
         }
         self.whole.iter().try_for_each(|path| remove(path))?;
         if self.unread.is_empty() { remove(&folder.join(NUMBERED_FILE)) } else { Ok(()) }
