@@ -1,14 +1,14 @@
 //! Where a gauge is in its input, and how the next one finds that place.
 
-use std::io;
 use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::stream::{Stream, boot};
-use super::{FILE, SAVED_FILE};
+use super::{COPY_FILE, FILE, SAVED_FILE, tripwire};
 use crate::gauge::source::{INPUT_BYTES_MAX, Origin, Rows, digest};
 use crate::gauge::spool::records;
 use crate::gauge::{BadInput, Columns};
@@ -18,6 +18,9 @@ pub(super) struct Bookmark {
     stream: String,
     /// Of a regular file, when the gauge began to read it.
     version: Option<String>,
+    /// The place of its tripwire at that time.
+    #[serde(default)]
+    tripwire: Option<u64>,
     #[serde(default)]
     boot: Option<String>,
     /// The columns that the gauge was started with.
@@ -43,6 +46,13 @@ pub(super) struct Pending {
     pub(super) after: Place,
 }
 
+/// The end of what was read before, in a file that has changed since.
+struct Found {
+    place: Place,
+    /// Whether all rows up to there say for themselves when they were measured.
+    is_dated: bool,
+}
+
 /// What the input so far means for what follows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Place {
@@ -66,38 +76,38 @@ pub(super) struct Place {
 impl Bookmark {
     /// Where to begin: at the last gauge's place if it read this very input, and else afresh.
     pub(super) fn resume(spool: &Path, stream: &mut Stream, given: Columns) -> io::Result<Self> {
-        let position = stream.position()?;
-        let fresh = Self {
-            stream: stream.name.clone(),
-            version: stream.version()?,
-            boot: boot(),
-            place: Place { columns: given.clone(), position, ..Place::default() },
-            given,
-            pending: None,
-            has_orphan: !stream.held.is_empty(),
-            has_passed_over: false,
-        };
-        let read = |name| {
-            let last = records::read_or_forget::<Self>(&spool.join(name))?.into_iter().next();
-            io::Result::Ok(last.filter(|last| last.stream == fresh.stream))
-        };
-        let (mut last, is_saved) = match (read(FILE)?, read(SAVED_FILE)?) {
-            (Some(last), _) => (last, false),
-            (None, Some(last)) => (last, true),
-            (None, None) => return Ok(fresh),
+        let mut fresh = Self::fresh(stream, given)?;
+        let position = fresh.place.position;
+        let Some((mut last, is_saved)) = Self::read_last(spool, &fresh.stream)? else {
+            let is_growing = tripwire::is_append_only(stream.file());
+            return if is_growing { fresh.with_tripwire(stream) } else { Ok(fresh) };
         };
         // After a power cut, a device's page may be older or newer than the bookmark, or than the marks.
         last.has_orphan = fresh.has_orphan && (last.boot != fresh.boot || fresh.boot.is_none());
         // A shell opens a file at its beginning for each start.
         let is_behind =
             fresh.version.is_some() && last.given == fresh.given && position < last.place.position;
-        let is_unchanged = !is_saved && last.version == fresh.version;
+        // FAT numbers its files anew each time that it is mounted.
+        let is_same = last.version_from(usize::from(last.boot != fresh.boot))
+            == fresh.version_from(usize::from(last.boot != fresh.boot));
+        let is_unchanged = !is_saved && is_same;
         // A file that was written anew with the very same rows has not been added to, and may hold their twins.
-        let hash =
-            |it: &Self| it.version.as_ref().and_then(|version| Some(version.rsplit_once(' ')?.1.to_owned()));
-        let is_rewritten = last.version != fresh.version && hash(&last) == hash(&fresh);
-        last.has_passed_over =
-            is_behind && !is_unchanged && !is_rewritten && last.find_in_changed_file(stream)?;
+        let is_rewritten = !is_same && last.version_from(2) == fresh.version_from(2);
+        if is_behind
+            && !is_unchanged
+            && !is_rewritten
+            && let Some(found) = last.find_in_changed_file(stream)?
+        {
+            // Rows without a time may be new ones that look alike, in a file that was written anew.
+            let is_untripped = last.tripwire.is_some() && last.tripwire == tripwire::find(stream.file());
+            last.has_passed_over = found.is_dated || is_untripped;
+            if last.has_passed_over {
+                last.place = found.place;
+            } else if stream.file().metadata()?.len() > last.place.position {
+                // To lay one is a change of the file, which may start the gauge again. So only one that grows gets it.
+                fresh = fresh.with_tripwire(stream)?;
+            }
+        }
         if is_behind && is_unchanged || last.has_passed_over {
             stream.seek(last.place.position)?;
         } else if is_saved {
@@ -111,12 +121,56 @@ impl Bookmark {
         if last.given != fresh.given {
             (last.place.columns, last.given) = (fresh.given.clone(), fresh.given);
         }
-        Ok(Self { version: fresh.version, boot: fresh.boot, ..last })
+        Ok(Self { version: fresh.version, tripwire: fresh.tripwire, boot: fresh.boot, ..last })
+    }
+
+    fn fresh(stream: &Stream, given: Columns) -> io::Result<Self> {
+        Ok(Self {
+            stream: stream.name.clone(),
+            tripwire: tripwire::find(stream.file()),
+            version: stream.version()?,
+            boot: boot(),
+            place: Place { columns: given.clone(), position: stream.position()?, ..Place::default() },
+            given,
+            pending: None,
+            has_orphan: !stream.held.is_empty(),
+            has_passed_over: false,
+        })
+    }
+
+    /// A file that can have none is read as it would be without.
+    fn with_tripwire(self, stream: &Stream) -> io::Result<Self> {
+        tripwire::lay(stream.file()).ok();
+        Self::fresh(stream, self.given)
+    }
+
+    /// The last bookmark of the input with this name, and whether that was saved to its end.
+    fn read_last(spool: &Path, stream: &str) -> io::Result<Option<(Self, bool)>> {
+        let read =
+            |name| io::Result::Ok(records::read_or_forget::<Self>(&spool.join(name))?.into_iter().next());
+        let is_blank = fs::read(spool.join(FILE)).map_or_else(
+            |error| error.kind() == io::ErrorKind::NotFound,
+            |bytes| bytes.iter().all(|byte| matches!(byte, 0 | b'\n')),
+        );
+        let last = match read(FILE)? {
+            None if !is_blank => read(COPY_FILE)?,
+            last => last,
+        };
+        let is_own = |last: &Self| last.stream == stream;
+        Ok(match last.filter(is_own) {
+            Some(last) => Some((last, false)),
+            None => read(SAVED_FILE)?.filter(is_own).map(|last| (last, true)),
+        })
+    }
+
+    /// A version has the file's inode, its time of change and its hash. This leaves out the first so many.
+    fn version_from(&self, part: usize) -> Option<&str> {
+        self.version.as_ref()?.splitn(part + 1, ' ').last()
     }
 
     /// Keeps the pending read only if it will come again.
     fn settle_pending(&mut self, stream: &mut Stream) -> io::Result<()> {
-        let Some(pending) = self.pending.take() else { return Ok(()) };
+        let Some(mut pending) = self.pending.take() else { return Ok(()) };
         let next = match stream.is_device() {
             false => stream.peek(Duration::ZERO)?,
             true if stream.held.is_empty() || self.has_orphan => None,
@@ -125,7 +179,13 @@ impl Bookmark {
                 Some(stream.held.clone())
             }
         };
+        // A file's last row was being stored without a newline, and has one now.
+        let is_end = stream.is_file() && pending.origin.digest == digest(&[&[]]);
+        if is_end && self.has_passed_over && matches!(next.as_deref(), Some([b'\n' | b'\r', ..])) {
+            pending.length = 1;
+        }
         let is_same = |next: Vec<u8>| match pending.length {
+            1 if is_end => matches!(next[..], [b'\n' | b'\r', ..]),
             0 => next.is_empty(),
             length => next.get(..length).is_some_and(|next| digest(&[next]) == pending.origin.digest),
         };
@@ -141,35 +201,33 @@ impl Bookmark {
         Ok(())
     }
 
-    /// Whether the file still begins with what was read of it, and those rows say for themselves when they were
-    /// measured. Rows without a time may be new ones that look alike, in a file that was written anew.
-    fn find_in_changed_file(&mut self, stream: &Stream) -> io::Result<bool> {
+    /// Where to go on, if the file still begins with what was read of it.
+    fn find_in_changed_file(&self, stream: &Stream) -> io::Result<Option<Found>> {
         let mut place = Place { columns: self.given.clone(), ..Place::default() };
-        let (mut position, mut has_rows, now) = (0, false, Timestamp::now());
+        let (mut position, mut has_rows, mut is_dated, now) = (0, false, true, Timestamp::now());
         loop {
             let bytes = stream.read_at(position, self.place.position - position)?;
             let read = |place: &mut Place, now| match bytes.is_empty() {
                 true => place.clone().end(true, now).samples,
                 false => place.read(&bytes, now).samples,
             };
-            let later = read(&mut place.clone(), now + SignedDuration::from_secs(1));
-            if read(&mut place, now) != later {
-                return Ok(false);
-            }
-            (position, has_rows) = (position + bytes.len() as u64, has_rows || !later.is_empty());
+            let later = is_dated.then(|| read(&mut place.clone(), now + SignedDuration::from_secs(1)));
+            let samples = read(&mut place, now);
+            (position, has_rows) = (position + bytes.len() as u64, has_rows || !samples.is_empty());
+            is_dated = later == Some(samples);
             if bytes.is_empty() {
                 break;
             }
         }
         if !has_rows || (position, place.hash) != (self.place.position, self.place.hash) {
-            return Ok(false);
+            return Ok(None);
         }
-        self.place.lines = place.lines;
         // A last row without a newline has been dealt with, unless it turns out to go on.
-        if !matches!(stream.read_at(position, 1)?[..], [] | [b'\n' | b'\r']) {
-            self.place = Place { position, ..place };
-        }
-        Ok(true)
+        let place = match stream.read_at(position, 1)?[..] {
+            [] | [b'\n' | b'\r'] => Place { lines: place.lines, ..self.place.clone() },
+            _ => Place { position, ..place },
+        };
+        Ok(Some(Found { place, is_dated }))
     }
 }
 

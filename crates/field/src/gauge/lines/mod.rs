@@ -10,6 +10,9 @@
 mod bookmark;
 mod page;
 mod stream;
+#[cfg(test)]
+mod tests;
+mod tripwire;
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -29,6 +32,8 @@ use super::spool::{Reserve, records, skipped};
 use super::{BadInput, Columns, Notice};
 
 pub(super) const FILE: &str = "input";
+/// The last bookmark that had to survive a power cut, which may tear the other as that is written in place.
+const COPY_FILE: &str = "input-copy";
 /// The bookmark of the last regular file that was saved to its end.
 const SAVED_FILE: &str = "input-saved";
 /// How often a reader that waits sees whether it should stop.
@@ -101,7 +106,9 @@ pub(super) fn mark_saved(bookmark: &Path) {
 
 /// Forgets a bookmark but keeps its room, since the disk may be full when the next input begins.
 fn blank(bookmark: &Path) {
-    fs::write(bookmark, "\n").or_else(|_| fs::remove_file(bookmark)).ok();
+    for path in [bookmark, &bookmark.with_file_name(COPY_FILE)] {
+        fs::write(path, "\n").or_else(|_| fs::remove_file(path)).ok();
+    }
 }
 
 /// Gives a gauge with another source the lines that an earlier one left in the reserve.
@@ -227,6 +234,9 @@ impl Lines {
         let time_ms = Some(now.as_millisecond());
         self.bookmark.pending = Some(Pending { origin, length: bytes.len(), time_ms, after: after.clone() });
         // A file gives this read again after a power cut, and it must then be known for a repeat.
+        if self.stream.is_file() {
+            self.write_bookmark_to(COPY_FILE, true);
+        }
         self.write_bookmark(self.stream.is_file());
 
         if !rows.is_empty() && !self.hand_over(origin, rows)? {
@@ -236,7 +246,11 @@ impl Lines {
         (self.bookmark.place, self.bookmark.pending) = (after, None);
         // A logger on a serial port may outlast a power cut here, and does not print its header again. And a file
         // outlasts one, so its rows would be logged again from an older place.
-        self.write_bookmark(has_header && !self.stream.is_unbroken || self.stream.is_file());
+        let must_keep_header = has_header && !self.stream.is_unbroken;
+        if must_keep_header {
+            self.write_bookmark_to(COPY_FILE, true);
+        }
+        self.write_bookmark(must_keep_header || self.stream.is_file());
         Ok(true)
     }
 
@@ -314,11 +328,15 @@ impl Lines {
         self.gauge.blocking_send(delivery).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
-    /// It is written in place, which a full disk allows. If even that fails, an old one must not be believed.
     fn write_bookmark(&self, sync: bool) {
+        self.write_bookmark_to(FILE, sync);
+    }
+
+    /// It is written in place, which a full disk allows. If even that fails, an old one must not be believed.
+    fn write_bookmark_to(&self, name: &str, sync: bool) {
         let write = || {
             let file =
-                File::options().write(true).create(true).truncate(false).open(self.spool.join(FILE))?;
+                File::options().write(true).create(true).truncate(false).open(self.spool.join(name))?;
             file.write_all_at(&records::encode([&self.bookmark])?, 0)?;
             if sync {
                 file.sync_data()?;
@@ -326,34 +344,10 @@ impl Lines {
             }
             io::Result::Ok(())
         };
-        write().or_else(|_| fs::remove_file(self.spool.join(FILE))).ok();
+        write().or_else(|_| fs::remove_file(self.spool.join(name))).ok();
     }
 }
 
 fn new_origin(bytes: &[u8]) -> Origin {
     Origin { key: Key::Lines(rand::random()), digest: digest(&[bytes]), is_repeat: false }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::Write;
-    use std::os::fd::OwnedFd;
-
-    use super::*;
-
-    /// The spool of an earlier version has no reserve, if the disk is full at the first start.
-    #[test]
-    fn a_pipe_that_is_held_back_for_lack_of_a_reserve_has_the_gauge_wait_for_room() {
-        let (spool, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
-        std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
-        let ((gauge, _deliveries), (_stop, stopped)) = (mpsc::channel(8), watch::channel(false));
-        let must_wait = spawn(OwnedFd::from(pipe).into(), Columns::default(), spool.path(), gauge, stopped);
-        let (must_wait, start) = (must_wait.unwrap(), Instant::now());
-        logger.write_all(b"1\n").unwrap();
-        while !must_wait.load(Ordering::Relaxed) {
-            assert!(start.elapsed() < 12 * STORE_PATIENCE, "the gauge would give up, and the pipe with it");
-            thread::sleep(POLL_PERIOD);
-        }
-        assert_eq!(rustix::io::ioctl_fionread(&logger), Ok(2));
-    }
 }

@@ -92,6 +92,10 @@ impl Stream {
         matches!(self.kind, Kind::Device)
     }
 
+    pub(super) fn file(&self) -> &File {
+        &self.input
+    }
+
     /// Some bytes of a regular file, wherever it has been read to.
     pub(super) fn read_at(&self, position: u64, length: u64) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length.min(PEEK_BYTES_MAX as u64) as usize];

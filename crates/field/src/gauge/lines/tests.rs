@@ -1,0 +1,141 @@
+//! Lines and their bookmarks, with no gauge behind them.
+
+use std::io::Write;
+use std::os::fd::OwnedFd;
+
+use tempfile::TempDir;
+
+use super::*;
+
+/// The spool of an earlier version has no reserve, if the disk is full at the first start.
+#[test]
+fn a_pipe_that_is_held_back_for_lack_of_a_reserve_has_the_gauge_wait_for_room() {
+    let (spool, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+    std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
+    let ((gauge, _deliveries), (_stop, stopped)) = (mpsc::channel(8), watch::channel(false));
+    let must_wait = spawn(OwnedFd::from(pipe).into(), Columns::default(), spool.path(), gauge, stopped);
+    let (must_wait, start) = (must_wait.unwrap(), Instant::now());
+    logger.write_all(b"1\n").unwrap();
+    while !must_wait.load(Ordering::Relaxed) {
+        assert!(start.elapsed() < 12 * STORE_PATIENCE, "the gauge would give up, and the pipe with it");
+        thread::sleep(POLL_PERIOD);
+    }
+    assert_eq!(rustix::io::ioctl_fionread(&logger), Ok(2));
+}
+
+/// A spool, and an input file beside it.
+struct Bench {
+    folder: TempDir,
+    /// The reads that are stored, as the spool's marks would show them.
+    marks: Vec<Key>,
+}
+
+impl Bench {
+    fn new(rows: &str) -> Self {
+        let bench = Self { folder: tempfile::tempdir().unwrap(), marks: Vec::new() };
+        fs::write(bench.path("rows"), rows).unwrap();
+        bench
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn add(&self, rows: &str) {
+        File::options().append(true).open(self.path("rows")).unwrap().write_all(rows.as_bytes()).unwrap();
+    }
+
+    /// The values that a gauge stores from the file. It is killed once it has stored `last`, or else saves all.
+    fn read_until(&mut self, last: Option<&str>) -> Vec<String> {
+        let ((gauge, mut deliveries), (_stop, stopped)) = (mpsc::channel(8), watch::channel(false));
+        let rows = File::open(self.path("rows")).unwrap();
+        spawn(rows, Columns::default(), self.folder.path(), gauge, stopped).unwrap();
+        let mut values = Vec::new();
+        while let Some(delivery) = deliveries.blocking_recv() {
+            match delivery {
+                Delivery::Forget(is_past) => self.marks.retain(|&key| !is_past(key)),
+                Delivery::Message(Message { origin: Some(origin), rows, stored }) => {
+                    if !self.marks.contains(&origin.key) {
+                        values.extend(rows.samples.iter().map(|sample| sample.measurements[0].decimal()));
+                    }
+                    self.marks.push(origin.key);
+                    if last.is_some() && values.last().map(String::as_str) == last {
+                        return values;
+                    }
+                    stored();
+                }
+                _ => {}
+            }
+        }
+        mark_saved(&self.path(FILE));
+        values
+    }
+
+    fn read(&mut self) -> String {
+        self.read_until(None).join(" ")
+    }
+}
+
+/// A bookmark is longer than a sector.
+#[test]
+fn a_power_cut_that_tears_the_bookmark_does_not_have_a_file_logged_again() {
+    let mut bench = Bench::new(&format!("1\n#{0}\n2\n#{0}\n3\n", "-".repeat(5000)));
+    assert_eq!(bench.read_until(Some("2")), ["1", "2"]);
+    File::options().write(true).open(bench.path(FILE)).unwrap().write_all_at(b"torn", 512).unwrap();
+    assert_eq!(bench.read(), "3");
+}
+
+#[test]
+fn a_last_row_that_gets_its_newline_just_after_a_kill_is_logged_once() {
+    let mut bench = Bench::new("time,level\n1,1\n2,2");
+    assert_eq!(bench.read_until(Some("2")), ["1", "2"]);
+    bench.add("\n3,3\n");
+    assert_eq!(bench.read(), "3");
+}
+
+/// So it is on FAT.
+#[test]
+fn a_file_whose_inode_has_another_number_after_a_power_cut_is_not_logged_again() {
+    for (boot, rest) in [(Some("another"), "2"), (None, "1 2")] {
+        let mut bench = Bench::new(&format!("1\n#{0}\n0\n#{0}\n2\n", "-".repeat(5000)));
+        bench.read_until(Some("0"));
+        let mut bookmark = records::read::<serde_json::Value>(&bench.path(FILE)).unwrap().remove(0);
+        bookmark["version"] = format!("9{}", bookmark["version"].as_str().unwrap()).into();
+        boot.iter().for_each(|&boot| bookmark["boot"] = boot.into());
+        fs::write(bench.path(FILE), records::encode([bookmark]).unwrap()).unwrap();
+        assert_eq!(bench.read().replace("0 ", ""), rest);
+    }
+}
+
+#[test]
+fn a_file_without_times_that_has_been_seen_to_grow_is_logged_once_until_it_is_truncated() {
+    let mut bench = Bench::new("1\n");
+    // Not every file system can have a tripwire.
+    if tripwire::lay(&File::create(bench.path("trial")).unwrap()).is_err() {
+        return;
+    }
+    assert_eq!(bench.read(), "1");
+    bench.add("2\n");
+    assert!(bench.read().ends_with('2'));
+    for (more, values) in [("", ""), ("3\n", "3"), ("4", "4"), ("\n5\n", "5")] {
+        bench.add(more);
+        assert_eq!(bench.read(), values, "the earlier rows were logged again");
+    }
+    // Another gauge's tripwire says nothing of the time before it was laid.
+    fs::write(bench.path("rows"), "1\n2\n3\n4\n5\n6\n").unwrap();
+    tripwire::lay(&File::open(bench.path("rows")).unwrap()).unwrap();
+    assert_eq!(bench.read(), "1 2 3 4 5 6");
+    fs::write(bench.path("rows"), "1\n2\n3\n4\n5\n6\n7\n").unwrap();
+    assert_eq!(bench.read(), "1 2 3 4 5 6 7");
+}
+
+/// Whatever watches it would start the gauge again, and have its rows logged twice.
+#[test]
+fn a_file_that_is_written_anew_for_each_reading_is_left_untouched() {
+    let mut bench = Bench::new("");
+    for value in ["1", "1", "2", "22"] {
+        fs::write(bench.path("rows"), format!("{value}\n")).unwrap();
+        assert_eq!([bench.read(), bench.read()], [value; 2]);
+        assert_eq!(tripwire::find(&File::open(bench.path("rows")).unwrap()), None);
+    }
+}
