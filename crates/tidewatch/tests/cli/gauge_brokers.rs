@@ -296,6 +296,18 @@ fn a_twin_is_not_lost_once_twins_have_come_under_one_identifier() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1", "1", "1", "1", "2", "1"]);
 }
 
+/// On a link that breaks often, no connection may bring two messages.
+#[test]
+fn a_twin_is_not_lost_once_twins_have_come_on_different_connections() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let mut gauge = site.spawn(&command);
+    (0..2).for_each(|_| Scripted::accept(&listener).deliver(1, false, TIP));
+    let mut broker = Scripted::accept(&listener);
+    broker.deliver(1, true, TIP);
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 3]);
+}
+
 /// A broker may repeat a message on the same connection if the gauge is slow, as MQTT 3 allowed.
 #[test]
 fn a_repeat_on_the_same_connection_is_no_twin() {

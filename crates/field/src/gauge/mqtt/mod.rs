@@ -66,6 +66,8 @@ struct Listener {
     /// gauge with a slow disk. Each gives its acknowledgement, or an error if the gauge has let it go.
     storing: FuturesOrdered<BoxFuture<'static, Result<Option<ManualAck>, oneshot::error::RecvError>>>,
     connection: Option<Connection>,
+    /// The identifiers and digests of the last few messages, on whichever connection.
+    recent: VecDeque<(u16, u64)>,
     is_lost: bool,
     is_stopping: bool,
 }
@@ -82,20 +84,8 @@ struct Connection {
     is_asking: bool,
     /// How many messages have come that were no repeats.
     new_messages: u64,
-    /// The identifiers and digests of the last few messages.
-    recent: VecDeque<(u16, u64)>,
     /// How many answers the broker has yet to give before the gauge says that it listens.
     answers_due: usize,
-}
-
-impl Connection {
-    /// Notes a message, and tells whether one just like it has lately come under its identifier.
-    fn note_twin(&mut self, id: u16, digest: u64) -> bool {
-        let is_twin = self.recent.contains(&(id, digest));
-        self.recent.truncate(usize::from(UNACKNOWLEDGED_MAX));
-        self.recent.push_front((id, digest));
-        is_twin
-    }
 }
 
 pub(super) async fn listen(
@@ -127,6 +117,7 @@ pub(super) async fn listen(
         room: Arc::new(Semaphore::new(AHEAD_MAX)),
         storing: FuturesOrdered::new(),
         connection: None,
+        recent: VecDeque::new(),
         is_lost: false,
         is_stopping: false,
     };
@@ -297,7 +288,7 @@ impl Listener {
         let origin = is_kept.then_some(Origin { key: Key::Packet(id), digest, is_repeat: message.dup });
         let room = self.room.clone().acquire_many_owned(rows.weight() as u32).await?;
         let ((report, on_disk), acknowledgement) = (oneshot::channel(), self.client.prepare_ack(&message));
-        let is_twin = is_kept && self.connection.as_mut().is_some_and(|it| it.note_twin(id, digest));
+        let is_twin = is_kept && self.note_twin(id, digest);
         // A twin's first sending on this connection would have no DUP flag, so with one it is the same message.
         let is_twin = is_twin && !message.dup;
         let gauge = self.gauge.clone();
@@ -310,6 +301,14 @@ impl Listener {
         }));
         let stored = Box::new(move || drop((room, report.send(()))));
         self.send(Delivery::Message(Message { origin, rows, stored })).await
+    }
+
+    /// Notes a message, and tells whether one just like it has lately come under its identifier.
+    fn note_twin(&mut self, id: u16, digest: u64) -> bool {
+        let is_twin = self.recent.contains(&(id, digest));
+        self.recent.truncate(usize::from(UNACKNOWLEDGED_MAX));
+        self.recent.push_front((id, digest));
+        is_twin
     }
 
     async fn forget(&mut self, is_past: impl Fn(u16) -> bool + Send + 'static) -> Result<(), Failure> {
