@@ -23,6 +23,17 @@ fn a_pipe_that_is_held_back_for_lack_of_a_reserve_has_the_gauge_wait_for_room() 
     assert_eq!(rustix::io::ioctl_fionread(&logger), Ok(2));
 }
 
+/// A folder that is missing stands for a disk that is full.
+#[test]
+fn a_device_gets_its_page_once_there_is_room_for_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Stream::new(File::open("/dev/urandom").unwrap(), &folder.path().join("spool")).unwrap();
+    let mut stream = open();
+    fs::create_dir(folder.path().join("spool")).unwrap();
+    let bytes = stream.peek(STORE_PATIENCE).unwrap().unwrap();
+    assert!(open().held.starts_with(&bytes[..8]), "a kill would lose this read");
+}
+
 /// A spool, and an input file beside it.
 struct Bench {
     folder: TempDir,

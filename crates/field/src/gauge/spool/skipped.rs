@@ -18,6 +18,8 @@ pub(in crate::gauge) const OVERFLOW_FILE: &str = "skipped-overflow";
 const BYTES_MIN: u64 = 16 << 10;
 /// About 130,000 rows, which is three days at one every 2 s.
 const OVERFLOW_BYTES_MAX: usize = 4 << 20;
+/// What their file may borrow, however little is free.
+const OVERFLOW_BYTES_MIN: u64 = 64 << 10;
 /// The room of a file system that does not tell its size.
 const UNKNOWN_ROOM_BYTES: u64 = 256 << 20;
 /// What a crash left of a row must not pass for a whole one.
@@ -61,12 +63,22 @@ impl Skipped {
 
     /// Returns once the lines past the share would survive a power cut, or as many as the disk takes.
     pub(in crate::gauge) fn flush(&self) -> io::Result<()> {
+        if self.overflow.is_empty() { Ok(()) } else { self.flush_with_room(self.free_bytes()?) }
+    }
+
+    /// It leaves half of the room, since other programs cannot ask for it back, and one may be the logger.
+    fn flush_with_room(&self, free: u64) -> io::Result<()> {
         let length = self.length(OVERFLOW_FILE);
         let Some(rest @ [_, ..]) = self.overflow.get(length as usize..) else { return Ok(()) };
+        let room = ((free + length) / 2).max(OVERFLOW_BYTES_MIN).saturating_sub(length);
+        let (taken, left) = split_lines(rest, room.try_into().unwrap_or(usize::MAX));
         let mut file = File::options().append(true).create(true).open(self.folder.join(OVERFLOW_FILE))?;
-        let written = file.write_all(rest);
+        let written = file.write_all(taken);
         file.sync_data()?;
-        if length == 0 { File::open(&self.folder)?.sync_all().and(written) } else { written }
+        if length == 0 {
+            File::open(&self.folder)?.sync_all()?;
+        }
+        if left.is_empty() { written } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     fn append_with_room(&mut self, lines: &[u8], free: u64) -> io::Result<&'static str> {
@@ -81,11 +93,9 @@ impl Skipped {
             let tried = file.write_all(&[b'#'; PAGE_BYTES]);
             tried.and(file.set_len(length))?;
         }
-        let room = OVERFLOW_BYTES_MAX.saturating_sub(self.overflow.len());
-        let fitting = lines[..lines.len().min(room)].iter().rposition(|&byte| byte == b'\n');
-        let (taken, left) = lines.split_at(fitting.map_or(0, |last| last + 1));
+        let (taken, left) = split_lines(lines, OVERFLOW_BYTES_MAX.saturating_sub(self.overflow.len()));
         self.overflow.extend(taken);
-        self.is_short = self.is_short || self.flush().is_err();
+        self.is_short = self.is_short || self.flush_with_room(free).is_err();
         match left {
             [] => Ok(OVERFLOW_FILE),
             _ => Err(io::Error::other("it has had its share of the free room, so move it away")),
@@ -100,7 +110,7 @@ impl Skipped {
             self.remove_overflow().ok();
         } else if self.is_short && free >= 2 * length + BYTES_MIN {
             // With less to spare, the room would be borrowed and given back without end.
-            self.is_short = self.flush().is_err();
+            self.is_short = self.flush_with_room(free).is_err();
         }
     }
 
@@ -136,6 +146,12 @@ impl Skipped {
         let guess = || UNKNOWN_ROOM_BYTES.saturating_sub(self.length(FILE));
         Ok(if disk.f_blocks == 0 { guess() } else { disk.f_bavail * disk.f_frsize })
     }
+}
+
+/// The whole lines that fit into `room`, and the rest.
+fn split_lines(lines: &[u8], room: usize) -> (&[u8], &[u8]) {
+    let last = lines[..lines.len().min(room)].iter().rposition(|&byte| byte == b'\n');
+    lines.split_at(last.map_or(0, |last| last + 1))
 }
 
 /// The share is a quarter of the room that would be free without the file.
@@ -205,6 +221,13 @@ mod tests {
         assert_eq!(read(&folder, OVERFLOW_FILE), "2\n3\n");
         skipped.tend();
         assert_eq!(read(&folder, FILE), lines + "2\n3\n");
+    }
+
+    #[test]
+    fn the_overflow_leaves_half_of_the_room_to_other_programs() {
+        let (folder, mut skipped, _) = filled();
+        skipped.append_with_room("2\n".repeat(1 << 20).as_bytes(), 1 << 20).unwrap();
+        assert_eq!(read(&folder, OVERFLOW_FILE).len(), 1 << 19);
     }
 
     #[test]
