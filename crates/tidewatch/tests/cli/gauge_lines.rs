@@ -153,7 +153,7 @@ fn known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_t
     let empty_shared_memory = |site: &Site| {
         let lock = fs::metadata(site.path("spool/lock")).unwrap();
         let born = lock.created().unwrap().duration_since(UNIX_EPOCH).unwrap().as_nanos();
-        fs::remove_file(format!("/dev/shm/tidewatch-{}-{}-{born}", lock.dev(), lock.ino())).unwrap();
+        fs::remove_file(format!("/dev/shm/tidewatch-{}-{}-{born}-reserve", lock.dev(), lock.ino())).unwrap();
     };
     let logged = logged_around_a_row_that_found_no_room(empty_shared_memory);
     assert_eq!(logged[1], "2", "a row that found no room is lost");

@@ -1,23 +1,26 @@
 //! Where a gauge is in its input, and how the next one finds that place.
 
-use std::path::Path;
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
-use std::{fs, io};
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::shelf::{Age, Shelf};
 use super::stream::{Stream, boot};
-use super::{COPY_FILE, FILE, SAVED_FILE, tripwire};
+use super::tripwire;
 use crate::gauge::source::{INPUT_BYTES_MAX, Origin, Rows, digest};
-use crate::gauge::spool::records;
 use crate::gauge::{BadInput, Columns};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Bookmark {
-    stream: String,
+    pub(super) stream: String,
     /// Of a regular file, when the gauge began to read it.
     version: Option<String>,
+    /// When it had last been written to, at that time.
+    #[serde(default)]
+    modified: Option<(i64, i64)>,
     /// The place of its tripwire at that time.
     #[serde(default)]
     tripwire: Option<u64>,
@@ -62,7 +65,7 @@ pub(super) struct Place {
     partial: Vec<u8>,
     /// Whether a part of that line may be missing.
     is_torn: bool,
-    /// Whether the line may have begun before the port was open.
+    /// Whether the line may have begun before the port was open, or in a read whose bookmark is lost.
     #[serde(default)]
     pub(super) is_headless: bool,
     is_after_return: bool,
@@ -75,24 +78,28 @@ pub(super) struct Place {
 
 impl Bookmark {
     /// Where to begin: at the last gauge's place if it read this very input, and else afresh.
-    pub(super) fn resume(spool: &Path, stream: &mut Stream, given: Columns) -> io::Result<Self> {
+    pub(super) fn resume(shelf: &Shelf, stream: &mut Stream, given: Columns) -> io::Result<Self> {
         let mut fresh = Self::fresh(stream, given)?;
         let position = fresh.place.position;
-        let Some((mut last, is_saved)) = Self::read_last(spool, &fresh.stream)? else {
+        let Some((mut last, age)) = shelf.read(&fresh.stream)? else {
             let is_growing = tripwire::is_append_only(stream.file());
             return if is_growing { fresh.with_tripwire(stream) } else { Ok(fresh) };
         };
+        let is_saved = age == Age::Saved;
+        if age == Age::Older && !stream.is_file() {
+            // Only the header is still good.
+            let place = Place { columns: last.place.columns, is_headless: true, ..Place::default() };
+            (last.place, last.pending, last.boot) = (place, None, None);
+        }
         // After a power cut, a device's page may be older or newer than the bookmark, or than the marks.
         last.has_orphan = fresh.has_orphan && (last.boot != fresh.boot || fresh.boot.is_none());
         // A shell opens a file at its beginning for each start.
         let is_behind =
             fresh.version.is_some() && last.given == fresh.given && position < last.place.position;
-        // FAT numbers its files anew each time that it is mounted.
-        let is_same = last.version_from(usize::from(last.boot != fresh.boot))
-            == fresh.version_from(usize::from(last.boot != fresh.boot));
+        let is_same = last.has_file_of(&fresh);
         let is_unchanged = !is_saved && is_same;
         // A file that was written anew with the very same rows has not been added to, and may hold their twins.
-        let is_rewritten = !is_same && last.version_from(2) == fresh.version_from(2);
+        let is_rewritten = !is_same && last.version_parts()[2] == fresh.version_parts()[2];
         if is_behind
             && !is_unchanged
             && !is_rewritten
@@ -121,13 +128,15 @@ impl Bookmark {
         if last.given != fresh.given {
             (last.place.columns, last.given) = (fresh.given.clone(), fresh.given);
         }
-        Ok(Self { version: fresh.version, tripwire: fresh.tripwire, boot: fresh.boot, ..last })
+        let Self { version, modified, tripwire, boot, .. } = fresh;
+        Ok(Self { version, modified, tripwire, boot, ..last })
     }
 
     fn fresh(stream: &Stream, given: Columns) -> io::Result<Self> {
         Ok(Self {
             stream: stream.name.clone(),
             tripwire: tripwire::find(stream.file()),
+            modified: stream.file().metadata().map(|file| Some((file.mtime(), file.mtime_nsec())))?,
             version: stream.version()?,
             boot: boot(),
             place: Place { columns: given.clone(), position: stream.position()?, ..Place::default() },
@@ -144,28 +153,18 @@ impl Bookmark {
         Self::fresh(stream, self.given)
     }
 
-    /// The last bookmark of the input with this name, and whether that was saved to its end.
-    fn read_last(spool: &Path, stream: &str) -> io::Result<Option<(Self, bool)>> {
-        let read =
-            |name| io::Result::Ok(records::read_or_forget::<Self>(&spool.join(name))?.into_iter().next());
-        let is_blank = fs::read(spool.join(FILE)).map_or_else(
-            |error| error.kind() == io::ErrorKind::NotFound,
-            |bytes| bytes.iter().all(|byte| matches!(byte, 0 | b'\n')),
-        );
-        let last = match read(FILE)? {
-            None if !is_blank => read(COPY_FILE)?,
-            last => last,
-        };
-        let is_own = |last: &Self| last.stream == stream;
-        Ok(match last.filter(is_own) {
-            Some(last) => Some((last, false)),
-            None => read(SAVED_FILE)?.filter(is_own).map(|last| (last, true)),
-        })
+    /// Whether both are of one regular file, which nobody has written to in between.
+    fn has_file_of(&self, other: &Self) -> bool {
+        let ([inode, changed, hash], others) = (self.version_parts(), other.version_parts());
+        // FAT numbers its files anew each time that it is mounted, and a `chmod` or a new link counts as a change.
+        (inode == others[0] || self.boot != other.boot)
+            && (changed == others[1] || self.modified == other.modified)
+            && hash == others[2]
     }
 
-    /// A version has the file's inode, its time of change and its hash. This leaves out the first so many.
-    fn version_from(&self, part: usize) -> Option<&str> {
-        self.version.as_ref()?.splitn(part + 1, ' ').last()
+    /// The file's inode, its time of change and its hash.
+    fn version_parts(&self) -> [Option<&str>; 3] {
+        [0, 1, 2].map(|part| self.version.as_ref()?.split(' ').nth(part))
     }
 
     /// Keeps the pending read only if it will come again.
@@ -290,7 +289,7 @@ mod tests {
         let file = File::create(folder.path().join("rows.csv")).unwrap();
         file.write_all_at(b"1\n", 0).unwrap();
         let mut stream = Stream::new(file, folder.path()).unwrap();
-        assert!(Bookmark::resume(folder.path(), &mut stream, Columns::default()).is_err());
+        assert!(Bookmark::resume(&Shelf::open(folder.path()), &mut stream, Columns::default()).is_err());
     }
 
     #[test]

@@ -9,14 +9,15 @@
 
 mod bookmark;
 mod page;
+mod shelf;
 mod stream;
 #[cfg(test)]
 mod tests;
 mod tripwire;
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -26,16 +27,13 @@ use jiff::Timestamp;
 use tokio::sync::{mpsc, watch};
 
 use self::bookmark::{Bookmark, Pending};
+use self::shelf::Shelf;
 use self::stream::Stream;
 use super::source::{AHEAD_MAX, Delivery, Key, Message, Origin, Rows, digest};
-use super::spool::{Reserve, records, skipped};
+use super::spool::{Reserve, skipped};
 use super::{BadInput, Columns, Notice};
 
-pub(super) const FILE: &str = "input";
-/// The last bookmark that had to survive a power cut, which may tear the other as that is written in place.
-const COPY_FILE: &str = "input-copy";
-/// The bookmark of the last regular file that was saved to its end.
-const SAVED_FILE: &str = "input-saved";
+const FILE: &str = "input";
 /// How often a reader that waits sees whether it should stop.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// How long lines are left in the input while the gauge stores nothing. After that it is read on into the reserve,
@@ -48,7 +46,7 @@ const QUIET_MIN: Duration = Duration::from_millis(500);
 
 struct Lines {
     stream: Stream,
-    spool: PathBuf,
+    shelf: Shelf,
     bookmark: Bookmark,
     reserve: Reserve,
     gauge: mpsc::Sender<Delivery>,
@@ -75,12 +73,13 @@ pub(super) fn spawn(
         return Err(io::Error::other("the gauge adds to this very file, so move it out of the spool first"));
     }
     let mut stream = Stream::new(input, spool)?;
-    let bookmark = Bookmark::resume(spool, &mut stream, columns)?;
+    let shelf = Shelf::open(spool);
+    let bookmark = Bookmark::resume(&shelf, &mut stream, columns)?;
     let (reserve, reserved) = Reserve::open(spool)?;
     let has_let_go = Arc::new(AtomicBool::new(!reserved.is_empty()));
     let mut lines = Lines {
         stream,
-        spool: spool.into(),
+        shelf,
         bookmark,
         reserve,
         gauge,
@@ -98,17 +97,9 @@ pub(super) fn spawn(
     Ok(has_let_go)
 }
 
-/// Notes that the file with this bookmark is saved to its end.
-pub(super) fn mark_saved(bookmark: &Path) {
-    fs::rename(bookmark, bookmark.with_file_name(SAVED_FILE)).ok();
-    blank(bookmark);
-}
-
-/// Forgets a bookmark but keeps its room, since the disk may be full when the next input begins.
-fn blank(bookmark: &Path) {
-    for path in [bookmark, &bookmark.with_file_name(COPY_FILE)] {
-        fs::write(path, "\n").or_else(|_| fs::remove_file(path)).ok();
-    }
+/// Notes that the last regular file that was read into this spool is saved to its end.
+pub(super) fn mark_saved(spool: &Path) {
+    Shelf::open(spool).mark_saved();
 }
 
 /// Gives a gauge with another source the lines that an earlier one left in the reserve.
@@ -187,6 +178,7 @@ impl Lines {
         let mut left = None;
         loop {
             self.hear_gauge(Duration::ZERO)?;
+            self.shelf.catch_up(&self.bookmark, self.stream.is_file() || !self.stream.is_unbroken);
             if left.is_none() && *self.stop.borrow() {
                 left = Some(self.stream.queued_bytes());
             }
@@ -205,7 +197,7 @@ impl Lines {
                 // Whatever is written to a named pipe next is a new input. But the logger on a port that was
                 // unplugged goes on under its header, and a file's place is needed until its rows are saved.
                 if !self.stream.is_device() && !self.stream.is_file() {
-                    blank(&self.spool.join(FILE));
+                    self.shelf.blank();
                 }
                 return Ok(());
             }
@@ -235,7 +227,7 @@ impl Lines {
         self.bookmark.pending = Some(Pending { origin, length: bytes.len(), time_ms, after: after.clone() });
         // A file gives this read again after a power cut, and it must then be known for a repeat.
         if self.stream.is_file() {
-            self.write_bookmark_to(COPY_FILE, true);
+            self.shelf.write_copy(&self.bookmark, true);
         }
         self.write_bookmark(self.stream.is_file());
 
@@ -247,8 +239,8 @@ impl Lines {
         // A logger on a serial port may outlast a power cut here, and does not print its header again. And a file
         // outlasts one, so its rows would be logged again from an older place.
         let must_keep_header = has_header && !self.stream.is_unbroken;
-        if must_keep_header {
-            self.write_bookmark_to(COPY_FILE, true);
+        if has_header && !self.stream.is_file() {
+            self.shelf.write_copy(&self.bookmark, must_keep_header);
         }
         self.write_bookmark(must_keep_header || self.stream.is_file());
         Ok(true)
@@ -328,23 +320,8 @@ impl Lines {
         self.gauge.blocking_send(delivery).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
-    fn write_bookmark(&self, sync: bool) {
-        self.write_bookmark_to(FILE, sync);
-    }
-
-    /// It is written in place, which a full disk allows. If even that fails, an old one must not be believed.
-    fn write_bookmark_to(&self, name: &str, sync: bool) {
-        let write = || {
-            let file =
-                File::options().write(true).create(true).truncate(false).open(self.spool.join(name))?;
-            file.write_all_at(&records::encode([&self.bookmark])?, 0)?;
-            if sync {
-                file.sync_data()?;
-                File::open(&self.spool)?.sync_all()?;
-            }
-            io::Result::Ok(())
-        };
-        write().or_else(|_| fs::remove_file(self.spool.join(name))).ok();
+    fn write_bookmark(&mut self, sync: bool) {
+        self.shelf.write(&self.bookmark, sync);
     }
 }
 

@@ -1,11 +1,15 @@
 //! Lines and their bookmarks, with no gauge behind them.
 
+use std::fs;
 use std::io::Write;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use tempfile::TempDir;
 
 use super::*;
+use crate::gauge::spool::records;
 
 /// The spool of an earlier version has no reserve, if the disk is full at the first start.
 #[test]
@@ -78,7 +82,7 @@ impl Bench {
                 _ => {}
             }
         }
-        mark_saved(&self.path(FILE));
+        mark_saved(self.folder.path());
         values
     }
 
@@ -102,6 +106,61 @@ fn a_last_row_that_gets_its_newline_just_after_a_kill_is_logged_once() {
     assert_eq!(bench.read_until(Some("2")), ["1", "2"]);
     bench.add("\n3,3\n");
     assert_eq!(bench.read(), "3");
+}
+
+#[test]
+fn a_file_that_is_given_a_new_link_is_not_logged_again() {
+    let mut bench = Bench::new("time,level\n1,1\n");
+    assert_eq!(bench.read(), "1");
+    // A file's times may be no finer than this.
+    thread::sleep(Duration::from_millis(20));
+    fs::hard_link(bench.path("rows"), bench.path("backup")).unwrap();
+    assert_eq!(bench.read(), "");
+}
+
+/// What a second gauge makes of the rest of `1.250` under `flow`, and of the next row. The spool is harmed in between.
+/// With `is_refused`, the first gauge can write no bookmark there.
+fn signed_after_harm(is_refused: bool, harm: impl Fn(&Path)) -> Vec<String> {
+    let (spool, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+    File::create(spool.path().join("lock")).unwrap();
+    let mut run = |rows: &str, is_refused| {
+        let ((gauge, mut deliveries), (stop, stopped)) = (mpsc::channel(8), watch::channel(false));
+        logger.write_all(rows.as_bytes()).unwrap();
+        let input = OwnedFd::from(pipe.try_clone().unwrap()).into();
+        spawn(input, Columns::default(), spool.path(), gauge, stopped).unwrap();
+        let mut values = Vec::new();
+        while let Some(delivery) = deliveries.blocking_recv() {
+            let Delivery::Message(message) = delivery else { continue };
+            values.extend(message.rows.samples.iter().map(|sample| sample.measurements[0].to_string()));
+            // A folder takes no write, and cannot be removed as a file is.
+            for path in [FILE, "input-copy"].map(|name| spool.path().join(name)).iter().filter(|_| is_refused)
+            {
+                fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap();
+            }
+            stop.send_replace(true);
+            (message.stored)();
+        }
+        values
+    };
+    assert_eq!(run("flow\n7.5\n1.", is_refused), ["flow=7.5"]);
+    harm(spool.path());
+    run("250\n8.5\n", false)
+}
+
+#[test]
+fn a_bookmark_that_the_disk_refuses_costs_no_row_and_no_header() {
+    let recover =
+        |spool: &Path| [FILE, "input-copy"].iter().for_each(|name| fs::remove_dir(spool.join(name)).unwrap());
+    assert_eq!(signed_after_harm(true, recover), ["flow=1.250", "flow=8.5"]);
+}
+
+#[test]
+fn a_bookmark_that_is_lost_or_damaged_costs_one_row_and_no_header() {
+    let harms: [fn(&Path); 2] = [
+        |spool| fs::remove_file(spool.join(FILE)).unwrap(),
+        |spool| fs::write(spool.join(FILE), "damaged").unwrap(),
+    ];
+    harms.iter().for_each(|harm| assert_eq!(signed_after_harm(false, harm), ["flow=8.5"]));
 }
 
 /// So it is on FAT.

@@ -1,11 +1,11 @@
-//! Where the reserve goes on once the disk has no room for it: a file in shared memory, which outlasts the gauge but
+//! Where a file of the spool goes on while the disk fails it: a file in shared memory, which outlasts the gauge but
 //! not the machine.
 //!
 //! Anybody may make files there, and the gauge signs what this one holds. So it must be the spool's owner's alone.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -14,31 +14,36 @@ use rustix::process::geteuid;
 
 const FOLDER: &str = "/dev/shm";
 
-pub(super) struct Annex {
+pub(in crate::gauge) struct Annex {
     path: PathBuf,
     owner: u32,
 }
 
 impl Annex {
     /// It is named after the spool's lock, so a spool that is emptied for another sensor does not inherit it.
-    pub(super) fn of(spool: &Path) -> io::Result<Self> {
+    pub(in crate::gauge) fn of(spool: &Path, file: &str) -> io::Result<Self> {
         let lock = fs::metadata(spool.join(super::LOCK))?;
         // An inode's number alone is soon used again.
         let born = lock.created()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        let name = format!("tidewatch-{}-{}-{born}", lock.dev(), lock.ino());
+        let name = format!("tidewatch-{}-{}-{born}-{file}", lock.dev(), lock.ino());
         Ok(Self { path: Path::new(FOLDER).join(name), owner: lock.uid() })
     }
 
-    pub(super) fn read(&self) -> io::Result<Vec<u8>> {
+    pub(in crate::gauge) fn read(&self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.open(File::options().read(true))?.read_to_end(&mut bytes).map(|_| bytes)
     }
 
-    pub(super) fn append(&self, bytes: &[u8]) -> io::Result<()> {
+    pub(in crate::gauge) fn append(&self, bytes: &[u8]) -> io::Result<()> {
         self.open(File::options().append(true).create(true).mode(0o600))?.write_all(bytes)
     }
 
-    pub(super) fn remove(&self) -> io::Result<()> {
+    /// In place, from its beginning.
+    pub(in crate::gauge) fn overwrite(&self, bytes: &[u8]) -> io::Result<()> {
+        self.open(File::options().write(true).create(true).mode(0o600))?.write_all_at(bytes, 0)
+    }
+
+    pub(in crate::gauge) fn remove(&self) -> io::Result<()> {
         match fs::remove_file(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,

@@ -33,7 +33,7 @@ pub(in crate::gauge) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec
     Ok(decode(&bytes))
 }
 
-pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
+pub(in crate::gauge) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
     let lines = bytes.split(|&byte| byte == b'\n').filter_map(|line| line.split_at_checked(CHECKSUM_DIGITS));
     let sound = lines.filter(|(sum, json)| *sum == checksum(json).as_bytes());
     sound.filter_map(|(_, json)| serde_json::from_slice(json).ok()).collect()

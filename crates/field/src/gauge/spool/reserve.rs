@@ -45,7 +45,7 @@ impl Reserve {
         take_room(&path, BYTES_MAX, PARTS).ok();
         let ((sync, requests), theirs) = (sync_channel(1), path.clone());
         thread::spawn(move || tend(&theirs, &requests));
-        Ok((Self { path, sync, used_bytes, annex: Annex::of(folder).ok(), is_annex_used }, messages))
+        Ok((Self { path, sync, used_bytes, annex: Annex::of(folder, FILE).ok(), is_annex_used }, messages))
     }
 
     pub(in crate::gauge) fn count(folder: &Path) -> io::Result<u64> {
@@ -126,7 +126,7 @@ impl Reserve {
 fn read(folder: &Path) -> io::Result<[Vec<u8>; 2]> {
     let (mut own, _) = records::salvage(&folder.join(FILE))?;
     own.truncate(own.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
-    Ok([own, Annex::of(folder).and_then(|annex| annex.read()).unwrap_or_default()])
+    Ok([own, Annex::of(folder, FILE).and_then(|annex| annex.read()).unwrap_or_default()])
 }
 
 /// A message is in both if the disk has taken only a part of the annex.
@@ -240,7 +240,7 @@ mod tests {
         reserve.put_in_annex(origin(1), &rows).unwrap();
         assert_eq!(keys(folder.path()), [3, 2, 1].map(Key::Lines));
         reserve.flush().unwrap();
-        assert!(Annex::of(folder.path()).unwrap().read().is_err());
+        assert!(Annex::of(folder.path(), FILE).unwrap().read().is_err());
         assert_eq!(keys(folder.path()), [3, 2, 1].map(Key::Lines));
     }
 }

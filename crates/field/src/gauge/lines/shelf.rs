@@ -1,0 +1,118 @@
+//! Where bookmarks are kept. One that is lost has half a row signed, or rows under the wrong header, or a file twice.
+//!
+//! The bookmark is written in place, which a full disk allows, and which a power cut may tear. So an older copy
+//! stands behind it. While the disk refuses it, it is kept in shared memory, which lasts as long as any pipe.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::FILE;
+use super::bookmark::Bookmark;
+use crate::gauge::spool::{Annex, records};
+
+/// The bookmark as it was at the last header, or at the last read of a regular file.
+const COPY_FILE: &str = "input-copy";
+/// The bookmark of the last regular file that was saved to its end.
+const SAVED_FILE: &str = "input-saved";
+
+pub(super) struct Shelf {
+    spool: PathBuf,
+    annex: Option<Annex>,
+    /// Whether the annex may have a bookmark. That is then the newest.
+    is_annex_used: bool,
+    /// Whether the copy has yet to be written, as at the start.
+    lacks_copy: bool,
+}
+
+/// What a bookmark is good for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Age {
+    Newest,
+    /// The newest is lost, so the gauge may have read on since.
+    Older,
+    /// Its file was saved to its end.
+    Saved,
+}
+
+impl Shelf {
+    pub(super) fn open(spool: &Path) -> Self {
+        let annex = Annex::of(spool, FILE).ok();
+        let is_annex_used = annex.as_ref().is_some_and(|annex| annex.read().is_ok());
+        Self { spool: spool.into(), annex, is_annex_used, lacks_copy: true }
+    }
+
+    /// The last bookmark of the input with this name.
+    pub(super) fn read(&self, stream: &str) -> io::Result<Option<(Bookmark, Age)>> {
+        let read = |name| io::Result::Ok(records::read_or_forget(&self.spool.join(name))?.into_iter().next());
+        let annexed =
+            self.annex.as_ref().and_then(|annex| records::decode(&annex.read().ok()?).into_iter().next());
+        let last = match annexed.or(read(FILE)?) {
+            Some(last) => Some((last, Age::Newest)),
+            None => read(COPY_FILE)?.map(|last| (last, Age::Older)),
+        };
+        let is_own = |(last, _): &(Bookmark, Age)| last.stream == stream;
+        Ok(last.filter(is_own).or(read(SAVED_FILE)?.map(|last| (last, Age::Saved)).filter(is_own)))
+    }
+
+    /// With `sync`, it survives a power cut.
+    pub(super) fn write(&mut self, bookmark: &Bookmark, sync: bool) {
+        let bytes = records::encode([bookmark]).unwrap_or_default();
+        if self.is_annex_used {
+            self.write_annex(&bytes);
+        }
+        if self.write_file(FILE, &bytes, sync) {
+            self.is_annex_used = self.is_annex_used && self.annex.iter().any(|annex| annex.remove().is_err());
+        } else if !std::mem::replace(&mut self.is_annex_used, true) {
+            self.write_annex(&bytes);
+        }
+    }
+
+    pub(super) fn write_copy(&mut self, bookmark: &Bookmark, sync: bool) {
+        self.lacks_copy = !self.write_file(COPY_FILE, &records::encode([bookmark]).unwrap_or_default(), sync);
+    }
+
+    /// Writes what the disk has refused, or has not been given yet.
+    pub(super) fn catch_up(&mut self, bookmark: &Bookmark, sync: bool) {
+        if self.lacks_copy {
+            self.write_copy(bookmark, sync);
+        }
+        if self.is_annex_used {
+            self.write(bookmark, false);
+        }
+    }
+
+    /// Notes that the file with the last bookmark is saved to its end.
+    pub(super) fn mark_saved(&self) {
+        fs::rename(self.spool.join(FILE), self.spool.join(SAVED_FILE)).ok();
+        self.blank();
+    }
+
+    /// Forgets the bookmark but keeps its room, since the disk may be full when the next input begins.
+    pub(super) fn blank(&self) {
+        for path in [COPY_FILE, FILE].map(|name| self.spool.join(name)) {
+            fs::write(&path, "\n").or_else(|_| fs::remove_file(&path)).ok();
+        }
+        self.annex.iter().for_each(|annex| _ = annex.remove());
+    }
+
+    /// If it fails, an old one must not be believed.
+    fn write_file(&self, name: &str, bytes: &[u8], sync: bool) -> bool {
+        let write = || {
+            let file =
+                File::options().write(true).create(true).truncate(false).open(self.spool.join(name))?;
+            file.write_all_at(bytes, 0)?;
+            if sync {
+                file.sync_data()?;
+                File::open(&self.spool)?.sync_all()?;
+            }
+            io::Result::Ok(())
+        };
+        write().inspect_err(|_| _ = fs::remove_file(self.spool.join(name))).is_ok()
+    }
+
+    fn write_annex(&self, bytes: &[u8]) {
+        self.annex.iter().for_each(|annex| _ = annex.overwrite(bytes).or_else(|_| annex.remove()));
+    }
+}
