@@ -44,22 +44,27 @@ impl Gauge {
         let first =
             self.held.iter().filter_map(message).filter(|message| !self.spool.has_met(message.origin));
         let lines = String::from_iter(first.map(|message| message.rows.kept.as_str()));
+        self.keep(&lines)?;
+        for delivery in &mut self.held {
+            if let Delivery::Message(message) = delivery {
+                message.rows.kept.clear();
+            }
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, lines: &str) -> Result<(), Error> {
         if lines.is_empty() {
             return Ok(());
         }
         let path = |name| self.spool.folder().join(name);
-        let (file, notice) = match self.skipped.append(&lines) {
+        let (file, notice) = match self.skipped.append(lines) {
             Ok(name) => (Some(name), Notice::Kept(path(name))),
             Err(error) if is_full(&error) => return Err(error.into()),
             Err(error) => (None, Notice::NotKept(path(skipped::FILE), error.to_string())),
         };
         if self.keeps_skipped.replace(file) != Some(file) {
             (self.tell)(notice);
-        }
-        for delivery in &mut self.held {
-            if let Delivery::Message(message) = delivery {
-                message.rows.kept.clear();
-            }
         }
         Ok(())
     }
@@ -79,7 +84,7 @@ impl Gauge {
     }
 
     fn number_what_was_put_aside(&mut self) -> Result<(), Error> {
-        let waiting = unnumbered::Unnumbered::open(self.spool.folder())?;
+        let mut waiting = unnumbered::Unnumbered::open(self.spool.folder())?;
         let deliveries = Vec::from_iter(waiting.messages.iter().cloned().map(|(origin, samples)| {
             let rows = Rows { samples, ..Rows::default() };
             Delivery::Message(Message { origin: Some(origin), rows, stored: Box::new(|| ()) })
@@ -89,6 +94,10 @@ impl Gauge {
             let (batch, later) = rest.split_at(batch_length(rest));
             self.store(batch)?;
             rest = later;
+        }
+        for rows in std::mem::take(&mut waiting.damage) {
+            self.keep(&rows.kept)?;
+            rows.skipped.into_iter().for_each(&mut self.tell);
         }
         waiting.remove(self.spool.folder())?;
         self.unnumbered = 0;

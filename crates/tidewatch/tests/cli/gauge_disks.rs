@@ -238,6 +238,21 @@ fn rows_that_wait_for_a_first_number_in_a_bad_sector_are_logged_once_if_it_recov
     assert!(!site.path("spool/unnumbered-000000").exists());
 }
 
+#[test]
+fn a_rotten_byte_among_the_rows_that_wait_for_a_first_number_costs_none_and_is_named() {
+    let mut site = Site::laid_out();
+    let mut gauge = site.spawn(GAUGE);
+    gauge.type_line(&counted(300).join("\n"));
+    let is_kept = || site.path("spool/unnumbered").exists() && waiting(&site) == 300;
+    eventually(|| "the rows to be put aside".into(), || is_kept().then_some(()));
+    gauge.stop();
+    site.write("spool/unnumbered", &site.read("spool/unnumbered").replacen("time_ms\":1", "time_ms\":7", 1));
+    site.start_all();
+    assert!(site.fail(GAUGE, "").contains("it is damaged on the disk"));
+    assert!(site.read("spool/skipped").contains("time_ms"));
+    assert_eq!(logged(&site, 300), counted(300));
+}
+
 /// `fixtures/record-spool` made it.
 #[test]
 fn a_spool_of_01c2cc0_opens_with_nothing_lost() {

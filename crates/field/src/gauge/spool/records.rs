@@ -5,10 +5,13 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use jiff::Timestamp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::is_unreadable;
+use crate::gauge::BadInput;
+use crate::gauge::source::{INPUT_BYTES_MAX, Rows};
 
 const CHECKSUM_DIGITS: usize = 16;
 /// The unit in which a read fails, and in which a file takes room.
@@ -34,9 +37,27 @@ pub(in crate::gauge) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Vec
 }
 
 pub(in crate::gauge) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
-    let lines = bytes.split(|&byte| byte == b'\n').filter_map(|line| line.split_at_checked(CHECKSUM_DIGITS));
-    let sound = lines.filter(|(sum, json)| *sum == checksum(json).as_bytes());
-    sound.filter_map(|(_, json)| serde_json::from_slice(json).ok()).collect()
+    lines(bytes).filter_map(|line| serde_json::from_slice(sound_json(line)?).ok()).collect()
+}
+
+/// What is left of the other records of the file with this name, as rows to be named and kept for an operator.
+pub(super) fn damage(bytes: &[u8], name: &str) -> Rows {
+    let (mut rows, place) = (Rows::default(), format!("a record of the spool's file {name}"));
+    for line in lines(bytes).filter(|line| sound_json(line).is_none()) {
+        for part in line.chunks(INPUT_BYTES_MAX) {
+            rows.skip(&place, BadInput::Damaged, part, Timestamp::now());
+        }
+    }
+    rows
+}
+
+fn lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.split(|&byte| byte == b'\n').filter(|line| !line.is_empty())
+}
+
+fn sound_json(line: &[u8]) -> Option<&[u8]> {
+    let (sum, json) = line.split_at_checked(CHECKSUM_DIGITS)?;
+    (sum == checksum(json).as_bytes()).then_some(json)
 }
 
 /// The bytes of a file that need not exist, with zeros for its bad sectors, and whether it has none.
@@ -64,10 +85,12 @@ pub(in crate::gauge) fn read_or_forget<T: DeserializeOwned>(path: &Path) -> io::
 /// Adds to a file, and returns once that would survive a power cut.
 pub(super) fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::options().append(true).create(true).open(path)?;
-    if file.metadata()?.len() == 0 {
+    let length = file.metadata()?.len();
+    if length == 0 {
         File::open(path.parent().unwrap_or(Path::new(".")))?.sync_all()?;
     }
-    file.write_all(bytes)?;
+    // A part of a record would pass for damage.
+    file.write_all(bytes).inspect_err(|_| _ = file.set_len(length))?;
     file.sync_data()
 }
 

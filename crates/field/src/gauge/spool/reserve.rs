@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 use super::annex::Annex;
 use super::records::{self, PAGE_BYTES};
-use crate::gauge::source::{Origin, Rows};
+use crate::gauge::source::{Key, Origin, Rows};
 
 const FILE: &str = "reserve";
 /// What is taken in advance: about 20,000 rows that come one by one, which is 11 hours at one every 2 s.
@@ -40,7 +40,12 @@ impl Reserve {
     pub(in crate::gauge) fn open(folder: &Path) -> io::Result<(Self, Vec<(Origin, Rows)>)> {
         let (path, [own, annexed]) = (folder.join(FILE), read(folder)?);
         let (used_bytes, is_annex_used) = (own.len() as u64, !annexed.is_empty());
-        let messages = decode([own, annexed]).into_iter();
+        // What the disk has taken of the annex may end within a record, which is whole there.
+        let whole =
+            own.iter().rposition(|&byte| byte == b'\n').filter(|_| is_annex_used).unwrap_or(own.len());
+        let damage = Some(records::damage(&own[..whole], FILE)).filter(|rows| !rows.is_empty());
+        let origin = Origin { key: Key::Lines(rand::random()), digest: 0, is_repeat: false };
+        let messages = decode([own, annexed]).into_iter().chain(damage.map(|rows| (origin, rows)));
         let messages = messages.map(|(origin, rows)| (Origin { is_repeat: true, ..origin }, rows)).collect();
         take_room(&path, BYTES_MAX, PARTS).ok();
         let ((sync, requests), theirs) = (sync_channel(1), path.clone());
@@ -194,7 +199,6 @@ mod tests {
     use std::time::Instant;
 
     use super::*;
-    use crate::gauge::source::Key;
 
     fn origin(key: u64) -> Origin {
         Origin { key: Key::Lines(key), digest: 0, is_repeat: false }
@@ -225,6 +229,18 @@ mod tests {
         assert_eq!(keys(folder.path()), [1, 2, 3].map(Key::Lines));
         reserve.clear().unwrap();
         assert_eq!(fs::metadata(folder.path().join(FILE)).unwrap().len(), BYTES_MAX);
+    }
+
+    #[test]
+    fn a_damaged_record_is_named_and_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let rows = Rows { kept: "1001".into(), ..Rows::default() };
+        let mut reserve = Reserve::open(folder.path()).unwrap().0;
+        (1..=2).for_each(|key| reserve.put(origin(key), &rows).unwrap());
+        open(&folder.path().join(FILE)).unwrap().write_all_at(b"?", 1).unwrap();
+        let messages = Reserve::open(folder.path()).unwrap().1;
+        let [(_, sound), (_, damage)] = &messages[..] else { panic!("a record is passed over in silence") };
+        assert!(sound.skipped.is_empty() && damage.skipped.len() == 1 && damage.kept.contains("1001"));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Samples that came while the spool was new, and wait on disk for the valley to say which number is next.
 //!
 //! A file of them that has a bad sector is set aside under another name. What can be read of it is numbered, and the
-//! rest is tried again at each start.
+//! rest is tried again at each start. A read's rows share one checksum, so each record is written twice.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use super::{is_unreadable, records};
 use crate::gauge::Sample;
-use crate::gauge::source::{Key, Origin};
+use crate::gauge::source::{Key, Origin, Rows};
 
 const FILE: &str = "unnumbered";
 const ASIDE_PREFIX: &str = "unnumbered-";
@@ -22,6 +22,8 @@ pub(in crate::gauge) struct Unnumbered {
     pub(in crate::gauge) messages: Vec<(Origin, Vec<Sample>)>,
     /// The files that have a bad sector.
     pub(in crate::gauge) unread: Vec<PathBuf>,
+    /// What is left of the damaged records in the other files.
+    pub(in crate::gauge) damage: Vec<Rows>,
     whole: Vec<PathBuf>,
 }
 
@@ -33,8 +35,8 @@ pub(in crate::gauge) fn append<'a>(
 ) -> io::Result<()> {
     let made_up = || Origin { key: Key::Lines(rand::random()), digest: 0, is_repeat: true };
     let messages = messages.filter(|(_, samples)| !samples.is_empty());
-    let bytes = records::encode(messages.map(|(origin, samples)| {
-        (origin.map_or_else(made_up, |origin| Origin { is_repeat: true, ..origin }), samples)
+    let bytes = records::encode(messages.flat_map(|(origin, samples)| {
+        [(origin.map_or_else(made_up, |origin| Origin { is_repeat: true, ..origin }), samples); 2]
     }))?;
     let append = || records::append(&folder.join(FILE), &bytes);
     match if bytes.is_empty() { Ok(()) } else { append() } {
@@ -48,11 +50,14 @@ impl Unnumbered {
     pub(in crate::gauge) fn read(folder: &Path) -> io::Result<Self> {
         let numbered = records::salvage(&folder.join(NUMBERED_FILE))?.0;
         let mut seen = BTreeSet::from_iter(records::decode::<Key>(&numbered));
-        let mut all = Self { messages: Vec::new(), unread: Vec::new(), whole: Vec::new() };
+        let mut all =
+            Self { messages: Vec::new(), unread: Vec::new(), damage: Vec::new(), whole: Vec::new() };
         for path in files_aside(folder)?.into_iter().chain([folder.join(FILE)]) {
             let (bytes, is_whole) = records::salvage(&path)?;
             let messages = records::decode::<(Origin, _)>(&bytes).into_iter();
             all.messages.extend(messages.filter(|(origin, _)| seen.insert(origin.key)));
+            all.damage
+                .extend(is_whole.then(|| records::damage(&bytes, FILE)).filter(|rows| !rows.is_empty()));
             if is_whole { all.whole.push(path) } else { all.unread.push(path) }
         }
         Ok(all)
