@@ -18,6 +18,7 @@ struct Record {
     bt: Option<f64>,
     bu: Option<String>,
     bv: Option<f64>,
+    bver: Option<u64>,
     n: Option<String>,
     t: Option<f64>,
     u: Option<String>,
@@ -35,6 +36,10 @@ pub(super) fn parse(text: &str, now_ms: u64) -> Result<Vec<Result<Sample, BadInp
         // The RFC marks a field that must be understood with a final underscore. It may bear on any record.
         if let Some(field) = record.others.keys().find(|field| field.ends_with('_')) {
             return Err(unsignable(field));
+        }
+        // So must a later version. RFC 9100 makes 26 the first with more units, and a unit is checked anyway.
+        if let Some(version) = record.bver.filter(|&version| version > 10 && version != 26) {
+            return Err(BadInput::Senml(format!("its version is {version}, which may mean something else")));
         }
         let (bn, bt, bu, bv) =
             (record.bn.or(last.bn), record.bt.or(last.bt), record.bu.or(last.bu), record.bv.or(last.bv));
