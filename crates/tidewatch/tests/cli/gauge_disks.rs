@@ -248,7 +248,9 @@ fn a_rotten_byte_among_the_rows_that_wait_for_a_first_number_costs_none_and_is_n
     gauge.stop();
     site.write("spool/unnumbered", &site.read("spool/unnumbered").replacen("time_ms\":1", "time_ms\":7", 1));
     site.start_all();
-    assert!(site.fail(GAUGE, "").contains("it is damaged on the disk"));
+    let output = site.output(GAUGE, "");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("it is damaged on the disk"));
     assert!(site.read("spool/skipped").contains("time_ms"));
     assert_eq!(logged(&site, 300), counted(300));
 }

@@ -67,7 +67,8 @@ impl Reserve {
         if self.is_annex_used {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let bytes = records::encode([(origin, rows)])?;
+        // Twice if it has several rows, so that one rotten byte costs no more than one.
+        let bytes = records::encode(vec![(origin, rows); rows.samples.len().clamp(1, 2)])?;
         let (file, end) = (open(&self.path)?, self.used_bytes + bytes.len() as u64);
         // The gauge may be held up by something other than a full disk.
         if end > file.metadata()?.len() && end <= share(&self.path, PARTS)? {
@@ -134,7 +135,7 @@ fn read(folder: &Path) -> io::Result<[Vec<u8>; 2]> {
     Ok([own, Annex::of(folder, FILE).and_then(|annex| annex.read()).unwrap_or_default()])
 }
 
-/// A message is in both if the disk has taken only a part of the annex.
+/// Each message once, however many records it has.
 fn decode(parts: [Vec<u8>; 2]) -> Vec<(Origin, Rows)> {
     let mut seen = BTreeSet::new();
     let messages = records::decode::<(Origin, Rows)>(&parts.concat()).into_iter();
@@ -241,6 +242,16 @@ mod tests {
         let messages = Reserve::open(folder.path()).unwrap().1;
         let [(_, sound), (_, damage)] = &messages[..] else { panic!("a record is passed over in silence") };
         assert!(sound.skipped.is_empty() && damage.skipped.len() == 1 && damage.kept.contains("1001"));
+    }
+
+    #[test]
+    fn a_rotten_byte_costs_no_row_of_a_read_that_has_several() {
+        let (folder, mut rows) = (tempfile::tempdir().unwrap(), Rows::default());
+        rows.read(b"1\n2", &mut crate::gauge::Columns::default(), "", jiff::Timestamp::now());
+        Reserve::open(folder.path()).unwrap().0.put(origin(1), &rows).unwrap();
+        assert_eq!(Reserve::count(folder.path()).unwrap(), 2);
+        open(&folder.path().join(FILE)).unwrap().write_all_at(b"?", 1).unwrap();
+        assert_eq!(Reserve::count(folder.path()).unwrap(), 2);
     }
 
     #[test]
