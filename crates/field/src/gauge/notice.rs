@@ -45,6 +45,8 @@ pub enum Notice {
     },
     /// The disk is full, and rows that have been taken from the input wait in memory.
     NoRoom,
+    /// The gauge's place in its input cannot be written down, so it reads no further.
+    NoBookmark,
     /// The spool has lost these numbers, so a gap goes in their place.
     Lost {
         /// The first.
@@ -93,6 +95,7 @@ impl fmt::Display for Notice {
             Self::NoRoom => {
                 write!(f, "the disk is full, and rows wait in memory and in the spool's reserve: make room")
             }
+            Self::NoBookmark => write!(f, "the spool's file input takes no write, so input is left unread"),
             Self::Lost { from, to } => {
                 write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")
             }

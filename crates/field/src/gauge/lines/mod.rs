@@ -207,6 +207,9 @@ impl Lines {
 
     /// No bytes mean that the input has ended. False if they are left in it, since the gauge was stopped.
     fn deliver(&mut self, mut bytes: Vec<u8>) -> io::Result<bool> {
+        if !self.wait_for_bookmark()? {
+            return Ok(false);
+        }
         let (origin, time_ms) = match self.bookmark.pending.take() {
             Some(Pending { origin, length, time_ms, .. }) => {
                 bytes.truncate(length);
@@ -231,7 +234,7 @@ impl Lines {
         }
         self.write_bookmark(self.stream.is_file());
 
-        if !rows.is_empty() && !self.hand_over(origin, rows)? {
+        if !self.wait_for_bookmark()? || !rows.is_empty() && !self.hand_over(origin, rows)? {
             return Ok(false);
         }
         self.stream.consume(bytes.len())?;
@@ -322,6 +325,25 @@ impl Lines {
 
     fn write_bookmark(&mut self, sync: bool) {
         self.shelf.write(&self.bookmark, sync);
+        if self.shelf.is_behind() && self.stream.is_device() {
+            self.shelf.discard();
+        }
+    }
+
+    /// Leaves the input alone until the bookmark has found a place. A device cannot wait. False if the gauge is stopped.
+    fn wait_for_bookmark(&mut self) -> io::Result<bool> {
+        let mut is_told = false;
+        while self.shelf.is_behind() && !self.stream.is_device() {
+            if *self.stop.borrow() || self.gauge.is_closed() {
+                return Ok(false);
+            }
+            if !std::mem::replace(&mut is_told, true) {
+                self.send(Delivery::Notice(Notice::NoBookmark))?;
+            }
+            self.hear_gauge(POLL_PERIOD)?;
+            self.write_bookmark(self.stream.is_file());
+        }
+        Ok(true)
     }
 }
 

@@ -24,6 +24,7 @@ pub(super) struct Shelf {
     is_annex_used: bool,
     /// Whether the copy has yet to be written, as at the start.
     lacks_copy: bool,
+    is_behind: bool,
 }
 
 /// What a bookmark is good for.
@@ -40,7 +41,7 @@ impl Shelf {
     pub(super) fn open(spool: &Path) -> Self {
         let annex = Annex::of(spool, FILE).ok();
         let is_annex_used = annex.as_ref().is_some_and(|annex| annex.read().is_ok());
-        Self { spool: spool.into(), annex, is_annex_used, lacks_copy: true }
+        Self { spool: spool.into(), annex, is_annex_used, lacks_copy: true, is_behind: false }
     }
 
     /// The last bookmark of the input with this name.
@@ -56,21 +57,41 @@ impl Shelf {
         Ok(last.filter(is_own).or(read(SAVED_FILE)?.map(|last| (last, Age::Saved)).filter(is_own)))
     }
 
-    /// With `sync`, it survives a power cut.
+    /// With `sync`, it survives a power cut. If it finds no place, the one before still stands.
     pub(super) fn write(&mut self, bookmark: &Bookmark, sync: bool) {
         let bytes = records::encode([bookmark]).unwrap_or_default();
-        if self.is_annex_used {
-            self.write_annex(&bytes);
-        }
+        let annex = || self.annex.as_ref().is_some_and(|annex| annex.overwrite(&bytes).is_ok());
+        let is_annexed = self.is_annex_used && annex();
         if self.write_file(FILE, &bytes, sync) {
             self.is_annex_used = self.is_annex_used && self.annex.iter().any(|annex| annex.remove().is_err());
-        } else if !std::mem::replace(&mut self.is_annex_used, true) {
-            self.write_annex(&bytes);
+            self.is_behind = false;
+        } else {
+            self.is_behind = !(is_annexed || annex());
+            self.is_annex_used = true;
+            if !self.is_behind {
+                // After a restart of the machine, it would pass for the newest.
+                fs::remove_file(self.spool.join(FILE)).ok();
+            }
         }
+    }
+
+    /// Whether the last write found no place.
+    pub(super) fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// Removes a bookmark that must no longer pass for the newest.
+    pub(super) fn discard(&self) {
+        fs::remove_file(self.spool.join(FILE)).ok();
+        self.annex.iter().for_each(|annex| _ = annex.remove());
     }
 
     pub(super) fn write_copy(&mut self, bookmark: &Bookmark, sync: bool) {
         self.lacks_copy = !self.write_file(COPY_FILE, &records::encode([bookmark]).unwrap_or_default(), sync);
+        if self.lacks_copy {
+            // It may have an earlier header.
+            fs::remove_file(self.spool.join(COPY_FILE)).ok();
+        }
     }
 
     /// Writes what the disk has refused, or has not been given yet.
@@ -97,7 +118,6 @@ impl Shelf {
         self.annex.iter().for_each(|annex| _ = annex.remove());
     }
 
-    /// If it fails, an old one must not be believed.
     fn write_file(&self, name: &str, bytes: &[u8], sync: bool) -> bool {
         let write = || {
             let file =
@@ -109,10 +129,6 @@ impl Shelf {
             }
             io::Result::Ok(())
         };
-        write().inspect_err(|_| _ = fs::remove_file(self.spool.join(name))).is_ok()
-    }
-
-    fn write_annex(&self, bytes: &[u8]) {
-        self.annex.iter().for_each(|annex| _ = annex.overwrite(bytes).or_else(|_| annex.remove()));
+        write().is_ok()
     }
 }

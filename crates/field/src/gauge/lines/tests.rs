@@ -154,6 +154,20 @@ fn a_bookmark_that_the_disk_refuses_costs_no_row_and_no_header() {
     assert_eq!(signed_after_harm(true, recover), ["flow=1.250", "flow=8.5"]);
 }
 
+/// A spool with no lock has no annex.
+#[test]
+fn a_pipe_is_left_alone_while_its_bookmark_finds_no_place() {
+    let (folder, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+    let ((gauge, mut deliveries), (_stop, stopped)) = (mpsc::channel(8), watch::channel(false));
+    let spool = folder.path().join("spool");
+    spawn(OwnedFd::from(pipe).into(), Columns::default(), &spool, gauge, stopped).unwrap();
+    logger.write_all(b"flow\n1\n").unwrap();
+    assert!(matches!(deliveries.blocking_recv(), Some(Delivery::Notice(Notice::NoBookmark))));
+    assert_eq!(rustix::io::ioctl_fionread(&logger), Ok(7));
+    fs::create_dir(spool).unwrap();
+    assert!(std::iter::from_fn(|| deliveries.blocking_recv()).any(|it| matches!(it, Delivery::Message(_))));
+}
+
 #[test]
 fn a_bookmark_that_is_lost_or_damaged_costs_one_row_and_no_header() {
     let harms: [fn(&Path); 2] = [
