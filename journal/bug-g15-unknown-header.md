@@ -20,6 +20,9 @@ No rule about words can always be right, so a refusal no longer costs the row. I
 [can be logged from there](../docs/gauges.md#skipped-rows). A first line that names only the instrument, as `Weir gauge 7` does, says nothing of what is measured, and is no header.
 One word between rows is a header if it names only another quantity, as `precipitation` does over levels. A name such as `rain_time` is excused only if rain is read.
 
+That file may have a quarter of the free room. Rows past that share used to be given up, even if the disk was nearly full for only a moment, and so were those past 64 MiB on any disk. The 64 MiB are gone. Up to 4 MiB past the share now wait in memory, and move to the file once its share has grown.
+A copy of them in `skipped-overflow` outlasts a kill. It only borrows its room: it is deleted as soon as a reading finds none, written again when there is room or the gauge ends, and leaves half of the free room to other programs.
+
 ## The test
 
 `rows_under_an_unknown_header_are_not_signed` and `the_operators_columns_stand_for_a_loggers_own_names_unless_those_name_another_kind` fail without the rule, and `a_bad_row_costs_no_other` guards the messages.
@@ -65,16 +68,21 @@ and the next start kept all 10. With 3 MB of noise on a disk of 2 MiB, all 500 g
 A further reader tried it on ext4, as root and not, with 0 to 40 pages free and 40 refused rows between 40 good ones. Every good row was logged once, and the trial page was never left behind.
 With no page free all refused rows were kept. With a few, some or all were only named, as told below.
 
+The author of the overflow ran the same on ext4, with 0 to 20 pages free and room again afterwards. `ad12451` kept 47 of 280 refused rows. The new gauge kept all 280, once each, also when it was stopped or killed before the room came back, and logged all 280 good ones.
+With 10 MB of noise on a disk of 2 MiB, in three runs of one spool, all 1,500 good rows were logged. In its first form the overflow left that disk quite full at a stop, which would have harmed a logger beside it.
+`refused_rows_past_their_share_of_a_nearly_full_disk_are_kept` was an expected failure, and has the same assertion. `noise_past_its_share_takes_no_room_and_holds_up_no_reading` demanded that such a row be given up.
+It is now `noise_past_its_share_keeps_no_room_and_holds_up_no_reading`, and demands that the room be given back. Nobody else has attacked the overflow.
+
 ## What it cost
 
-Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to 64 MiB or a quarter of the free room. Past that they are only named, and the gauge says so.
+Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to a quarter of the free room and 4 MiB more, with as much memory. A crash just as the overflow is moved has its rows kept twice.
 On a full disk a refused row can end the gauge, as [a good one can](bug-g7-full-disk.md).
 
 ## What is left
 
-On a disk that is nearly full but still takes a page, refused rows past the file's share are only named, even if room comes back a moment later. To write them lets noise take the room of good readings, which was tried, and cost 320 of 500.
-To wait holds up the good rows behind them. To hold some in memory until there is room would narrow the loss, and was not built.
-The test is `known_issue_refused_rows_past_their_share_of_a_nearly_full_disk_are_not_kept`.
+Refused rows past the share and the overflow are only named: `known_issue_refused_rows_past_their_share_and_the_overflow_are_not_kept`. Those that have given their room to readings are lost if the gauge ends before there is room again.
+Nothing deletes refused rows, so enough of them fill any disk, and then either they or the readings behind them must go. To write them all was tried, and cost 320 of 500 good readings.
+To hold the input back gives up the same readings at the logger or at the broker's limit, and silences the gauge until an operator comes. A regular file still has its refused rows, so it gains nothing by waiting.
 
 The rule goes by lists of English words, and longer lists only move its edge. To a program that knows neither word, the inputs of each pair below are the same.
 

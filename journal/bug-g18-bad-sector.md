@@ -54,3 +54,6 @@ The note has a new field, which may be absent.
 
 A row without a time is dated when it is read. That is up to 5 s late while the gauge waits to store another, and later still if it waited while no gauge ran, or behind a full reserve. Neither a pipe nor MQTT says when
 it came: a row that was written an hour before the start and one that was written a moment before it look the same. To refuse it would lose it. The test is `known_issue_a_row_without_a_time_that_waits_while_no_gauge_runs_is_dated_late`.
+
+The input's own times were tried. A write leaves the time of an ordinary pipe as it was, on the Linux that was tried. That of a named pipe moves, but not if the logger splices, and it is only the last row's. To go by it would date some rows far too early, so that they pass for history.
+A broker tells only what is left of a message's expiry, if the publisher set one, and not what that was at first.

@@ -61,3 +61,6 @@ The spool has a new file. A subscription that `01c2cc0` made is not in it, so st
 
 The two copies of a message in the instant of a change look just like two true tips of a rain bucket, so both are logged: `known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice`.
 With rumqttd 0.20 that instant lasts as long as the session, and the gauge never says that it listens: `known_issue_a_broker_that_never_lets_the_earlier_topic_be_left_has_messages_logged_twice`.
+
+One way has no such instant, and was weighed but not built: never to leave the earlier topic, and to drop each copy that comes by the new one's identifier alone if its name fits the earlier. That loses every such message once the broker no longer serves the earlier topic,
+as after a change of its access list, of which MQTT tells a subscriber nothing. A lost reading is worse than a doubled one.

@@ -26,6 +26,9 @@ A last row with no newline is refused on a pipe, with exit code 1, and signed in
 - **A serial port that has something to read within 500 ms of the start** may have been opened in mid-row. The time that those bytes took on the wire, by the port's speed, is added to that. Its first line is then refused if it begins with a bare number that is read. A pseudo-terminal drops nothing, and is exempt.
 - **A file that has grown** is read on from the gauge's place, if a hash shows that it still begins with what was read, and every row of that has its own time. The place is kept in `input-saved` once all is saved.
 
+For rows without times, the gauge must also know that the file was not written anew. So once it has seen such a file grow, it lays a tripwire (`lines/tripwire.rs`): one block at a random place past 1 TiB, which leaves the length as it is.
+Any truncation frees that block, so the same place at the next start shows that there was none. A file with `chattr +a` gets one at the first start.
+
 ## The test
 
 `a_gauge_that_is_restarted_on_a_pipe_does_not_begin_in_the_middle_of_a_row` and `a_row_that_is_cut_short_by_its_loggers_death_is_not_signed` fail with `01c2cc0`.
@@ -79,7 +82,7 @@ It is now synced after each read of a file, and 45 cuts turned 9,000 rows into 9
 A cut between the storing of a read and that sync still had the read logged twice, since the note that it was pending had not been synced. That note is now synced first, which costs two more syncs for each 4 KiB of a file.
 `a_power_cut_just_after_a_read_of_a_file_does_not_have_it_logged_again` had each of its three rows logged twice without that.
 Another reader showed that this was not enough: 150 cuts, aimed at the moment of storing, doubled 14,635 rows of 30,000, since a file's marks were not synced either. They now are, for one more sync a read
-(`the_marks_of_a_read_of_a_file_are_synced_with_its_rows`). With that, 269 aimed cuts and 110 at random left each of 75,800 rows in the log once. That reader had proposed the mend, and has not attacked it as built.
+(`the_marks_of_a_read_of_a_file_are_synced_with_its_rows`). With that, 269 aimed cuts and 110 at random left each of 75,800 rows in the log once. That reader had proposed the mend.
 A stand-in for it, `chattr +S` on the marks, had doubled one read in 138 cuts, which was not traced.
 A first batch of those runs stopped short of the file's end. They ran side by side in one mount namespace, so that each kept the others' dead file systems alive. Two of their disks were mounted anew, and no row was missing.
 
@@ -98,6 +101,18 @@ and a radio modem for a packet's time, whatever the port's speed. So `250` after
 
 That reader also cut the power 86 times under a growing file, and each of 17,200 rows was logged once. So was each row on a socket and on a pseudo-terminal, through 101 and 97 restarts.
 
+A fifth reader attacked the synced note and marks as built, at `ad12451`. 137 power cuts, most of them aimed at the moment of storing, left each of 16,507 dated rows in the log once. By reading, three holes remained, and each has a test in `lines/tests.rs` that fails without its mend.
+A bookmark can be torn, which is [O11](bug-o11-file-logged-twice.md). FAT numbers its files anew at each mount, so an unchanged file passed for one that was written anew after a power cut; the inode is now left out after a boot, though no FAT was tried.
+And a last row that was being stored without its newline was logged again if the newline came before the next start. A fourth hole was in [a pipe's marks](bug-g7-full-disk.md).
+
+That reader sought what a truncation leaves behind, in 50 rewritings each on ext4, XFS and Btrfs. Inode, birth time and generation never changed, and on Btrfs nor did the place that is reported for the first block. A block past the end was freed by each of four ways to truncate, on all three.
+With the tripwire, files were added to and written anew with the same beginning, through about 130 power cuts of the spool on each of the three. Each of about 17,000 rows in each run was logged once and in order, but for the first row, and the file systems passed their checks.
+`a_file_without_times_that_has_been_seen_to_grow_is_logged_once_until_it_is_truncated` fails without it, and checks nothing on another file system. Nobody else has attacked it.
+
+That reader also tried to keep the first row from a port, if it has the form of the next row and no longer number that ends in it is nearer to that. On three made-up series of 200,000 rows, that kept 93 to 98% of whole rows.
+But of all the ways to cut those rows, it signed a false value for 0.2 to 0.8%: a level about zero without its sign, `0.2` for a shower of `10.2`, and the end of a spike. So it was not built.
+A port that a parent holds open between two gauges drops nothing, and a lock on it could show that. But a flush of the port in between would not show, and would have half a row signed, so that was not built either.
+
 ## What it cost
 
 `printf 1.25 | tidewatch gauge` is refused, since it cannot be told from a logger's death. Each read costs a few small writes that are not synced. In one run each, 30,000 rows
@@ -105,15 +120,18 @@ took 4.1 s, as with `01c2cc0`. The spool has two new files, and `Source::lines` 
 If that fails, the gauge exits with 1 and hands in nothing, until it is given another input or none.
 
 The page takes `unsafe` code, and the spool has three more files. A true first row from a serial port is set aside if it is a bare number and comes within 500 ms of the start.
-A file of dated rows that is given again untouched is no longer logged again, and is parsed twice more to learn that. A port's rows take a second sync, and each read of a file two more.
+A file of dated rows that is given again untouched is no longer logged again, and is parsed twice more to learn that. A port's rows take a second sync, and each read of a file several more.
+A tripwire takes one block of the input file and an `unsafe` call, and sets the file's times once. A logger that overwrites such a file from its beginning without ever truncating it, with the same rows and more, would have those rows passed over.
 
 ## What is left
 
 No rule is right for both histories of any pair.
 
-- `250` at the opening of a port may be a whole row, or the end of `1.250`. It is set aside: `known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_set_aside`.
+- `250` at the opening of a port may be a whole row, or the end of `1.250`. The rows after it do not tell, since `250`, `251` is also what is left of `1250`, `251`. To set it aside loses no more than a start half a second later would, and a false level cannot be taken back: `known_issue_a_whole_row_that_comes_as_a_serial_port_is_opened_is_set_aside`.
 - On a pipe, `250` and `1.251` may be two true rows, or what another program passed on after it opened a port in the middle of `1.250`. The bytes and their times are the same. To refuse each first row would refuse
   `echo 1.25 | tidewatch gauge`. So it is on a port whose logger pauses for 500 ms within a row, at once or, unless the port is raw, in all, and if a second logger goes on after a dead one's half row.
   The test is `known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed`.
-- A file held `1` and `2`, and now holds `1`, `2` and `3`. It was added to, or it was truncated and written anew with three new readings. Both leave the same inode, times and bytes. The gauge reads it all, since a doubled
-  reading is better than a lost one: `known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once`.
+- A file held `1` and `2`, and now holds `1`, `2` and `3`. It was added to, or it was truncated and written anew with three new readings. Without a tripwire, both leave the same inode, times and bytes. Nor does a long beginning tell,
+  since a counter of rain that starts anew each day repeats one. The gauge reads it all, since a doubled reading is better than a lost one: `known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once`.
+  A tripwire at every first start would close that on some file systems. But to lay it is a write, so whatever starts the gauge at each write of the file would start it again, and have every reading of a logger that rewrites its file logged twice.
+  `a_file_that_is_written_anew_for_each_reading_is_left_untouched` guards that.

@@ -20,7 +20,7 @@ A broker may give an identifier to a new message once it has the acknowledgement
 leave a topic that it never asked for, and takes the answer as proof. Marks also go when the broker has no session, and when 32 new messages have come on a connection without their repeat.
 A clean stop takes no more messages, stores those in hand, and waits up to 5 s for that answer.
 
-A message without the DUP flag that has the identifier and the bytes of one of the last 33 on its connection shows that this broker and publisher do make such twins. Its mark is forgotten on disk before its acknowledgement leaves.
+A message without the DUP flag that has the identifier and the bytes of one of the last 33, on whichever connection, shows that this broker and publisher do make such twins. Its mark is forgotten on disk before its acknowledgement leaves.
 So a repeat is still known while the identifier cannot be free, and after that a doubt doubles the message and loses none.
 
 ## The test
@@ -29,7 +29,7 @@ So a repeat is still known while the identifier cannot be free, and after that a
 scripted broker, and these fail with the first fix too: `a_message_without_a_time_that_comes_again_is_logged_once`, `true_readings_that_look_alike_are_all_logged`,
 `a_gauge_that_is_stopped_waits_until_the_broker_has_its_acknowledgements`, `the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once`, and, with Mosquitto,
 `a_backlog_of_equal_messages_without_a_time_is_logged_once_through_stops_and_kills`. The first reproduction now gives 3,000 mm of 3,000, with stops and with kills.
-`a_twin_is_not_lost_once_twins_have_come_under_one_identifier` fails without the rule for twins.
+`a_twin_is_not_lost_once_twins_have_come_under_one_identifier` fails without the rule for twins, and `a_twin_is_not_lost_once_twins_have_come_on_different_connections` while that looked at one connection alone.
 
 ## Attempts to break it
 
@@ -91,7 +91,7 @@ At QoS 1, two pairs of histories look the same to a subscriber, so no rule is ri
 
 - The broker gets an acknowledgement, gives the identifier to a message with the same bytes, and the connection breaks before the gauge has that message or the confirmation. It comes
   with the DUP flag and is dropped. Mosquitto counts through all 65,535 identifiers, so it takes a broker that does not.
-  It also takes a message that was not itself such a twin on its connection, as the first one never is.
+  It also takes a message that was not itself such a twin, as the first one since the gauge's start never is.
   The test is `known_issue_a_twin_under_the_same_identifier_is_lost_if_the_connection_breaks_between_them`.
 - A broker that crashes back to an old state sends again what was acknowledged, and a publisher may send a message twice. Both look like a new message with the same values, and are logged again.
   The test is `known_issue_a_broker_that_goes_back_to_an_old_state_has_messages_logged_twice`.
@@ -101,3 +101,6 @@ DUP flag, and they need different logs. The gauge drops it, since the other choi
 
 Two other ways out were weighed, and not built. A subscription at QoS 2 is of no use, since a broker lowers it to the publisher's QoS 1. A new subscription identifier ahead of each acknowledgement would tell a twin that is published later
 from a repeat, but not one that is queued already, so the pair above remains. It would also double messages on any broker that gives a repeat the newest identifier.
+
+The broker's session could also bear witness, which was weighed and not built. The gauge would leave a real topic along with each acknowledgement, and ask at the next connection whether that is gone. But no packet of MQTT both acknowledges and changes anything
+that can be asked about, so a connection can end between the two. With the witness first, that doubles a message on any broker, and with it second, it loses the twin as now. The doubt would be shorter, and still there. In the expected failure the broker reads nothing behind the acknowledgement.

@@ -21,6 +21,9 @@ At a stop, or when the gauge gives up, what is in the pipe goes there too. With 
 A reading that must be signed again gets its room from the file `spare`, of 64 KiB, which is deleted for it. The pages of its old slots are then given back to the file system, so that room serves a backlog of any length,
 and new rows wait until that is done. A note of progress that finds no room is written in place, within one sector.
 
+A gauge that began on a full disk takes the room of its reserve and its spare as soon as there is some, and makes a port's page then too. The reserve also grows past 4 MiB while it is within an eighth of the free room.
+Once it is full, a port's rows go into an annex in `/dev/shm`, and so does what a pipe holds at a stop. That outlasts a kill, and a gauge that ends moves it to the disk if it can. It is named after the spool's lock, and is read only if it is its owner's alone.
+
 ## The test
 
 `a_backlog_that_has_filled_the_disk_is_handed_in` fails with `01c2cc0`. `an_append_that_meets_a_full_disk_leaves_nothing_behind` fails if the append is not undone.
@@ -29,6 +32,9 @@ The first reproduction now ends with 0 waiting. On a real file system of 2 MB, w
 
 `lines_that_wait_for_room_are_not_lost_with_the_gauge` and `readings_that_must_be_signed_again_are_handed_in_on_a_full_disk` were expected failures at `65501da`, and have the same assertions.
 `what_a_pipe_holds_when_a_gauge_is_stopped_on_a_full_disk_is_logged_once` covers the stop and the repeat. `a_kill_while_the_spare_is_spent_costs_no_reading_and_the_next_start_takes_it_again` covers the spare. That it makes room enough is shown only by the runs below, since they must mount a file system.
+
+`a_serial_ports_rows_are_not_lost_with_the_gauge_once_the_disk_and_the_reserve_are_full` was an expected failure, and has the same input and assertion. It fails with `ad12451`, and so do `what_a_pipe_holds_when_a_gauge_is_stopped_with_no_reserve_is_logged_once`
+and `a_gauge_that_began_on_a_full_disk_takes_its_room_once_there_is_some`. `rows_that_another_user_may_have_written_are_not_read` guards the annex.
 
 ## Attempts to break it
 
@@ -70,15 +76,22 @@ That reader checked the two changed tests, and both are as strict as before. `a_
 Its old wait would now be met by the blank bookmark of the run before. `a_serial_port_is_read_while_a_sync_hangs` has the same library, rows, waits and assertion, and only compiles the library through a shared function.
 The `cc` that such tests need is the C compiler that the README asks for, without which nothing builds.
 
+The author of the annex started gauges with no reserve on a full tmpfs of 2 MiB, and killed and stopped them while it was freed and filled at random. On a pseudo-terminal `ad12451` logged 170 of 1,289 rows through 15 starts.
+The new gauge logged each of 2,326 once and in order through 23 starts, and each of 2,225 from a pipe through 18. Nobody else has attacked the annex.
+
+By reading, a pipe's read could also be logged twice. If it took 5 s to store, it went into the reserve too, but its marks were not synced, and a power cut then brought it back unknown. Marks are now always synced,
+and `the_marks_of_a_read_of_a_pipe_are_synced_with_its_rows` fails without that. The two tests of a kill between twins put a named pipe in the marks' place, which refuses a sync, so they now preload a sync that does nothing.
+
 ## What it cost
 
-Up to 65,536 rows wait in memory. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
+Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
 A pipe's logger is held back after about 20,000 rows that cannot be stored, where it was after 65,536.
 
 ## What is left
 
-A serial port cannot hold its logger back. Once the disk and the reserve are both full, its rows have no place but memory, and are lost if the gauge ends before there is room:
-`known_issue_a_serial_ports_rows_are_lost_with_the_gauge_once_the_disk_and_the_reserve_are_full`.
+A serial port cannot hold its logger back. Once the disk and the reserve are both full, its rows have no place but memory, and are lost if the machine or the container is restarted before there is room:
+`known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_the_reserve_are_full`. So it is with what a pipe held at a stop, even if the pipe outlasts the container.
+The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.
 
-The reserve and the spare need a start with some room, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,
-a pipe keeps its rows, and an old copy stops the gauge with nothing lost, as before. A port's rows then wait in memory, as in the test above. A gauge that began on a full disk takes no reserve until its next start.
+The reserve and the spare need some room at some time, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,
+a pipe keeps its rows, and an old copy stops the gauge with nothing lost, as before.

@@ -1,6 +1,6 @@
 # O11. A gauge logs a whole file twice, after a torn bookmark or a `chmod`
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -15,6 +15,19 @@ Two cases were then shown by hand, on a file of 100 rows of rain with their own 
 The bookmark is longer than a sector, and is written in place. A torn one is taken for none, and the file for a new input. That the random case was a torn bookmark is inferred, and not traced.
 In the second case the file's version holds its time of change, which `chmod` sets. The same bytes in another version are taken for a file that was written anew.
 
-## What is left
+## The fix
 
-No fix has been tried. By reading, a torn bookmark also makes a gauge on a serial port forget its header, as in [O13](bug-o13-lost-bookmark-signs-a-wrong-value.md).
+Before each read of a file is noted in `input`, the same note is synced to `input-copy`. So one of the two is whole, and the read that the copy calls pending is known by its marks. For other inputs the copy [keeps the header](bug-o13-lost-bookmark-signs-a-wrong-value.md).
+A file with the same bytes and the same time of its last write is now the same file, whatever its time of change.
+
+## The test
+
+`a_power_cut_that_tears_the_bookmark_does_not_have_a_file_logged_again` fails if the copy is not read. `a_file_that_is_given_a_new_link_is_not_logged_again` shows the second case. Both cases by hand now leave 100 readings.
+
+## Attempts to break it
+
+`spools.py` passed with seed 33 and 200 gauges. Nobody else has attacked the fix.
+
+## What it cost
+
+The spool has one more file, and each read of a file syncs that and the folder.

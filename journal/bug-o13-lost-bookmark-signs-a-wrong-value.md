@@ -1,6 +1,6 @@
 # O13. After one failed write of its bookmark, a gauge signs half a row, under the wrong kind
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,6 +13,23 @@ The next gauge read `250` and `8.5`. The log then had `flow=7.5`, **`level=250`*
 
 A gauge removes a bookmark that it cannot write, and goes on. The next one takes a missing bookmark for a new input, with no header and no row begun.
 
-## What is left
+## The fix
 
-No fix has been tried.
+A bookmark that the disk refuses is kept in `/dev/shm`, which lasts as long as any pipe, and is offered to the disk again before each read and while the input is silent (`lines/shelf.rs`). If that fails too, the one before still stands, and the gauge says so and takes nothing more from a pipe, socket or file.
+A port cannot wait, so there the old bookmark is removed.
+
+A bookmark that is missing or damaged is no longer taken for a new input. The file `input-copy` has the header, and the first line is doubted as on a port that has just been opened.
+
+## The test
+
+`a_bookmark_that_the_disk_refuses_costs_no_row_and_no_header`, `a_pipe_is_left_alone_while_its_bookmark_finds_no_place` and `a_bookmark_that_is_lost_or_damaged_costs_one_row_and_no_header` show the three parts.
+The case by hand now logs `flow=7.5`, `flow=1.250` and `flow=8.5`, whichever of the first four writes fails.
+
+## Attempts to break it
+
+The first form did not wait. In `errors.py`, where the writes to shared memory fail as well, it still lost headers and signed half a row. With the wait, seeds 31 and 32 passed, with 100 gauges each. Nobody else has attacked the fix.
+
+## What it cost
+
+A gauge whose bookmark finds no place waits. After a bookmark is destroyed, a true first row is set aside if it is a bare number, and a read that was being stored may be logged twice.
+If both files are destroyed, nothing knows the header, so give `--columns`.

@@ -1,6 +1,6 @@
 # O14. One rotten byte silently loses hundreds of a new gauge's rows
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -13,6 +13,20 @@ By hand: a new gauge stored 300 rows and then 3, with no link. One digit of the 
 
 All rows of one read share a checksum. A record that fails it is passed over as if it were a torn end, wherever it is. Only a sector that cannot be read is reported, and keeps the file.
 
-## What is left
+## The fix
 
-No fix has been tried. The reserve has the same records, and was not tried.
+Each record of `unnumbered` is written twice, and so is one in the reserve that has several rows. A record that fails its checksum is named, makes the gauge exit with 1, and is kept as a comment in `skipped`, where its values can still be read.
+An append that fails is cut off again, so that it does not pass for damage.
+
+## The test
+
+`a_rotten_byte_among_the_rows_that_wait_for_a_first_number_costs_none_and_is_named`, and for the reserve `a_damaged_record_is_named_and_kept` and `a_rotten_byte_costs_no_row_of_a_read_that_has_several`.
+The case by hand now names the damage and exits with 1.
+
+## Attempts to break it
+
+In `rot.py` with seed 31, no gauge lost more rows than the damage had hit. Three still broke `names-loss`, since their file was removed whole. That leaves what a new spool has, and so is a lost spool, which no gauge can name. Nobody else has attacked the fix.
+
+## What it cost
+
+Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore.

@@ -14,3 +14,6 @@ By reading: a slot that cannot be read is taken not to hold its message, so the 
 ## What is left
 
 No fix has been tried. The gauge errs on the safe side, since the slot may never be read again.
+
+`known_issue_a_message_whose_slot_cannot_be_read_at_a_start_is_stored_again` shows it. To drop the repeat would lose the message if the sector is dead. A fix would rebuild the very entry from the repeat, under its old number, and keep it beside the bad sector.
+That needs a note of each append that succeeded, since the number may have gone to another reading, and would then be signed twice. It was not built.

@@ -1,6 +1,6 @@
 # O7. The C example signs the rest of a row after a kill
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -23,12 +23,17 @@ So is the first row of a port that has something to read within 500 ms of the st
 
 The first fix moved only a pipe's row in one step. A terminal still had the rest of a row signed, and a socket or a file lost the row.
 
+A file's last row needs no newline, and in `SPOOL.line` it then looked like half a row. After a kill or a full disk just before it was stored, the next start skipped it, and its own first row too.
+The note now says before the read how long the text will be at the end of the input, and whether that is a file. And a file that is read from its beginning is never taken for the rest of another input's row.
+
 ## The test
 
 The case "a kill in the middle of a row" in `crates/firmware-c/check` expected the false 333, and now expects 1333. It waited up to 30 s for the gauge to take the half row from the pipe. No gauge does that now, so it waits 1 s.
 A second reader found that as strict. No outcome of the mended example depends on that wait, and the case held in twelve runs side by side on one core.
 
 The case on a pseudo-terminal was an expected failure too. Three more have a port that is opened in mid-row, one that drops bytes after a kill, and a kill between reading a file's row and storing it. All four fail with the first fix.
+
+"a kill before a file's last row is stored" was an expected failure, and has the same input. Without the mend it fails, and "another file after a kill" signs `2,3,5` of `1333,1,2,3,4,5`.
 
 ## Attempts to break it
 
@@ -52,7 +57,7 @@ A slot that fails is now cut off again, and none was lost. The case "a full disk
 
 A fourth reader had the disk take 0, 1, 100 or 191 bytes of a slot, or all of it and fail the sync, at the first slot and the third, three starts in a row. Each row was stored once.
 But a kill just before the slot was cut off still lost the row. A start now records the noted row if the file ends within its slot, since that was never whole and so never sent. The slot's own number is closed as lost.
-The note is now cleared before a row is called recorded. The case "a kill on a full disk in the middle of a slot" fails without that mend, which nobody else has yet tried to break.
+The note is now cleared before a row is called recorded. The case "a kill on a full disk in the middle of a slot" fails without that mend, which a fifth reader only read, and found nothing in.
 With it the plan `liars` passed once, on four nodes: of 1,521 rows, 23 were in the pipe at power cuts, and 1,497 were logged.
 
 That third reader found both changed tests as strict. The case on a pseudo-terminal has its old input, and wants the true value. The outside check's `keptOnce` still wants as many rows as were called recorded, and now excuses only one row for each power cut beyond those in the pipe.
@@ -63,8 +68,3 @@ The example needs Linux's `tee`, and one more file, which it must be able to map
 A row is synced only in the spool, so a power cut can take the one that has not yet been called recorded.
 
 A row whose beginning was lost before it reached the gauge's pipe, or whose logger pauses for 500 ms in mid-row as the port is opened, looks like a whole one. [G5](bug-g5-half-a-line.md#what-is-left) shows that no gauge can tell.
-
-## What is left
-
-A file's last row needs no newline, but in `SPOOL.line` it then looks like half a row. If a kill or a full disk comes just before it is stored, the next start names it and skips it, and by reading also skips the first row of its input.
-No false level is signed. The case "known issue O7, a file's last row" shows it. It would take a newline that is put behind the row before it is read.
