@@ -120,15 +120,15 @@ fn a_kill_loses_no_row_that_was_just_read_from_a_serial_port() {
 /// A gauge on a port is killed with a row that neither the disk nor the reserve has room for. This gives the log after the next.
 fn logged_around_a_row_that_found_no_room(meanwhile: impl Fn(&Site)) -> Vec<String> {
     let (site, (port, mut logger)) = (Site::start(), serial_port());
-    fs::create_dir(site.path("spool")).unwrap();
-    symlink("/dev/null", site.path("spool/reserve")).unwrap();
-    let start = || Program::spawn_on(&mut site.command(GAUGE), port.try_clone().unwrap());
+    fs::create_dir(site.path("spool")).expect("it is there");
+    symlink("/dev/null", site.path("spool/reserve")).expect("it is there");
+    let start = || Program::spawn_on(&mut site.command(GAUGE), port.try_clone().expect("it is there"));
     let mut gauge = start();
-    logger.write_all(b"1\n").unwrap();
+    logger.write_all(b"1\n").expect("it is there");
     gauge.wait_for("saved number 1 ");
-    fs::remove_file(site.path("spool/messages")).unwrap();
-    symlink("/dev/full", site.path("spool/messages")).unwrap();
-    logger.write_all(b"2\n").unwrap();
+    fs::remove_file(site.path("spool/messages")).expect("it is there");
+    symlink("/dev/full", site.path("spool/messages")).expect("it is there");
+    logger.write_all(b"2\n").expect("it is there");
     let is_taken = |line: &str| line.contains(r#""lines":2"#) && line.contains(r#""pending":null"#);
     eventually(
         || "the row to be taken".into(),
@@ -136,8 +136,8 @@ fn logged_around_a_row_that_found_no_room(meanwhile: impl Fn(&Site)) -> Vec<Stri
     );
     drop(gauge);
     meanwhile(&site);
-    fs::remove_file(site.path("spool/messages")).unwrap();
-    logger.write_all(b"3\n\x04").unwrap();
+    fs::remove_file(site.path("spool/messages")).expect("it is there");
+    logger.write_all(b"3\n\x04").expect("it is there");
     assert_eq!(start().exit_code(), Some(0));
     logged(&site, 2)
 }
