@@ -26,7 +26,8 @@ A file with the same bytes and the same time of its last write is now the same f
 
 ## Attempts to break it
 
-`spools.py` passed with seed 33 and 200 gauges. Nobody else has attacked the fix.
+`spools.py` passed with seed 33 and 200 gauges, and with seeds 5 to 7 and 150 each. With an earlier version for the first start, seed 5 still doubled 1 file of 100 after `ad12451`, and 8 after `65501da`.
+In each, the power was cut under that version, or just after it was killed. That its bookmark was lost there is inferred, and not traced. Nobody else has attacked the fix.
 
 ## What it cost
 
