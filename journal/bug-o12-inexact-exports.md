@@ -1,6 +1,6 @@
 # O12. JSON and SenML exports are off in the last digits of extreme values
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -15,6 +15,4 @@ CSV was exact, and so were all three formats for the 1,500 readings with up to e
 
 It now parses the decimal text, which rounds once. `a_measurement_is_the_nearest_float_at_every_exponent` tries three values at all 256 exponents. `values.py` was not run again.
 
-## What is left
-
-The SenML pack with `"bver":99` is still logged.
+A SenML pack with a version above 10 is now refused and kept, but for the 26 of RFC 9100, which only adds units. `bad_input_says_what_is_wrong` has the case.
