@@ -1,6 +1,6 @@
 # K10. The margin counts a node that has stopped voting
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -17,7 +17,14 @@ A voter must also have been seen in the last 3 s: in a new certificate, by a lat
 So a request for the status or the metrics *calls the roll*. The node probes each peer that it would list and has not seen for 2 s, and the answer waits for those that it has not seen for 3 s.
 A peer gets five tries in a second, and is not waited for again until it has been seen. A node that nobody asks sends nothing, and the protocol never acts on the result.
 
+That still counted a peer that runs and cannot vote, for four rounds, which take up to 90 s. So the roll call's probes are now marked, and such a peer answers them with a new message, `Abstention`. It does so from its start until a seal
+has passed its fence, while it is far behind or hushed, once its disk has been stuck for 3 s, and as soon as a sync has outlasted a seal. An abstention shows that the peer runs, and leaves the question open, so a sync that
+was only slow costs one more try. Only a vote or a plain answer to the roll call closes the question. Timeout votes and the answers to other probes do not. A node leaves itself out of its own count too.
+
 ## The test
+
+`the_margin_leaves_out_a_peer_that_answers_and_has_stopped_voting` was the last expected failure, and keeps its history and assertion. Its peer now abstains, since a plain answer was the very input of the honest case.
+The two tests `a_node_abstains_…` show that a real node does so, and `a_peer_whose_sync_was_only_slow_…` is the honest case.
 
 In `margin.rs`, `the_margin_leaves_out_a_peer_that_has_stopped_voting` was the expected failure. `a_peer_that_was_too_slow_for_the_last_round_counts_once_…` is the honest case, with two probes lost,
 and `a_roll_call_shows_a_death_since_the_last_round_…` needs no new round.
@@ -40,8 +47,9 @@ By reading, the roll call repeats its probes in the order of the roster, 256 in 
 A status can take a round trip longer in a quiet valley, and a second longer once after a death. A node that is watched probes up to all its peers every 2 s, 64 at a time, and a peer that does not answer five times a second while it would be listed.
 The count of voters in a node's own log has no roll call behind it, and can be too low in a quiet valley.
 
+An abstention is a further message in version 1 of the wire. Only a marked probe brings one, so an older program gets none, and counts as it did. A peer that abstains is asked as often as one that is silent.
+
 ## What is left
 
-An answer shows that a peer runs, and not that it can vote. One whose disk has hung, or that has just been started again, still counts for four rounds. Its own status says that it is not `healthy`.
-`known_issue_the_margin_leaves_out_a_peer_that_answers_and_has_stopped_voting` shows it. The answer to a probe could say whether its sender is free to vote, which changes the wire, and was not tried.
+A disk that hangs while the valley rests shows only with the next round, since no node writes before that. A liar can count without voting, as it could by voting only now and then.
 A dead node counts for 3 s, which cannot be avoided, since a silent node may only be slow.

@@ -3,6 +3,8 @@
 //! A datagram can be replayed, and a vote from before a rest says nothing of the present. So a peer is listed only if it
 //! has lately cast a new vote, or answered a probe's nonce. A certificate holds only the quickest voters, and a resting
 //! valley has few. So while somebody asks for the status, the node probes the peers that it would otherwise leave out.
+//!
+//! A peer that cannot vote answers that with an abstention. This shows that it runs, and leaves the question open.
 
 use rand::Rng;
 use tidewatch_proof::NodeId;
@@ -23,15 +25,24 @@ pub(crate) struct RollCall {
 struct Peer {
     /// When it was last shown to be there.
     seen_at: Option<Time>,
+    /// When it was last shown to be free to vote, by a vote or by its answer to the roll call.
+    fit_at: Option<Time>,
     /// The question that it has not answered.
     question: Option<Question>,
 }
 
 #[derive(Clone, Copy)]
 struct Question {
-    nonce: u64,
+    /// The nonce, and when it was drawn. An abstention uses it up.
+    nonce: Option<(u64, Time)>,
     asked_at: Time,
     repeat_at: Time,
+}
+
+impl Peer {
+    fn was_fit(&self, span: Time, at: Time) -> bool {
+        self.fit_at.is_some_and(|fit_at| at < fit_at + span)
+    }
 }
 
 impl RollCall {
@@ -46,15 +57,37 @@ impl RollCall {
 
     /// Notes that a peer has run at some moment since `at`, by evidence that cannot be replayed.
     pub(crate) fn saw(&mut self, peer: NodeId, at: Time) {
-        let Peer { seen_at, question } = &mut self.peers[peer.index()];
+        let seen_at = &mut self.peers[peer.index()].seen_at;
         *seen_at = (*seen_at).max(Some(at));
+    }
+
+    /// The same, if it was free to vote then.
+    pub(crate) fn saw_fit(&mut self, peer: NodeId, at: Time) {
+        self.saw(peer, at);
+        let Peer { fit_at, question, .. } = &mut self.peers[peer.index()];
+        *fit_at = (*fit_at).max(Some(at));
         question.take_if(|question| question.asked_at <= at);
     }
 
     /// Returns whether the reply is to a probe of the roll call.
     pub(crate) fn on_probed(&mut self, from: NodeId, nonce: u64) -> bool {
-        let answered = self.peers[from.index()].question.filter(|question| question.nonce == nonce);
-        answered.inspect(|question| self.saw(from, question.asked_at)).is_some()
+        self.take_nonce(from, nonce).inspect(|&at| self.saw_fit(from, at)).is_some()
+    }
+
+    pub(crate) fn on_abstention(&mut self, from: NodeId, nonce: u64) {
+        self.take_nonce(from, nonce).into_iter().for_each(|at| self.saw(from, at));
+    }
+
+    /// When the nonce was drawn, if it is the one that awaits this peer's answer.
+    fn take_nonce(&mut self, from: NodeId, nonce: u64) -> Option<Time> {
+        let question = self.peers[from.index()].question.as_mut()?;
+        question.nonce.take_if(|it| it.0 == nonce).map(|(_, drawn_at)| drawn_at)
+    }
+
+    /// Whether a peer has been asked in vain, and has not been free to vote in the `span` before `at`, or since.
+    pub(crate) fn doubts(&self, peer: NodeId, span: Time, at: Time) -> bool {
+        let peer = &self.peers[peer.index()];
+        peer.question.is_some() && !peer.was_fit(span, at)
     }
 
     /// Whether a peer has been seen in the `span` before `at`, or since.
@@ -62,26 +95,26 @@ impl RollCall {
         self.peers[peer.index()].seen_at.is_some_and(|seen_at| at < seen_at + span)
     }
 
-    /// Probes those of `listed` that have not been seen lately. Returns whether an answer is still worth waiting for.
+    /// Probes those of `listed` that have not lately been free to vote. Returns whether an answer is still worth waiting for.
     pub(crate) fn call(&mut self, cx: &mut Context, dag: &Dag, listed: Vec<NodeId>) -> bool {
         let (now, mut room, mut is_awaited) = (cx.now, ROLL_CALL_PROBES_MAX, false);
         let wait = ROLL_CALL_WAIT + cx.timers.round_trip();
         self.called_at = now;
         for peer in listed {
-            if peer == cx.me || self.has_seen(peer, ROLL_CALL_AFTER, now) {
+            if peer == cx.me || self.peers[peer.index()].was_fit(ROLL_CALL_AFTER, now) {
                 continue;
             }
-            let is_missing = !self.has_seen(peer, TURNOUT_WINDOW, now);
+            let is_missing = !self.peers[peer.index()].was_fit(TURNOUT_WINDOW, now);
             let question = &mut self.peers[peer.index()].question;
             // A roll call that ended before this question had had its tries has shown nothing.
             question.take_if(|it| it.repeat_at < it.asked_at + ROLL_CALL_WAIT && it.repeat_at + wait <= now);
             if room > 0 && question.is_none_or(|question| question.repeat_at <= now) {
-                let new = || Question { nonce: cx.rng.random(), asked_at: now, repeat_at: now };
+                let new = || Question { nonce: None, asked_at: now, repeat_at: now };
                 let Question { nonce, repeat_at, .. } = question.get_or_insert_with(new);
                 (*repeat_at, room) = (now + ROLL_CALL_PAUSE, room - 1);
                 let offices = dag.elections().iter().map(Election::office).collect();
-                let probe =
-                    Probe { nonce: *nonce, sealed: dag.sealed(), offices, from: 0, known: Vec::new() };
+                let (nonce, _) = *nonce.get_or_insert_with(|| (cx.rng.random(), now));
+                let probe = Probe::roll_call(nonce, dag.sealed(), offices);
                 cx.outbox.send(peer, &Message::Probe(probe));
             }
             is_awaited |= is_missing && question.is_none_or(|question| now < question.asked_at + wait);

@@ -6,7 +6,7 @@
 //!
 //! A certificate closes as soon as it has a quorum, so the signers of a few seconds are added up. A node that is
 //! always the slowest is in none of them, so now and then one of its own votes is verified instead. The count
-//! can err low, and errs high only for those few seconds after a node has died, or a few rounds after it has stopped voting.
+//! can err low, and errs high only for those few seconds after a node has died or stopped voting.
 
 use tidewatch_proof::{NodeId, Params, Round, Signers, VoteSignature};
 
@@ -44,7 +44,10 @@ impl Turnout {
 
     /// Takes verified votes. A round counts once, so a deaf node gains nothing by repeating its last vote.
     pub(crate) fn record(&mut self, statement: &Statement, signers: &Signers, now: Time) {
-        signers.iter().for_each(|signer| self.roll_call.saw(signer, now));
+        // A timeout vote needs no sync, and passes any fence.
+        let saw =
+            if matches!(statement, Statement::Timeout { .. }) { RollCall::saw } else { RollCall::saw_fit };
+        signers.iter().for_each(|signer| saw(&mut self.roll_call, signer, now));
         let Some((kind, round)) = kind_and_round(statement) else { return };
         for signer in signers.iter() {
             let last = &mut self.last[signer.index()][kind];
