@@ -273,8 +273,7 @@ fn an_old_receipt_comes_in_a_later_line_once_a_slow_read_ends() {
 
 /// A busy machine can make one read seem to hang, which brings the line early. So it is asked for three times.
 #[test]
-#[should_panic(expected = "the first line waited for the disk")]
-fn known_issue_a_first_line_comes_at_once_though_reads_are_slow() {
+fn a_first_line_comes_at_once_though_reads_are_slow() {
     let (rig, switch) = restarted_with(Limits::default(), 12_288);
     switch.0.reads_are_slow.store(true, SeqCst);
     let entries = Vec::from_iter((1..12_288).step_by(512).map(|number| old_entry(&rig.valley, number)));
@@ -345,12 +344,29 @@ fn an_answer_with_no_receipt_at_hand_gives_a_disk_that_has_gone_on_the_whole_wai
 
 /// The tries together last several times as long as one search.
 #[test]
-#[should_panic(expected = "no try had the receipt")]
-fn known_issue_a_client_whose_wait_is_shorter_than_the_search_gets_its_receipt_by_asking_again() {
+fn a_client_whose_wait_is_shorter_than_the_search_gets_its_receipt_by_asking_again() {
     let (rig, switch) = restarted(Limits::default());
     switch.0.reads_are_very_slow.store(true, SeqCst);
     let entries = [old_entry(&rig.valley, 1)];
     assert!((0..8).any(|_| rig.submit(&entries, 0).0 == 200), "no try had the receipt");
+}
+
+/// The scan ends while the client is away, and the disk then hangs, so only what was kept can answer it.
+#[test]
+fn what_was_found_for_a_client_that_left_is_proved_under_the_seal_of_its_next_try() {
+    let (rig, switch) = restarted(Limits::default());
+    switch.0.reads_hang.store(true, SeqCst);
+    let entry = old_entry(&rig.valley, 1);
+    assert_eq!(rig.submit(std::slice::from_ref(&entry), 0).0, 503);
+    switch.0.reads_hang.store(false, SeqCst);
+    // Scans take turns, so this one's answer shows that the first has ended.
+    assert_eq!(rig.submit(&[old_entry(&rig.valley, 2)], 30_000).0, 200);
+    assert_eq!(rig.submit(&[rig.reading(1, 1, 0), rig.reading(1, 2, 0)], 30_000).0, 200);
+    switch.0.reads_hang.store(true, SeqCst);
+    let Submitted { outcomes, seal, .. } = rig.submit(&[entry], 0).1;
+    let ([Outcome::Saved(logged)], Some(seal)) = (&outcomes[..], seal) else { panic!("{outcomes:?}") };
+    assert_eq!(seal.head.size, OLD_ENTRIES + 2);
+    logged.clone().with_seal(seal).verify(&rig.valley.roster).unwrap();
 }
 
 /// The next entry fills a piece. A store without threads leaves the writing to the protocol's.

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_proof::{Entry, Hash, SensorId};
+use tidewatch_proof::{Entry, Hash, SensorId, merkle};
 
 use super::Reader;
 use super::layout::entries_of;
@@ -41,6 +41,23 @@ impl Reader {
     pub fn find_recent(&self, wanted: Wanted) -> Option<Found> {
         let index = self.shared.view.lock().find(wanted.sensor, wanted.number)?;
         self.prove(&mut Lookup::in_memory(&self.shared), index, wanted.size).ok()
+    }
+
+    /// Proves again, in the tree of `size` entries, what was found in that of `found_in`. It never reads the disk. The old
+    /// path has all that is far back, so it fails only if the log has grown by about as much as the entry was old.
+    pub fn prove_again(&self, found: &Found, found_in: u64, size: u64) -> Option<Found> {
+        let Found { entry, index, path } = found;
+        let siblings = (0..u64::BITS - 1).map(|level| (((index >> level) ^ 1) << level, 1 << level));
+        let siblings =
+            siblings.filter(|&(start, _)| start < found_in).map(|(start, width)| start..start + width);
+        let known = Vec::from_iter(siblings.zip(path).filter(|(sibling, _)| sibling.end <= found_in));
+        let mut lookup = Lookup::in_memory(&self.shared);
+        let subtree = |range| {
+            let known = known.iter().find(|(sibling, _)| *sibling == range);
+            known.map(|&(_, &hash)| hash).or_else(|| lookup.subtree(range))
+        };
+        let path = (size <= self.size()).then(|| merkle::inclusion_path(*index, size, subtree))??;
+        Some(Found { entry: entry.clone(), index: *index, path })
     }
 
     /// Answers the first of `wanted`, and all others that it finds in the same span of the log. The answers are
