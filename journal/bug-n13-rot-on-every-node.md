@@ -23,6 +23,11 @@ So a copy is taken only with a Merkle proof of the node's own making, and no num
 
 Once a piece has been given up, all requests take a copy without a proof. Peers take turns, and in a valley of nine its one holder could have been among the first two at every try. That was found by reading.
 
+A node that had lost its index and two pieces could still prove a copy of neither, since each proof needs the other's hash. And a holder could not find a piece that lay beyond its own damage.
+So the store now remembers the root and the length of each copy. The walk steps over a damaged piece by those lengths, and carries every hash that the copies allow. A piece with no copy yet is reported as damaged, so that one is fetched.
+The lowest piece is written once some choice of copies leads to a known hash, which is still a Merkle proof of the node's own making. The sound frames that a walk has found are served to peers, without proof, from memory of their places.
+By induction on the pieces, each is then served: its holder has been sent a copy of every damaged piece before it, and so can find it.
+
 ## The test
 
 `nodes_that_have_each_lost_their_index_and_a_piece_mend_each_other` does the first case with real nodes and four pieces. It failed with the fix taken out.
@@ -31,6 +36,9 @@ In `a_piece_without_a_proof_is_taken_from_more_than_f_peers_and_no_fewer`, f lia
 The former expected failure, `a_piece_is_mended_from_its_last_copy_though_nobody_can_prove_it`, has one more line, which lets the puppet's disk prove a copy. The real proof is in the store's `one_copy_mends_a_piece_if_the_rest_of_the_log_proves_it`.
 That rots each piece of three logs, with no index lost, one, or all, and offers two false copies before the true one. It catches the planted bug `piece-mended-on-hearsay`.
 `a_piece_that_one_node_holds_and_none_can_prove_is_mended` does it with real nodes.
+
+`two_pieces_without_an_index_are_mended_from_their_last_copies` was the next expected failure, and is unchanged. In `stores_that_hold_each_piece_once_…`, three stores with no index hold up to 11 pieces in three volumes, each piece on one store,
+in 12 seeds, half of them with a liar. `nodes_that_have_lost_their_index_and_hold_one_piece_each_…` does it with four real nodes.
 
 ## Attempts to break it
 
@@ -59,8 +67,12 @@ A new message, in version 1 of the wire. A piece that nobody can prove is fetche
 
 To try a copy without an index, a node reads and hashes the rest of that volume, which is up to 1.6 GB, on the thread for mending. A liar can have that done once in each try of a piece.
 
+A false copy of the wrong length has the next piece reported as damaged, until a walk finds it sound or it has been fetched. The place of a frame that is served after a walk rests on a peer's word and the frame's checksum.
+So a liar with stolen sensor keys might in theory have a false frame served. That would be one false copy more, on a node that has lost its index. It was not tried.
+
 ## What is left
 
-A node that has lost its index and two pieces cannot prove a copy of either, since each proof needs the other's hash. So a piece with f or fewer copies is not mended if that is so on every node that lacks it, and its holders cannot prove it either.
-The node would have to try copies of several pieces together, and holders would have to find pieces beyond their own damage. That was not tried.
-`known_issue_two_pieces_without_an_index_are_mended_from_their_last_copies` shows it, and [storage.md](../docs/storage.md#damage-and-a-full-disk) says how to copy the bytes by hand.
+Nothing tells a true copy from a false one until all of a proof's copies are true. So the tries grow as the copies of each piece to the power of the pieces, and a node makes 65,536 at most, from the newest copies.
+If all nodes have lost their indexes and several pieces, with f or fewer copies left of each, liars can thus keep those from being mended. That takes 40 liars if a proof needs four such pieces, 256 if it needs two, and one if it needs 18.
+A limit is needed, and a higher one would only move these figures. A cure would need the pieces' roots kept in a further place, which can be lost in turn, or signed by a quorum. That was not tried.
+`known_issue_four_pieces_without_an_index_are_mended_though_fifty_liars_send_copies` shows it, and [storage.md](../docs/storage.md#damage-and-a-full-disk) says how to copy the bytes by hand.
