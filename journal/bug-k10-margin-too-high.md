@@ -42,6 +42,9 @@ By reading, a peer whose round trip is over a second longer than the usual one i
 A third reader went through that mend, by reading and with its test, and found no fault in it. A question that is dropped takes its nonce with it, so a late answer shows nothing, and one that has had its tries is not waited for again.
 By reading, the roll call repeats its probes in the order of the roster, 256 in each 200 ms at most. So if more listed peers than that are silent, later ones are not asked, which errs low.
 
+The abstention was run by its author on four real nodes at rest, asked every 6 s. From 6 s after one node's syncs began to hang, the margin read 0, where `ad12451` gave 1 twice more. While all were sound it read 1,
+but for the first 8 s of the new valley, in which it read 0.
+
 ## What it cost
 
 A status can take a round trip longer in a quiet valley, and a second longer once after a death. A node that is watched probes up to all its peers every 2 s, 64 at a time, and a peer that does not answer five times a second while it would be listed.

@@ -1,6 +1,6 @@
 # O9. On a slow disk, an answer in lines lacks its old receipts, or its first line is late
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -36,7 +36,16 @@ New receipts do not wait for it. The first line still says `overloaded`, so clie
 | The gauge, at 1 s a read | 12.0 s | not run | 12.1 s |
 | `submit`, at 1 s a read | 6.0 s | not run | 6.0 s |
 
+That left two things. A disk whose reads each took under 0.3 s still held up the first line. It is now sent after a second on any disk. The entries that are still sought are `overloaded` in it, and not `waiting`, which would deny that they are logged.
+
+And a search ended with its request, so a client whose wait was shorter than one scan never had its receipt. Python's asks for 4 s, and at 0.7 s a read it had none after 20 s. What a scan finds for a client that has left is now kept,
+and answers the next request for that entry, or one that came during the scan. It is proved again under that request's own seal, from the old path and the nodes in memory, so no answer goes back to an older seal.
+That fails only if the log has meanwhile grown by half of the entry's age or more, and the entry is then sought anew. At most 2,048 entries are kept, and each address keeps one before any keeps two.
+
 ## The test
+
+`a_first_line_comes_at_once_though_reads_are_slow` and `a_client_whose_wait_is_shorter_than_the_search_…` were expected failures, and are unchanged. `what_was_found_for_a_client_that_left_…` checks the newer seal,
+the store's `what_a_scan_found_is_proved_again_…` compares each new path with the disk's, and `a_stranger_that_leaves_many_searches_…` tests the bound.
 
 `an_old_receipt_comes_in_a_later_line_once_a_slow_read_ends`, in `node/tests/api/hung_reads.rs`, was an expected failure. Three more there fail without the fix: `a_slow_disk_gives_its_old_receipt_in_a_later_line`,
 `a_search_that_stalls_…` and `an_answer_with_no_receipt_at_hand_…`. `lines_end_with_the_wait_though_a_read_hangs` guards the other side.
@@ -64,6 +73,10 @@ Neither was run against such lines. What `docs/api.md` says of them agrees with 
 The second reader also checked the changed tests, and they are as strict. The former expected failure lost only its marker and its prefix. The two unit tests in `scanner.rs` passed one deadline for both
 `impatient_at` and `deadline`, and ran no scan, so the argument that they lost had no effect. Their assertions are unchanged.
 
+The early first line had been put off for fear that gauges would hand their runs in again and again. Its author ran four real nodes whose reads took 0.1 s, and 60 Linux gauges with 256 old entries each.
+All 15,360 receipts came in 12 s, with 34 MB in a node at most, against 20 s and 29 MB with `ad12451`. That is one run of each on a busy machine, and thousands of gauges were not tried.
+At 0.7 s a read, a client that asked with a wait of 1 s had its receipt after 4 s, and from `ad12451` none in 20 s.
+
 ## What it cost
 
 On a node whose read hangs, an answer in lines with old entries stays open until `wait_ms` is over. An entry can be `overloaded` in one line and `saved` in a later one, whose seal can be older than those before it.
@@ -71,11 +84,4 @@ On a node whose read hangs, an answer in lines with old entries stays open until
 A gauge that hears `overloaded` hands its run in again after about a second, while its earlier requests stay open. So if the reads of all nodes stall, 150 gauges with backlogs of old entries bring their node to its limit of memory,
 and it closes connections to stay there. New readings were not held up by that.
 
-## What is left
-
-The late first line, on a disk whose reads each take under 0.3 s. `known_issue_a_first_line_comes_at_once_though_reads_are_slow` shows it, and no fix has been tried.
-Now that the search goes on, that line could always be sent after a second. But a gauge that hears `overloaded` soon hands its whole run in again, so that must first be tried with thousands of gauges after an outage.
-
-A search also ends with its request, and the next try starts afresh. So a client whose wait is shorter than one search gets no old receipt from a disk that caches nothing. Python's asks for a wait of 4 s by default.
-At 0.7 s a read it had no receipt after 20 s, from these nodes or from those of `65501da`. With a `patience` of 10 s it had one in 4.2 s.
-`known_issue_a_client_whose_wait_is_shorter_than_the_search_…` shows it. No fix has been tried. A finished scan could answer later requests for the same entry, if it kept its seal.
+What is kept takes up to about 2 MB. A client must come back to the same node for it, before 2,048 other addresses have left searches there.
