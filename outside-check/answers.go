@@ -187,7 +187,8 @@ func (j *Judge) outcomes(e *Event, crowded func(int) bool) {
 			case "not_ready":
 				ok = j.unready(e)
 			case "overloaded": // a wait may have been halved
-				ok = crowded(sensor) || took >= e.Wait/2-1 && !strings.Contains(o.Message, "too many")
+				sought := e.Line > 0 && to <= last && took >= 999 // a line waits only a second for an old receipt
+				ok = crowded(sensor) || (sought || took >= e.Wait/2-1) && !strings.Contains(o.Message, "too many")
 			}
 			j.need(ok, "true-refusals", e, "%s for entry %d of %d, numbers %d to %d of sensor %d, whose last was %d", o.Reason, k+1, len(e.Sent), from, to, sensor, last)
 		}
