@@ -56,6 +56,8 @@ pub struct Gauge<K, S> {
     copy_to: Option<u16>,
     /// The last number in the log, by a node's word. It decides what is sent again, and never what is released.
     logged: u64,
+    /// The last number that the spool held at the start. Any up to it may have been logged long ago.
+    inherited: u64,
     /// When to ask for a receipt. The first is not put off, since it shows whether the numbers are taken.
     receipt_at: Option<Duration>,
 }
@@ -109,7 +111,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     /// A gauge that goes on from what the spool holds.
     pub fn new(settings: Settings, keys: K, spool: S) -> Self {
         let queue = Queue::new(spool);
-        let released = queue.released();
+        let (released, inherited) = (queue.released(), queue.last());
         Self {
             settings,
             keys,
@@ -128,6 +130,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             gap_holds: 0,
             copy_to: None,
             logged: released,
+            inherited,
             receipt_at: Some(Duration::ZERO),
         }
     }
@@ -162,7 +165,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         if let Some(node) = self.copy_to.take().filter(|_| released < last) {
             let head = Head { id: self.id, receipt: None, echo: None };
-            let (_, entries_bytes) = self.write_entries(last, false, datagram);
+            let (_, entries_bytes) = self.write_entries(self.session.handed, last, false, datagram);
             return Some((node, head.prepend(datagram, entries_bytes)));
         }
         if let Some(number) = self.session.hole.take() {
@@ -196,11 +199,10 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         // New nodes are asked for the same receipt. While the log is slow, none of them would have the newest reading's in time.
         let overdue =
             self.request.as_ref().filter(|request| request.wants_receipt && self.retry.failures() > 0);
-        // That does not hold for a number that is known to be logged, whose receipt may take longer than a new one's.
-        let goal = overdue.map(Request::number).filter(|&goal| !self.session.collector.is_overdue(goal));
-        let goal = goal.unwrap_or(last);
-        let is_receipt_due = self.receipt_at.is_some_and(|due| now >= due);
-        let (request, entries_bytes) = self.write_entries(goal, is_receipt_due, datagram);
+        // That does not hold for a number that may be logged already, whose receipt may take longer than a new one's.
+        let is_new = |&goal: &u64| goal > self.inherited && !self.session.collector.is_overdue(goal);
+        let goal = overdue.map(Request::number).filter(is_new).unwrap_or(last);
+        let (request, entries_bytes) = self.write_request(now, goal, datagram);
         let (number, wants_receipt) = (request.number(), request.wants_receipt);
         let ask = |request: &Request| (request.number(), request.wants_receipt);
         if Some(ask(&request)) != self.request.replace(request).as_ref().map(ask) {
@@ -332,8 +334,27 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     }
 
     /// Chooses the next request, which ends at `goal` at the latest, and writes its entries. Returns how many bytes they take.
-    fn write_entries(&self, goal: u64, is_receipt_due: bool, datagram: &mut [u8]) -> (Request, usize) {
-        let (first, last) = (goal.min(self.session.handed + 1), self.queue.last());
+    ///
+    /// A new node challenges the first request for a receipt, and says where its log ends. So a backlog begins with its
+    /// last entry. The others may be logged already, and then need not hold it up while a disk is searched for them.
+    fn write_request(&self, now: Duration, goal: u64, datagram: &mut [u8]) -> (Request, usize) {
+        let is_receipt_due = self.receipt_at.is_some_and(|due| now >= due);
+        let (request, bytes) = self.write_entries(self.session.handed, goal, is_receipt_due, datagram);
+        if request.number() < goal && is_receipt_due && self.session.echo.is_none() {
+            return self.write_entries(goal, goal, is_receipt_due, datagram);
+        }
+        (request, bytes)
+    }
+
+    /// The request for the entries after `handed`, or for `goal` if there is none before it.
+    fn write_entries(
+        &self,
+        handed: u64,
+        goal: u64,
+        is_receipt_due: bool,
+        datagram: &mut [u8],
+    ) -> (Request, usize) {
+        let (first, last) = (goal.min(handed + 1), self.queue.last());
         let shorten =
             |entry: Entry| self.session.base.as_ref().and_then(|base| entry.shortened(base)).unwrap_or(entry);
         let (end, bytes) =
@@ -422,7 +443,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
 
     fn challenged(&mut self, now: Duration, request: &Request, logged: Option<u64>) {
         // The last node may have lied about the log. If this one lies, that costs no more than its own turn.
-        self.session.handed = logged.unwrap_or(u64::MAX).min(self.session.handed).max(self.session.proved);
+        let passed = self.session.handed.max(request.numbers.start() - 1);
+        self.session.handed = logged.unwrap_or(u64::MAX).min(passed).max(self.session.proved);
         self.session.always_needs_echo = !request.wants_receipt;
         let awaited = logged.and_then(|logged| logged.checked_add(1));
         self.session.hole =
