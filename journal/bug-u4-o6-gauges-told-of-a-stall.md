@@ -1,6 +1,6 @@
 # U4, O6. A gauge that was told of a stall asked one node at a time, ever later
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -21,19 +21,27 @@ Nodes that are cut off call the log stalled, as liars can. A gauge that trusted 
 
 Nodes are drawn from each third of the roster in turn, the farthest first, so the first draw leaves any stretch of f neighbours. From the sixth hedge on, a gauge asks four nodes at a time.
 
+That left scattered liars: one betrayed gauge in 27 waited over 5 s, and one in 243 about 13 s. More copies would add to a stalled log's work, and three helpers that lie look just like a stall.
+But a gauge can ask about the log without giving it work. When a reading is 1.7 s old, and again at 2.1 s, it asks a panel of eight nodes for their lag, at the new path `/v1/lag` (`policy/survey.rs`).
+Each that says that the log is moving becomes a helper. In a true stall no correct node says so. A liar that says so draws a copy only to itself, and takes no other's place.
+
+The Python client asked one node at a time, and gave each 4 s, so that one censor made a reading late. It now gives the entry to a second node after 0.9 s, and after 1.5 s to up to seven more if they say that the log is moving (`hedges.py`).
+
 ## The test
 
 `a_sensor_soon_finds_its_way_out_of_a_stretch_that_is_cut_off` and `a_sensor_that_is_told_of_a_stall_asks_a_dozen_nodes_within_twenty_seconds`. `mutants/timing.toml` takes out each part.
+`a_betrayed_sensor_is_served_in_time_though_liars_are_scattered` was an expected failure. The scripted world counts questions about the lag apart from copies, so the older limits on copies stand as they were.
+`however_long_a_stall_lasts_the_same_eight_nodes_are_asked_for_their_lag_twice` limits the questions. Python's tests are `test_liars_in_a_row_do_not_hold_an_entry_up` and `test_a_slow_log_gets_one_copy_of_an_entry`.
 
 ## Attempts to break it
 
 By reading, liars that fill the farthest third get the first draw for certain, but then never the second. In a true outage the wider hedges add copies. After 30 s without a quorum, 22 nodes with 600 gauges resumed in 2.0 s and drained in 1.0 s, in four seeds, as they did at `01c2cc0`.
 
+`no_mix_of_lies_about_the_lag_makes_a_betrayed_sensor_late` has a third lie, the gauge's own node among them, with 20% loss. None, half or all of them call the log stalled. None of its 1,800 gauges had a late reading.
+
 ## What it cost
 
-In a stall of more than 10 s, a gauge asks up to four times as many nodes.
+In a stall of more than 10 s, a gauge asks up to four times as many nodes. In one of over 1.7 s it makes up to 16 small requests, and keeps connections to up to eight more nodes, always the same.
+A node that is not upgraded answers those with 404, and is passed over.
 
-## What is left
-
-Where the bad nodes are scattered, about one betrayed gauge in 27 waits over 5 s, and one in 243 about 13 s. Asking sooner would put more load on a log that has truly stalled than the client's tests allow.
-`known_issue_a_betrayed_sensor_is_served_in_time_though_liars_are_scattered` is the expected failure. The firmware's own policy is unchanged.
+The panel is a sample once f is over 7. If a third of a large valley lie, it has only liars for one gauge in 6,561. That gauge is then served as before, so that a reading is late for fewer than one betrayed gauge in 50,000.

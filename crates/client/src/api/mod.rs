@@ -24,6 +24,8 @@ pub mod path {
     /// which tells a sensor that its request arrived, then one whenever more entries are settled. It ends
     /// when none is waiting or being looked for, or the wait is over. Each line is a whole `Submitted`.
     pub const SUBMIT: &str = "/v1/entries";
+    /// `GET` a [`Submitted`](super::Submitted) that has only the node's lag.
+    pub const LAG: &str = "/v1/lag";
     /// `GET` with a [`LogQuery`](super::LogQuery), for a [`LogPage`](super::LogPage).
     pub const LOG: &str = "/v1/log";
     /// `GET` with a [`FollowQuery`](super::FollowQuery), for an endless stream of [`Page`](super::Page)s,

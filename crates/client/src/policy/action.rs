@@ -17,7 +17,7 @@ pub struct Request {
     pub id: RequestId,
     /// The node.
     pub to: NodeId,
-    /// The entries, in the sensor's order.
+    /// The entries, in the sensor's order. With none, the node is only asked for its lag.
     pub entries: Vec<Entry>,
     /// How long the node should wait for their seal.
     pub wait: Duration,
@@ -28,6 +28,8 @@ pub struct Request {
 pub enum Action {
     /// Send this, and report each answer and the end.
     Send(Request),
+    /// The same for a request with no entries, which only asks for the node's lag.
+    AskLag(Request),
     /// No more answers to this request are wanted.
     Cancel(RequestId),
     /// An entry's fate is known for good.

@@ -56,6 +56,8 @@ pub(crate) struct World {
     pub(crate) submitter: Submitter,
     pub(crate) log: Vec<Entry>,
     pub(crate) sent: Vec<(Duration, Request)>,
+    /// The nodes that were asked for their lag alone.
+    pub(crate) surveyed: Vec<NodeId>,
     /// By number: how long it waited, and its result.
     pub(crate) settled: BTreeMap<u64, (Duration, Result<Receipt, Refused>)>,
     pub(crate) random: SmallRng,
@@ -129,6 +131,7 @@ impl World {
             submitter: Submitter::new(&params, HOME, seed),
             log: Vec::new(),
             sent: Vec::new(),
+            surveyed: Vec::new(),
             settled: BTreeMap::new(),
             random: SmallRng::seed_from_u64(!seed),
             signed: Vec::new(),
@@ -207,6 +210,10 @@ impl World {
                 self.sent.push((self.now, request.clone()));
                 self.travel(request.to, Event::Arrives(request));
             }
+            Action::AskLag(request) => {
+                self.surveyed.push(request.to);
+                self.travel(request.to, Event::Arrives(request));
+            }
             Action::Cancel(id) => self.held.retain(|request| request.id != id),
             Action::Settled { entry, result } => {
                 let wait = self.now - self.signed[entry.number() as usize - 1];
@@ -244,6 +251,7 @@ impl World {
         let answer = match self.acts[request.to.index()] {
             Act::Paused => return,
             Act::Dead => None,
+            _ if request.entries.is_empty() => return self.answer(request, true),
             Act::Swallows => Some(all(Outcome::Waiting, None)),
             Act::Refuses(reason) => Some(all(Outcome::refused(reason), None)),
             Act::ForgesSeals => {

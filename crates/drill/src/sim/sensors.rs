@@ -140,7 +140,7 @@ impl Sensors {
         }
         while let Some(action) = submitter.poll(now) {
             match action {
-                Action::Send(request) => {
+                Action::Send(request) | Action::AskLag(request) => {
                     post.send_for_client(now, request.to, Content::Request(id, request.into()));
                 }
                 Action::Cancel(_) => {}

@@ -18,7 +18,7 @@ use tidewatch_proof::Entry;
 use tokio::time::timeout;
 
 use super::client::CLIENT;
-use super::failure::{Failure, with_status};
+use super::failure::{Failure, NoQuery, with_status};
 use super::run::Run;
 use super::{Api, lines};
 
@@ -59,6 +59,19 @@ pub(super) async fn submit(
     }
     let answer = run.answer().await;
     Ok(with_status(StatusCode::from_u16(answer.status_code()).expect("it is a status code"), answer))
+}
+
+/// How long the log is taking
+///
+/// This is the first line of a submission's answer, with no outcomes. A client whose receipt is overdue can so ask several
+/// nodes whether the log is slow, without giving it more work. It is only the node's word.
+#[utoipa::path(get, path = path::LAG, tag = "submit", responses(
+    (status = 200, description = "The node's `lag_ms`", body = Submitted),
+    (status = 503, description = "The node is starting or catching up", body = Problem),
+))]
+pub(super) async fn lag(State(api): State<Arc<Api>>, _: NoQuery) -> Result<Response, Failure> {
+    api.seal()?;
+    Ok(with_status(StatusCode::OK, Submitted::new(Vec::new(), None).with_lag(api.bridge.lag())))
 }
 
 async fn read_entries(body: Body, patience: Duration) -> Result<Vec<Entry>, Failure> {

@@ -1,9 +1,10 @@
 use std::sync::{Arc, Barrier};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
 use tidewatch_client::api::{BODY_BYTES_MAX, LINES, Outcome, Problem, Reason, Submitted};
-use tidewatch_client::{Client, Http, SealCache, Submitter};
+use tidewatch_client::{Client, Http, Request, RequestId, SealCache, Submitter, Transport};
 use tidewatch_proof::{Entry, Gap, NodeId, Payload, Receipt, SensorId};
 use tidewatch_protocol::Refusal;
 
@@ -51,6 +52,15 @@ fn without_a_seal_an_entry_is_only_ever_waiting() {
     rig.script().sealing = true;
     assert_eq!(receipts(&rig, &answers.next().unwrap())[0].entry, entry[0]);
     assert_eq!(answers.next(), None);
+}
+
+#[tokio::test]
+async fn a_request_with_no_entries_gets_the_nodes_lag() {
+    let rig = Rig::serving();
+    let http = Http::new(rig.valley.roster.clone().into());
+    let request = Request { id: RequestId(1), to: NodeId(0), entries: Vec::new(), wait: Duration::ZERO };
+    let answers = http.submit(request).collect::<Vec<_>>().await;
+    assert_eq!(answers, [Submitted { lag_ms: Some(250), ..Submitted::new(Vec::new(), None) }]);
 }
 
 #[test]

@@ -1,0 +1,56 @@
+//! Asking several nodes for their lag, which costs the log nothing.
+//!
+//! Copies would add to a stalled log's work, so a sensor adds helpers slowly. But liars can call the log stalled too, and
+//! each helper may be one. So just before an entry is late, the sensor asks a panel how the log is doing. Each node that
+//! says that it is moving becomes a helper. In a true stall no correct node says so, and liars draw copies only to themselves.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidewatch_proof::{NodeId, Params};
+
+use super::hedge::is_stall;
+
+/// The most nodes in a panel. If a third of a large valley lie, all of so many do once in 6,561.
+const PANEL_MAX: usize = 8;
+/// The entry's ages at which they are asked. The first helper's receipt has come by then, and there is time for a seal.
+const AGES: [Duration; 2] = [Duration::from_millis(1_700), Duration::from_millis(2_100)];
+
+pub(super) struct Survey {
+    /// One node from each of as many stretches of the valley. They are always the same, so that connections are reused.
+    panel: Vec<NodeId>,
+    faults: usize,
+    /// How often they have been asked since the last receipt.
+    rounds: usize,
+}
+
+/// Whether a node with this lag would have got an entry of this age saved long ago.
+pub(super) fn is_promising(lag: Duration, age: Duration) -> bool {
+    !is_stall(lag) && lag * 2 < age
+}
+
+impl Survey {
+    pub(super) fn new(params: &Params, seed: u64) -> Self {
+        let (size, mut random) =
+            (PANEL_MAX.min(params.faults() + 1), SmallRng::seed_from_u64(seed.swap_bytes()));
+        let edge = |stretch| stretch * params.nodes / size;
+        let draw = |stretch| NodeId(random.random_range(edge(stretch)..edge(stretch + 1)) as u16);
+        Self { panel: (0..size).map(draw).collect(), faults: params.faults(), rounds: 0 }
+    }
+
+    /// When to ask about an entry that was sent at `sent`. There is no need if more nodes have taken it than may lie.
+    pub(super) fn due(&self, sent: Duration, takers: usize) -> Option<Duration> {
+        Some(sent + *AGES.get(self.rounds).filter(|_| takers <= self.faults)?)
+    }
+
+    /// Counts a round, and returns the nodes to ask. Rounds that are overdue together count as one.
+    pub(super) fn fire(&mut self, age: Duration) -> Vec<NodeId> {
+        self.rounds = AGES.iter().filter(|&&due| due <= age).count();
+        self.panel.clone()
+    }
+
+    pub(super) fn end(&mut self) {
+        self.rounds = 0;
+    }
+}
