@@ -68,6 +68,45 @@ def test_only_a_receipt_for_the_very_entry_is_believed(roster, vectors, answers)
     assert (client.submit(entry).to_json(), client.node) == (true, 5)
 
 
+@pytest.mark.parametrize("hold_s", [0.8, 60])
+def test_liars_in_a_row_do_not_hold_an_entry_up(roster, vectors, answers, hold_s):
+    """Each liar sits on the entry for so long. The correct node must be asked before all have let go."""
+    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(25)]
+    true, ended, let_go = vectors["receipts"][0], Event(), []
+    client = Client(roster, node=0, patience=60)
+    *liars, correct = islice(client._order, 9)
+    answers.update({node: lambda: let_go.append(ended.wait(hold_s)) for node in liars})
+    answers[correct] = {**saved(true), "lag_ms": 300}
+    asked = []
+    request = client._request
+    client._request = lambda node, *rest: asked.append((node, len(let_go))) or request(node, *rest)
+    try:
+        assert (client.submit(Entry.from_hex(true["entry"])).to_json(), client.node) == (true, correct)
+    finally:
+        ended.set()
+    assert next(before for node, before in asked if node == correct) < len(liars)
+
+
+def test_a_slow_log_gets_one_copy_of_an_entry(roster, vectors, answers):
+    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(25)]
+    true, surveyed, paths = vectors["receipts"][0], Event(), []
+    answers.update({node: {"lag_ms": 5000} for node in range(1, 25)})
+    answers[0] = lambda: surveyed.wait(60) and saved(true)
+    client = Client(roster, node=0, patience=60)
+    request = client._request
+
+    def note(node, path, *rest):
+        answer = request(node, path, *rest)
+        paths.append(path)
+        if len(paths) == 8:
+            surveyed.set()
+        return answer
+
+    client._request = note
+    client.submit(Entry.from_hex(true["entry"]))
+    assert (paths.count("/v1/lag"), len(paths), client.node) == (7, 9, 0)
+
+
 def test_following_moves_past_false_and_withheld_pages(roster, vectors, answers):
     true = vectors["pages"][0]
     for lie in [{**true, "entries": true["entries"][::-1]}, {**true, "entries": []}, vectors["pages"][1]]:
