@@ -85,7 +85,10 @@ In both of these histories the gauge starts on a spool that holds reading X as n
 
 An entry has no name but its number, so the spools and the logs are equal byte for byte, and no search of the log can tell them apart.
 `a_reading_is_signed_again_though_the_log_holds_another_with_its_time_and_values` builds both, compares them, and holds the gauge to the second's answer.
-It would take a new kind of entry, which names the number that it first had, and a log that refuses a second one of those. A search by the gauge would not do even then:
+Could the program keep more? It was thought that a copy which names its first number would do, but it would lose a reading. Let the spool be lost a second time, and the clock begin afresh again. A new reading with X's time and values is then number 1,
+and the log holds a copy of a number 1 with those. Spool and log are again those of the first history, whatever a copy says of its origin, in its payload or in its signature's nonce.
+`a_reading_is_signed_again_though_an_earlier_life_signed_the_like_of_it_again` builds that. So each reading would need a name that is drawn at random, from a source that the firmware is not given, in a new kind of entry.
+And the log would have to refuse a second entry of that name, for ever. A search by the gauge would not do even then:
 a liar may hold the first copy back, under a number that the log has not reached, and hand it in after the second.
 
 **A wide gap overlaps a saved reading, and for ten minutes only liars answer the gauge.** That is outside the promises, which need 2f + 1 correct nodes. If most of a short list lie, one lap in which the others miss their turns is enough.

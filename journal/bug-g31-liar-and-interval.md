@@ -12,13 +12,18 @@ Between receipts the gauge has only its node's word. To catch the liar within 3 
 
 ## The fix
 
-The liar need not be caught. The gauge hands each reading to f further nodes, until they acknowledge it, so that a correct node has it (`gauge/spread.rs`). It goes to four at most, or to half of a short list.
+The liar need not be caught. The gauge hands each reading to f further nodes, until they acknowledge it, so that a correct node has it (`gauge/spread.rs`). If the list is shorter, it goes to all of that.
+At first it went to four at most, or to half the list, so that five liars in a row still held it. Now it goes to 15 at most, and fewer only if the link cannot carry them.
 The copies wait 1.5 s on a quick link. A correct node has got the reading logged by then, so they cost the valley next to nothing.
-They go to the same nodes each time. A reading that only liars had would hold up all later ones, so fresh choices would hit far more readings.
+They go to the same nodes each time. Those beyond four are [spare](bug-g35-retries-keep-a-valley-slow.md), so a slow valley has no more work than before.
+
+A node that does not answer may be dead, or hidden by a fade. The gauge used to take it for dead, and a reading that only liars had then held up all later ones. Now nothing is done until enough nodes have acknowledged it.
+The gauge asks again after ever longer pauses, and goes on with newer readings meanwhile. A node that says that the log lacks earlier ones gets those too. A liar that says so gains one datagram for each errand, and only while earlier ones are not done.
 
 ## The test
 
-`with_a_receipt_a_minute_a_liar_holds_no_reading_back`, in `crates/firmware/tests/firmware/link.rs`, was an expected failure. `with_a_receipt_a_minute_four_liars_hold_no_reading_back` has 16 nodes.
+`with_a_receipt_a_minute_a_liar_holds_no_reading_back`, in `crates/firmware/tests/firmware/link.rs`, was an expected failure. So were
+`with_a_receipt_a_minute_five_liars_in_a_row_hold_no_reading_back` and `with_a_receipt_a_minute_a_short_fade_leaves_no_reading_to_two_liars_alone`. Others have 15 liars in a list of 16, and fades of up to 8 s.
 
 ## Attempts to break it
 
@@ -29,20 +34,19 @@ With 20% loss and 18 seeds, one liar among four left 3 readings of 450 out of th
 Only one node that has the reading is correct then, and there is time for few tries.
 
 **A second reader found that a fade of a second gave one liar the whole interval again.** If the link was down just while a reading's copies went out, and the liar had acknowledged it, the gauge took the other nodes for dead and passed on.
-Only the liar had that reading, so all later copies waited behind it: 1 reading of 9 was logged. An errand that no node answers is now tried again, with its first reading alone.
+Only the liar had that reading, so all later copies waited behind it: 1 reading of 9 was logged. An errand that no node answers is now tried again.
 `with_a_receipt_a_minute_a_short_fade_leaves_no_reading_to_a_liar_alone` fails without that, and `with_a_receipt_a_minute_copies_that_nobody_answers_do_not_grow` limits its cost.
 The test that was an expected failure is unchanged but for its name.
 
-A third reader moved a fade of 1.1 s over the copies, in 60 seeds with 20% loss. One liar among four held nothing back. Two among seven held all later readings in 2 seeds, and four among 16 in 4, as told below.
+A third reader moved a fade of 1.1 s over the copies, in 60 seeds with 20% loss. One liar among four held nothing back. Two among seven held all later readings in 2 seeds, and four among 16 in 4. That led to the repairs.
 
 ## What it cost
 
-With 16 simulated nodes and 20% loss, a reading takes 2,250 bytes, where it took 1,155. With four scripted nodes and no loss it takes about 170 more.
+With 16 simulated nodes, a quarter of them dead, and 20% loss, a reading takes 2,550 bytes. It took 1,155 with no copies, and 2,260 with four. A valley of 46 nodes or more takes 15 copies, and dead nodes in the list are asked five times for each reading.
 
 ## What is left
 
-In a valley of 16 nodes or more, five liars in a row still hold a gauge's readings. If a third lie and the list is random, that is one gauge in 243. To end it takes a copy for each node that may lie, which is 333 in the largest valley.
-`known_issue_with_a_receipt_a_minute_five_liars_in_a_row_hold_no_reading_back` shows it. On a thin link one liar can still hold new readings while the gauge collects old receipts.
-
-With two liars or more, a fade can still give them the interval. If one of them has acknowledged its copy and the fade hides all correct nodes, the gauge takes those for dead and passes on, and later copies wait behind that reading.
-`known_issue_with_a_receipt_a_minute_a_short_fade_leaves_no_reading_to_two_liars_alone` shows it. It would take a gauge that goes back when a further node says that it lacks an earlier reading. That was not built.
+A gauge that checks no seal must hand a reading to f + 1 nodes. Any f of them could give just the answers of correct nodes and drop it, and the gauge would see the same until its receipt is due.
+A copy takes about 130 bytes, and f is 333 in the largest valley, which no radio link carries. So the gauge stops at 15 copies, or at one for each 1,000 bytes a second, but makes four on any link.
+If a third lie and the list is random, one gauge in 43 million has 16 liars in a row, and one in 243 has five.
+`known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_on_a_thin_link` shows it. On a link of under 8,000 bytes a second, one liar can also hold new readings while the gauge collects old receipts.

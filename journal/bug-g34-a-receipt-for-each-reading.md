@@ -19,9 +19,14 @@ Both the gauge and the node gave a disk a fixed time, and a search ends with its
 The stall is gone. Each node that is left while it says that it is searching doubles the time for the next, and each prompt old receipt halves it. The gauge then sends an elective option, for which a node gives its disk 5 s.
 That is as long as a node gives a disk before it takes it to hang. Other clients keep their 1.5 s. New readings no longer wait behind a request for a number that is known to be logged.
 
+Logged readings in the spool no longer hold new ones back after a restart. A gauge cannot tell a node that searches its disk from one that drops its readings, so it went round about fourteen nodes before it waited for a disk,
+and did so for each datagram of the spool. That took 10 s each time. A backlog now begins with its last entry alone, and the node's challenge says which others it lacks.
+And while the gauge looks for a node, new readings go along with any request for a number from before its start.
+
 ## The test
 
 `nodes_that_all_take_their_whole_wait_for_old_receipts_settle_an_interval`, in `crates/firmware/tests/firmware/link.rs`, was an expected failure. `however_slow_all_disks_are_a_gauge_keeps_up` goes up to 4.9 s.
+`after_a_restart_new_readings_do_not_wait_for_slow_disks` was an expected failure too, and `no_spool_of_logged_readings_holds_new_ones_back_while_disks_are_slow` has spools of 1 to 100.
 The node's half is `the_disk_has_5_s_for_an_old_receipt_if_the_gauge_asks`.
 
 ## Attempts to break it
@@ -45,11 +50,9 @@ A like trial, in a log of 20,030 entries, gave the same times before and after t
 ## What it cost
 
 After slow disks or an outage, a liar can hold an old receipt for over 5 s, where it had 1.5 s, and for longer while it gives others, until it has needed 64 repeats too many. Nodes that are not upgraded ignore the option.
+Readings are reported in order, so a new one that is in the log is called saved only once the disks have given the older receipts.
 
 ## What is left
-
-A gauge cannot tell a node that searches its disk from one that drops its readings. So it goes round about fourteen nodes before it waits for a disk, and does so again for each datagram of logged readings in its spool.
-That takes 10 s each time, and without an interval new readings wait behind those. `known_issue_after_a_restart_new_readings_do_not_wait_for_slow_disks` shows it.
 
 The aim of 250 bytes cannot be met with this log. After an interval, the gauge must tell a log that holds its reading N from one that holds a rival N of an earlier life, which a liar handed in. All its later readings can be the same in both,
 so no chain of hashes in them helps. Only the path from that leaf to a sealed root differs, and in a busy valley two readings of one gauge share none of its twelve lowest hashes, which take 384 bytes.

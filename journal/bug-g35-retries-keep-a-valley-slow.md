@@ -1,6 +1,6 @@
 # G35. Radio gauges' retries keep a busy valley slow
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -22,16 +22,29 @@ Each settled reading paid for a round of hedges, however late it was. And hedges
 - A late reading pays for only a quarter of a round.
 - A reading that is 6 s old when it becomes the oldest is not hedged.
 
+Those three left the valley where the copies come and go, with a p99 of 3 to 10 s. And they caused a new bug: just after a slow spell, five censors in a row delayed a reading by 9 s.
+A gauge cannot tell a slow valley from liars, but a correct node knows which it is. So the choice has moved to the nodes:
+
+- Copies and hedges are marked as spare. A node refuses those unchecked while its lag is over 0.9 s and other requests wait.
+- So a gauge can afford to ask enough nodes about every late reading. Hedges need not be paid for until those that have answered outnumber a third of the list.
+- If its readings are slow and all that answered have refused, the gauge stays with its node and asks that again, so that one node works on each reading. One node that takes the hedge ends that.
+
 ## The test
 
 In `crates/firmware/tests/firmware/link.rs`, these fail without the fix: `in_a_slow_valley_a_gauge_that_looks_for_a_node_soon_sends_no_more_copies`,
 `where_hedges_save_no_reading_in_time_few_are_made` and `a_reading_that_is_twice_too_late_when_its_turn_comes_is_not_hedged`.
 
+`after_a_slow_spell_five_liars_in_a_row_delay_no_receipt_by_over_3_s` was an expected failure, and so was the simulator's `radio_gauges_let_slow_processors_recover_from_a_pause`, with its 31 seeds.
+New are `in_a_valley_that_says_that_it_is_slow_one_node_works_on_each_reading`, `liars_cannot_make_a_gauge_wait_for_a_valley_that_is_slow_no_longer`, `a_valley_that_stays_slow_does_not_excuse_a_liar_for_long`,
+and the node's `a_spare_copy_of_a_new_entry_is_refused_only_while_requests_wait_for_a_slow_log`.
+
 ## Attempts to break it
+
+### The first three mends
 
 These are p50s of the last 12 s of simulated runs with 1,000 gauges and 20% loss on their links, after a pause of 3 s. The middle column has the last two mends and not the first.
 
-| Valley | `65501da` | Hedges and copies | Now |
+| Valley | `65501da` | Hedges and copies | All three |
 |---|--:|--:|--:|
 | 4 nodes, 42 times as slow | 0.6 s | 5.8 s | 0.6 s |
 | 44 times, in three seeds | 4.7 to 7.5 s | 8.2 to 9.7 s | 0.8 to 1.6 s |
@@ -51,14 +64,15 @@ Censors then made 12 readings of 100 late, the worst taking 9 s, and 96 at five 
 
 The fix had also raised the limit of `an_outage_brings_no_storm_and_the_backlog_follows` from 60 requests to 480, for no reason that was given. It is 60 again, and the test passes.
 
+### Spare requests
+
+TABLE
+
+- **An idle node's lag is that of its last round,** however long ago. Such nodes would have refused hedges in a valley that was quick again. So a node refuses only while other requests wait.
+- **A censor was excused for 7.5 s** in the first form, in a valley that stayed slow, and three readings were late by it. A node now has half as long again as readings have lately taken.
+- Four nodes at 50 times were still draining 35 s after the pause in most seeds, with a p50 of 0.8 to 6.6 s. Wired gauges had 7.2 to 8.4 s then, so that is not the radio gauges' doing.
+
 ## What it cost
 
-A gauge takes 16 bytes more, so C code must be built again with the new header. `radio-outage` has a p99 of 1.4 to 1.7 s in six seeds, where it had 1.2 to 1.5 s.
-
-## What is left
-
-The valley now settles where the copies come and go, with a p99 of 3 to 5 s, and one with less to spare stays slower than that. On slow links, hedges still cost such a valley about a second at p50.
-`known_issue_radio_gauges_let_slow_processors_recover_from_a_pause` shows it. A gauge with a `receipt_interval` still sends its copies.
-It would take a gauge that waits longer for a seal when all nodes are slow. A fixed wait of 6 s ended the overload, but had a p99 of 6.7 s through loss.
-
-The fix itself lets liars in a row delay the first readings after a slow spell, until the gauge has walked past them. `known_issue_after_a_slow_spell_five_liars_in_a_row_delay_no_receipt_by_over_3_s` shows it, and passes with the copies left on.
+The gauge takes 4,880 bytes, where it took 4,504, so C code must be built again with the new header. There is one more elective option, which nodes that are not upgraded ignore.
+Where seals take over 1.5 s, a reading takes a third to a half more bytes on its link, for the hedges that are refused. If a gauge's node begins to censor in such a valley, one reading waits about two and a half times as long as the others.

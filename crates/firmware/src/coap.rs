@@ -19,8 +19,10 @@ const URI_PATH: u8 = 11;
 const ECHO: u8 = 252;
 /// Asks the node to give its disk 5 s. It is elective, and in the range for experiments.
 const PATIENCE: u16 = 65_000;
+/// Says that other nodes have been given the entries, so that one whose log lags may refuse them. It is elective too.
+const SPARE: u16 = 65_002;
 const PAYLOAD_MARKER: u8 = 0xff;
-/// The header, a token, the four options and the payload's marker.
+/// The header, a token, four options and the payload's marker.
 const HEAD_BYTES_MAX: usize = 4 + 2 + 9 + 2 + 10 + 3 + 1;
 
 /// What a request has room for.
@@ -34,6 +36,8 @@ pub(crate) struct Head {
     pub(crate) id: u16,
     pub(crate) receipt: Option<ReceiptRequest>,
     pub(crate) echo: Option<Echo>,
+    /// Whether the entries are a further copy. Such a request is never patient.
+    pub(crate) is_spare: bool,
 }
 
 pub(crate) struct ReceiptRequest {
@@ -96,9 +100,10 @@ impl Head {
             extend(&echo);
             option = ECHO;
         }
-        if self.receipt.as_ref().is_some_and(|receipt| receipt.is_patient) {
+        let is_patient = self.receipt.as_ref().is_some_and(|receipt| receipt.is_patient);
+        if let Some(last) = is_patient.then_some(PATIENCE).or(self.is_spare.then_some(SPARE)) {
             extend(&[14 << 4]);
-            extend(&(PATIENCE - u16::from(option) - 269).to_be_bytes());
+            extend(&(last - u16::from(option) - 269).to_be_bytes());
         }
         extend(&[PAYLOAD_MARKER]);
         datagram.copy_within(..entries_bytes, length);

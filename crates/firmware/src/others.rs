@@ -8,14 +8,16 @@ use core::ops::RangeInclusive;
 use crate::coap::{Answer, Echo, Response};
 
 /// The nodes whose Echo values are kept, each at its place in the list modulo this.
-const PEERS_MAX: usize = 16;
+pub(crate) const PEERS_MAX: usize = 16;
+/// An errand has a message ID for each form of its request: before and after a challenge, and each as a repair.
+pub(crate) const ERRAND_IDS: u16 = 4;
 
 #[derive(Default)]
 pub(crate) struct Others {
     peers: [Peer; PEERS_MAX],
     /// The first and the last number of the errand.
     numbers: (u64, u64),
-    /// Its message ID. After a challenge it has the next.
+    /// Its first message ID.
     id: u16,
     /// The node that was dealt it last.
     pub(crate) cursor: u16,
@@ -26,6 +28,10 @@ struct Peer {
     node: u16,
     echo: Option<Echo>,
     has_challenged: bool,
+    /// Whether it has given an answer other than a challenge.
+    has_answered: bool,
+    is_spare: bool,
+    lacks: Option<u64>,
     stage: Stage,
 }
 
@@ -44,6 +50,10 @@ pub(crate) struct Call {
     pub(crate) node: u16,
     pub(crate) id: u16,
     pub(crate) echo: Option<Echo>,
+    /// Whether a node whose log lags may refuse it.
+    pub(crate) is_spare: bool,
+    /// For a repair, the first number that the node lacks. It has the errand's own.
+    pub(crate) lacks: Option<u64>,
 }
 
 impl Others {
@@ -51,14 +61,14 @@ impl Others {
         self.numbers.0..=self.numbers.1
     }
 
-    /// Drops the last errand for a new one, which takes this message ID and the next.
+    /// Drops the last errand for a new one, which takes the message IDs from this one on.
     pub(crate) fn begin(&mut self, numbers: RangeInclusive<u64>, id: u16) {
         (self.numbers, self.id) = (numbers.into_inner(), id);
         self.peers = self.peers.map(|Peer { node, echo, .. }| Peer { node, echo, ..Peer::default() });
     }
 
     /// Deals the errand to the next node that has not done it, other than the gauge's `own`.
-    pub(crate) fn deal(&mut self, own: u16, nodes: u16) {
+    pub(crate) fn deal(&mut self, own: u16, nodes: u16, is_spare: bool) {
         for _ in 0..nodes {
             self.cursor = (self.cursor + 1) % nodes;
             let (node, peer) = (self.cursor, &mut self.peers[usize::from(self.cursor) % PEERS_MAX]);
@@ -66,7 +76,7 @@ impl Others {
                 *peer = Peer { node, ..Peer::default() };
             }
             if node != own && matches!(peer.stage, Stage::Idle | Stage::Sent) {
-                return peer.stage = Stage::Due;
+                return (peer.stage, peer.is_spare) = (Stage::Due, is_spare);
             }
         }
     }
@@ -80,17 +90,21 @@ impl Others {
     pub(crate) fn next_call(&mut self) -> Option<Call> {
         let peer = self.peers.iter_mut().find(|peer| peer.stage == Stage::Due)?;
         peer.stage = Stage::Sent;
-        Some(Call { node: peer.node, id: self.id.wrapping_add(peer.has_challenged.into()), echo: peer.echo })
+        let Peer { node, echo, is_spare, lacks, has_challenged, .. } = *peer;
+        let id = self.id.wrapping_add(u16::from(has_challenged) + 2 * u16::from(lacks.is_some()));
+        Some(Call { node, id, echo, is_spare, lacks })
     }
 
     /// Whether this answers the errand. If it is the node's first challenge, the request is due again.
     pub(crate) fn hear(&mut self, node: u16, response: &Response) -> bool {
         let peer = &mut self.peers[usize::from(node) % PEERS_MAX];
-        let is_heard =
-            peer.node == node && peer.stage == Stage::Sent && response.id.wrapping_sub(self.id) <= 1;
+        let form = response.id.wrapping_sub(self.id) / 2;
+        let is_heard = peer.node == node && peer.stage == Stage::Sent && form == peer.lacks.is_some().into();
         if is_heard {
             peer.echo = response.echo.or(peer.echo);
-            if matches!(response.answer, Answer::Challenge(_)) && !peer.has_challenged {
+            if !matches!(response.answer, Answer::Challenge(_)) {
+                peer.has_answered = true;
+            } else if !peer.has_challenged {
                 (peer.has_challenged, peer.stage) = (true, Stage::Due);
             }
         }
@@ -104,7 +118,22 @@ impl Others {
         peer.echo
     }
 
-    pub(crate) fn count_done(&self) -> usize {
-        self.peers.iter().filter(|peer| peer.stage == Stage::Done).count()
+    /// The node is due the numbers from `first` on that come before the errand's. Returns false if it was so already.
+    pub(crate) fn repair(&mut self, node: u16, first: u64) -> bool {
+        let peer = &mut self.peers[usize::from(node) % PEERS_MAX];
+        let is_new = peer.lacks.is_none();
+        if is_new {
+            (peer.lacks, peer.stage) = (Some(first), Stage::Due);
+        }
+        is_new
+    }
+
+    pub(crate) fn count_answered(&self) -> usize {
+        self.peers.iter().filter(|peer| peer.has_answered).count()
+    }
+
+    /// How many have done the errand, other than the gauge's `own`.
+    pub(crate) fn count_done(&self, own: u16) -> usize {
+        self.peers.iter().filter(|peer| peer.node != own && peer.stage == Stage::Done).count()
     }
 }

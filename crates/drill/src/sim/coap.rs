@@ -41,7 +41,7 @@ impl Coap {
         post: &mut Post,
     ) {
         let peer = SocketAddr::from((Ipv4Addr::from_bits(caller.sensor.0), 0));
-        self.gate.is_serving = engine.phase() == Phase::Serving;
+        (self.gate.is_serving, self.gate.lag) = (engine.phase() == Phase::Serving, engine.lag(now));
         let mut job = match self.gate.admit(now, peer, datagram) {
             Ok(job) => job,
             Err(answer) => return caller.answer(now, answer, post),

@@ -4,12 +4,16 @@
 //! the log, so any correct node can seal it alone. A hedge can only settle that reading as saved, and ends at twice the
 //! promised time, since later readings wait for it too. So it cannot hold a gauge up, and an outage or a backlog is left to
 //! the usual retries.
+//!
+//! A gauge cannot tell a slow valley from liars, and hedges would keep a slow valley slow. But a correct node knows which it
+//! is. So hedges are marked as spare, and a node whose log lags refuses them before it does any work on them.
 
 use core::time::Duration;
 
 use super::{Gauge, Session, Verdict, slot};
 use crate::coap::{Answer, Head, ReceiptRequest, Response};
 use crate::collector::Question;
+use crate::others::PEERS_MAX;
 use crate::retry::SEAL_WAIT;
 use crate::{Keys, REQUEST_BYTES_MAX, Spool};
 
@@ -31,6 +35,8 @@ const ROUNDS_MAX: u32 = 12;
 const SHARES_PER_ROUND: u32 = 4;
 /// Once so many readings in a row have been slow, the valley is taken to be so, and not some of its nodes.
 const SLOW_RUN_MIN: u32 = 3;
+/// So many rounds for a reading need not be paid for, while all that have answered may be liars.
+const FREE_ROUNDS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Hedge {
@@ -45,6 +51,14 @@ pub(super) struct Hedge {
     debt: u32,
     /// How many readings in a row have taken over half the promised time.
     slow_run: u32,
+    /// The longest that readings have lately taken. It fades with each.
+    usual_wait: Duration,
+    /// The free rounds that the oldest reading has had.
+    free_rounds: u32,
+    /// Whether a node has taken the present errand, and so does not find the log slow.
+    is_taken: bool,
+    /// Until when it holds that all which answered the last errand have refused it.
+    refused_until: Duration,
 }
 
 /// How long a reading may be left to the gauge's own node, on a link with this wait for an answer.
@@ -64,12 +78,28 @@ impl Hedge {
             (self.seen < number + WAITING_MAX).then_some(self.seen_at[(number % WAITING_MAX) as usize]);
         let is_within = |span| seen_at.is_some_and(|seen_at| now <= seen_at + span);
         self.debt = self.debt.saturating_sub(if is_within(PROMISE) { SHARES_PER_ROUND } else { 1 });
+        let wait = seen_at.map_or(Duration::ZERO, |seen_at| now.saturating_sub(seen_at));
+        self.usual_wait = wait.max(self.usual_wait * 3 / 4);
         self.slow_run = if is_within(PROMISE / 2) { 0 } else { self.slow_run.saturating_add(1) };
-        (self.round_at, self.oldest_at) = (Duration::ZERO, now);
+        (self.round_at, self.oldest_at, self.free_rounds) = (Duration::ZERO, now, 0);
+    }
+
+    fn is_refused(&self) -> bool {
+        !self.refused_until.is_zero()
+    }
+
+    fn can_pay(&self) -> bool {
+        self.debt <= (ROUNDS_MAX - 1) * SHARES_PER_ROUND
     }
 
     pub(super) fn is_valley_slow(&self) -> bool {
         self.slow_run >= SLOW_RUN_MIN
+    }
+
+    /// How long the gauge's own node may take over a receipt, if both the gauge and further nodes find the valley slow. To go
+    /// from node to node would then only make each of them work on each reading. It may be a liar all the same.
+    pub(super) fn excuse(&self, now: Duration) -> Option<Duration> {
+        (self.is_valley_slow() && now < self.refused_until).then(|| self.usual_wait * 3 / 2)
     }
 }
 
@@ -82,7 +112,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             && (oldest..oldest + WAITING_MAX).contains(&self.hedge.seen)
             && self.hedge.seen - oldest < u64::from(self.settings.bytes_per_s / BYTES_PER_S_EACH)
             && self.verdicts[slot(oldest)].is_none()
-            && self.hedge.debt <= (ROUNDS_MAX - 1) * SHARES_PER_ROUND
+            && (self.hedge.can_pay() || self.free_width() > 0)
             && 2 * wait + SEAL_WAIT <= PROMISE;
         // On a slow link the head start is short, so the gauge waits for the first answer that is missing.
         let is_acknowledged = self.retry.is_acknowledged() || oldest <= self.session.proved;
@@ -90,7 +120,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let seen_at = self.hedge.seen_at[(oldest % WAITING_MAX) as usize];
         let due =
             self.hedge.round_at.max(self.hedge.oldest_at).max(seen_at + head_start(wait).max(answer_due));
-        (is_wanted && due < seen_at + 2 * PROMISE && !self.retry.is_in_outage()).then_some(due)
+        // A gauge that stays with its node for the valley's sake asks anew for each reading whether that is still slow.
+        let is_due = due < seen_at + 2 * PROMISE || self.hedge.is_refused() && self.free_width() > 0;
+        (is_wanted && is_due && !self.retry.is_in_outage()).then_some(due)
     }
 
     pub(super) fn poll_hedge(
@@ -106,12 +138,20 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         if self.hedge_at().is_some_and(|due| due <= now) {
             if self.hedge.round_at.is_zero() {
                 self.begin_errand(oldest..=oldest);
+                self.hedge.is_taken = false;
             }
+            let is_young = now < self.hedge.seen_at[(oldest % WAITING_MAX) as usize] + 2 * PROMISE;
+            let width = if self.hedge.can_pay() && is_young {
+                self.hedge.debt += SHARES_PER_ROUND;
+                self.others.deal_again();
+                2.max((self.settings.answer_wait.as_millis() / SPAN_PER_NODE.as_millis()) as usize)
+            } else {
+                let width = self.free_width();
+                self.hedge.free_rounds += 1;
+                width
+            };
             self.hedge.round_at = now + self.settings.answer_wait;
-            self.hedge.debt += SHARES_PER_ROUND;
-            self.others.deal_again();
-            let width = 2.max(self.settings.answer_wait.as_millis() / SPAN_PER_NODE.as_millis());
-            (0..width).for_each(|_| self.others.deal(self.retry.node(), self.settings.addresses));
+            (0..width).for_each(|_| self.others.deal(self.retry.node(), self.settings.addresses, true));
         }
         let call = self.others.next_call().filter(|_| self.is_hedged(oldest))?;
         let entry = self.queue.read(oldest)?;
@@ -121,12 +161,20 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             Some(ReceiptRequest { question: Question::Receipt, token, known_index, is_patient: false });
         Some((
             call.node,
-            Head { id: call.id, receipt, echo: call.echo }.prepend(datagram, entry.bytes().len()),
+            Head { id: call.id, receipt, echo: call.echo, is_spare: call.is_spare }
+                .prepend(datagram, entry.bytes().len()),
         ))
     }
 
     /// A node that proves the reading before the gauge's own has done so takes its place.
     pub(super) fn take_hedged(&mut self, now: Duration, node: u16, response: &Response) {
+        match response.answer {
+            Answer::Acknowledged(_) => {
+                (self.hedge.is_taken, self.hedge.refused_until) = (true, Duration::ZERO)
+            }
+            Answer::Unavailable if !self.hedge.is_taken => self.hedge.refused_until = now + 2 * PROMISE,
+            _ => {}
+        }
         let number = self.queue.released() + 1;
         let (Answer::Proof(_, proof), true) = (&response.answer, self.is_hedged(number)) else { return };
         let (echo, Some(entry)) = (self.others.finish(node), self.queue.read(number)) else { return };
@@ -141,6 +189,21 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         self.session = Session { handed: number, proved: number, collector, echo, ..Session::default() };
         (self.logged, self.session.base, self.request) = (self.logged.max(number), Some(entry), None);
         self.retry.adopt(node);
+    }
+
+    /// How many nodes a free round asks: enough to get past a third of the list, as far as the link has room for receipts.
+    fn free_width(&self) -> usize {
+        if self.hedge.free_rounds >= FREE_ROUNDS {
+            return 0;
+        }
+        let oldest = self.queue.released() + 1;
+        let answered = if self.is_hedged(oldest) { self.others.count_answered() } else { 0 };
+        // The gauge passes one liar in time by moving on, unless it stays.
+        let wanted = usize::from(self.settings.addresses).min(PEERS_MAX).saturating_sub(2) * 3 / 7;
+        let wanted = wanted.max(usize::from(self.hedge.is_refused()));
+        let room = u64::from(self.settings.bytes_per_s / BYTES_PER_S_EACH)
+            / (self.hedge.seen.saturating_sub(oldest) + 1);
+        (wanted.saturating_sub(answered) as u64).min(room) as usize
     }
 
     fn is_hedged(&self, oldest: u64) -> bool {

@@ -18,7 +18,7 @@ use self::spread::Spread;
 use crate::coap::{self, Answer, ENTRIES_BYTES_MAX, Echo, Head, ReceiptRequest, Response};
 use crate::collector::{Ask, Collector, Overdue, Question};
 use crate::doubt::Doubt;
-use crate::others::Others;
+use crate::others::{ERRAND_IDS, Others};
 use crate::queue::Queue;
 use crate::retry::{PAUSE_MAX, Retry, SEAL_WAIT};
 use crate::{
@@ -164,14 +164,14 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             self.receipt_at.get_or_insert(now + self.settings.receipt_interval);
         }
         if let Some(node) = self.copy_to.take().filter(|_| released < last) {
-            let head = Head { id: self.id, receipt: None, echo: None };
+            let head = Head { id: self.id, receipt: None, echo: None, is_spare: true };
             let (_, entries_bytes) = self.write_entries(self.session.handed, last, false, datagram);
             return Some((node, head.prepend(datagram, entries_bytes)));
         }
         if let Some(number) = self.session.hole.take() {
             let gap = self.gap(number);
             datagram[..gap.bytes().len()].copy_from_slice(gap.bytes());
-            let head = Head { id: self.next_id(), receipt: None, echo: self.session.echo };
+            let head = Head { id: self.next_id(), receipt: None, echo: self.session.echo, is_spare: false };
             return Some((self.retry.node(), head.prepend(datagram, gap.bytes().len())));
         }
         match self.next_ask(now) {
@@ -219,7 +219,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             known_index: self.verifier.index(),
             is_patient: self.session.collector.is_patient(),
         };
-        let head = Head { id: self.id, receipt: wants_receipt.then_some(receipt), echo };
+        let head = Head { id: self.id, receipt: wants_receipt.then_some(receipt), echo, is_spare: false };
         Some((self.retry.node(), head.prepend(datagram, entries_bytes)))
     }
 
@@ -371,7 +371,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let known_index = self.verifier.index().filter(|_| question == Question::Receipt);
         let is_patient = self.session.collector.is_patient();
         let receipt = Some(ReceiptRequest { question, token: number as u16, known_index, is_patient });
-        Head { id, receipt, echo: self.session.echo }.prepend(datagram, entry.bytes().len())
+        Head { id, receipt, echo: self.session.echo, is_spare: false }.prepend(datagram, entry.bytes().len())
     }
 
     fn next_id(&mut self) -> u16 {
@@ -380,7 +380,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     }
 
     fn begin_errand(&mut self, numbers: RangeInclusive<u64>) {
-        let [id, _] = [self.next_id(), self.next_id()];
+        let [id, ..] = [(); ERRAND_IDS as usize].map(|()| self.next_id());
         self.others.begin(numbers, id);
     }
 
@@ -429,6 +429,9 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (_, None) => {}
             (Answer::Acknowledged(_), Some(request)) if request.wants_receipt => {
                 let collector = &self.session.collector;
+                if let Some(span) = self.hedge.excuse(now) {
+                    self.retry.stay(now, span);
+                }
                 self.retry.acknowledge(now, collector.is_overdue(request.number()), collector.disk_wait());
             }
             (Answer::Acknowledged(logged), Some(request)) => self.acknowledged(now, request.numbers, logged),

@@ -2,29 +2,45 @@
 //!
 //! Between receipts the gauge has only its node's word, and checking a seal is what an interval is there to avoid.
 //! The copies wait until a correct node would have got the reading logged, so that they cost the valley next to nothing.
+//!
+//! A node that does not answer may be dead, or hidden by a fade. So the gauge goes on to newer readings, but takes nothing
+//! for done until enough nodes have it. A node that then says that the log lacks earlier ones gets those too: a *repair*.
 
 use core::time::Duration;
 
 use super::Gauge;
 use super::hedge::head_start;
 use crate::coap::{Answer, Head, Response};
-use crate::retry::TRIES_TRUSTED;
+use crate::others::PEERS_MAX;
 use crate::{Keys, REQUEST_BYTES_MAX, Spool};
 
-/// The most further nodes. If a third of a large valley lie, one gauge in 243 has five liars in a row.
-const COPIES_MAX: usize = 4;
+/// So many copies are made on any link, and are not marked as spare, so that nodes take them however their logs lag.
+const COPIES_SURE: usize = 4;
+/// A link must carry this for each copy beyond that. A round of them then takes an eighth of a second.
+const BYTES_PER_S_EACH: u32 = 1_000;
+/// So many rounds of an errand are an answer's wait apart. The pause then doubles with each.
+const ROUNDS_QUICK: u32 = 4;
+/// An errand has so many rounds before newer readings may take its place.
+const ROUNDS_MIN: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Spread {
-    /// The last number that enough nodes have.
+    /// The last number that enough nodes have, with all before it.
     done: u64,
+    /// What that will be once enough have acknowledged the present errand. A repair may not have had room for all.
+    goal: u64,
     /// When the readings after the present errand's are to be spread.
     next_at: Option<Duration>,
-    /// How many rounds the present errand has had, and when its next is due.
+    /// How many rounds the present errand has had, when its next is due, and from when on it may be dropped.
     rounds: u32,
     round_at: Option<Duration>,
-    /// Whether no node answered the last errand. The next then has only its first reading, to spare the link.
-    is_unheard: bool,
+    kept_until: Duration,
+}
+
+impl Spread {
+    fn errand_at(&self) -> Option<Duration> {
+        self.next_at.map(|at| if self.round_at.is_some() { at.max(self.kept_until) } else { at })
+    }
 }
 
 impl<K: Keys, S: Spool> Gauge<K, S> {
@@ -33,7 +49,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let oldest = self.queue.released() + 1;
         let is_collecting = oldest <= self.session.proved || self.session.collector.is_overdue(oldest);
         let is_full = self.is_thin() && is_collecting;
-        self.spread.round_at.or(self.spread.next_at).filter(|_| !self.retry.is_in_outage() && !is_full)
+        let due = self.spread.round_at.into_iter().chain(self.spread.errand_at()).min();
+        due.filter(|_| !self.retry.is_in_outage() && !is_full)
     }
 
     pub(super) fn poll_spread(
@@ -41,67 +58,72 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         now: Duration,
         datagram: &mut [u8; REQUEST_BYTES_MAX],
     ) -> Option<(u16, usize)> {
-        let last = self.queue.last();
+        let (last, own) = (self.queue.last(), self.retry.node());
+        let is_done = self.others.count_done(own) >= self.copies() && self.session.handed >= self.spread.goal;
+        if self.spread.round_at.take_if(|_| is_done).is_some() {
+            self.spread.done = self.spread.done.max(self.spread.goal);
+        }
         self.spread.done = self.spread.done.max(self.session.proved).max(self.queue.released()).min(last);
-        let numbers = self.others.numbers();
-        self.spread.round_at.take_if(|_| !numbers.contains(&(self.spread.done + 1)));
-        let covered = if self.spread.round_at.is_some() { *numbers.end() } else { self.spread.done };
+        let (done, (first, end)) = (self.spread.done, self.others.numbers().into_inner());
+        self.spread.round_at.take_if(|_| end <= done || end > last);
+        let covered = if self.spread.round_at.is_some() { end } else { done };
         let next_at = self.spread.next_at.unwrap_or(now + head_start(self.settings.answer_wait));
         self.spread.next_at = Some(next_at).filter(|_| covered < last && self.copies() > 0);
         if self.spread_at().is_some_and(|due| due <= now) {
-            self.begin_round(now, datagram);
+            if self.spread.errand_at().is_some_and(|due| due <= now) {
+                self.begin_spread(now, covered + 1, datagram);
+            }
+            self.begin_round(now);
             return self.poll_spread(now, datagram);
         }
         let call = self.others.next_call().filter(|_| self.spread.round_at.is_some())?;
-        let (_, entries_bytes) = self.write_copies(*numbers.end(), datagram);
-        Some((
-            call.node,
-            Head { id: call.id, receipt: None, echo: call.echo }.prepend(datagram, entries_bytes),
-        ))
+        let (from, to) = match call.lacks.filter(|_| done + 1 < first) {
+            Some(lacks) => (lacks.max(done + 1), first - 1),
+            None => (first.max(done + 1), end),
+        };
+        let (written, entries_bytes) = self.write_copies(from, to, datagram);
+        if written < to {
+            self.spread.goal = self.spread.goal.min(written);
+        }
+        let head = Head { id: call.id, receipt: None, echo: call.echo, is_spare: call.is_spare };
+        Some((call.node, head.prepend(datagram, entries_bytes)))
     }
 
     pub(super) fn take_spread(&mut self, node: u16, response: &Response) {
-        if matches!(response.answer, Answer::Acknowledged(_)) {
+        let Answer::Acknowledged(logged) = response.answer else { return };
+        let lacks = logged.unwrap_or(u64::MAX).max(self.spread.done).saturating_add(1);
+        if !(lacks < *self.others.numbers().start() && self.others.repair(node, lacks)) {
             self.others.finish(node);
         }
-        if self.others.count_done() >= self.copies() && self.spread.round_at.take().is_some() {
-            (self.spread.done, self.spread.is_unheard) = (*self.others.numbers().end(), false);
+    }
+
+    fn begin_spread(&mut self, now: Duration, first: u64, scratch: &mut [u8]) {
+        let (end, _) = self.write_copies(first, self.queue.last(), scratch);
+        self.begin_errand(first..=end);
+        // The same nodes each time: with fresh choices, more readings would meet only liars and dead nodes at first.
+        (self.others.cursor, self.spread.rounds, self.spread.goal) = (self.retry.node(), 0, end);
+        self.spread.kept_until = now + self.settings.answer_wait * ROUNDS_MIN;
+        self.spread.next_at.take_if(|_| end == self.queue.last());
+    }
+
+    fn begin_round(&mut self, now: Duration) {
+        self.spread.rounds += 1;
+        let doublings = self.spread.rounds.checked_sub(ROUNDS_QUICK).map_or(0, |late| late + 2);
+        self.spread.round_at = Some(now + self.settings.answer_wait * 2u32.saturating_pow(doublings));
+        for copy in self.others.count_done(self.retry.node())..self.copies() {
+            self.others.deal(self.retry.node(), self.settings.addresses, copy >= COPIES_SURE);
         }
     }
 
-    fn begin_round(&mut self, now: Duration, scratch: &mut [u8]) {
-        if self.spread.round_at.is_none() {
-            let goal = if self.spread.is_unheard { self.spread.done + 1 } else { self.queue.last() };
-            let (end, _) = self.write_copies(goal, scratch);
-            self.begin_errand(self.spread.done + 1..=end);
-            // The same nodes each time: a reading that only liars had would hold up all later ones.
-            (self.others.cursor, self.spread.rounds) = (self.retry.node(), 0);
-            self.spread.next_at.take_if(|_| end == self.queue.last());
-        } else if self.spread.rounds == TRIES_TRUSTED {
-            // If none has answered, or its own node fails it too, the link may be down, and the gauge starts afresh.
-            // If not, too few others are alive.
-            self.spread.is_unheard = self.others.count_done() == 0;
-            if self.spread.is_unheard {
-                self.spread.next_at = Some(now + head_start(self.settings.answer_wait));
-            } else if self.retry.failures() == 0 {
-                self.spread.done = *self.others.numbers().end();
-            }
-            return self.spread.round_at = None;
-        }
-        (self.spread.rounds, self.spread.round_at) =
-            (self.spread.rounds + 1, Some(now + self.settings.answer_wait));
-        for _ in self.others.count_done()..self.copies() {
-            self.others.deal(self.retry.node(), self.settings.addresses);
-        }
+    /// Writes the entries of these numbers, as far as they fit. Returns the last number and their bytes.
+    fn write_copies(&self, first: u64, last: u64, datagram: &mut [u8]) -> (u64, usize) {
+        super::write((first..=last).map(|number| (number, self.entry(number))), datagram)
     }
 
-    /// Writes the entries that are yet to be spread, up to `goal`, as far as they fit. Returns the last number and their bytes.
-    fn write_copies(&self, goal: u64, datagram: &mut [u8]) -> (u64, usize) {
-        super::write((self.spread.done + 1..=goal).map(|number| (number, self.entry(number))), datagram)
-    }
-
-    /// How many further nodes are to have each reading. A short list is taken to have a correct majority.
+    /// How many further nodes are to have each reading: as many as may lie, if the list and the link allow.
     fn copies(&self) -> usize {
-        self.liars().min(usize::from(self.settings.addresses / 2)).min(COPIES_MAX)
+        let room =
+            COPIES_SURE.max((self.settings.bytes_per_s / BYTES_PER_S_EACH).try_into().unwrap_or(usize::MAX));
+        self.liars().min(usize::from(self.settings.addresses).min(PEERS_MAX).saturating_sub(1)).min(room)
     }
 }

@@ -238,10 +238,9 @@ fn gauges_on_slow_radio_links_are_timely() {
 }
 
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_radio_gauges_let_slow_processors_recover_from_a_pause() {
+fn radio_gauges_let_slow_processors_recover_from_a_pause() {
     let options = Options { cpu_factor: 46.0, ..Options::default() };
-    assert_timely_with(&shipped("known-issues/radio-pause"), &options, OFTEN);
+    assert_timely_with(&shipped("radio-pause"), &options, OFTEN);
 }
 
 #[test]

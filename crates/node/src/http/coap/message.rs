@@ -18,6 +18,8 @@ pub(super) const REQUEST_BYTES_MAX: usize = 1152;
 const ECHO: CoapOption = CoapOption::Unknown(252);
 /// Our own, from the range for experiments. With it, a gauge gives the disk more time for an old receipt.
 const PATIENCE: CoapOption = CoapOption::Unknown(65_000);
+/// Ours too. With it, a gauge says that it has given the entries to another node.
+const SPARE: CoapOption = CoapOption::Unknown(65_002);
 
 /// All that is needed to answer a request.
 pub(super) struct Request {
@@ -35,6 +37,7 @@ pub(super) struct Submission {
     /// The index of a receipt whose path the gauge has kept.
     pub(super) known_index: Option<u64>,
     pub(super) is_patient: bool,
+    pub(super) is_spare: bool,
 }
 
 /// What a request is to be answered with.
@@ -238,7 +241,8 @@ fn submission(
     }
     let known_index = packet.get_first_option(CoapOption::ETag).map(|tag| short::little_endian(tag));
     let is_patient = packet.get_option(PATIENCE).is_some();
-    Ok(Submission { entries, has_short_form, resource, known_index, is_patient })
+    let is_spare = packet.get_option(SPARE).is_some();
+    Ok(Submission { entries, has_short_form, resource, known_index, is_patient, is_spare })
 }
 
 /// Options with odd numbers are critical: a server that does not know one must not act on the request.
