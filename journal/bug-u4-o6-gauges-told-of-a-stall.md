@@ -23,7 +23,7 @@ Nodes are drawn from each third of the roster in turn, the farthest first, so th
 
 That left scattered liars: one betrayed gauge in 27 waited over 5 s, and one in 243 about 13 s. More copies would add to a stalled log's work, and three helpers that lie look just like a stall.
 But a gauge can ask about the log without giving it work. When a reading is 1.7 s old, and again at 2.1 s, it asks a panel of eight nodes for their lag, at the new path `/v1/lag` (`policy/survey.rs`).
-Each that says that the log is moving becomes a helper. In a true stall no correct node says so. A liar that says so draws a copy only to itself, and takes no other's place.
+Each that says that the log is moving becomes a helper, until more than f nodes are in use. In a true stall no correct node says so. A liar that says so draws a copy only to itself, and takes no other's place.
 
 The Python client asked one node at a time, and gave each 4 s, so that one censor made a reading late. It now gives the entry to a second node after 0.9 s, and after 1.5 s to up to seven more if they say that the log is moving (`hedges.py`).
 
@@ -38,6 +38,8 @@ The Python client asked one node at a time, and gave each 4 s, so that one censo
 By reading, liars that fill the farthest third get the first draw for certain, but then never the second. In a true outage the wider hedges add copies. After 30 s without a quorum, 22 nodes with 600 gauges resumed in 2.0 s and drained in 1.0 s, in four seeds, as they did at `01c2cc0`.
 
 `no_mix_of_lies_about_the_lag_makes_a_betrayed_sensor_late` has a third lie, the gauge's own node among them, with 20% loss. None, half or all of them call the log stalled. None of its 1,800 gauges had a late reading.
+
+The first form added helpers though more than f nodes had the reading already. Four nodes on thin links, with 4,000 gauges at once, were then late in 5 seeds of 16, against 2 before. With that limit they are late in 4 of 40, as before.
 
 ## What it cost
 

@@ -20,7 +20,6 @@ const AGES: [Duration; 2] = [Duration::from_millis(1_700), Duration::from_millis
 pub(super) struct Survey {
     /// One node from each of as many stretches of the valley. They are always the same, so that connections are reused.
     panel: Vec<NodeId>,
-    faults: usize,
     /// How often they have been asked since the last receipt.
     rounds: usize,
 }
@@ -36,12 +35,12 @@ impl Survey {
             (PANEL_MAX.min(params.faults() + 1), SmallRng::seed_from_u64(seed.swap_bytes()));
         let edge = |stretch| stretch * params.nodes / size;
         let draw = |stretch| NodeId(random.random_range(edge(stretch)..edge(stretch + 1)) as u16);
-        Self { panel: (0..size).map(draw).collect(), faults: params.faults(), rounds: 0 }
+        Self { panel: (0..size).map(draw).collect(), rounds: 0 }
     }
 
-    /// When to ask about an entry that was sent at `sent`. There is no need if more nodes have taken it than may lie.
-    pub(super) fn due(&self, sent: Duration, takers: usize) -> Option<Duration> {
-        Some(sent + *AGES.get(self.rounds).filter(|_| takers <= self.faults)?)
+    /// When to ask about an entry that was sent at `sent`.
+    pub(super) fn due(&self, sent: Duration) -> Option<Duration> {
+        Some(sent + *AGES.get(self.rounds)?)
     }
 
     /// Counts a round, and returns the nodes to ask. Rounds that are overdue together count as one.
