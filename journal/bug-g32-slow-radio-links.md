@@ -34,8 +34,12 @@ In `crates/firmware/tests/firmware/link.rs` are `a_further_node_cannot_have_a_re
 A second reader ran one gauge with hedges and without, on links of 8,000 to 20,000 bytes a second, with one to five readings a second, loss and an outage. In none of those 45 cases did hedges make more than one further reading of 90 late.
 In valleys with no time to spare they did harm, which is [G35](bug-g35-retries-keep-a-valley-slow.md). By reading, a hedge cannot double a reading or call a wrong one saved, since it checks the receipt against the spool's own entry and settles at once.
 
-That reader found the tests that were expected failures unchanged but for their names, and the scripted world as before at its defaults. `narrow` now tells the gauge the link's rate, so the older tests of thin links run without hedges, as they always did.
+That reader found the tests that were expected failures unchanged but for their names, and the scripted world as before at its defaults. `narrow` now tells the gauge the link's rate, so the older tests of the thinnest links run without hedges, as they always did.
 Simulated radio links have no rate, so no scenario shows what hedges cost on a thin one.
+
+At first no link of under 8,000 bytes a second had hedges. The room that each waiting reading needs turned out to be limit enough, so `on_a_thin_link_three_liars_in_a_row_delay_a_receipt_by_3_s_at_most` now passes.
+That was tried at 3,000 to 7,000 bytes a second, in 36 cases of six seeds each. With a reading every 2 s and 20% loss, 155 readings of 1,920 were late without hedges, and 3 with them, for up to 60% more bytes.
+One case was worse, with 115 late of 240 against 75: a reading a second on 3,000 bytes, with three liars and an `answer_wait` too short for a full datagram.
 
 ## What it cost
 
@@ -63,5 +67,5 @@ With scripted nodes that all take 2.2 s for a seal, a reading takes 5,400 bytes,
 - A gauge that reports five times a second still misses on the slow link. Its readings share a request, so most need a second round trip for their own receipts, and each waits for all before it.
   A request for each reading at once, with old receipts asked for twice, took the p50 from 3.7 to 1.4 s in six seeds, but the p99 only to 3.8 to 6.2 s. Quicker repeats did no better. Neither was kept.
   It would take a hedge for each reading too. `known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link` shows it.
-- A link of under 8,000 bytes a second, or with an `answer_wait` of over 1.2 s, has no hedges. Loss, or three liars in a row, can make a reading late there as before.
-  `known_issue_on_a_thin_link_three_liars_in_a_row_delay_a_receipt_by_3_s_at_most` shows it.
+- A link of under 3,000 bytes a second for each reading that waits, or with an `answer_wait` of over 1.2 s, has no hedges. Loss, or three liars in a row, can make a reading late there as before.
+  `known_issue_on_the_thinnest_links_three_liars_in_a_row_delay_a_receipt_by_3_s_at_most` shows it.

@@ -66,7 +66,19 @@ The fix had also raised the limit of `an_outage_brings_no_storm_and_the_backlog_
 
 ### Spare requests
 
-TABLE
+These are the ranges of three or four simulated seeds, with 20% loss on the gauges' links. The first four are p99s from 30 s after a pause of 3 s, with 1,000 gauges. The last two have 200 gauges and no pause.
+
+| Valley | `ad12451` | Now |
+|---|--:|--:|
+| 4 nodes, 46 times as slow | 10.2 to 11.6 s | 1.4 to 1.5 s |
+| The same, on links of 300 ms | 2.0 to 2.2 s | 2.0 to 2.1 s |
+| 16 nodes, 58 times | 1.8 to 6.5 s | 1.9 to 2.1 s |
+| 7 nodes on 2 Mbit/s | 1.4 s | 1.4 s |
+| 16 nodes that are 220 ms apart | 2.9 to 3.2 s | 2.5 to 2.6 s |
+| The same, and five begin to censor | 5.2 to 7.0 s | 2.9 to 4.8 s |
+
+The first four were run before the limit on a node's time below. In the last two the gauges' `answer_wait` is too short for any node but the nearest.
+In 18 seeds each, slow links, censors on quick and on slow links, and `radio-outage` had the p99 and the bytes that they had before.
 
 - **An idle node's lag is that of its last round,** however long ago. Such nodes would have refused hedges in a valley that was quick again. So a node refuses only while other requests wait.
 - **A censor was excused for 7.5 s** in the first form, in a valley that stayed slow, and three readings were late by it. A node now has half as long again as readings have lately taken.

@@ -53,7 +53,7 @@ typedef struct {
     uint32_t receipt_interval_ms;
     /* The first message ID. It should be new at each start. */
     uint16_t first_id;
-    /* What the link carries in its slower direction. Under 8,000, as when this is left at 0, a late reading is not taken to
+    /* What the link carries in its slower direction. Under 3,000, as when this is left at 0, a late reading is not taken to
      * further nodes, since their receipts would only queue behind each other. */
     uint32_t bytes_per_s;
 } tw_config;

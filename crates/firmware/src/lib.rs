@@ -61,7 +61,7 @@ pub struct Settings {
     pub addresses: u16,
     /// How long an answer may take: the link's longest usual round trip, and 40 ms for the node.
     pub answer_wait: Duration,
-    /// What the link carries in its slower direction. Under 8,000, a late reading is not taken to further nodes, since
+    /// What the link carries in its slower direction. Under 3,000, a late reading is not taken to further nodes, since
     /// their receipts would only queue behind each other.
     pub bytes_per_s: u32,
     /// How long a reading may go before its receipt is asked for. It is sent at once all the same. The receipts of one

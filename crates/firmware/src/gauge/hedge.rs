@@ -81,6 +81,9 @@ impl Hedge {
         let wait = seen_at.map_or(Duration::ZERO, |seen_at| now.saturating_sub(seen_at));
         self.usual_wait = wait.max(self.usual_wait * 3 / 4);
         self.slow_run = if is_within(PROMISE / 2) { 0 } else { self.slow_run.saturating_add(1) };
+        if self.slow_run == 0 {
+            self.refused_until = Duration::ZERO;
+        }
         (self.round_at, self.oldest_at, self.free_rounds) = (Duration::ZERO, now, 0);
     }
 
@@ -108,7 +111,6 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     pub(super) fn hedge_at(&self) -> Option<Duration> {
         let (oldest, wait) = (self.queue.released() + 1, self.settings.answer_wait);
         let is_wanted = self.settings.addresses > 1
-            && !self.is_thin()
             && (oldest..oldest + WAITING_MAX).contains(&self.hedge.seen)
             && self.hedge.seen - oldest < u64::from(self.settings.bytes_per_s / BYTES_PER_S_EACH)
             && self.verdicts[slot(oldest)].is_none()

@@ -27,7 +27,7 @@ use crate::{
 
 /// For so many of the oldest numbers, a receipt that comes before its turn is noted.
 const WINDOW: u64 = 32;
-/// On a link that carries less, further nodes' answers would hold up those for the next readings, and so on without end.
+/// On a link that carries less, an interval's receipts and the copies of new readings would crowd each other out.
 const THIN_BYTES_PER_S: u32 = 8_000;
 
 /// One sensor, and its way to the nodes. Times are from any clock that does not go back.
