@@ -27,6 +27,7 @@ A gauge cannot tell a slow valley from liars, but a correct node knows which it 
 
 - Copies and hedges are marked as spare. A node refuses those unchecked while its lag is over 0.9 s and other requests wait.
 - So a gauge can afford to ask enough nodes about every late reading. Hedges need not be paid for until those that have answered outnumber a third of the list.
+  On a thin link, which may have no hedges, the copies go on until a third of the list has been left.
 - If its readings are slow and all that answered have refused, the gauge stays with its node and asks that again, so that one node works on each reading. One node that takes the hedge ends that.
 
 ## The test

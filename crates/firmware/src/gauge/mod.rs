@@ -210,9 +210,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         let echo = self.session.echo.filter(|_| wants_receipt || self.session.always_needs_echo);
         self.retry.send(now, number);
-        // Each node checks each copy, so in a slow valley the copies would keep it slow. With an interval all readings seem slow.
-        let is_copied = wants_receipt && (self.has_interval() || !self.hedge.is_valley_slow());
-        self.copy_to = self.retry.spare_node().filter(|_| is_copied);
+        self.copy_to = self.retry.spare_node().filter(|_| wants_receipt && self.needs_copies());
         let receipt = ReceiptRequest {
             question: Question::Receipt,
             token: number as u16,
@@ -382,6 +380,14 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     fn begin_errand(&mut self, numbers: RangeInclusive<u64>) {
         let [id, ..] = [(); ERRAND_IDS as usize].map(|()| self.next_id());
         self.others.begin(numbers, id);
+    }
+
+    /// In a slow valley a gauge leaves liars to its hedges. A thin link may have no room for those, so there the copies go on
+    /// while all nodes that were left may be liars. With an interval all readings seem slow.
+    fn needs_copies(&self) -> bool {
+        let may_be_betrayed =
+            self.is_thin() && self.retry.failures() < u32::from(self.settings.addresses / 3);
+        self.has_interval() || !self.hedge.is_valley_slow() || may_be_betrayed
     }
 
     fn is_thin(&self) -> bool {
