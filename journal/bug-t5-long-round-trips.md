@@ -62,4 +62,4 @@ At 300 ms a node sends 72 kB/s, where it sent 47. Little changes where round tri
 ## What is left
 
 At 600 ms the promise leaves five round trips. It takes 1.6 to find the author silent, and each of the dismissal, the nil, the ticket, the vertex, its echo and its seal needs a hop at least, before any loss or wait for offers.
-[`all-far`](../scenarios/known-issues/all-far.toml) is an expected failure, and so is [`pause-then-death`](../scenarios/known-issues/pause-then-death.toml), since one pause or one liar takes the shorter timeout away for a minute. Valleys of over 16 nodes take no direct ways, and those of over 128 probe no author.
+[`all-far`](../scenarios/known-issues/all-far.toml) is an expected failure, and so is [`pause-then-death`](../scenarios/pause-then-death.toml), since one pause or one liar takes the shorter timeout away for a minute. Valleys of over 16 nodes take no direct ways, and those of over 128 probe no author.

@@ -37,7 +37,7 @@ Nothing that was measured.
 
 ## The second fix
 
-If the author dies just as the storm ends, no quick rounds come first. [`end-of-a-storm`](../scenarios/known-issues/end-of-a-storm.toml) missed in 16 seeds of 18, with a median of 6.1 s and a worst of 12 s.
+If the author dies just as the storm ends, no quick rounds come first. [`end-of-a-storm`](../scenarios/end-of-a-storm.toml) missed in 16 seeds of 18, with a median of 6.1 s and a worst of 12 s.
 
 Doubled waits are for vertices and votes that take longer than probes show. A ticket is no slower than a probe, so the waits of an election now double only up to twice the slowest reply or vote.
 And [an author that answers no probe](bug-t5-long-round-trips.md) gets 0.8 s, however far the waits have doubled. Now 4 seeds of 31 miss, with a median of 1.5 s. It was not run on real nodes.

@@ -17,6 +17,7 @@ use rand::Rng;
 use tidewatch_proof::{Entry, NodeId, Round, SensorId};
 
 use crate::context::{Context, Progress};
+use crate::mempool::author::are_new_terms_spared;
 use crate::mempool::run::{Offer, Waiting};
 use crate::mempool::{Mempool, Outlook};
 use crate::safety::dag::Dag;
@@ -256,7 +257,8 @@ impl Forwarder {
                 || pass.awaited.iter().any(|slot| slot.lane == lane)
                 || pass.entered + 1 >= election.end();
             let is_crowded = has_choice && pass.crowded[usize::from(lane)];
-            (shunned_until, is_overdue, is_crowded, election.office().start.max(pass.entered + 1))
+            let is_spared = pass.dag.is_new_term(lane) && are_new_terms_spared(cx, pass.dag);
+            (shunned_until, is_overdue, is_crowded, election.office().start.max(pass.entered + 1), is_spared)
         };
         let lane =
             [sensor].into_iter().chain(others).map(|lane| (lane % lanes) as Lane).min_by_key(faults)?;

@@ -4,8 +4,8 @@
 //! A node *hails* an author whose vertex is overdue: it probes that author until any datagram comes from it. No liar can
 //! keep a correct author from answering, so one that stays silent needs no more time.
 //!
-//! A pause looks like a death, though, and a change of author costs more than a short pause does. So once an author that
-//! was given up has come back within its usual time, the node hails nobody for a while. Liars gain only that usual time.
+//! A pause looks like a death, though, and a change of author costs more than a short pause does. So once authors that
+//! were given up have twice come back within their usual time, all get that time for a while. Liars gain no more.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,8 @@ pub(crate) struct Contact {
     hails: BTreeMap<NodeId, Hail>,
     /// For each peer that was given up as silent, until when it would otherwise have been awaited.
     given_up: BTreeMap<NodeId, Time>,
+    /// When one of those last came back in time.
+    returned_at: Option<Time>,
     patient_until: Time,
 }
 
@@ -34,6 +36,7 @@ impl Contact {
             received_at: vec![None; nodes],
             hails: BTreeMap::new(),
             given_up: BTreeMap::new(),
+            returned_at: None,
             patient_until: Time::ZERO,
         }
     }
@@ -42,7 +45,9 @@ impl Contact {
     pub(crate) fn received(&mut self, peer: NodeId, now: Time) {
         self.received_at[peer.index()] = Some(now);
         self.hails.remove(&peer);
-        if self.given_up.remove(&peer).is_some_and(|until| now < until) {
+        if self.given_up.remove(&peer).is_some_and(|until| now < until)
+            && self.returned_at.replace(now).is_some_and(|at| now < at + PATIENT_FOR)
+        {
             self.patient_until = now + PATIENT_FOR;
         }
     }
@@ -52,7 +57,7 @@ impl Contact {
         self.given_up.insert(peer, until);
     }
 
-    /// Whether silence has lately turned out to be a pause.
+    /// Whether silence has lately turned out to be a pause, and not just once.
     pub(crate) fn is_patient(&self, now: Time) -> bool {
         now < self.patient_until
     }

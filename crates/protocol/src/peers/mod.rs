@@ -17,12 +17,15 @@ use tidewatch_proof::{NodeId, Round, Signers};
 
 use crate::Time;
 use crate::tuning::{
-    BANNED_FOR, DRAWS_MAX, HUSH_HONOURED_FOR, HUSH_LULL_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR,
+    BANNED_FOR, DRAWS_MAX, HUSH_HONOURED_FOR, HUSH_LULL_MAX, LIVE_FOR, SILENCE_MIN, SILENT_CERTIFICATES,
+    SILENT_FOR,
 };
 
 pub(crate) struct Peers {
     me: NodeId,
     heard_at: Vec<Option<Time>>,
+    /// Whether each was silent when it was dismissed as an author, and has been ever since.
+    has_deserted: Vec<bool>,
     banned_until: Vec<Time>,
     /// Until when each has asked to be passed over.
     hushed_until: Vec<Time>,
@@ -43,6 +46,7 @@ impl Peers {
         Self {
             me,
             heard_at: vec![None; nodes],
+            has_deserted: vec![false; nodes],
             banned_until: vec![Time::ZERO; nodes],
             hushed_until: vec![Time::ZERO; nodes],
             hushed_in: vec![0; nodes],
@@ -55,7 +59,14 @@ impl Peers {
     }
 
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
-        self.heard_at[peer.index()] = Some(now);
+        (self.heard_at[peer.index()], self.has_deserted[peer.index()]) = (Some(now), false);
+    }
+
+    /// Notes that an author has been dismissed. A silent one is inactive at once: all nodes learn of that at about one
+    /// moment, and the next vertices, which carry all that has waited, must not have it for a relay.
+    pub(crate) fn dismissed(&mut self, author: NodeId, now: Time) {
+        let is_silent = !self.is_heard_since(author, now.saturating_sub(SILENCE_MIN));
+        self.has_deserted[author.index()] |= is_silent;
     }
 
     /// Takes the signers of a new certificate as signs of life.
@@ -102,7 +113,10 @@ impl Peers {
     /// Whether to send to a peer, and through it. Silence counts only while certificates come, since without
     /// them nearly everyone is silent, and nodes would stop agreeing on whom to send to.
     pub(crate) fn is_active(&self, peer: NodeId, now: Time) -> bool {
-        peer == self.me || self.heard_at[peer.index()] >= self.stale_before && !self.is_shut_out(peer, now)
+        peer == self.me
+            || self.heard_at[peer.index()] >= self.stale_before
+                && !self.has_deserted[peer.index()]
+                && !self.is_shut_out(peer, now)
     }
 
     /// Notes that a peer asks to be passed over. A liar gains nothing by that, since it could as well drop what it gets.
@@ -149,5 +163,23 @@ impl Peers {
         let nodes = self.heard_at.len() as u16;
         let mut draw = || NodeId((self.me.0 + rng.random_range(1..nodes)) % nodes);
         (1..DRAWS_MAX).map(|_| draw()).find(|&peer| self.is_active(peer, now)).unwrap_or_else(draw)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The next vertices went through the dead author, until eight certificates had come without it.
+    #[test]
+    fn a_dismissed_author_is_passed_over_while_it_is_silent() {
+        let (mut peers, now) = (Peers::new(7, NodeId(0)), Time::from_secs(10));
+        let authors = [NodeId(1), NodeId(2)];
+        peers.heard(authors[0], now - SILENT_FOR);
+        peers.heard(authors[1], now);
+        authors.into_iter().for_each(|author| peers.dismissed(author, now));
+        assert_eq!(authors.map(|author| peers.is_active(author, now)), [false, true]);
+        peers.heard(authors[0], now);
+        assert!(peers.is_active(authors[0], now));
     }
 }

@@ -4,7 +4,7 @@ use tidewatch_proof::{NodeId, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{PARAMS, Puppet, author, head, reading, shards, slot, ticket};
+use tidewatch_puppet::{PARAMS, Puppet, author, head, reading, shards, slot, ticket, timeout_vote};
 
 use crate::{JOINED, NEXT, entered, has_voted_timeout, wait_until};
 
@@ -162,4 +162,37 @@ fn an_old_hush_that_is_replayed_in_order_keeps_no_node_out_of_the_rounds() {
         node.said.iter().any(|(to, said)| *to == peer && matches!(said, Message::Certificate(_)))
     };
     assert!((1..=20).filter(is_served).count() >= 10);
+}
+
+/// It gave the certificate the time of its peers' round trip, and helped to dismiss the authors that had not failed.
+#[test]
+fn a_far_node_waits_its_own_round_trip_for_a_certificate() {
+    let mut node = afar(Puppet::serving(JOINED), 10_000, 2);
+    wait_until(&mut node, |node| node.status().round >= LATER);
+    (0..PARAMS.lanes).for_each(|lane| _ = node.propose((slot(LATER, lane), 0), Puppet::body(LATER, &[])));
+    node.wait_ms(FAR_MS * 3 / 2);
+    assert!(!node.has_signed(&timeout_vote(slot(LATER, 0), 0)));
+}
+
+/// It kept a period of its own, and a quorum that needed it waited for that.
+#[test]
+fn a_far_node_enters_a_round_once_its_authors_have_written() {
+    let mut node = afar(Puppet::serving(JOINED), 10_000, 2);
+    wait_until(&mut node, |node| node.status().round >= LATER);
+    let next = node.status().round + 1;
+    node.propose((slot(next, 0), 0), Puppet::body(LATER, &[]));
+    assert!(node.status().round < next, "one author sets the pace");
+    node.propose((slot(next, 1), 0), Puppet::body(LATER, &[]));
+    assert_eq!(node.status().round, next);
+}
+
+/// It was asked for two round trips after its round began, though the author's next vertex had long since come.
+#[test]
+fn a_vertex_that_its_successor_has_overtaken_is_asked_for() {
+    let (mut node, lost) = (afar(Puppet::serving(JOINED), 3000, FAR_MS as u16), slot(LATER, 0));
+    wait_until(&mut node, |node| node.status().round >= LATER);
+    node.propose((slot(LATER + 1, 0), 0), Puppet::body(LATER, &[]));
+    let is_request = |said: &_| matches!(said, Message::Want(want) if want.slot == lost);
+    let waited = wait_until(&mut node, |node| node.said.iter().any(|(_, said)| is_request(said)));
+    assert!(waited < FAR_MS, "{waited} ms");
 }

@@ -104,9 +104,14 @@ fn known_issue_authors_change_in_time_on_long_round_trips() {
 }
 
 #[test]
+fn authors_that_die_soon_after_a_pause_are_replaced_in_time() {
+    assert_timely_with(&shipped("pause-then-death"), &Options::default(), OFTEN);
+}
+
+#[test]
 #[should_panic(expected = "a promise of time is missed")]
-fn known_issue_authors_that_die_soon_after_a_pause_are_replaced_in_time() {
-    assert_timely("pause-then-death", OFTEN);
+fn known_issue_authors_that_die_soon_after_two_pauses_are_replaced_in_time() {
+    assert_timely("pauses-then-death", OFTEN);
 }
 
 #[test]
@@ -227,9 +232,8 @@ fn known_issue_a_node_that_loses_its_bandwidth_serves_readings_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_an_author_that_dies_as_a_storm_ends_is_replaced_in_time() {
-    assert_timely("end-of-a-storm", SOMETIMES);
+fn an_author_that_dies_as_a_storm_ends_is_replaced_in_time() {
+    assert_timely_with(&shipped("end-of-a-storm"), &Options::default(), SOMETIMES);
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn a_squall_that_kills_the_authors_is_usually_weathered_in_time() {
 
 #[test]
 fn an_author_that_dies_as_a_storm_ends_is_usually_replaced_in_time() {
-    let p99_ms = usual_ms(&shipped("known-issues/end-of-a-storm"), 11, |report| report.saved_ms.p99);
+    let p99_ms = usual_ms(&shipped("end-of-a-storm"), 11, |report| report.saved_ms.p99);
     assert!(p99_ms < 3000, "{p99_ms} ms");
 }
 
