@@ -90,6 +90,9 @@ func (j *Judge) mayBeOld(e *Event) bool {
 	for _, history := range j.history {
 		disturbed = disturbed || slices.ContainsFunc(history, isNew)
 	}
+	for i, s := range j.stageList { // only in these stages do more than f disks hang
+		disturbed = disturbed || hanging && s.Code == free && s.At < e.At && i+1 < len(j.stageList) && j.stageList[i+1].At > e.From
+	}
 	return !steady || disturbed || slices.ContainsFunc(j.weathers, isNew) || j.delayed(e.From) > 1000
 }
 
