@@ -1,6 +1,6 @@
 # O12. JSON and SenML exports are off in the last digits of extreme values
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -13,6 +13,10 @@ CSV was exact, and so were all three formats for the 1,500 readings with up to e
 
 ## The fix
 
-It now parses the decimal text, which rounds once. `a_measurement_is_the_nearest_float_at_every_exponent` tries three values at all 256 exponents. `values.py` was not run again.
+It now parses the decimal text, which rounds once. `a_measurement_is_the_nearest_float_at_every_exponent` tries three values at all 256 exponents. At `71b611a`, `values.py` found every value exact.
 
 A SenML pack with a version above 10 is now refused and kept, but for the 26 of RFC 9100, which only adds units. `bad_input_says_what_is_wrong` has the case.
+
+## What is left
+
+A time past the year 9999 is exported in CSV and JSON as `9999-12-31T23:59:59.999Z`. The same run of `values.py` showed that. JSON's `entry` still has the true time.

@@ -1,6 +1,6 @@
 # O15. A node that was paused with its clocks gives old answers of any age
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -11,6 +11,10 @@ At `ad12451`, in three tries of three, the waking node told a last number and a 
 
 The node believes a poll, and a seal, for 5 s by its own clock. This is inferred from the documents, and not traced.
 
+## The fix
+
+That of [N1](bug-n1-behind-and-healthy.md): a poll that begins after the request has come needs no clock. At `20ee6c0` and `71b611a`, `frozen.py` got no old last number and no false 404.
+
 ## What is left
 
-No fix has been tried. A poll that begins after the request has come needs no clock: see [N1](bug-n1-behind-and-healthy.md).
+`/readyz` still goes by the age of the last seal. With both of those programs, a node that woke 8 s into an outage said 200. No fix has been tried.
