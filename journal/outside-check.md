@@ -1,6 +1,6 @@
 # Every run of the outside check
 
-[`outside-check`](../outside-check/README.md) was written, and is run, by people who have not read the node's source, but for [two lookups](#at-65501da-with-wider-plans). So each cause below is inferred from the record,
+[`outside-check`](../outside-check/README.md) was written, and is run, by people who wrote none of the node, and read its source only where a section says so. So each cause below is inferred from the record,
 unless a bug's own file confirms it. [The list of promises](../docs/promise-list.md) has the verdicts.
 
 Before it came into the project it ran 40 times at `01c2cc0`, on 4 to 130 nodes, and found O1 to O6. No run lost a saved reading, forked a log or logged a forgery.
@@ -233,10 +233,10 @@ A seal bears no time, so a node that gets back in touch cannot know how old the 
 
 The first replacement allowed only for the first case, and failed the record of the second. The present one passes both records.
 
-A later run, of `lull -slow` with four nodes and seed 1, broke `true-refusals` again, and its record still does under the present rule. **It stands as failed,** though those refusals were true as well.
+A later run, of `lull -slow` with four nodes and seed 1, broke `true-refusals` again, and its record still did under that rule, though those refusals were true as well. It has [since been settled](#the-run-of-lull--slow-with-seed-1).
 All nodes had been killed at 101 s, and node 0 then heard no peer from 106.8 s to 109.3 s. The next seal that it showed came 8.6 s after its last, and was 15 rounds and ten entries ahead. It refused for 0.12 s before that, and then showed those entries.
 A node that finds itself more than three rounds behind dates what it lacks from the start of its stall, since seals bear no time. The check wants 16 rounds, or a round that was missed for a second,
-and no peer had shown a newer round until 0.4 s before. The rule was not widened a third time to fit a record.
+and no peer had shown a newer round until 0.4 s before. The rule was left as it was for the time being.
 
 ### Checks that were changed since
 
@@ -315,9 +315,121 @@ Between the two commits came the poll that tells a node whether its log is curre
 - A gate stays at `alert` after a flood that was dated ahead by under a day. That is among the known issues.
 - After a power cut, up to 4 KiB of a gauge's file may be logged again. [G5's file](bug-g5-half-a-line.md) has a trial in which that happened. No promise of the list covers it, and it has no known issue or test of its own.
 
+## At `ad12451` and after, with trials at the edges
+
+A fifth person, who wrote none of the node, repeated the check and added [trials at the edges](../outside-check/edges/README.md). They read the source where that helped to explain a breach.
+**55 of their 61 runs of plans passed. None lost a saved reading, forked a log or logged a forgery,** but for the control that is meant to. The trials found eight bugs, O11 to O18.
+
+Each run was made once. Up to six at a time, and the trials, shared eight cores of a machine whose load was up to 195. Only light trials ran beside the valley of 49 nodes, and none beside `rest`.
+Runs 156 to 159 were made earlier, by the author of the last fixes. From run 193 on `not-old` is strict. Builds are release builds unless the row says otherwise.
+
+| | Commit | `-plan` | Nodes | Seed | Verdict | Cause |
+|--:|---|---|--:|--:|---|---|
+| 156 | `ad12451`, debug | `far -gauges 100` | 7 | 23 | broke timely | **T2:** two stages of nine, at 3.3 and 3.5 s, on full cores. No node's log shows a catch-up: see [O10](bug-o10-far-node-stuck-behind.md). The node had that bug's fix, and was otherwise of a slightly earlier commit or this one |
+| 157 | `ad12451`, debug | `field -gauges 40` | 4 | 25 | passed | On idle cores |
+| 158 | `ad12451`, debug | `behind` | 4 | 25 | passed | On idle cores |
+| 159 | `ad12451`, debug | `rest` | 7 | 25 | passed | On idle cores |
+| 160 | `ad12451` | `upgrade -gauges 40 -earlier 65501da` | 4 | 31 | passed |  |
+| 161 | `ad12451` | `upgrade -gauges 40 -earlier 01c2cc0` | 4 | 31 | passed |  |
+| 162 | `ad12451` | `mistakes` | 4 | 31 | passed |  |
+| 163 | `ad12451` | `field -gauges 40` | 4 | 31 | passed |  |
+| 164 | `ad12451` | `liars -gauges 40` | 4 | 31 | passed |  |
+| 165 | `ad12451` | `lull -slow` | 7 | 31 | passed |  |
+| 166 | `ad12451` | `known -gauges 200` | 7 | 31 | passed |  |
+| 167 | `ad12451` | `relapse` | 4 | 31 | passed |  |
+| 168 | `ad12451` | `chaos -gauges 100 -wire` | 7 | 31 | passed |  |
+| 169 | `ad12451` | `twins -gauges 150` | 13 | 31 | passed |  |
+| 170 | `ad12451` | `dry -wire` | 4 | 31 | passed |  |
+| 171 | `ad12451` | `disks -gauges 100 -slow` | 7 | 31 | passed |  |
+| 172 | `ad12451` | `hung -gauges 150` | 4 | 31 | passed |  |
+| 173 | `ad12451` | `behind` | 4 | 31 | passed |  |
+| 174 | `ad12451` | `handover -gauges 100` | 13 | 31 | passed |  |
+| 175 | `ad12451` | `wayout -gauges 60` | 7 | 31 | passed |  |
+| 176 | `ad12451` | `beyond -gauges 100` | 4 | 31 | broke drains, gauge-keeps, reaches-all, stays-up, true-tools | As it always does. The three nodes that were rolled back found their journals old and stopped, and all checks of the log's contents held |
+| 177 | `ad12451` | `control` | 13 | 31 | passed |  |
+| 178 | `ad12451` | `jitter` | 4 | 31 | passed |  |
+| 179 | `ad12451` | `far -gauges 100` | 7 | 31 | broke timely | **T2:** three stages of nine, at 3.3 to 3.4 s, all with three far nodes |
+| 180 | `ad12451` | `known` | 49 | 31 | passed |  |
+| 181 | `ad12451` | `ailing -gauges 150` | 4 | 32 | passed |  |
+| 182 | `ad12451` | `ailing -gauges 100` | 7 | 33 | passed |  |
+| 183 | `ad12451` | `chaos -gauges 60 -wire -slow` | 5 | 34 | passed |  |
+| 184 | `ad12451` | `chaos -gauges 60 -settings=--lanes=1` | 6 | 35 | passed |  |
+| 185 | `ad12451` | `lull -slow -wire` | 4 | 37 | passed |  |
+| 186 | `ad12451` | `wayout -gauges 60 -wire -slow` | 4 | 36 | passed |  |
+| 187 | `ad12451` | `lull -slow` | 4 | 39 | passed |  |
+| 188 | `ad12451` | `dry -slow` | 7 | 38 | passed |  |
+| 189 | `ad12451` | `disks -gauges 100 -wire` | 5 | 41 | passed |  |
+| 190 | `ad12451` | `short -gauges 100 -doctor` | 4 | 43 | passed |  |
+| 191 | `ad12451` | `liars -gauges 30 -slow -wire` | 7 | 40 | passed |  |
+| 192 | `ad12451` | `relapse -slow -wire` | 7 | 42 | passed |  |
+| 193 | `ad12451` | `rest` | 7 | 31 | passed |  |
+| 194 | `ad12451` | `short -gauges 40` | 4 | 44 | broke not-old | A control of the strict `not-old`: **N1**, 47 times in 813 |
+| 195 | `20ee6c0`, debug | `short -gauges 60 -doctor` | 4 | 44 | passed |  |
+| 196 | `20ee6c0`, debug | `liars -gauges 20` | 4 | 47 | passed |  |
+| 197 | `20ee6c0`, debug | `upgrade -gauges 20 -earlier ad12451` | 4 | 48 | passed |  |
+| 198 | `20ee6c0`, debug | `dry -wire` | 4 | 46 | passed |  |
+| 199 | `20ee6c0`, debug | `chaos -gauges 30 -wire` | 7 | 45 | passed |  |
+| 200 | `20ee6c0`, debug | `behind -gauges 60` | 4 | 49 | passed |  |
+| 201 | `20ee6c0`, debug | `hung -gauges 60` | 4 | 51 | passed |  |
+| 202 | `20ee6c0`, debug | `lull -slow` | 4 | 52 | passed |  |
+| 203 | `20ee6c0`, debug | `wayout -gauges 30` | 4 | 53 | passed |  |
+| 204 | `20ee6c0`, debug | `twins -gauges 30` | 13 | 50 | passed |  |
+| 205 | `97e458b`, debug | `short -gauges 10` | 22 | 57 | passed |  |
+| 206 | `97e458b`, debug | `jitter -gauges 40` | 4 | 56 | passed |  |
+| 207 | `97e458b`, debug | `far -gauges 30` | 7 | 55 | broke timely | **T2:** five stages of nine, and 6.4 s at worst, with two far nodes and the cores 7% idle |
+| 208 | `97e458b`, debug | `field -gauges 20` | 4 | 54 | passed |  |
+| 209 | `97e458b`, debug | `mistakes` | 4 | 60 | passed |  |
+| 210 | `97e458b`, debug | `upgrade -gauges 20 -earlier ad12451` | 4 | 58 | passed |  |
+| 211 | `97e458b`, debug | `ailing -gauges 40` | 4 | 59 | broke coap-in-time, true-refusals | The check's fault: all four disks hung, so no poll could be answered. The mended check passes this record |
+| 212 | `97e458b`, debug | `disks -gauges 40 -slow` | 4 | 61 | passed |  |
+| 213 | `71b611a`, debug | `field -gauges 20` | 4 | 64 | passed |  |
+| 214 | `71b611a`, debug | `liars -gauges 20` | 4 | 63 | passed |  |
+| 215 | `71b611a`, debug | `upgrade -gauges 20 -earlier ad12451` | 4 | 65 | passed |  |
+| 216 | `71b611a`, debug | `upgrade -gauges 20 -earlier 01c2cc0` | 4 | 66 | broke true-tools | The check's fault, and it stands as failed. It draws three documents and wants `verify` to pass each. One was a false alert for `drizzle` from the follower of `01c2cc0`, which is A8, and `verify` rightly exited with 3 |
+| 217 | `71b611a`, debug | `relapse` | 4 | 69 | passed |  |
+| 218 | `71b611a`, debug | `ailing -gauges 40` | 4 | 67 | passed |  |
+| 219 | `71b611a`, debug | `upgrade -gauges 20 -earlier 65501da` | 4 | 70 | passed |  |
+| 220 | `71b611a`, debug | `known -gauges 30` | 7 | 68 | passed |  |
+
+`audit/run -power -seed 31` passed 27 of 27 at `ad12451`.
+
+| Trial | At `ad12451` | At `71b611a`, debug, with seed 62 and `EARLIER` = `ad12451` |
+|---|---|---|
+| `blackouts.py` | Seed 31 passed: 24 cuts, and 86,000 receipts | passed |
+| `spools.py` | Seed 31 failed through the trial's own hard links to the input, which showed half of **[O11](bug-o11-file-logged-twice.md)**. Seed 32 passed with 100 gauges, and 33 met the other half with 200 | passed |
+| `errors.py` | Seed 31: **[O13](bug-o13-lost-bookmark-signs-a-wrong-value.md)**. The node lost nothing | passed |
+| `rot.py` | Seed 31: **[O14](bug-o14-rot-among-unnumbered-rows.md)** | **[O18](bug-o18-spool-cut-short.md)** |
+| `brokers.py` | Its first run hung, since a new gauge with no link says `listening` only at its end. Then seed 31: **[O16](bug-o16-failed-read-doubles-messages.md)** | **O16** |
+| `values.py` | Seed 31: **[O12](bug-o12-inexact-exports.md)**, and one line that the trial itself misread | The rest of **O12** |
+| `restarts.py` | Seeds 31 and 32 passed. It then gained the power cuts and the upgrade: at `97e458b` seed 34 passed, and 33 and 35 met **[O17](bug-o17-true-alert-after-an-upgrade.md)** | passed |
+| `frozen.py` | Seed 31: **[O15](bug-o15-paused-with-its-clocks.md)**. At `20ee6c0` it passed, then gained its last step, and met the rest of O15 | The rest of **O15** |
+| `api.py` | Seed 31 passed, with `ECHO=1` and 27,000 requests | passed |
+| `operators.py` | Seed 31 passed | passed |
+
+The first cases of O11, O13 and O14 were run again at `71b611a`, and were cured. By hand, the C example was also given one to three reads of its spool that failed. It lost nothing, but signed a gap for each such reading, and then that reading again, out of order.
+
+### The run of `lull -slow` with seed 1
+
+**The check was wrong, and the node was right.** Node 0 lacked ten saved entries, knew of their seal, and showed them 0.12 s later. That is catching up, which P42 allows as a reason.
+The check also asked whether the node had cause to think itself far behind, and took a silence for a rest unless peers had shown a newer round for a second. But this node had answered `waiting` 6.3 s before, and had had no seal since, so it was not resting.
+It had also been deaf. Had its peers sealed those entries when it went deaf, or before that and unheard in 60% loss, it would have seen the same. The replaced rule passes that record, and those of runs 66 and 79 as before.
+
+### Checks that were changed at that time
+
+No second reader has yet seen the first four.
+
+| Check | It was | It is |
+|---|---|---|
+| `true-refusals`, for `not_ready` | A node that lacks an entry and has had no seal for 4.5 s must also have been paused, or have missed a round for a second | Or it said `waiting` 4.5 s before, and has had no seal since. That excuses only the first second after peers show a new round |
+| `gets-level` | There was none, so a node could go on refusing after a true lag | A connected node in a timely valley may say that it is catching up for 30 s at most. That fails the record of run 146, which is O10 |
+| `not-old` | It allowed a log that was 5.5 s old | It allows none. Ten times a second, a new client also takes a receipt the moment that it comes, and asks any node about it. `ad12451` fails this |
+| `coap-in-time` at `/l`, and "may be old" | `/l` came at once, or in 1.5 s from a node in doubt. A node that had kept level for 3 s was in no doubt | **Wider, since every such answer now waits for a poll of its own.** `/l` has the documented pause and two round trips, or 5 s more and four in doubt, and must be acknowledged in 1.5 s. A fault from 1.5 s before the request on is cause for doubt, and so are more than f hung disks |
+| `coap-form`, changed by the author of that poll | Only `/w` could send an empty acknowledgement | `/l` may too. It stands: the documents say so, and P55 does not name `/l` |
+| `true-refusals` for `overloaded`, changed by the author of O9's fix | True after half of the wait | Also in a line after a second, for an entry that is in the log already. It stands: P44 wants the first line by then, P42 counts a lack of time, and `old-receipts` still bounds the receipt |
+
 ## What it still lacks
 
 - Liars among the nodes' votes, other than twins: so no pile of rounds (K5, R2), and no forgery or false history that is offered to a peer.
-- CSV headers, SenML, torn spools and full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks at gauges and followers, and clocks that run fast or slow.
+- Serial ports and really full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks at gauges and followers, and clocks that run fast or slow.
 - Hostile crowds (N5, N9 to N11), and a backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`, which was not repeated.
-- P22, P23 at its own size, P52 and P93 to P96, any run above 49 nodes since the fixes began, and a check that a serving node stays level.
+- P22, P23 at its own size, P94 to P96, and any run above 49 nodes since the fixes began.
