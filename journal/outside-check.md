@@ -321,7 +321,7 @@ A fifth person, who wrote none of the node, repeated the check and added [trials
 **55 of their 61 runs of plans passed. None lost a saved reading, forked a log or logged a forgery,** but for the control that is meant to. The trials found eight bugs, O11 to O18.
 
 Each run was made once. Up to six at a time, and the trials, shared eight cores of a machine whose load was up to 195. Only light trials ran beside the valley of 49 nodes, and none beside `rest`.
-Runs 156 to 159 were made earlier, by the author of the last fixes. From run 193 on `not-old` is strict. Builds are release builds unless the row says otherwise.
+Runs 156 to 159 were made earlier, by the author of the last fixes. From run 194 on `not-old` is strict. Builds are release builds unless the row says otherwise.
 
 | | Commit | `-plan` | Nodes | Seed | Verdict | Cause |
 |--:|---|---|--:|--:|---|---|
