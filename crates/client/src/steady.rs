@@ -2,8 +2,8 @@
 //!
 //! Each witness's clock is a stopwatch, so it does not matter what time it shows. When more of them have run ahead of
 //! this clock than could be liars, it has lost that much. It never gives time back, so liars can hide no pause by
-//! changing sides. And each stopwatch is set anew when it is seen to be behind, so they can use a jump of one correct
-//! node's clock only once.
+//! changing sides. Each stopwatch is set anew when it is seen to be behind, or when later answers do not bear out that
+//! it is ahead. So they can use a jump of one correct node's clock only as it happens, and not bit by bit ever after.
 
 use std::time::{Duration, SystemTime};
 
@@ -14,21 +14,43 @@ use crate::panel::Panel;
 /// A `Date` is cut to whole seconds.
 const DATE_STEP: Duration = Duration::from_secs(1);
 
+/// A stopwatch may stay this far ahead. Dates are coarse, and to set one by less would wear away short pauses.
+const AHEAD_MAX: Duration = Duration::from_secs(5);
+
 pub(crate) struct SteadyClock<'a> {
     panel: &'a Panel,
     faults: usize,
-    /// By places in the panel: a date, and a time of this clock at which that witness had not yet passed it.
-    marks: Vec<Option<(SystemTime, Instant)>>,
+    /// By places in the panel.
+    watches: Vec<Option<Stopwatch>>,
     /// By places in the panel: the least that the monotonic clock has lost, if that witness is right.
     claims: Vec<Duration>,
     lost: Duration,
 }
 
+/// One witness's clock. Each `Instant` is by the steady one.
+#[derive(Clone, Copy)]
+struct Stopwatch {
+    /// A date, and a time at which the witness had not yet passed it.
+    mark: (SystemTime, Instant),
+    /// When its first answer came, and when its last was asked for.
+    began: Instant,
+    asked: Instant,
+    jump: Option<Jump>,
+}
+
+/// A claim that the others have yet to bear out, of a pause between two times.
+#[derive(Clone, Copy)]
+struct Jump {
+    claim: Duration,
+    after: Instant,
+    before: Instant,
+}
+
 impl<'a> SteadyClock<'a> {
     pub(crate) fn new(panel: &'a Panel, faults: usize) -> Self {
         let places = panel.nodes().len();
-        let (marks, claims) = (vec![None; places], vec![Duration::ZERO; places]);
-        Self { panel, faults, marks, claims, lost: Duration::ZERO }
+        let (watches, claims) = (vec![None; places], vec![Duration::ZERO; places]);
+        Self { panel, faults, watches, claims, lost: Duration::ZERO }
     }
 
     /// What must be added to the monotonic clock to give this one.
@@ -38,15 +60,38 @@ impl<'a> SteadyClock<'a> {
 
     /// Takes the date of an answer that was `asked` for by this clock, and `came` by the monotonic one.
     pub(crate) fn take(&mut self, place: usize, date: SystemTime, asked: Instant, came: Instant) {
-        let new = (date + DATE_STEP, asked);
-        let mark = self.marks[place].get_or_insert(new);
-        if new.0 < mark.0 + asked.saturating_duration_since(mark.1) {
-            *mark = new;
+        let (new, now) = ((date + DATE_STEP, asked), came + self.lost);
+        let watch = self.watches[place].get_or_insert(Stopwatch { mark: new, began: now, asked, jump: None });
+        if new.0 < watch.mark.0 + asked.saturating_duration_since(watch.mark.1) {
+            watch.mark = new;
         }
-        let shown = date.duration_since(mark.0).ok().and_then(|passed| mark.1.checked_add(passed));
-        self.claims[place] = shown.map_or(Duration::ZERO, |shown| shown.saturating_duration_since(came));
-        if self.claims[place] > self.lost {
+        let shown =
+            date.duration_since(watch.mark.0).ok().and_then(|passed| watch.mark.1.checked_add(passed));
+        let claim = shown.map_or(Duration::ZERO, |shown| shown.saturating_duration_since(came));
+        let jump = watch.jump.unwrap_or(Jump { claim, after: watch.asked, before: now });
+        let jump = Jump { claim: claim.min(jump.claim), ..jump };
+        watch.jump = Some(jump).filter(|jump| jump.claim > self.lost + AHEAD_MAX);
+        (watch.asked, self.claims[place]) = (watch.asked.max(asked), claim);
+        if claim > self.lost {
             self.lost = self.lost.max(self.panel.vouched(&self.claims, self.faults));
+        }
+    }
+
+    /// Takes off each jump that enough stopwatches have run through. Had it been a pause, they would have shown it.
+    pub(crate) fn settle(&mut self) {
+        for place in 0..self.watches.len() {
+            let Some(jump) = self.watches[place].and_then(|watch| watch.jump) else { continue };
+            let has_run_through = |other: usize| {
+                let has_begun = |it: &Stopwatch| other == place || it.began <= jump.after;
+                self.watches[other].is_some_and(|it| has_begun(&it) && it.asked > jump.before)
+            };
+            if self.panel.enough_within(has_run_through).is_some()
+                && let Some(watch) = &mut self.watches[place]
+            {
+                let error = jump.claim.saturating_sub(self.lost);
+                (watch.mark.0, watch.jump) = (watch.mark.0 + error, None);
+                self.claims[place] -= error;
+            }
         }
     }
 }
@@ -64,10 +109,11 @@ mod tests {
 
     /// The seconds lost after each step. A step takes 10 s, and has how far each node that answers is ahead.
     fn lost(steps: impl IntoIterator<Item = [Option<u64>; 4]>) -> Vec<u64> {
-        let (panel, start) = (Panel::draw(&PARAMS, 4), Instant::now());
+        let (panel, start) = (Panel::draw(&PARAMS, 3), Instant::now());
         let mut clock = SteadyClock::new(&panel, 1);
         let step = |(step, leads): (u64, [Option<u64>; 4])| {
             let now = start + Duration::from_secs(10 * step);
+            clock.settle();
             let asked = now + clock.lost();
             for (place, lead) in
                 leads.into_iter().enumerate().filter_map(|(place, lead)| Some((place, lead?)))
@@ -96,6 +142,22 @@ mod tests {
         let (with, without) = ([900, 900, 0, 0], [900, 0, 0, 0]);
         let steps = [[0; 4], without, with, without, with, without, with, [1_500, 0, 600, 600]];
         assert_eq!(lost_when_all_answer(steps), [0, 0, 899, 899, 899, 899, 899, 1_499]);
+    }
+
+    #[test]
+    fn a_liar_cannot_use_a_jump_of_one_correct_clock_bit_by_bit() {
+        // Node 0 jumps by a year. At each step, node 1 then claims one hour more.
+        let liar = (0..50).map(|hours| [31_536_000, 3_600 * hours, 0, 0]);
+        let lost = lost([[0; 4]].into_iter().chain(liar).map(|leads| leads.map(Some)));
+        assert_eq!(lost[2..], [3_599; 49], "a liar ages each reading as soon as it comes");
+    }
+
+    #[test]
+    fn a_witness_that_first_answers_after_a_pause_does_not_show_that_there_was_none() {
+        // Node 3 lies, and node 1 is away for a while after the pause.
+        let (before, after) = ([Some(0), Some(0), None, Some(0)], [Some(600), None, Some(600), Some(0)]);
+        let steps = [before, after, after, after, after, [600, 600, 600, 0].map(Some)];
+        assert_eq!(lost(steps)[5], 599);
     }
 
     #[test]
