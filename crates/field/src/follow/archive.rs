@@ -3,22 +3,23 @@
 //! It gains records before a bookmark is written, and loses others only afterwards. So whenever the power is cut, it
 //! has all that the bookmark on the disk needs.
 
-use std::fs::{self, File};
-use std::io;
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::FollowError;
-use crate::durable::replace;
-use crate::rules::{Memory, Needed, RECORD_BYTES, Rules};
+use crate::rules::{Memory, Needed, RECORD_BYTES, Rules, Unwritten};
 
-/// The file is written anew once it is this much longer than twice what is needed.
+/// The file is shortened once it is this much longer than twice what is needed.
 const SPARE_BYTES_MAX: u64 = 1 << 16;
+/// The records that are in memory at once. The file can have millions.
+const CHUNK_RECORDS: usize = 1 << 12;
 
 /// The work on the file that goes with one bookmark. It may wait for the disk.
 pub(super) struct Update {
     path: PathBuf,
-    records: Vec<u8>,
+    unwritten: Unwritten,
     needed: Needed,
 }
 
@@ -26,7 +27,8 @@ pub(super) struct Update {
 pub(super) fn recall(memory: &mut Memory, rules: &Rules, bookmark: &Path) -> Option<String> {
     // The rules err on the safe side without it, so a file that cannot be read does not stop the start.
     let path = path_beside(bookmark);
-    let lost = memory.recall(rules, &fs::read(&path).unwrap_or_default());
+    let file = File::open(&path);
+    let lost = memory.recall(rules, file.iter().flat_map(last_first).flatten().flatten().flatten());
     let outcome = "a history of theirs gives `unknown` for a window and the hold";
     (lost > 0).then(|| {
         format!("{} is missing or damaged for {lost} of the rules' gauges: {outcome}", path.display())
@@ -35,30 +37,87 @@ pub(super) fn recall(memory: &mut Memory, rules: &Rules, bookmark: &Path) -> Opt
 
 impl Update {
     pub(super) fn new(memory: &mut Memory, rules: &Rules, bookmark: &Path) -> Self {
-        Self { path: path_beside(bookmark), records: memory.unwritten(), needed: memory.needed(rules) }
+        Self { path: path_beside(bookmark), unwritten: memory.unwritten(), needed: memory.needed(rules) }
     }
 
     /// Must succeed before the bookmark is written.
     pub(super) fn append(&self) -> Result<(), FollowError> {
         let append = || -> io::Result<()> {
-            let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
+            let mut file = &File::options().write(true).create(true).truncate(false).open(&self.path)?;
             // A power cut may have left part of a record.
-            let end = file.metadata()?.len() / RECORD_BYTES as u64 * RECORD_BYTES as u64;
-            let written = file.write_all_at(&self.records, end).and_then(|()| file.sync_data());
-            written.inspect_err(|_| _ = file.set_len(end))
+            let end = file.seek(SeekFrom::Start(offset(record_count(file)?)))?;
+            let mut out = BufWriter::with_capacity(CHUNK_RECORDS * RECORD_BYTES, file);
+            let written = self.unwritten.records().try_for_each(|record| out.write_all(&record));
+            let synced = written.and_then(|()| out.flush()).and_then(|()| file.sync_data());
+            drop(out.into_parts());
+            synced.inspect_err(|_| _ = file.set_len(end))
         };
-        if self.records.is_empty() { Ok(()) } else { append().map_err(FollowError::file(&self.path)) }
+        self.unwritten.records().next().map_or(Ok(()), |_| append().map_err(FollowError::file(&self.path)))
     }
 
     /// May follow once the bookmark is written. If it fails, the file is as good as it was.
     pub(super) fn compact(&self) {
-        let is_long = |it: fs::Metadata| it.len() > 2 * self.needed.bytes() + SPARE_BYTES_MAX;
-        if fs::metadata(&self.path).is_ok_and(is_long)
-            && fs::read(&self.path).and_then(|file| replace(&self.path, &self.needed.compact(&file))).is_err()
-        {
-            _ = fs::remove_file(self.path.with_added_extension("part"));
+        let compact = || -> io::Result<()> {
+            let file = File::options().read(true).write(true).open(&self.path)?;
+            if file.metadata()?.len() > 2 * self.needed.bytes() + SPARE_BYTES_MAX {
+                let end = fill_holes(&file, &self.needed)?;
+                file.sync_data()?;
+                file.set_len(end)?;
+                file.sync_data()?;
+            }
+            Ok(())
+        };
+        _ = compact();
+    }
+}
+
+/// Copies needed records from the end over those that are not needed, and returns where the file can then be cut.
+/// That takes no room on the disk. No needed byte changes, so a power cut leaves each such record, once or twice.
+fn fill_holes(mut file: &File, needed: &Needed) -> io::Result<u64> {
+    let (mut sieve, mut is_needed) = (needed.sieve(), Vec::new());
+    for chunk in last_first(file)? {
+        is_needed.extend(chunk?.map(|record| sieve(record).is_some()));
+    }
+    is_needed.reverse();
+    let (head, tail) = is_needed.split_at(is_needed.iter().filter(|it| **it).count());
+    file.seek(SeekFrom::Start(offset(head.len())))?;
+    let mut rest = BufReader::with_capacity(CHUNK_RECORDS * RECORD_BYTES, file);
+    let mut tail = tail.iter();
+    for (first, places) in (0..).step_by(CHUNK_RECORDS).zip(head.chunks(CHUNK_RECORDS)) {
+        if places.contains(&false) {
+            let mut records = read(file, first, places.len())?;
+            for (hole, _) in records.iter_mut().zip(places).filter(|(_, is_needed)| !**is_needed) {
+                rest.read_exact(hole)?;
+                while tail.next() == Some(&false) {
+                    rest.read_exact(hole)?;
+                }
+            }
+            file.write_all_at(records.as_flattened(), offset(first))?;
         }
     }
+    Ok(offset(head.len()))
+}
+
+/// The file's records, a chunk at a time.
+fn last_first(
+    file: &File,
+) -> io::Result<impl Iterator<Item = io::Result<impl Iterator<Item = [u8; RECORD_BYTES]>>>> {
+    let count = record_count(file)?;
+    let chunk = move |first| Ok(read(file, first, CHUNK_RECORDS.min(count - first))?.into_iter().rev());
+    Ok((0..count).step_by(CHUNK_RECORDS).rev().map(chunk))
+}
+
+fn read(file: &File, first: usize, count: usize) -> io::Result<Vec<[u8; RECORD_BYTES]>> {
+    let mut records = vec![[0; RECORD_BYTES]; count];
+    file.read_exact_at(records.as_flattened_mut(), offset(first)).map(|()| records)
+}
+
+fn record_count(file: &File) -> io::Result<usize> {
+    Ok((file.metadata()?.len() / RECORD_BYTES as u64) as usize)
+}
+
+fn offset(records: usize) -> u64 {
+    records as u64 * RECORD_BYTES as u64
 }
 
 fn path_beside(bookmark: &Path) -> PathBuf {
@@ -67,6 +126,8 @@ fn path_beside(bookmark: &Path) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use rand::{Rng, SeedableRng};
     use tidewatch_proof::{Entry, Payload, Reading, SensorId, Valley};
 
@@ -100,11 +161,14 @@ mod tests {
                 assert_eq!(rules.apply(&mut memory, next as u64, &log[next], 0), expected[next]);
                 next += 1;
             }
-            let (mut update, steps) = (Update::new(&mut memory, &rules, &path), rng.random_range(0..6));
-            if steps == 0 {
-                update.records.truncate(rng.random_range(0..=update.records.len()));
-            }
+            let (update, steps) = (Update::new(&mut memory, &rules, &path), rng.random_range(0..6));
             update.append().unwrap();
+            if steps == 0 {
+                let added = update.unwritten.records().count() * RECORD_BYTES;
+                let torn = added - rng.random_range(0..=added);
+                let file = File::options().write(true).open(&update.path).unwrap();
+                file.set_len(file.metadata().unwrap().len() - torn as u64).unwrap();
+            }
             memory.note_written();
             kept = if steps > 1 { (borsh::to_vec(&memory).unwrap(), next) } else { kept };
             if steps > 2 {
@@ -119,6 +183,55 @@ mod tests {
         assert_eq!(borsh::to_vec(&memory).unwrap(), borsh::to_vec(&steady).unwrap());
     }
 
+    /// Takes three times its share from each of three gauges, and appends as it goes. Returns the last update.
+    fn fill(memory: &mut Memory, rules: &Rules, path: &Path, level: u32) -> Update {
+        for at in 0..9_000 {
+            rules.apply(memory, at, &entry(at as u32 % 3, at / 3, level), 0);
+            if at % 500 == 499 {
+                Update::new(memory, rules, path).append().unwrap();
+                memory.note_written();
+            }
+        }
+        Update::new(memory, rules, path)
+    }
+
+    #[test]
+    fn the_file_is_shortened_with_no_room_for_a_copy_and_a_power_cut_meanwhile_loses_nothing() {
+        let (rules, folder, mut memory) = (rules(), tempfile::tempdir().unwrap(), Memory::default());
+        let (path, rng) = (folder.path().join("bookmark"), &mut rand::rngs::StdRng::seed_from_u64(1));
+        // A bookmark that was removed has left other readings with the same serials.
+        fill(&mut Memory::default(), &rules, &path, 2);
+        let update = fill(&mut memory, &rules, &path, 1);
+        fs::create_dir(update.path.with_added_extension("part")).unwrap();
+        let before = fs::read(&update.path).unwrap();
+        update.compact();
+        let after = fs::read(&update.path).unwrap();
+        assert_eq!(after.len() as u64, update.needed.bytes());
+        assert_eq!(recall(&mut memory, &rules, &path), None);
+        for _ in 0..5 {
+            let mut torn = before.clone();
+            for (old, new) in torn.chunks_mut(512).zip(after.chunks(512)).filter(|_| rng.random()) {
+                old[..new.len()].copy_from_slice(new);
+            }
+            fs::write(&update.path, torn).unwrap();
+            assert_eq!(recall(&mut memory, &rules, &path), None);
+            update.compact();
+            assert_eq!(recall(&mut memory, &rules, &path), None);
+        }
+    }
+
+    #[test]
+    fn a_rule_for_each_gauge_remembers_no_more_than_one_rule_for_all() {
+        let rule = |id| {
+            format!("[[rule]]\nname = 'r{id}'\ngauges = {{ gauge-{id} = {id} }}\nkind = 'level'\nabove = 3\n")
+        };
+        let file = format!("sender = 'a@b'\n{}", String::from_iter((0..4_000).map(rule)));
+        let rules = Rules::from_toml(&file, &Valley::new([1; 32], 4, 4_000).unwrap().roster).unwrap();
+        let mut memory = Memory::default();
+        (0..1_500).for_each(|at| _ = rules.apply(&mut memory, at, &entry(0, at, 1), 0));
+        assert!((960..=1_050).contains(&memory.unwritten().records().count()));
+    }
+
     #[test]
     fn a_file_that_is_lost_or_damaged_or_another_bookmarks_is_noticed_and_gives_no_all_clear() {
         let (rules, folder) = (rules(), tempfile::tempdir().unwrap());
@@ -127,7 +240,7 @@ mod tests {
             let mut memory = Memory::default();
             (0..500).for_each(|at| _ = rules.apply(&mut memory, at, &entry(0, 10 * at, level), 0));
             assert_eq!(rules.apply(&mut memory, 500, &entry(0, 101, 4), 0).len(), 1);
-            (memory.unwritten(), borsh::to_vec(&memory).unwrap())
+            (Vec::from_iter(memory.unwritten().records().flatten()), borsh::to_vec(&memory).unwrap())
         };
         let ((mut damaged, stored), (other, _)) = (follow(1), follow(2));
         damaged[300] ^= 1;

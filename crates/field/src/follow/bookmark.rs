@@ -180,7 +180,7 @@ mod tests {
         let tail = borsh::to_vec(&(Outbox::default(), 2u64, Outbox::default())).unwrap();
         let kept = Bookmark::of_earlier_format(&[THIRD_FORMAT, &head, THIRD, &tail].concat()).unwrap();
         let Bookmark { next, mut memory, unexported, .. } = kept;
-        assert_eq!((next, unexported, memory.recall(&rules, &[])), (Some(51), 2, 0));
+        assert_eq!((next, unexported, memory.recall(&rules, [].into_iter())), (Some(51), 2, 0));
 
         let mut read = |index, time_ms, values: &str| {
             let measurements = values.split(' ').map(|value| value.parse().unwrap()).collect();

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::SensorId;
@@ -15,6 +16,8 @@ use super::{Memory, Rule, Rules};
 
 /// The readings that a rule remembers. Each of its gauges has an equal share, so none can push out another's.
 const READINGS_MAX: u32 = 1 << 20;
+/// The readings that all of a file's rules remember together. Each rule has an equal share too.
+const ALL_READINGS_MAX: u32 = 1 << 22;
 /// A share is cut into this many blocks. When they are full, the oldest is forgotten.
 const BLOCKS_MAX: u32 = 16;
 /// However many gauges there are, a block has room for this many readings.
@@ -32,6 +35,9 @@ pub struct Archive(pub(super) BTreeMap<Owner, Seen>);
 /// What a bookmark needs of the file: for each gauge under each rule, the serials of its readings.
 pub(crate) struct Needed(BTreeMap<Owner, Range<u32>>);
 
+/// The blocks with readings that the file lacks, each with the first such serial. They are shared, and not copied.
+pub(crate) struct Unwritten(Vec<(Owner, u32, Arc<Block>)>);
+
 /// A rule's place in its file, and one of its gauges.
 type Owner = (u32, SensorId);
 /// A reading in the file. Its serial is the number of the gauge's different readings that came before it.
@@ -41,7 +47,7 @@ type Record = (Owner, u32, Print);
 #[derive(Debug, Clone, Default)]
 pub(super) struct Seen {
     /// Oldest first, each with the serial of its first reading. A reading is a print and its serial.
-    blocks: VecDeque<(u32, Block)>,
+    blocks: VecDeque<(u32, Arc<Block>)>,
     /// The serials before this are in the file, and those before `writing` will be if the write under way succeeds.
     written: u32,
     writing: u32,
@@ -63,16 +69,15 @@ pub(super) struct Tally {
 
 impl Memory {
     /// The records that the file lacks. They are given again until [`Self::note_written`] is called.
-    pub(crate) fn unwritten(&mut self) -> Vec<u8> {
-        let mut bytes = Vec::new();
+    pub(crate) fn unwritten(&mut self) -> Unwritten {
+        let mut unwritten = Vec::new();
         for (owner, seen) in &mut self.archive.0 {
             let blocks =
                 seen.blocks.iter().filter(|(first, block)| first + block.len() as u32 > seen.written);
-            let readings = blocks.flat_map(readings).filter(|(serial, _)| *serial >= seen.written);
-            readings.for_each(|(serial, print)| write((*owner, serial, print), &mut bytes));
+            unwritten.extend(blocks.map(|(_, block)| (*owner, seen.written, block.clone())));
             seen.writing = seen.count();
         }
-        bytes
+        Unwritten(unwritten)
     }
 
     pub(crate) fn note_written(&mut self) {
@@ -83,14 +88,22 @@ impl Memory {
         Needed(self.tallies(rules).map(|(owner, rule, tally)| (owner, tally.serials(rule))).collect())
     }
 
-    /// Takes up the file. Returns for how many gauges it lacks readings: only their stretches of time are then known.
-    pub(crate) fn recall(&mut self, rules: &Rules, file: &[u8]) -> usize {
-        let (records, mut archive, mut lost) = (self.needed(rules).records(file), Archive::default(), 0);
+    /// Takes up the file's records, last first. Returns for how many gauges it lacks readings: only their stretches of
+    /// time are then known.
+    pub(crate) fn recall(&mut self, rules: &Rules, file: impl Iterator<Item = [u8; RECORD_BYTES]>) -> usize {
+        let (needed, mut archive, mut lost) = (self.needed(rules), Archive::default(), 0);
+        let room = |(owner, serials): (&Owner, &Range<u32>)| (*owner, Vec::with_capacity(serials.len()));
+        let mut found = BTreeMap::from_iter(needed.0.iter().map(room));
+        for (owner, serial, Print(time_ms, hash)) in file.filter_map(needed.sieve()) {
+            found.entry(owner).or_default().push((serial, hash, time_ms));
+        }
         for (owner, rule, tally) in self.tallies(rules) {
             let (mut seen, mut checksum) = (Seen::default(), 0);
-            for (&(_, serial), &print) in records.range((owner, 0)..(owner, tally.count)) {
-                seen.insert(rule, serial, print);
-                checksum ^= digest((serial, print));
+            let mut readings = found.remove(&owner).unwrap_or_default();
+            readings.sort_unstable();
+            for (serial, hash, time_ms) in readings {
+                seen.insert(rule, serial, Print(time_ms, hash));
+                checksum ^= digest((serial, Print(time_ms, hash)));
             }
             if (seen.count(), checksum) == (tally.count, tally.checksum) {
                 archive.0.insert(owner, Seen { written: tally.count, writing: tally.count, ..seen });
@@ -115,27 +128,29 @@ impl Needed {
         self.0.values().map(|serials| u64::from(serials.end - serials.start) * RECORD_BYTES as u64).sum()
     }
 
-    /// The file without the records that are not needed.
-    pub(crate) fn compact(&self, file: &[u8]) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for ((owner, serial), print) in self.records(file) {
-            write((owner, serial, print), &mut bytes);
+    /// Picks the records that are needed, if it is given a file's last first. So a later record replaces an earlier
+    /// one with its serial. One that is damaged is passed over.
+    pub(crate) fn sieve(&self) -> impl FnMut([u8; RECORD_BYTES]) -> Option<Record> + use<> {
+        let lacking =
+            |(owner, serials): (&Owner, &Range<u32>)| (*owner, (serials.start, vec![true; serials.len()]));
+        let mut lacking = BTreeMap::from_iter(self.0.iter().map(lacking));
+        move |bytes| {
+            let (record @ (owner, serial, _), checksum) = borsh::from_slice::<(Record, u32)>(&bytes).ok()?;
+            let (first, lacking) = lacking.get_mut(&owner)?;
+            let is_lacking = lacking.get_mut(serial.checked_sub(*first)? as usize)?;
+            (*is_lacking && digest(record) == checksum && take(is_lacking)).then_some(record)
         }
-        bytes
     }
+}
 
-    /// A later record replaces an earlier one with its serial, and one that is damaged is passed over.
-    fn records(&self, file: &[u8]) -> BTreeMap<(Owner, u32), Print> {
-        let mut records = BTreeMap::new();
-        for bytes in file.chunks_exact(RECORD_BYTES) {
-            if let Ok((record @ (owner, serial, print), checksum)) = borsh::from_slice::<(Record, u32)>(bytes)
-                && self.0.get(&owner).is_some_and(|serials| serials.contains(&serial))
-                && digest(record) == checksum
-            {
-                records.insert((owner, serial), print);
-            }
-        }
-        records
+impl Unwritten {
+    pub(crate) fn records(&self) -> impl Iterator<Item = [u8; RECORD_BYTES]> {
+        self.0.iter().flat_map(|(owner, written, block)| {
+            let lacking = readings(block).filter(move |(serial, _)| serial >= written);
+            lacking
+                .map(|(serial, print)| (*owner, serial, print))
+                .map(|record| encode((record, digest(record))))
+        })
     }
 }
 
@@ -189,15 +204,18 @@ impl Seen {
         let first = serial - serial % block_readings(rule);
         if self.blocks.back().is_none_or(|last| last.0 != first) {
             // A set that is built in one go takes half the memory.
-            self.blocks.back_mut().into_iter().for_each(|(_, full)| *full = take(full).into_iter().collect());
-            self.blocks.push_back((first, Block::new()));
+            if let Some((_, full)) = self.blocks.back_mut() {
+                *full = Arc::new(full.iter().copied().collect());
+            }
+            self.blocks.push_back((first, Arc::default()));
         }
-        self.blocks.back_mut().expect("one was just added").1.insert((time_ms, hash, serial));
+        let (_, last) = self.blocks.back_mut().expect("one was just added");
+        Arc::make_mut(last).insert((time_ms, hash, serial));
         self.blocks.len() as u32 > BLOCKS_MAX
     }
 
     fn forget_oldest(&mut self, rule: &Rule, tally: &mut Tally) {
-        let Some(oldest) = self.blocks.pop_front() else { return };
+        let Some((_, oldest)) = self.blocks.pop_front() else { return };
         tally.checksum = readings(&oldest).fold(tally.checksum, |checksum, it| checksum ^ digest(it));
         let times = readings(&oldest).map(|(_, print)| (print.0, print.0)).collect();
         // A few wild timestamps do not move the middle one of the last full block.
@@ -241,19 +259,20 @@ impl Tally {
 }
 
 fn block_readings(rule: &Rule) -> u32 {
-    (READINGS_MAX / BLOCKS_MAX / rule.gauges.len() as u32).max(BLOCK_READINGS_MIN)
+    let readings = READINGS_MAX.min(ALL_READINGS_MAX / (rule.siblings + 1));
+    (readings / BLOCKS_MAX / rule.gauges.len() as u32).max(BLOCK_READINGS_MIN)
 }
 
-fn readings((_, block): &(u32, Block)) -> impl Iterator<Item = (u32, Print)> {
+fn readings(block: &Block) -> impl Iterator<Item = (u32, Print)> {
     block.iter().map(|&(time_ms, hash, serial)| (serial, Print(time_ms, hash)))
 }
 
-fn write(record: Record, bytes: &mut Vec<u8>) {
-    (record, digest(record)).serialize(bytes).expect("writing to memory cannot fail");
+fn encode(value: impl BorshSerialize) -> [u8; RECORD_BYTES] {
+    let mut bytes = [0; RECORD_BYTES];
+    value.serialize(&mut &mut bytes[..]).expect("a record has room");
+    bytes
 }
 
 fn digest(value: impl BorshSerialize) -> u32 {
-    let mut bytes = [0; RECORD_BYTES];
-    value.serialize(&mut &mut bytes[..]).expect("a record has room");
-    u32::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash is longer"))
+    u32::from_le_bytes(*blake3::hash(&encode(value)).as_bytes().first_chunk().expect("a hash is longer"))
 }

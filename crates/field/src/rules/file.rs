@@ -73,6 +73,9 @@ pub struct Rule {
     /// How sure it is.
     #[serde(default)]
     pub certainty: Certainty,
+    /// How many other rules its file has. They share the room for readings.
+    #[serde(skip)]
+    pub(super) siblings: u32,
 }
 
 /// What a rule makes of a gauge's values.
@@ -138,8 +141,9 @@ impl Rules {
         if is_bound && file.network != Some(hex::encode(roster.params().network)) {
             return Err(RulesError("`network` must be the one that `tidewatch roster check` prints".into()));
         }
-        let mut names = BTreeSet::new();
+        let (mut names, count) = (BTreeSet::new(), file.rules.len() as u32);
         for rule in &mut file.rules {
+            rule.siblings = count - 1;
             let is_new = names.insert(rule.name.clone());
             let checked = if is_new { rule.check(roster) } else { Err("another rule has this name".into()) };
             checked.map_err(|why| RulesError(format!("rule `{}`: {why}", rule.name)))?;

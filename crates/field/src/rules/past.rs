@@ -28,7 +28,7 @@ pub(super) struct Past {
 
 /// A reading's time, and a hash of its value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Print(pub(super) u64, pub(super) u16);
+pub(crate) struct Print(pub(super) u64, pub(super) u16);
 
 /// Whether a reading has been in the log before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
