@@ -31,7 +31,7 @@ The rules are unchanged, and the difference still only adds to a reading's age. 
 
 That still let liars hide a pause of the follower's machine, if they had sided with that node from the start and stopped as the pause came, since the lag then did not grow.
 So a reading that the follower sees come into the log now also ages by a *steady clock* (`client/src/steady.rs`). That is the monotonic clock, plus what it has lost. Each witness's clock serves as a stopwatch, whatever time it shows,
-and when more of them have run ahead than could be liars, the steady clock follows. It never goes back. A stopwatch that is behind it is set anew, so liars can use one jump of a correct clock only once.
+and when more of them have run ahead than could be liars, the steady clock follows. It never goes back. A stopwatch that is behind it is set anew, and so is one that jumps ahead when the next answers of a quorum do not bear that out. So liars can use one jump of a correct clock only as it happens.
 The date of an answer that a later one has overtaken is dropped, since it may be from before a pause, and made the other nodes' leads look like errors.
 
 A gate on another machine can now challenge its follower. With `--challenge` it publishes a nonce under the secret's MAC, and believes only a state that names it, for no longer than that state's life from the moment when it asked.
@@ -79,6 +79,17 @@ That reader also made the test in `cli/gates.rs` fail. With node 0's answers hel
 Its setup now waits until node 0 has answered twice, and a state rests on a later challenge. The assertion and its 60 s are unchanged. In 15 runs side by side on three cores, those three among them, the new form
 passed 3 of 3 with that delay and 6 of 6 without it, and failed 3 of 3 for its stated reason when no error was learnt.
 
+A second reader of the steady clock broke it. A stopwatch that was *ahead* was never set anew. So once one correct node's clock had jumped by a year, a liar could claim an hour more in each answer, 8,760 times, and each reading was silent a second after it came.
+Now a jump is taken off once a quorum of stopwatches that were running before it have answered a later challenge, since more of those are correct than there are liars, and a pause would have shown on them.
+`a_liar_cannot_use_a_jump_of_one_correct_clock_bit_by_bit` and `a_liar_holds_no_gate_by_using_a_jump_…` in `cli/gates.rs` fail without that. A jump between a node's first two answers may stay, since the others may have begun after it.
+On four real nodes, two followers were stopped for 90 s with `silent_after = "20s"`, one with its clocks and one without. Both then said `unknown`, the first by the nodes' clocks. The second was `clear` at the next reading, and the first was not, since its clock was now over a minute behind the gauge's.
+The helper of the tests in `steady.rs` now asks for a quorum of three, as a follower does, and lets jumps be settled. Their leads and assertions are unchanged.
+
+That reader checked the tests that replaced the two expected failures in `leads.rs`. The first has the same leads, and demands exactly 599 s for at least 600, which is the `Date`'s coarseness. With the test in `cli/gates.rs`, which has the gate's own answer, it is as strict.
+The second is narrower, since it stops at the date that is dropped, and does not go on to the lag. But that date was the only wrong step of the old test, which fed it in by hand and so could never have passed. It is as strict for the cause.
+
+The planted bug `gate-believes-a-silent-gauge` had not been caught since the lag came in. The test by the nodes' clocks implies the one by the follower's, so to take out the latter changed only the reason that a state gives. It now takes out both.
+
 ## What it cost
 
 Nothing on the wire. If more than a third of the nodes are ahead by over a minute, a gauge counts as silent that much sooner, until the follower has seen it report.
@@ -97,4 +108,5 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
 - **A gate without `--challenge` whose clock is behind** (`known_issue_a_gate_that_only_listens_…`). If its clock is an hour behind and all messages are held up for an hour, it sees just what it sees when all is well.
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
 - For a reading from before the follower's start, or one that it read while it caught up, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer.
+- A node's HTTP library caches the `Date` until the next second, so one whose clock is set back repeats its last date until it is there again, and shows no pause meanwhile. That was read in the library's source, and not run. The node could date that answer itself.
 - The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before.

@@ -45,7 +45,7 @@ the flood was dated ahead, and the gauge has since been low for the hold by curr
 Five of the cases that `ad12451` left had one cause: after 40 readings it had to guess what was a copy. It believed a reading that was dated over a day back among forgotten ones, let a history age fresh ones that were dated there,
 took a new flood for an old one, and dropped the ninth stretch of time.
 
-- **Each rule remembers the time and a 16-bit hash of the value of 2²⁰ readings,** in equal shares, and at least 960 for each gauge. Two values that collide at one timestamp look like a copy, which is the safe side. The silences are read from it too.
+- **Each rule remembers the time and a 16-bit hash of the value of 2²⁰ readings,** in equal shares, and at least 960 for each gauge. More than four rules share 2²² readings. Two values that collide at one timestamp look like a copy, which is the safe side. The silences are read from it too.
 - **Past that bound it takes the safe side.** No stretch of time is dropped any more. A reading that is dated in one never ends an alert, and counts as a gap, so no history can age it. The bound thus costs time, but gives no `clear` and no all-clear.
 - **It is kept in a file beside the bookmark,** which gains records before each bookmark is written, and loses others only afterwards. The bookmark has each gauge's count and a checksum. So a file that is ahead does no harm,
   and one that is lost, damaged or another bookmark's is noticed, and its readings count as forgotten.
@@ -154,7 +154,7 @@ A fifth reader ran the rules with and without that step back on 3,000 random log
 No state became `clear`, and no `alert` was lost. In 14 logs an alert document was not issued, and the gate said `alert` at that reading. The cost is on the safe side: in 527 logs some `clear` became `unknown`, and in 253 it became `alert`, with an all-clear that was put off.
 In 47 logs the state still differed after 175 minutes of low readings in order. In the four of those that were read, a gate that had been `clear` for a while turned `unknown`.
 
-The archive's author ran both models again, with a clock that is days ahead added to the second. These are the logs with such an answer, among 18,000 of the first and 5,600 of the second. Nobody else has yet tried to break it.
+The archive's author ran both models again, with a clock that is days ahead added to the second. These are the logs with such an answer, among 18,000 of the first and 5,600 of the second.
 
 | | `01c2cc0` | `ad12451` | With the archive |
 |---|--:|--:|--:|
@@ -170,6 +170,23 @@ Where nothing is sent twice, the first model's false alerts went from 509 to 512
 With shares of only 64 readings (11,800 logs), and with the archive lost at every 61st reading (9,000), there was no new `clear` or all-clear in a flood either. `verify` refused no document of `ad12451` in the second model.
 
 The search broke the first form of the window for readings that come newest first: the rain from before the outage no longer counted, and 8 of 700 such logs lost an alert. They now join that track however late they are, and it is 2.
+
+A second reader of the archive gave one rule 2,040 readings from each of 4,000 gauges, 2 s apart, in a test with no nodes. The rule was `clear` at twice its bound. That and a reading of the code found four faults, which are mended:
+
+| How | What it gave | The mend |
+|---|---|---|
+| A start with a full file of 212 MB, and its shortening | 555 and 660 MB of memory at the peak, where the documents said about 110 | The file is read a chunk at a time, and it is 115 and 129 MB. The start takes about 3 s |
+| The disk refuses records for half an hour | Each try, 5 s apart, encoded the whole archive on the loop that issues the state: 0.9 s and 100 MB | The task that writes does that, and the loop takes 7 ms |
+| The disk has no room for a copy of the file | It was never shortened, and so grew without end | It is shortened in place (`the_file_is_shortened_with_no_room_for_a_copy_…`, which also tears that at random sectors) |
+| A rule for each of 4,000 gauges, as their own thresholds need | 22 MB each in the end, which is 88 GB by arithmetic | All rules share one bound (`a_rule_for_each_gauge_remembers_no_more_…`) |
+
+The first two were measured by hand in a debug build, and have no test of their own. Five real followers on four nodes then read 9,500 readings of one gauge, with floods and histories, which is five times its share.
+One was killed again and again within a second of its start, and one had its bookmark on a disk that filled, and was later given room. Both wrote the 99 documents of the one that started at index 0, and `verify` passed them.
+The one that was upgraded from `ad12451` and the one that had lost its file each wrote one all-clear late, which [`verify` refuses](bug-a8-readings-logged-twice.md#what-is-left).
+That reader read `note_pace`, `carry_rain`, `go_backward` and `Tally::forget`, found no way to a false `clear` beyond those below, and ran no search of them.
+
+That reader also checked the changed tests. The twelve former expected failures have their logs and assertions. The helpers that carry the archive across a restart are as strict, since they still store and read the rest, and the file has tests of its own.
+`an_older_followers_alert_among_forgotten_times_is_not_refused` is stricter, since it demands that the alert be verified. No test of that log reaches `UNVERIFIED` now, but `the_documents_of_rules_that_had_no_archive_…` does.
 
 ## What it cost
 

@@ -17,6 +17,10 @@ It now parses the decimal text, which rounds once. `a_measurement_is_the_nearest
 
 A SenML pack with a version above 10 is now refused and kept, but for the 26 of RFC 9100, which only adds units. `bad_input_says_what_is_wrong` has the case.
 
+## Attempts to break it
+
+A second reader read the mend of the rounding, and ran nothing. Every `i32` with every `i8` exponent is within a float's normal range, so the parse cannot fail or give an infinity, and the rules do not use it.
+
 ## What is left
 
 A time past the year 9999 is exported in CSV and JSON as `9999-12-31T23:59:59.999Z`. The same run of `values.py` showed that. JSON's `entry` still has the true time.
