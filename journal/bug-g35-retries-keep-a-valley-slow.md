@@ -80,6 +80,7 @@ These are the ranges of three or four simulated seeds, with 20% loss on the gaug
 
 The first four were run before the limit on a node's time below. In the last two the gauges' `answer_wait` is too short for any node but the nearest.
 In 18 seeds each, slow links, censors on quick and on slow links, and `radio-outage` had the p99 and the bytes that they had before.
+Ten real nodes were paused for 5 s under 150 radio gauges, and three then censored. In three runs the p99 was 1.6 to 1.7 s, against 1.5 to 1.9 s before, and the longest wait 2.2 s, against 3.7 s. Real nodes were not overloaded.
 
 - **An idle node's lag is that of its last round,** however long ago. Such nodes would have refused hedges in a valley that was quick again. So a node refuses only while other requests wait.
 - **A censor was excused for 7.5 s** in the first form, in a valley that stayed slow, and three readings were late by it. A node now has half as long again as readings have lately taken.

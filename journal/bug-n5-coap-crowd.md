@@ -39,4 +39,5 @@ Up to 1,536 requests, and one for each sensor, can now wait for the disk beside 
 
 With about 600 addresses a stranger fills all places but the known gauges'. A gauge that has brought the node no new reading then gets no old receipt from it.
 Its request is byte for byte what a stranger can copy from the log, so no rule can prefer it. `known_issue_a_thousand_addresses_leave_room_for_an_unknown_gauges_old_receipt` shows it.
+A gauge could sign the node's Echo value, which no stranger can. That was not built. The firmware's next new reading goes along with its request, and makes it known, so it waits only for that.
 Addresses take turns at the disk, so a crowd also slows a known gauge's receipts. That was not measured.

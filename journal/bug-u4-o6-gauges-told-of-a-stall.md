@@ -41,6 +41,9 @@ By reading, liars that fill the farthest third get the first draw for certain, b
 
 The first form added helpers though more than f nodes had the reading already. Four nodes on thin links, with 4,000 gauges at once, were then late in 5 seeds of 16, against 2 before. With that limit they are late in 4 of 40, as before.
 
+`stalled-homes` on 13 simulated nodes had a longest wait of 2.1 s in 18 seeds, against 3.1 s before. Ten real nodes were paused for 5 s, and three then censored. The longest wait in three runs was 2.4 s, against 3.0 s.
+The Python client was tried against scripted liars only.
+
 ## What it cost
 
 In a stall of more than 10 s, a gauge asks up to four times as many nodes. In one of over 1.7 s it makes up to 16 small requests, and keeps connections to up to eight more nodes, always the same.
