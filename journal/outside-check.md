@@ -318,7 +318,7 @@ Between the two commits came the poll that tells a node whether its log is curre
 ## At `ad12451` and after, with trials at the edges
 
 A fifth person, who wrote none of the node, repeated the check and added [trials at the edges](../outside-check/edges/README.md). They read the source where that helped to explain a breach.
-**55 of their 61 runs of plans passed. None lost a saved reading, forked a log or logged a forgery,** but for the control that is meant to. The trials found eight bugs, O11 to O18.
+**63 of their 70 runs of plans passed. None lost a saved reading, forked a log or logged a forgery,** but for the control that is meant to. The trials found eight bugs, O11 to O18.
 
 Each run was made once. Up to six at a time, and the trials, shared eight cores of a machine whose load was up to 195. Only light trials ran beside the valley of 49 nodes, and none beside `rest`.
 Runs 156 to 159 were made earlier, by the author of the last fixes. From run 194 on `not-old` is strict. Builds are release builds unless the row says otherwise.
@@ -390,6 +390,15 @@ Runs 156 to 159 were made earlier, by the author of the last fixes. From run 194
 | 218 | `71b611a`, debug | `ailing -gauges 40` | 4 | 67 | passed |  |
 | 219 | `71b611a`, debug | `upgrade -gauges 20 -earlier 65501da` | 4 | 70 | passed |  |
 | 220 | `71b611a`, debug | `known -gauges 30` | 7 | 68 | passed |  |
+| 221 | `1f2a5ed`, debug | `short -gauges 60 -doctor` | 4 | 75 | passed |  |
+| 222 | `1f2a5ed`, debug | `hung -gauges 60` | 4 | 71 | passed |  |
+| 223 | `1f2a5ed`, debug | `disks -gauges 40 -slow` | 4 | 72 | passed |  |
+| 224 | `1f2a5ed`, debug | `ailing -gauges 40` | 4 | 73 | passed |  |
+| 225 | `1f2a5ed`, debug | `chaos -gauges 30 -slow` | 7 | 74 | broke coap-in-time | One `/l` took 880 ms, where the check allows 800, with a bare quorum, 20% loss and the cores 11% idle. The new limit has no room for a poll's lost hellos, and no promise names `/l`. It was not widened, so the run stands as failed |
+| 226 | `9245547`, debug | `far -gauges 30` | 7 | 77 | passed |  |
+| 227 | `9245547`, debug | `liars -gauges 20` | 4 | 76 | passed |  |
+| 228 | `9245547`, debug | `dry -wire` | 4 | 78 | passed |  |
+| 229 | `9245547`, debug | `chaos -gauges 30 -wire` | 7 | 79 | passed |  |
 
 `audit/run -power -seed 31` passed 27 of 27 at `ad12451`.
 
