@@ -14,3 +14,5 @@ Inferred: `verify` runs each version's rules from the start of the log. The upgr
 ## What is left
 
 No fix has been tried.
+
+A second reader met the same with an all-clear, and after the loss of `BOOKMARK.readings` too. [A8](bug-a8-readings-logged-twice.md#what-is-left) has that case, which is an expected failure in `field/tests/rules.rs`.
