@@ -1,6 +1,6 @@
 # O10. A far node fell behind, and its fetch stood still for 20 s
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -37,15 +37,24 @@ Those seeds also showed [T2](bug-t2-far-nodes.md) at its worst so far for 5% los
 
 ## The test
 
-`a_longer_round_trip_does_not_stretch_an_old_backoff` in `crates/protocol/src/sync/fetch.rs` fails without the fix. It drives the fetch alone, and shows the traced cause. The whole standstill has not been reproduced, so no test shows it.
+`a_longer_round_trip_does_not_stretch_an_old_backoff` in `crates/protocol/src/sync/fetch.rs` fails without the fix. It drives the fetch alone, and shows the traced cause. The second fix has two more.
 
 ## Attempts to break it
 
 A second reader read the fix and found no fault: it can only shorten a backoff, and a liar's next failure is charged at the new retry.
 The first case, `far -nodes 7 -gauges 100 -seed 23`, was run once more, with a development build on full cores. No node's log shows a catch-up. The run failed `timely` in two stages of nine, at 3.3 and 3.5 s, which is [T2](bug-t2-far-nodes.md).
 
-## What is left
+## The second fix
 
-- Run the plan `far` many times. That would show whether the real run had another cause too, such as the reads of a real store.
-- The count of doublings also survives the change of the path, so a peer's next timeout is punished for longer than it deserves. The fix leaves that as it is.
-- By reading only: `Fetch::aim` frees a piece that has not begun every 2 s, and at a round trip of 600 ms a silent peer times out only after 3 s. So it may never be blamed.
+The first fix left two ways to stand still, and both were reproduced with the fetch alone.
+
+- **Every peer could be in a backoff at once.** The doublings that peers earn while the path is taken for a short one stay. One refusal each, at the true retry, then left the node with nobody to ask for 64 retries, or 49 s.
+  A backoff now only chooses among peers: while all are in one, each is still asked for a piece every 2 s, and one that serves it is free again. So backoffs cannot stop a fetch for longer than that, however they came about.
+- **A new target freed every piece that had not begun,** every 2 s. An answer on its way was then dropped, and a silent peer, which times out after 3 s on such a path, was never blamed.
+  A request now stands for two retries, and a peer that has sent nothing by then has failed.
+
+The tests are `a_fetch_does_not_stand_still_while_all_its_peers_are_left_alone` and `a_new_target_waits_for_an_answer_that_is_on_its_way_and_blames_a_silent_peer`, and `mutants/timing.toml` takes out each part.
+A node that nobody serves now sends each peer a request every 2 s. Liars gain no turn while any peer is free.
+
+The real run's logs do not say whom the node asked, so which of the three causes it had cannot be known. No whole valley, simulated or real, has stood still for 20 s again. The first case was run once more with these fixes, and passed.
+The dismissals that followed each other in such valleys are [mended under T2](bug-t2-far-nodes.md#the-third-fix).

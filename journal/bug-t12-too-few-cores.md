@@ -13,7 +13,10 @@ Every node checks every reading and every certificate. When readings come faster
 
 ## What was tried
 
-[A slower pace on a busy node](bursts.md) saved a sixth of the work, and was taken back, since liars could use it to have correct authors dismissed. Nothing new was tried.
+[A slower pace on a busy node](bursts.md) saved a sixth of the work, and was taken back, since liars could use it to have correct authors dismissed.
+
+`burst` was later profiled once on real nodes, with the release program, and all seven nodes and their clients on two cores of a busy machine. Its p99 was 1.6 s. Of 5.1 s of processor time in the whole run, starts and final checks included, 37% went to BLS, 13% to Ed25519,
+15% to the kernel and 9% to allocating and copying. No function outside BLS had 3%, so there was no plain waste to mend. That is 1.3 ms for each reading, on all seven nodes together. Half a core has 1.5 s of work to give in 3 s, which would take a program three times as quick.
 
 ## The test
 

@@ -27,6 +27,9 @@ These are the seconds to the first reading, in 18 seeds of `far-regroup`.
 
 What is left is a chain of round trips, each of which a lost datagram can double: the hello, three or four for a piece, the echo, the seal, and the gauge's own. That is over 3 s before any dead author is replaced, and [a change of author](bug-t5-long-round-trips.md) takes several more.
 
+Two later traces, with [the quicker change of author](bug-t5-long-round-trips.md#the-second-fix), put the laggards' fetch of six pieces at 4.4 to 5.4 s, since a fifth of each answer is lost and must be asked for again. Only then do they sign the timeout votes for the dead authors.
+To sign those sooner would save one hop, and a node must catch up before it votes, so that was not built. 38 of 40 seeds still miss. Parity in the pieces would shorten the fetch, and was not tried.
+
 ## The test
 
 [`far-regroup`](../scenarios/known-issues/far-regroup.toml) is an expected failure. It shows the late resumption, and not the slow drain.

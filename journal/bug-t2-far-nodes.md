@@ -87,8 +87,25 @@ A third reader ran seven scenarios, three of them with liars, in three seeds eac
 The second reader ran the outside check's `far` once, with a debug build, 30 gauges and two cores that were never idle. One stage of nine missed, at 3.08 s, with five far nodes of thirteen and an author restarting. Nothing else broke, and memory peaked at 32 MB.
 Whether the first fixes had made that plan worse was not settled. The first cause above is one way in which they could have.
 
+## The third fix
+
+- **Far nodes helped to dismiss the authors that had not failed.** They gave a certificate the time of their peers' round trip, though it could come no sooner than their own. One dismissal then followed another, for 7 s. A node now waits two of its own retries at least.
+- **A far node entered rounds at a slow pace of its own,** up to 0.7 s after their vertices had come. It now enters a round as soon as it holds them all.
+- **A lost vertex was asked for two round trips late.** A distant author's vertex is now asked for once its next one has overtaken it.
+
+| Simulated, with [the fixes of the election](bug-t3-links-turn-slow.md#the-third-fix): seeds that missed; median p99; worst | Before | Now |
+|---|--:|--:|
+| One of four | 2 of 24; 2.6 s; 3.3 s | none of 32; 2.3 s; 2.8 s |
+| Three of seven | 5 of 24; 2.8 s; 5.2 s | **9** of 32; 2.9 s; 5.3 s |
+| Two of seven, the rest on a local network. Now is with the first cause alone | 3 of 24; 2.3 s; 6.8 s | none of 24; 2.3 s; 2.5 s, but one was seen at 3.05 s |
+
+The puppet's `long_paths` has a test for each cause. The first form of the second fix entered a round once most lanes had a vertex, and **a liar could use that**: the far node then timed out on an author that was a little behind, and `far-ouster` missed in 27 of 32 seeds.
+It now misses in 13, against 11 before.
+
+The outside check's `far -nodes 7 -gauges 100 -seed 23`, which had failed, was run once, with a development build on full cores. It passed: an author's restart had a p99 of 1.6 to 1.8 s with two far nodes, and 2.8 to 2.96 s with three.
+
 ## What is left
 
-[`satellite-one`](../scenarios/known-issues/satellite-one.toml) and [`satellite-three`](../scenarios/known-issues/satellite-three.toml) are still expected failures. The first authors are public and may be far, which adds a hop to each round.
-Where every quorum needs a far node, a change of author takes nearly all of the 3 s even with no misstep.
-In the real run that took 5.4 s, readings were saved in 2.0 s and seen late. It was not traced. A link that has just turned far, and has some jitter, can be [taken for an overrun one](bug-t16-seen-late.md#attempts-to-break-it), which would look like that.
+[`satellite-three`](../scenarios/known-issues/satellite-three.toml) is no better, and it and [`satellite-one`](../scenarios/known-issues/satellite-one.toml) at 20% loss are still expected failures.
+Three of five traced misses came just after the links had turned far. The far nodes took the new delay for a queue, and cut their rates to as little as 16 kB/s for a second or two, while some were authors.
+A survey's probes arrive within 10 ms of each other there, which would rule out so low a rate. That was not tried. In the other two, a change of author took all of the 3 s with no misstep.

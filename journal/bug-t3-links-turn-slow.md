@@ -54,7 +54,31 @@ By reading, liars with false clocks now need fewer places on a panel to feign a 
 A second reader found that [a hush lowered that further](bug-t16-seen-late.md#attempts-to-break-it), to fewer than f, and mended it. Four false clocks and a withholder among sixteen nodes cost nothing in 18 seeds. Larger valleys, where liars can be more than a third of a panel, were not tried then.
 A third reader put f such liars among 22 and 40 nodes on 10 Mbit/s. In three seeds each the p99 stayed under 1.5 s, a little below that of `65501da`. Those links were far from full.
 
+## The third fix
+
+Traces of `deadly-squall` showed that the new authors' first rounds were still small and slow, and that the worst seeds were split elections.
+
+- **Vertices were sized for a third of the round trip,** since the dead peers' quick samples cap the estimate. The size now follows the median, up to three times the estimate. So do the waits that guard an election. No timeout does, since liars can raise it.
+- **The first vertices went through the dead authors,** which counted as relays for eight certificates more. An author that is silent at its dismissal is now passed over at once. A term's first vertices also have more parity, if the link has room.
+- **A better ticket came late.** A seal moved the moment from which a candidate counted its turn, and nodes whose timers differ had different turns. That moment now stays, and a candidate answers a worse ticket at once.
+  Nodes echo only once such an answer could have come.
+- **Only some nodes knew of a split,** and a bare quorum waited 3 s for the rest. A node now sees it from the votes, once those that differ from its own leave the other active nodes no quorum. Liars cannot bring that about while a correct quorum is active.
+
+| `deadly-squall`, simulated | Seeds that miss | Median p99 | Median and worst of the worst window |
+|---|--:|--:|--:|
+| Before | 12 of 24 | 2.7 s | 3.0 s; 3.6 s |
+| Vertices sized by the median | 4 of 16 | 2.5 s | 2.9 s; 3.4 s |
+| And no dead relays, and the turn's moment kept | 7 of 24 | 2.3 s | 2.7 s; 6.9 s |
+| All, before the code's last form | 2 of 48 | 2.1 s | 2.3 s; 3.3 s |
+| As it is now | 1 of 24 | 2.2 s | 2.5 s; 3.0 s |
+
+To cap the round trip by the newest replies failed once more: 12 of 16 seeds missed. The puppet's `elections` and `peers/mod.rs` have the new tests. It was not run on real nodes.
+
+Thirty-seven other scenarios ran in eight seeds beside the node without these fixes and those of [T2](bug-t2-far-nodes.md#the-third-fix), [T5](bug-t5-long-round-trips.md#the-second-fix) and [U3](bug-u3-doubled-waits.md#the-third-fix). They had twelve kinds of liar, cut links, jitter, slow processors and thin links.
+Two were plainly worse, and those files tell of them. With `late` liars 25 of 32 seeds missed, against 23, and with `worst` 31, against 32. `flood-at-once` missed in one of eight, against none.
+A liar that shows a poor ticket early now learns the winner a little sooner, but not before the term's turns begin.
+
 ## What is left
 
-`deadly-squall` is still an expected failure. The estimate of the round trip lags by seconds, since the dead peers' quick samples hold it down, and an election that splits all the same costs 3 s.
+`deadly-squall` is still an expected failure. In the seeds that were traced, vertices took several round trips to spread at a fifth lost, from authors whose rates were still those of the dry spell.
 `squall` itself was not run again on 100 real nodes, where one seed of three had taken 3.7 s.

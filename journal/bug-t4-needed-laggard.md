@@ -21,6 +21,8 @@ and the whole entries keep it busy for over 6 s, of which 2 s pass before the de
 We looked again at voting from the tree's peaks, and fetching the entries later. An earlier version of this file said that promise 1 forbids it. It does not, since the old entries last by their own seal's signers. But the node would also need each sensor's last number,
 which no seal covers. It could only take the word of f + 1 peers, and the one correct peer that a bare quorum is sure to share with the last seal is too few. So it takes a new format for seals, in every gauge's firmware, as well as leave to vote before catching up.
 
+A later reading asked whether the node could at least echo new rounds before it holds the log. That would close rounds, and save nothing: only a seal saves a reading, and its vote needs the root and the last numbers.
+
 The node errs on the safe side. It signs nothing while it fetches, readings wait at their gauges, and all are saved afterwards, as the test checks.
 
 ## The test

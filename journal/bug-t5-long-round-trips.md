@@ -59,7 +59,27 @@ Loss alone did not bring the patience about: with the deaths after 42 s, none of
 
 At 300 ms a node sends 72 kB/s, where it sent 47. Little changes where round trips are under 50 ms. An author whose process pauses for 0.4 s or more is dismissed sooner on long paths than it was, about once a minute at most.
 
+## The second fix
+
+A trace at 320 ms counts, from the dead author's round to the seal of the readings that waited: 2.3 round trips to find it silent, or 4.8 for a patient node; half for the dismissal; half for the nil; 1.9 for the new author to wait for offers, partly meanwhile; and about 2.5 for its vertex, echo and seal.
+
+- **The wait for offers is needless while another lane has kept its author.** On a long path with room, readings now go to such lanes, and the new author writes at once.
+- **One pause no longer makes a node patient.** It takes two within a minute.
+- [Elections split less often, dead authors are no relays](bug-t3-links-turn-slow.md#the-third-fix), and [lost vertices are asked for sooner](bug-t2-far-nodes.md#the-third-fix).
+
+| Seeds that missed; median p99; worst | Before | Now |
+|---|--:|--:|
+| 300 ms, after one pause ([`pause-then-death`](../scenarios/pause-then-death.toml)) | 23 of 24; 3.5 s; 4.2 s | none of 40; 2.3 s; 2.7 s |
+| The same in three real runs, side by side on a busy machine | 4.5, 3.8 and 3.6 s | 2.4, 2.3 and 2.4 s |
+| 600 ms | 8 of 8; 5.1 s; 5.9 s | **8** of 8; 4.3 s; 4.8 s |
+| An author paused every second | 1 of 8; 2.3 s; 3.1 s | none of 8; 2.2 s; 2.7 s |
+| The same beside an ousting liar | 8 of 32; 2.4 s; 4.5 s | **12** of 32; 2.7 s; 4.9 s |
+
+The last row is the cost: a run of pauses now brings two needless changes of author, where it brought one. `authors_that_die_soon_after_a_pause_are_replaced_in_time` was an expected failure.
+
+With no patience at all, those last two missed in 9 and 17 of 24. To halve the new author's wait before its own echo, and to count the others' wait from their nil, gained 0.1 s each. They were not kept, since those waits guard against splits, which cost seconds.
+
 ## What is left
 
-At 600 ms the promise leaves five round trips. It takes 1.6 to find the author silent, and each of the dismissal, the nil, the ticket, the vertex, its echo and its seal needs a hop at least, before any loss or wait for offers.
-[`all-far`](../scenarios/known-issues/all-far.toml) is an expected failure, and so is [`pause-then-death`](../scenarios/pause-then-death.toml), since one pause or one liar takes the shorter timeout away for a minute. Valleys of over 16 nodes take no direct ways, and those of over 128 probe no author.
+At 600 ms the promise leaves five round trips, and a change of author still takes about seven. [`all-far`](../scenarios/known-issues/all-far.toml) is an expected failure.
+So is [`pauses-then-death`](../scenarios/known-issues/pauses-then-death.toml), which misses in 21 of 40 seeds, by up to 1.1 s, since two pauses or one liar take the shorter timeout away for a minute. Valleys of over 16 nodes take no direct ways, and those of over 128 probe no author.

@@ -1,6 +1,6 @@
 # U3. Waits that a storm had doubled took 40 s to come down
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -48,6 +48,16 @@ A node that was running late at its turn stood as soon as it had caught up. It n
 By a third reading, that only withholds a ticket, so it cannot touch safety. Such a node still stands where nobody else has, so it stalls no election. Liars win more often while correct nodes run late.
 That reader paused five or all of seven nodes again and again during an election. Of 14 runs one missed, at 4.3 s, and one at `65501da`, at 3.0 s.
 
-## What is left
+## The third fix
 
-Five seeds of 31 still miss, and `end-of-a-storm` is still an expected failure. Those were not traced. By reading, an author that stops after part of its vertex has left still gets the doubled waits, and so does a slot whose echoes are split.
+Four of 24 seeds still missed, at up to 4.6 s. In each, one node of the bare quorum kept its doubled waits, for one of these reasons.
+
+- **A pause had made it patient,** and a patient node hailed nobody, so it waited out the doubled author timeout. It now hails, and gives a silent author the undoubled one.
+- **A reply had spanned a pause,** the peer's or its own. That one round trip lengthened the silence timeout for that peer, and the waits of an election. A slow reply now counts there only if an earlier one, which did not overlap it, was slow too,
+  and never if the node itself was paused meanwhile. A path that is really slow still lengthens both, from its second reply on.
+- **It showed its better ticket late,** by its own slow clock. [It now answers a rival at once](bug-t3-links-turn-slow.md#the-third-fix).
+
+With the first alone, 1 of 17 seeds missed, at 10.9 s. With all but the node's own pauses, 1 of 500 did, at 3.3 s. Now none of 500 does, and the worst takes 2.0 s.
+It was not run on real nodes. The expected failure is now the ordinary test `an_author_that_dies_as_a_storm_ends_is_replaced_in_time`, with its 127 seeds, and `only_a_lasting_delay_lengthens_the_waits_for_a_peer` tests the second cause.
+
+By reading, an author that dies in the instant when only part of its vertex has left, too little for anyone to rebuild it, still gets the doubled waits. No seed has shown that.
