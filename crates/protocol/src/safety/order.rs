@@ -28,7 +28,8 @@ impl Edges {
     /// Whether the certificates in view justify every link and every omission of a vertex in `round`.
     /// The viewer's own seal, `sealed`, vouches for `base` and excuses nothing above it.
     pub fn are_justified(&self, view: &impl View, round: Round, sealed: Round) -> bool {
-        if self.base > sealed {
+        // The edges say nothing of the two rounds before, so a base there is no reason to wait for their seals.
+        if self.base.min(round.saturating_sub(OVERLAP)) > sealed {
             return false;
         }
         for earlier in rounds_before(round, self.base) {

@@ -137,6 +137,13 @@ fn a_checkers_own_seal_excuses_no_edge() {
     assert!(!Edges { base: 6, links: None }.are_justified(&draw("mm"), 9, 5));
 }
 
+/// Liars named the round before as their base, so that no round could be echoed until the last had been sealed.
+#[test]
+fn a_base_in_the_two_rounds_before_needs_only_the_seal_of_the_third() {
+    let edges = Edges { base: 8, links: None };
+    assert_eq!([5, 6].map(|sealed| edges.are_justified(&draw("mm"), 9, sealed)), [false, true]);
+}
+
 #[test]
 fn an_author_links_all_that_is_certified_once_the_round_is_closed() {
     assert_eq!(Edges::choose(&draw("cb"), 9, 5), Some(links(6, 0b11)));
