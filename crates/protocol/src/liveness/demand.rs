@@ -80,17 +80,25 @@ impl Demand {
     /// Takes a call that is news, and passes it on. Its entry has been checked.
     pub(crate) fn call(&mut self, cx: &mut Context, from: NodeId, round: Round, entry: Option<Entry>) {
         match entry {
-            Some(_) => (self.urgent, self.called_at) = (round, cx.now),
+            Some(_) => (self.urgent, self.called_at) = (round.max(self.urgent), cx.now),
             None => self.called = round,
         }
         aggregation::forward(cx, round, &Message::Call(round, entry), from, 0);
     }
 
     /// Calls the next round, if nobody has and this node has a reason to. It last began a round, or learned of a seal,
-    /// at `active_at`.
-    pub(crate) fn step(&mut self, cx: &mut Context, mempool: &Mempool, progress: &Progress, active_at: Time) {
+    /// at `active_at`. If its timers have been held for want of work, so are its peers', and they need the call even for
+    /// a round that has had one.
+    pub(crate) fn step(
+        &mut self,
+        cx: &mut Context,
+        mempool: &Mempool,
+        progress: &Progress,
+        active_at: Time,
+        is_held: bool,
+    ) {
         let (next, wants_seal) = (progress.entered + 1, std::mem::take(&mut self.wants_seal));
-        if self.is_urgent(next) {
+        if self.is_urgent(next) && !is_held {
             return;
         }
         if let Some(entry) = self.left_out(cx, mempool, progress) {

@@ -67,6 +67,27 @@ fn a_call_is_passed_on_and_starts_the_timers() {
     assert!(has_voted_timeout(&node, 0));
 }
 
+/// A liar called three rounds ahead with an entry that was then logged. The next reading could call no round, so only its
+/// own node ran its timers.
+#[test]
+fn a_reading_starts_the_timers_everywhere_though_its_round_has_been_called() {
+    for is_home in [true, false] {
+        let mut node = resting();
+        call(&mut node, NEXT + OVERLAP, Some(reading(1, 1))).unwrap();
+        node.seal_round(NEXT, &[reading(0, 1)], &[reading(1, 1)]);
+        node.said.clear();
+        let next = node.status().round + 1;
+        match is_home {
+            true => node.submit(reading(2, 1)).unwrap(),
+            false => (0..2).for_each(|_| call(&mut node, next, Some(reading(2, 1))).unwrap()),
+        }
+        let told = told(&node, next, Some(reading(2, 1)));
+        assert!((3..PARAMS.nodes).contains(&told.len()), "{told:?}");
+        node.wait_ms(u64::from(PARAMS.pace_ms) + node.status().patience.late_ms);
+        assert!(has_voted_timeout(&node, 0));
+    }
+}
+
 #[test]
 fn a_vertex_with_a_new_entry_stands_in_for_a_lost_call() {
     let mut node = resting();
