@@ -3,7 +3,8 @@
 //! A sensor keeps to one lane, so that its entries travel in order. An entry moves to another lane only when its author
 //! has been dismissed, has timed out with no sign of its vertex, or has shown a vertex that leaves it out. The node then
 //! shuns that author for a while. An entry never moves because a vertex is slow: the log waits for that vertex anyway, and
-//! two lanes would carry the entry just when the valley is busiest. Only the log tells the node that it is done.
+//! two lanes would carry the entry just when the valley is busiest. Only one that has outwaited a timeout, while links
+//! and vertices have room, is also offered to the other authors. Only the log tells the node that it is done.
 //!
 //! An author can carry no entry before its predecessor. So only a run's first entry chooses an author
 //! and judges it. The rest follow, and one lost datagram costs one repeat, not a change of lane.
@@ -35,6 +36,8 @@ pub(crate) struct Forwarder {
     shunned: BTreeMap<NodeId, Time>,
     /// The lanes whose authors have timed out here with no sign of their vertices.
     deserted: Vec<Lane>,
+    /// When an author was last dismissed.
+    dismissed_at: Time,
     /// The entries that may be offered again, as of when.
     repeats: f64,
     repeats_at: Time,
@@ -63,6 +66,11 @@ impl Forwarder {
     /// Has all waiting entries looked at now, since a lane has a new author.
     pub(crate) fn review(&mut self) {
         self.rested_at = Time::ZERO;
+    }
+
+    pub(crate) fn note_dismissal(&mut self, now: Time) {
+        self.dismissed_at = now;
+        self.review();
     }
 
     /// Takes the lanes whose entries should go to others at once, while those still have vertices to write.
@@ -167,10 +175,12 @@ impl Forwarder {
                     unanswered,
                     taken_for: None,
                     spent: logged,
+                    hedged: repeated.map_or(0, |offer| offer.hedged),
                 });
                 pass.parcels.entry(author).or_default().push(held.entry.clone());
                 pass.room -= 1;
             }
+            hedge(cx, pass, held, self.dismissed_at);
             let is_placed =
                 held.offer.is_some_and(|offer| pass.authors[usize::from(offer.lane)] == Some(offer.author));
             if pass.room == 0 || !is_placed {
@@ -263,6 +273,20 @@ impl Forwarder {
         let lane =
             [sensor].into_iter().chain(others).map(|lane| (lane % lanes) as Lane).min_by_key(faults)?;
         Some((lane, pass.authors[usize::from(lane)]?))
+    }
+}
+
+/// Offers an entry that has been in no vertex through a dismissal or a timeout to the other authors too, once each, if
+/// there is room for copies. Authors that fail in turn could otherwise each cost it a timeout.
+fn hedge(cx: &Context, pass: &mut Pass, held: &mut Waiting, dismissed_at: Time) {
+    let has_room = cx.congestion.has_headroom() && !pass.crowded.contains(&true);
+    let is_due = has_room && (held.since < dismissed_at || cx.now > held.since + cx.timers.vertex_timeout());
+    let Some(offer) = held.offer.as_mut().filter(|_| is_due) else { return };
+    for (lane, &author) in (0..).zip(&pass.authors) {
+        if let Some(author) = author.filter(|_| lane != offer.lane && offer.hedged >> lane & 1 == 0) {
+            offer.hedged |= 1 << lane;
+            pass.parcels.entry(author).or_default().push(held.entry.clone());
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use tidewatch_proof::{Entry, NodeId, Round};
 
 use crate::Time;
 use crate::tuning::ENTRY_EXPIRY;
-use crate::wire::vote::Lane;
+use crate::wire::vote::{Lane, Lanes};
 
 #[derive(Default)]
 pub(crate) struct Run {
@@ -46,6 +46,8 @@ pub(crate) struct Offer {
     pub(crate) taken_for: Option<Round>,
     /// The sensor's entries up to this number are logged, or have excused the author once already.
     pub(crate) spent: u64,
+    /// The other lanes that have been offered it since.
+    pub(crate) hedged: Lanes,
 }
 
 impl Run {

@@ -1,5 +1,7 @@
 //! Waits that cost whole round trips, and nodes that are far from the rest.
 
+use std::collections::BTreeSet;
+
 use tidewatch_proof::{NodeId, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
@@ -38,6 +40,33 @@ fn afar(mut node: Puppet, ms: u64, peers_trip_ms: u16) -> Puppet {
 
 fn offered_to(node: &Puppet) -> Vec<NodeId> {
     node.said.iter().filter(|(_, said)| matches!(said, Message::Offer(_))).map(|&(to, _)| to).collect()
+}
+
+/// Each of several authors that failed in turn cost it a timeout.
+#[test]
+fn a_reading_that_has_outwaited_a_timeout_is_offered_to_every_author() {
+    let mut node = entered();
+    for lane in 0..PARAMS.lanes {
+        let Message::Shard(_, signed, _) = shards((slot(NEXT, lane), 0), Puppet::body(NEXT, &[])).1.remove(0)
+        else {
+            unreachable!()
+        };
+        node.hear(signed.header.author, &Message::Header(signed)).unwrap();
+    }
+    node.submit(reading(0, 1)).unwrap();
+    let authors = |node: &Puppet| BTreeSet::from_iter(offered_to(node)).len();
+    node.wait_ms(node.status().patience.silent_ms);
+    assert_eq!(authors(&node), 1);
+    node.wait_ms(node.status().patience.late_ms);
+    assert_eq!(authors(&node), 2);
+}
+
+/// For its first 4 s it kept a bare quorum waiting for so long that the near nodes dismissed the other authors too.
+#[test]
+fn a_node_that_has_just_turned_far_sets_orphans_apart_as_soon_as_its_peers_do() {
+    let together_ms =
+        |peers_trip_ms| afar(Puppet::serving(JOINED), 2500, peers_trip_ms).status().patience.together_ms;
+    assert!(together_ms(20) < 200 && together_ms(FAR_MS as u16) > 4 * FAR_MS);
 }
 
 /// It stayed with a dead author until the dismissal, by when the other lanes had written their last vertices.
@@ -195,4 +224,18 @@ fn a_vertex_that_its_successor_has_overtaken_is_asked_for() {
     let is_request = |said: &_| matches!(said, Message::Want(want) if want.slot == lost);
     let waited = wait_until(&mut node, |node| node.said.iter().any(|(_, said)| is_request(said)));
     assert!(waited < FAR_MS, "{waited} ms");
+}
+
+/// On cellular links rounds take 300 ms, and censors kept their lanes for over 3 s.
+#[test]
+fn censors_get_three_rounds_on_a_long_path() {
+    let mut node = afar(Puppet::serving(JOINED), 2500, FAR_MS as u16);
+    node.submit(reading(0, 1)).unwrap();
+    let is_blamed = |round| {
+        node.seal_round(round, &[], &[]);
+        let is_blamed = node.has_signed(&timeout_vote(slot(round + 1 + OVERLAP, 0), 0));
+        node.pause_ms(600);
+        is_blamed
+    };
+    assert_eq!((LATER..LATER + 10).position(is_blamed), Some(3));
 }
