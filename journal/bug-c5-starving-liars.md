@@ -34,12 +34,26 @@ These runs are simulated, with f liars that start in some or all lanes, 20% loss
 | 13 | 30 to 70 ms | 1,000 | `starve` | 1 of 8 | 3.3 s |
 | 13 | 30 to 70 ms | 1,000 | `silent` | none of 8 | 2.5 s |
 
+## Why they missed, and the mend
+
+In the traced seed the liars held every lane, made the seals wait for repair, and so stretched the rounds to 300 ms. Readings that they left out counted as censored only after 2 s and five further rounds, and the dismissal came over 4 s after the load began.
+Where the round trip is over 60 ms, the inclusion timeout now follows the vertex timeout, and not the certificate timeout, and three rounds are enough. Crowded rounds count as little as before. A reading that has waited that long is by then [offered to every author](bug-t17-liars-on-thin-links.md#the-fix).
+The test is `censors_get_three_rounds_on_a_long_path`. These are 18 simulated seeds, with those that missed, the median p99 and the worst.
+
+| Scenario | Before | Now |
+|---|--:|--:|
+| `lean-padding` | 10; 3.4 s; 3.9 s | 2; 2.6 s; 5.3 s |
+| `lean-starve` | 5; 2.8 s; 3.9 s | 1; 2.3 s; 3.0 s |
+
+Those figures are of a form that shortened the wait on every path. With it, all six seeds of `small-ambush` missed in one sweep and two in another, against about three before. So short paths keep the old rule, and three missed with that.
+With the shorter timeout and five rounds, `lean-padding` still missed in 5 of 12. [Valleys with no censor](bug-t17-liars-on-thin-links.md#attempts-to-break-it) were no worse.
+
 ## What it cost
 
-Nothing. The protocol is unchanged, and only names the allowance for the liars to read.
+Correct authors that cannot get a reading for three slow rounds are dismissed sooner.
 
 ## What is left
 
-On cellular delays the new liars break promise 4, within its terms. [`lean-starve`](../scenarios/known-issues/lean-starve.toml) and [`lean-padding`](../scenarios/known-issues/lean-padding.toml) are expected failures.
-On 13 nodes, the seeds in which no lane changed hands took under 2 s, and each seed that missed had three changes of author or more. So the cause is probably [the slow change of author](bug-t5-long-round-trips.md), on top of seals that wait for repair.
-[That change is now shorter](bug-t5-long-round-trips.md), but with a near form of its fix each still missed in 6 of 12 seeds, since these liars answer probes. The new liars have not been run on more than 31 nodes. One run of seven real nodes, with one liar of each kind and the usual delays, took 0.6 s.
+On cellular delays the new liars still break promise 4 now and then, within its terms. [`lean-starve`](../scenarios/known-issues/lean-starve.toml) and [`lean-padding`](../scenarios/known-issues/lean-padding.toml) are expected failures.
+Censors in every lane get three rounds, and their dismissal and the next election take over a second more. A liar can win that too.
+The new liars have not been run on more than 31 nodes. One run of seven real nodes, with one liar of each kind and the usual delays, took 0.6 s.

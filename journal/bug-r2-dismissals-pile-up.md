@@ -84,6 +84,10 @@ With backing, against liars that appeal, stand, back and claim lost journals, on
 
 The storm of 900 s that broke the first version now leaves 117 rounds, and the valley resumes in 0.7 s.
 
+`a_bare_quorum_resumes_after_a_storm_deep_in_a_pile` keeps tickets, vertices and backings from random nodes, cuts links and power, and then leaves just a quorum. Of 48 seeds on four to ten nodes, none stalled. One took 8.7 s to resume, which was not traced, and the rest 3.6 s at most.
+
+On four real processes, one was dead for 210 s, and a trial liar held back its votes as above, appealed and backed. The pile reached 87 rounds within 35 s, and stood at 108 for the last minute. Readings were saved again within 3 s of the dead node's start.
+
 ## What it cost
 
 Backing is a further message within version 1. Deep in a pile, each echo waits for it, by up to 0.4 s and any loss. A node that does not know the message backs nobody, so a quorum that needs one stays stalled there until it is upgraded.

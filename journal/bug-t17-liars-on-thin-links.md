@@ -1,6 +1,8 @@
 # T17. Liars can overload links that are nearly full, and three more attacks on time
 
-Status: open.
+Status: partly fixed.
+
+`in-turn`, `far-call` and `false-base` now miss far less often, and by less. The three attacks on thin links are as they were.
 
 ## How it showed
 
@@ -27,13 +29,50 @@ at up to 3.8 s, which is [C5](bug-c5-starving-liars.md).
 
 Repair takes a quarter of each link under `starve`. A false clock counts as one vote in each survey, and in a valley of four that can decide whether a node sees its own queue.
 
-The other three were not traced, and this is by reading. Each strike in turn costs a vertex timeout and a dismissal, and falls on the round that must anchor the last one. A vertex with a false base is no straggler, but stops rounds from overlapping.
-After a far call, nodes that know of no work hold their timers for up to 1.5 s.
+In the traced seed of `tardy-starve`, one correct node got the liar's vertices only by repair, up to 7 s late, and every seal needed that node. Repairs leave a link only after all pushed shards, and the rounds went on filling the links.
+A review of that liar found that it does what it says: it holds back the shards of correct authors, repairs none of them, and gives its own vertices to two correct nodes of three.
+
+- **`false-base`.** A node waited for a seal at the base even where the vertex's edges could say nothing of it. Rounds then followed each other one seal at a time, and fell behind until the timers ran out on correct nodes too.
+- **`far-call`.** A reading could not call a round that had been called, so the other nodes went on holding their timers. And two late lanes of three covered for each other, since a straggler had to be behind two others.
+- **`in-turn`.** Each strike costs a vertex timeout and a dismissal, about 1.3 s. A reading that was offered to each failing lane in turn paid for three.
+
+## The fix
+
+- A base past round r − 3 needs only the seal of r − 3. The ordering rule asks of an anchor's base only whether it reaches a slot three or more rounds before, so nothing that it relies on has changed.
+- A node whose timers are held calls even a round that has been called, and a peer that knew of no work passes that on, once.
+- A late vertex counts against its author with no lane ahead of it, if nothing excuses it: it is small, the node's link and processor have room, and the quorum votes promptly.
+- A reading that is in no vertex at a dismissal, or after a vertex timeout, is offered to every author, if no lane is full and its node's link shows no queue.
+
+Each has a test: `a_base_in_the_two_rounds_before_…`, `a_reading_starts_the_timers_everywhere_…`, `slow_authors_in_most_lanes_straggle_…` and `a_reading_that_has_outwaited_a_timeout_…`.
+These are simulated, with the seeds that missed, the median p99 and the worst.
+
+| Scenario | Round trips | Before | Now |
+|---|--:|--:|--:|
+| `in-turn` | 60 to 140 ms | 17 of 18; 3.4 s; 4.3 s | 3 of 18; 2.8 s; 3.2 s |
+| `far-call` | 200 to 280 ms | 9 of 18; 3.0 s; 3.3 s | 3 of 18; 2.4 s; 3.7 s |
+| `false-base` | 200 to 280 ms | 3 of 18; 1.8 s; 7.1 s | 1 of 127; 1.8 s; 3.1 s |
+
+On 13 real nodes, side by side on a busy machine, three runs of `in-turn` had a p99 of 3.5, 3.8 and 3.8 s before, and 2.9, 3.0 and 2.9 s now. The other two were not run on real nodes.
+With the later changes to elections too, `in-turn` missed in 3 seeds of 18 at up to 3.3 s, and `far-call` in 2 at up to 4.2 s.
+
+## Attempts to break it
+
+These ran 12 seeds each before and after, together with the fixes of [C5](bug-c5-starving-liars.md) and [T9](bug-t9-liars-oust-authors.md), and with the earlier repairs that were dropped below.
+Seven nodes with a fifth lost missed in no seed either way: with no liar, with two dead, with two that oust, or with one that ousts and one that censors, busy or quiet. With one that ousts and one that is late, 4 seeds missed before and 3 now.
+Of ten valleys with far nodes, thin links or storms and no liar, 28 of 120 runs missed before and 24 now. `deadly-squall` went from 8 misses to 3, but its worst from 3.4 to 5.8 s, which was not traced.
+
+## What it cost
+
+After a dismissal, a waiting reading may be carried by every lane. Where the quorum needs far nodes, a node sent a fifth more, as authors changed more often. A liar that fills its vertices with new readings keeps its excuse for being late.
 
 ## What was tried
 
 [The earlier attempts](gossip-review.md) stand. [The fix for full links](bug-t8-backlogs-on-thin-links.md) took `full-false-clock` from 16 misses in 18 seeds to 9. With a trial form of it, `thin-starve` still missed in all six seeds.
-Nothing was tried against the other four.
+These three were built, and dropped:
+
+- **The repair of a certified vertex shared the third of a link that history may take.** `tardy-starve` then missed in 5 of 64 seeds at up to 5.6 s, against 3 of 32 at up to 16 s. But the median of four seeds of `thin-starve` rose from 6.9 to 8.3 s.
+- **A clear probe raised the rate only once more than f peers in a row had shown no wait.** `full-false-clock` missed in 12 of 18 seeds, against 9.
+- **A living author got 5/4 of the author timeout, and not 5/3, where the node's link had room.** `in-turn` missed in 1 of 18 seeds, or in 8 with new terms left out. But `far-call` then split its slots at the deadline, and reached 8.7 s.
 
 ## The test
 
@@ -41,4 +80,5 @@ All six scenarios are expected failures. `false-base` and `far-call` seldom miss
 
 ## What is left
 
-All six misses. The four new liars are the plain forms of their attacks, and cleverer timing may do more harm.
+All six still miss. A liar that shows a header gets seven and a half round trips, as a correct author with a large vertex must, and two such strikes in a row take nearly 3 s on cellular links.
+The one miss of `false-base` waited 2.3 s for a dismissal. The four new liars are the plain forms of their attacks, and cleverer timing may do more harm.

@@ -1,6 +1,6 @@
 # T6. Liars that hold every lane, or play for time, delay readings
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -20,6 +20,10 @@ Later, crowded rounds were counted in full at a node whose other readings were m
 The worst window stayed at 4.4 s, so it was not kept. We did not trace why it gained so little.
 
 [The shorter change of author](bug-t5-long-round-trips.md) does nothing against `lurk`: 8 of 18 seeds miss, against 7. A lurker shows its header, so it gets the longest timeout, and the tail is still its dismissal and the anchor. [The earlier attempts](slow-authors.md) stand.
+
+Lurkers in most lanes were never stragglers, since two lanes had to be ahead. [That is mended](bug-t17-liars-on-thin-links.md#the-fix) where nothing excuses a late vertex, and a reading that has outwaited a timeout now goes to every author.
+In 18 seeds of `small-lurk`, 9 missed before, with a median p99 of 3.1 s and a worst of 4.6 s, and half of all readings waited 1.4 s. Now 7 miss, with a median p99 of 2.8 s, and half of all readings wait 0.8 s. But the worst seed took 6.8 s, and was not traced. Each dismissal is a new chance for a lurker.
+Neither rule applies to full vertices, so they are no defence against `ambush`. A shorter timeout for living authors [was tried and dropped](bug-t17-liars-on-thin-links.md#what-was-tried).
 
 ## The test
 

@@ -15,6 +15,14 @@ The log waits for every lane in every round, and an author must show itself befo
 
 No bounded change was found. Only authors that speak once, with a fresh lottery in each round, escape such an attacker, and that is [another protocol](slots-or-lottery.md).
 
+The reason is that each remedy within this protocol leaves the attacker the same opening:
+
+- **A ticket that is shown later.** Nodes must know the author before they offer it readings and before they echo, or rival candidates split the slot. So it is known for at least a round trip before its first vertex is certified, and it must go on writing after that.
+- **Shorter timeouts.** A struck author looks like a slow one for at least a round trip or two, and the dismissal, the nil and the election take a hop or more each. That shortens each term, but no term brings a vertex, so the wait has no bound while the attack lasts.
+- **More lanes, or readings offered to all of them.** The attacker strikes as many nodes as there are lanes, which is far fewer than the f that a quorum can spare.
+
+The lottery was built and measured once. It took 2.2 s under the sniper, and 3.5 s with a third of the nodes merely dead. This is an argument about this design, and no proof that every protocol must miss.
+
 ## The test
 
 [`small-sniper`](../scenarios/known-issues/small-sniper.toml), [`small-foresight`](../scenarios/known-issues/small-foresight.toml) and [`small-siege`](../scenarios/known-issues/small-siege.toml) are expected failures.

@@ -189,13 +189,16 @@ fn known_issue_padding_within_the_allowance_delays_no_reading_on_cellular_links(
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_liars_that_strike_in_turn_delay_no_reading() {
-    assert_timely("in-turn", OFTEN);
+    assert_timely("in-turn", SOMETIMES);
 }
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_vertices_based_on_an_unsealed_round_delay_no_reading() {
-    assert_timely_if("known-issues/false-base", |it| it.network.delay_ms = [100.0, 140.0]);
+    let mut false_base = shipped("known-issues/false-base");
+    false_base.network.delay_ms = [100.0, 140.0];
+    // About one seed in a hundred misses.
+    assert_timely_with(&false_base, &Options::default(), 2047);
 }
 
 #[test]
