@@ -49,3 +49,7 @@ A node with a full or jittery link sends up to twice as many probes. On `hamlet`
 
 A false cut in a node's first seconds, before it has measured the jitter, can still cost a change of author. Of 100 simulated runs of 6 s, one missed, at 3.4 s. With only the first half of the fix six did, at up to 9 s.
 The expected failure is [`first-jitter`](../scenarios/known-issues/first-jitter.toml).
+
+With 300 ms of jitter and a fifth lost, a trace showed an idle node cut to 16 kB/s on one or two gaps that were short by chance. In a trial, a node sent every probe twice until it had seven gaps for each peer, counted a gap up to four times as much until then,
+and probed every 50 ms after a cut. None of 127 seeds then missed, against 6 of 32. But it was part of [a set of rules](bug-t8-backlogs-on-thin-links.md#what-else-was-tried) that made `satellite-three` worse, and was not kept.
+A rule that a node cuts only if it has sent enough to queue on the slowest link left 4 of 32.

@@ -20,6 +20,20 @@ A second reader ran 200 seeds, of which 13 missed, at up to 5 s. That is one in 
 [The shorter change of author and the earlier repairs](bug-t5-long-round-trips.md) help here too. `rising-hamlet` now misses in 1 of 18 seeds, against 3, and its median p99 fell from 2.7 to 2.2 s. The one miss took 5.5 s.
 With 280 gauges, which send 237 readings a second at the end, 10 of 24 seeds still missed with a near form of that fix, against 14. Those links are [all but full](bug-t8-backlogs-on-thin-links.md). None of this was run on real nodes.
 
+With 400 gauges and a fifth lost, a traced miss of `hamlet` was a returning node. It took 6 s to fetch 300 kB, by when the rounds after its target had been forgotten, so it had to fetch again, and the next node died meanwhile.
+Each trial below ran on a [trial set of rules](bug-t8-backlogs-on-thin-links.md#what-else-was-tried) and the harsher loads, which missed in about 7 of 24 seeds of each scenario. None was kept.
+
+| Trial | Seeds over 3 s: `hamlet` | `rising-hamlet` |
+|---|--:|--:|
+| A node keeps the rounds after its fetch's target | 6 of 20 | 8 of 20 |
+| It also repairs them meanwhile | 12 of 20 | 9 of 20 |
+| Requests are repeated sooner, and the last twelve fragments are asked for twice | 19 of 20 | 13 of 20 |
+| Requests are repeated half as often | 18 of 24 | 13 of 24 |
+| Three pieces in flight at most | 7 of 24 | 7 of 24 |
+| History goes first for 18% of a link, not a third | 14 of 24 | 6 of 24 |
+| For 60%, with three pieces at most | 6 of 24 | 10 of 24 |
+| A starting node hushes while it is far behind | 16 of 24 | 22 of 24 |
+
 ## The test
 
 `known_issue_four_nodes_on_radio_modems_are_timely` and `rising-hamlet` are expected failures. Each runs seeds until one misses.

@@ -12,7 +12,11 @@ In four of them one or two gauges sign tens or hundreds of thousands of readings
 
 ## What was tried
 
-[Many cures](backlogs.md) were tried earlier, and mended all the other seeds. These need a gauge's readings to be spread over lanes, which is another design. Nothing new was tried.
+[Many cures](backlogs.md) were tried earlier, and mended all the other seeds. These need a gauge's readings to be spread over lanes, which is another design.
+
+One cure was then tried within the design. An author whose last vertex was full also takes the part of its link that it had left for relaying the lanes that were not. Seed 167477 then drained in 48 s and passed, against 80 s.
+Seed 2025801 took 67 s with and without it, and so misses again. The trial was not kept, since it mends one seed of the five, and was not swept on links that all lanes fill at once.
+It cannot mend 11029221, which needs 5,900 readings a second of one gauge. A vertex may hold 512 of them, so that takes a round every 87 ms, and more than a lane's share of the cap below.
 
 [The cap on what an author carries](bug-h7-stolen-keys-fill-disks.md) has made none of the five worse. At `9e5c2b0`, which has it, seed 2025801 passes, and the others have 22,170, 126,022, 155,960 and 281,395 readings left, in the order above.
 One gauge with a backlog of 50,000 readings, on seven nodes with quick links, had a longest wait of 9.8 s there and 16 s at `65501da`, in one seed. Other fixes lie between those two, so this does not show the cap's own cost.

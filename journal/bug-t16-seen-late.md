@@ -58,4 +58,8 @@ Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs
 
 [`flapping`](../scenarios/known-issues/flapping.toml) still misses in about one seed of thirty, and in every seed at half that bandwidth, which is [its expected failure](expected-misses.md). Valleys of over 128 nodes have neither part of the fix, since a node there hears from few peers, and would have to ask a thousand.
 Requests that a peer has missed, or has forgotten in a restart, can still be replayed to it once each, until the valley has sealed 4 s of rounds more.
+At 0.5 Mbit/s a trace showed the uplink still full for 1.3 s after the node had hushed, since it believed in 740 kB/s. In a trial it learned its rate anew on hushing, and asked its panel before it began to fetch.
+That took the median p99 of ten seeds from 5.1 to 4.3 s, and all still missed. It was part of [a set that was not kept](bug-t8-backlogs-on-thin-links.md#what-else-was-tried).
+At 0.5 Mbit/s the link brings about 52 kB/s of fragments, and the log grows by 29. In the trace the hush began 1.9 s after the link shrank, and a whole piece takes another second. The first piece also waited for a peer that was cut off.
+Three more trials, of six seeds each, left every seed over the limit: a hushed node serves no history (4.9 s); it asks for ten fragments of one piece at a time (4.5 to 4.6 s); it gives up a silent peer once others reply promptly (4.8 s).
 A follower asks several nodes, so one late node does not delay a gate.

@@ -49,6 +49,33 @@ Three real runs of `thin-backlog`, side by side on a busy machine, had a p99 of 
 - A node that is behind the seal asked for twice the shards that it lacked, and not four times. That saved about 7% of the bytes of `thin-strikes`, but all four seeds still missed, so it was not kept.
 - Earlier, fresh entries were left to the next review while every lane is crowded. That cured no scenario, and real nodes drained no sooner.
 
+### A set of rules that helped thin links, and harmed far nodes
+
+An author sends each shard twice if that takes under a quarter of a round trip at its rate. A queue lengthens the round trip, so on a full link ever larger vertices go twice. Leaving the copies out while shards wait over 50 ms
+took `hamlet`, with 400 gauges and a fifth lost, from 16 misses in 24 seeds to 7. Capping the rate at the link's own left 21, so the runaway rate is not the main cause.
+
+A form of that rule was built together with three others: bytes sent before a cut prove no rate, and the trials of [T1](bug-t1-jitter.md) and [T16](bug-t16-seen-late.md). That `hamlet` then missed in 7 of 18 seeds, and `thin-backlog` in 2 of 18.
+Three real runs of a near form of the set on that `hamlet` showed no gain: 2.0, 2.7 and 3.6 s, against 2.4, 2.4 and 2.8. And `satellite-three` missed in 29 of 42 seeds, against 9. So the set was not kept.
+
+Six more trials failed. Most ran on near forms of that set.
+
+| Trial | What it gave |
+|---|---|
+| On a full link, an author offers a second-hand entry to the author that last carried its gauge | Fewer entries went twice in the hamlets, but `thin-backlog` missed in 8 of 8 seeds. Offers wait behind shards, which is the likely cause |
+| It only holds such an entry back until it has seen that author's vertex | The worst p99 of the two hamlets fell to 5.2 and 4.5 s, with 9 and 5 of 32 seeds over. `thin-backlog` missed in 6 of 32, against 3 |
+| Later probes count toward a survey, and a cut stands if a third of the delay has drained | The worst uplink of `thin-backlog` dropped 2.6 kB/s in the median seed, against 12.6. But 7 of 32 seeds missed, against 3 |
+| With three nodes up, an author sends every shard itself | 16 of 24 seeds of the harsher `hamlet` missed, as without |
+| Parity for a yield of 0.72 at least, while shards wait | 10 of 24 seeds of that `hamlet` missed, against 16, and 10 of `rising-hamlet`, against 8. |
+| Repairs ask for no more than a round trip brings, at first for half as much again as is missing, and a full link gets smaller vertices | `thin-strikes` missed in all 16 seeds, with a median of 6.3 s against 6.8. The flood below missed in 6 of 16, against 2 |
+
+In five traced seeds, 14 to 50% more entries were written than logged. In small valleys most were hedges that a second author wrote before it had seen the first one's vertex.
+
+### The seed of 9.4 s
+
+`flood-at-once` with hops of 60 to 100 ms and evenly spread readings took 9.4 s in seed 4. The trace shows a split election, and no fault of the rates. The dead author needed two timeout certificates in turn, which took 1.9 s.
+Then a node that had a lane showed its ticket and echoed its own vertex, and a better ticket came 0.3 s later. All three nodes were needed, but only the loser knew that the slot was contested, and the other two waited 3.1 s longer before they timed out.
+That trace is of `ad12451`. We did not find out whether such splits are more frequent there than at `65501da`.
+
 ## The test
 
 `a_full_link_does_not_pass_for_a_lossy_one` in the simulator, and `the_shards_of_an_older_round_leave_first_and_their_wait_is_noted` in `peers/outbox.rs`. `an_offer_goes_twice_on_a_lossy_link_but_once_while_shards_wait_for_it` in `mempool/forwarder.rs` fails if the copy always goes, and if it never does.
@@ -86,7 +113,7 @@ No format changed. A node with a queue sees new loss up to three rounds later, a
 ## What is left
 
 - **A rate can run away on a link that overflows.** In traces of `thin-backlog`, one node believed 330 to 470 kB/s of a link of 125 for several seconds. Its surveys got too few replies, while each reply to a probe proved bytes that the link had dropped.
-  Once, the second survey found 100 ms still left, took that for the path's, and undid the cut. Nothing was tried against this.
+  Once, the second survey found 100 ms still left, took that for the path's, and undid the cut. The trials above did not cure this.
 - **The yield still sinks under a gross overload,** to about 0.55 in three seeds of four at 1,000 readings a second on 1 Mbit/s. We did not trace that.
 - **Entries are carried twice** late in a long drain, up to half of them in the worst seeds. Gauges have by then handed them to several authors, and a vertex of an author that is dismissed is carried again.
 - **`thin-strikes` is no better:** all six seeds missed with a trial form of the fix and without, at about 6.5 s. In one seed a node sent 160 kB/s of offers and 140 kB/s of
