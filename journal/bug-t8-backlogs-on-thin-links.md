@@ -55,7 +55,8 @@ An author sends each shard twice if that takes under a quarter of a round trip a
 took `hamlet`, with 400 gauges and a fifth lost, from 16 misses in 24 seeds to 7. Capping the rate at the link's own left 21, so the runaway rate is not the main cause.
 
 A form of that rule was built together with three others: bytes sent before a cut prove no rate, and the trials of [T1](bug-t1-jitter.md) and [T16](bug-t16-seen-late.md). That `hamlet` then missed in 7 of 18 seeds, and `thin-backlog` in 2 of 18.
-Three real runs of a near form of the set on that `hamlet` showed no gain: 2.0, 2.7 and 3.6 s, against 2.4, 2.4 and 2.8. And `satellite-three` missed in 29 of 42 seeds, against 9. So the set was not kept.
+Three real runs of a near form of the set on that `hamlet` showed no gain: 2.0, 2.7 and 3.6 s, against 2.4, 2.4 and 2.8. And `satellite-three` missed in 29 of 42 seeds, against 9. So the set was not kept. The rule on bytes before a cut does that harm by itself: with it alone 13 of 18 seeds missed, against 4.
+The others are worth a sweep without it.
 
 Six more trials failed. Most ran on near forms of that set.
 
