@@ -26,9 +26,6 @@ A last row with no newline is refused on a pipe, with exit code 1, and signed in
 - **A serial port that has something to read within 500 ms of the start** may have been opened in mid-row. The time that those bytes took on the wire, by the port's speed, is added to that. Its first line is then refused if it begins with a bare number that is read. A pseudo-terminal drops nothing, and is exempt.
 - **A file that has grown** is read on from the gauge's place, if a hash shows that it still begins with what was read, and every row of that has its own time. The place is kept in `input-saved` once all is saved.
 
-For rows without times, the gauge must also know that the file was not written anew. So once it has seen such a file grow, it lays a tripwire (`lines/tripwire.rs`): one block at a random place past 1 TiB, which leaves the length as it is.
-Any truncation frees that block, so the same place at the next start shows that there was none. A file with `chattr +a` gets one at the first start.
-
 ## The test
 
 `a_gauge_that_is_restarted_on_a_pipe_does_not_begin_in_the_middle_of_a_row` and `a_row_that_is_cut_short_by_its_loggers_death_is_not_signed` fail with `01c2cc0`.
@@ -106,8 +103,10 @@ A bookmark can be torn, which is [O11](bug-o11-file-logged-twice.md). FAT number
 And a last row that was being stored without its newline was logged again if the newline came before the next start. A fourth hole was in [a pipe's marks](bug-g7-full-disk.md).
 
 That reader sought what a truncation leaves behind, in 50 rewritings each on ext4, XFS and Btrfs. Inode, birth time and generation never changed, and on Btrfs nor did the place that is reported for the first block. A block past the end was freed by each of four ways to truncate, on all three.
-With the tripwire, files were added to and written anew with the same beginning, through about 130 power cuts of the spool on each of the three. Each of about 17,000 rows in each run was logged once and in order, but for the first row, and the file systems passed their checks.
-`a_file_without_times_that_has_been_seen_to_grow_is_logged_once_until_it_is_truncated` fails without it, and checks nothing on another file system. Nobody else has attacked it.
+So that reader had the gauge give a growing file of rows without times a tripwire: one block past 1 TiB, whose presence at the next start showed that the file had not been truncated. With it, about 17,000 rows were each logged once, but for the first, through about 130 power cuts on each of the three.
+
+A second reader broke the tripwire, and it was undone. A file that was not truncated may still have been overwritten. A logger wrote one to five equal tips of rain from the file's beginning, with a real gauge after each. `ad12451` logged all 15, and the gauge with the tripwire 6.
+It had also set the file's time of change, which a logger or a backup may go by. `a_file_without_times_that_is_overwritten_with_the_same_rows_and_more_loses_none` guards both. The other mends of that change are kept.
 
 That reader also tried to keep the first row from a port, if it has the form of the next row and no longer number that ends in it is nearer to that. On three made-up series of 200,000 rows, that kept 93 to 98% of whole rows.
 But of all the ways to cut those rows, it signed a false value for 0.2 to 0.8%: a level about zero without its sign, `0.2` for a shower of `10.2`, and the end of a spike. So it was not built.
@@ -121,7 +120,6 @@ If that fails, the gauge exits with 1 and hands in nothing, until it is given an
 
 The page takes `unsafe` code, and the spool has three more files. A true first row from a serial port is set aside if it is a bare number and comes within 500 ms of the start.
 A file of dated rows that is given again untouched is no longer logged again, and is parsed twice more to learn that. A port's rows take a second sync, and each read of a file several more.
-A tripwire takes one block of the input file and an `unsafe` call, and sets the file's times once. A logger that overwrites such a file from its beginning without ever truncating it, with the same rows and more, would have those rows passed over.
 
 ## What is left
 
@@ -131,7 +129,5 @@ No rule is right for both histories of any pair.
 - On a pipe, `250` and `1.251` may be two true rows, or what another program passed on after it opened a port in the middle of `1.250`. The bytes and their times are the same. To refuse each first row would refuse
   `echo 1.25 | tidewatch gauge`. So it is on a port whose logger pauses for 500 ms within a row, at once or, unless the port is raw, in all, and if a second logger goes on after a dead one's half row.
   The test is `known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed`.
-- A file held `1` and `2`, and now holds `1`, `2` and `3`. It was added to, or it was truncated and written anew with three new readings. Without a tripwire, both leave the same inode, times and bytes. Nor does a long beginning tell,
+- A file held `1` and `2`, and now holds `1`, `2` and `3`. It was added to, or it was overwritten with three new readings. Both leave the same inode, times, blocks and bytes. Nor does a long beginning tell,
   since a counter of rain that starts anew each day repeats one. The gauge reads it all, since a doubled reading is better than a lost one: `known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once`.
-  A tripwire at every first start would close that on some file systems. But to lay it is a write, so whatever starts the gauge at each write of the file would start it again, and have every reading of a logger that rewrites its file logged twice.
-  `a_file_that_is_written_anew_for_each_reading_is_left_untouched` guards that.

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::shelf::{Age, Shelf};
 use super::stream::{Stream, boot};
-use super::tripwire;
 use crate::gauge::source::{INPUT_BYTES_MAX, Origin, Rows, digest};
 use crate::gauge::{BadInput, Columns};
 
@@ -21,9 +20,6 @@ pub(super) struct Bookmark {
     /// When it had last been written to, at that time.
     #[serde(default)]
     modified: Option<(i64, i64)>,
-    /// The place of its tripwire at that time.
-    #[serde(default)]
-    tripwire: Option<u64>,
     #[serde(default)]
     boot: Option<String>,
     /// The columns that the gauge was started with.
@@ -49,13 +45,6 @@ pub(super) struct Pending {
     pub(super) after: Place,
 }
 
-/// The end of what was read before, in a file that has changed since.
-struct Found {
-    place: Place,
-    /// Whether all rows up to there say for themselves when they were measured.
-    is_dated: bool,
-}
-
 /// What the input so far means for what follows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Place {
@@ -79,12 +68,9 @@ pub(super) struct Place {
 impl Bookmark {
     /// Where to begin: at the last gauge's place if it read this very input, and else afresh.
     pub(super) fn resume(shelf: &Shelf, stream: &mut Stream, given: Columns) -> io::Result<Self> {
-        let mut fresh = Self::fresh(stream, given)?;
+        let fresh = Self::fresh(stream, given)?;
         let position = fresh.place.position;
-        let Some((mut last, age)) = shelf.read(&fresh.stream)? else {
-            let is_growing = tripwire::is_append_only(stream.file());
-            return if is_growing { fresh.with_tripwire(stream) } else { Ok(fresh) };
-        };
+        let Some((mut last, age)) = shelf.read(&fresh.stream)? else { return Ok(fresh) };
         let is_saved = age == Age::Saved;
         if age == Age::Older && !stream.is_file() {
             // Only the header is still good.
@@ -100,21 +86,8 @@ impl Bookmark {
         let is_unchanged = !is_saved && is_same;
         // A file that was written anew with the very same rows has not been added to, and may hold their twins.
         let is_rewritten = !is_same && last.version_parts()[2] == fresh.version_parts()[2];
-        if is_behind
-            && !is_unchanged
-            && !is_rewritten
-            && let Some(found) = last.find_in_changed_file(stream)?
-        {
-            // Rows without a time may be new ones that look alike, in a file that was written anew.
-            let is_untripped = last.tripwire.is_some() && last.tripwire == tripwire::find(stream.file());
-            last.has_passed_over = found.is_dated || is_untripped;
-            if last.has_passed_over {
-                last.place = found.place;
-            } else if stream.file().metadata()?.len() > last.place.position {
-                // To lay one is a change of the file, which may start the gauge again. So only one that grows gets it.
-                fresh = fresh.with_tripwire(stream)?;
-            }
-        }
+        last.has_passed_over =
+            is_behind && !is_unchanged && !is_rewritten && last.find_in_changed_file(stream)?;
         if is_behind && is_unchanged || last.has_passed_over {
             stream.seek(last.place.position)?;
         } else if is_saved {
@@ -128,14 +101,13 @@ impl Bookmark {
         if last.given != fresh.given {
             (last.place.columns, last.given) = (fresh.given.clone(), fresh.given);
         }
-        let Self { version, modified, tripwire, boot, .. } = fresh;
-        Ok(Self { version, modified, tripwire, boot, ..last })
+        let Self { version, modified, boot, .. } = fresh;
+        Ok(Self { version, modified, boot, ..last })
     }
 
     fn fresh(stream: &Stream, given: Columns) -> io::Result<Self> {
         Ok(Self {
             stream: stream.name.clone(),
-            tripwire: tripwire::find(stream.file()),
             modified: stream.file().metadata().map(|file| Some((file.mtime(), file.mtime_nsec())))?,
             version: stream.version()?,
             boot: boot(),
@@ -145,12 +117,6 @@ impl Bookmark {
             has_orphan: !stream.held.is_empty(),
             has_passed_over: false,
         })
-    }
-
-    /// A file that can have none is read as it would be without.
-    fn with_tripwire(self, stream: &Stream) -> io::Result<Self> {
-        tripwire::lay(stream.file()).ok();
-        Self::fresh(stream, self.given)
     }
 
     /// Whether both are of one regular file, which nobody has written to in between.
@@ -200,33 +166,35 @@ impl Bookmark {
         Ok(())
     }
 
-    /// Where to go on, if the file still begins with what was read of it.
-    fn find_in_changed_file(&self, stream: &Stream) -> io::Result<Option<Found>> {
+    /// Whether the file still begins with what was read of it, and those rows say for themselves when they were
+    /// measured. Rows without a time may be new ones that look alike, in a file that was written anew.
+    fn find_in_changed_file(&mut self, stream: &Stream) -> io::Result<bool> {
         let mut place = Place { columns: self.given.clone(), ..Place::default() };
-        let (mut position, mut has_rows, mut is_dated, now) = (0, false, true, Timestamp::now());
+        let (mut position, mut has_rows, now) = (0, false, Timestamp::now());
         loop {
             let bytes = stream.read_at(position, self.place.position - position)?;
             let read = |place: &mut Place, now| match bytes.is_empty() {
                 true => place.clone().end(true, now).samples,
                 false => place.read(&bytes, now).samples,
             };
-            let later = is_dated.then(|| read(&mut place.clone(), now + SignedDuration::from_secs(1)));
-            let samples = read(&mut place, now);
-            (position, has_rows) = (position + bytes.len() as u64, has_rows || !samples.is_empty());
-            is_dated = later == Some(samples);
+            let later = read(&mut place.clone(), now + SignedDuration::from_secs(1));
+            if read(&mut place, now) != later {
+                return Ok(false);
+            }
+            (position, has_rows) = (position + bytes.len() as u64, has_rows || !later.is_empty());
             if bytes.is_empty() {
                 break;
             }
         }
         if !has_rows || (position, place.hash) != (self.place.position, self.place.hash) {
-            return Ok(None);
+            return Ok(false);
         }
+        self.place.lines = place.lines;
         // A last row without a newline has been dealt with, unless it turns out to go on.
-        let place = match stream.read_at(position, 1)?[..] {
-            [] | [b'\n' | b'\r'] => Place { lines: place.lines, ..self.place.clone() },
-            _ => Place { position, ..place },
-        };
-        Ok(Some(Found { place, is_dated }))
+        if !matches!(stream.read_at(position, 1)?[..], [] | [b'\n' | b'\r']) {
+            self.place = Place { position, ..place };
+        }
+        Ok(true)
     }
 }
 

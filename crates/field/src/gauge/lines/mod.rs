@@ -13,7 +13,6 @@ mod shelf;
 mod stream;
 #[cfg(test)]
 mod tests;
-mod tripwire;
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;

@@ -192,34 +192,22 @@ fn a_file_whose_inode_has_another_number_after_a_power_cut_is_not_logged_again()
 }
 
 #[test]
-fn a_file_without_times_that_has_been_seen_to_grow_is_logged_once_until_it_is_truncated() {
-    let mut bench = Bench::new("1\n");
-    // Not every file system can have a tripwire.
-    if tripwire::lay(&File::create(bench.path("trial")).unwrap()).is_err() {
-        return;
+fn a_file_without_times_that_is_overwritten_with_the_same_rows_and_more_loses_none() {
+    let mut bench = Bench::new("");
+    for count in 1..=4 {
+        let file = File::options().write(true).open(bench.path("rows")).unwrap();
+        file.write_all_at("1\n".repeat(count).as_bytes(), 0).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        assert_eq!(bench.read_until(None).len(), count, "new rows were passed over");
+        assert_eq!(file.metadata().unwrap().modified().unwrap(), modified);
     }
-    assert_eq!(bench.read(), "1");
-    bench.add("2\n");
-    assert!(bench.read().ends_with('2'));
-    for (more, values) in [("", ""), ("3\n", "3"), ("4", "4"), ("\n5\n", "5")] {
-        bench.add(more);
-        assert_eq!(bench.read(), values, "the earlier rows were logged again");
-    }
-    // Another gauge's tripwire says nothing of the time before it was laid.
-    fs::write(bench.path("rows"), "1\n2\n3\n4\n5\n6\n").unwrap();
-    tripwire::lay(&File::open(bench.path("rows")).unwrap()).unwrap();
-    assert_eq!(bench.read(), "1 2 3 4 5 6");
-    fs::write(bench.path("rows"), "1\n2\n3\n4\n5\n6\n7\n").unwrap();
-    assert_eq!(bench.read(), "1 2 3 4 5 6 7");
 }
 
-/// Whatever watches it would start the gauge again, and have its rows logged twice.
 #[test]
-fn a_file_that_is_written_anew_for_each_reading_is_left_untouched() {
+fn a_file_that_is_written_anew_for_each_reading_has_each_logged() {
     let mut bench = Bench::new("");
     for value in ["1", "1", "2", "22"] {
         fs::write(bench.path("rows"), format!("{value}\n")).unwrap();
         assert_eq!([bench.read(), bench.read()], [value; 2]);
-        assert_eq!(tripwire::find(&File::open(bench.path("rows")).unwrap()), None);
     }
 }
