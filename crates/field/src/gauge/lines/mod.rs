@@ -6,6 +6,9 @@
 //!
 //! A read that the gauge is long in storing goes into the spool's reserve instead, and is taken then. The next start
 //! delivers all of the reserve again, so no read's mark is forgotten while the reserve holds anything.
+//!
+//! What a pipe holds at a stop, with the reserve full, is copied to the annex and not taken. Either may outlast the
+//! other. The copy is used unless the next start finds the pending read still in its input.
 
 mod bookmark;
 mod page;
@@ -14,6 +17,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -27,7 +31,7 @@ use tokio::sync::{mpsc, watch};
 
 use self::bookmark::{Bookmark, Pending};
 use self::shelf::Shelf;
-use self::stream::Stream;
+use self::stream::{PEEK_BYTES_MAX, Stream};
 use super::source::{AHEAD_MAX, Delivery, Key, Message, Origin, Rows, digest};
 use super::spool::{Reserve, skipped};
 use super::{BadInput, Columns, Notice};
@@ -42,6 +46,8 @@ const STORE_PATIENCE: Duration = Duration::from_secs(5);
 const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 /// A port that is silent for this long after it was opened is between two rows. An adapter may hold bytes back for half of it.
 const QUIET_MIN: Duration = Duration::from_millis(500);
+/// How many reads are copied at a stop. That is 16 MiB, and a pipe usually holds 64 KiB.
+const COPIES_MAX: u64 = 4096;
 
 struct Lines {
     stream: Stream,
@@ -74,7 +80,11 @@ pub(super) fn spawn(
     let mut stream = Stream::new(input, spool)?;
     let shelf = Shelf::open(spool);
     let bookmark = Bookmark::resume(&shelf, &mut stream, columns)?;
-    let (reserve, reserved) = Reserve::open(spool)?;
+    let (reserve, mut reserved) = Reserve::open(spool)?;
+    if let Some(pending) = &bookmark.pending {
+        let copies = BTreeSet::from_iter(keys_behind(pending.origin));
+        reserved.retain(|(origin, _)| !copies.contains(&origin.key));
+    }
     let has_let_go = Arc::new(AtomicBool::new(!reserved.is_empty()));
     let mut lines = Lines {
         stream,
@@ -265,6 +275,7 @@ impl Lines {
                     break;
                 }
                 if *self.stop.borrow() {
+                    self.copy_input(origin, &copy).ok();
                     return Ok(false);
                 }
             }
@@ -281,8 +292,25 @@ impl Lines {
             return true;
         }
         // Without room in the reserve, a pipe keeps its rows and holds its logger back. A device would drop them.
-        let must_leave = self.stream.is_device() || *self.stop.borrow();
-        must_leave && self.reserve.put_in_annex(origin, rows).is_ok() || self.stream.is_device()
+        if self.stream.is_device() {
+            self.reserve.put_in_annex(origin, rows).ok();
+        }
+        self.stream.is_device()
+    }
+
+    /// Copies the pending read to the annex, and what is behind it in a pipe or socket.
+    fn copy_input(&mut self, origin: Origin, rows: &Rows) -> io::Result<()> {
+        let Some(pending) = self.bookmark.pending.as_ref().filter(|_| !self.stream.is_file()) else {
+            return Ok(());
+        };
+        self.reserve.put_in_annex(origin, rows)?;
+        let (mut place, bytes) = (pending.after.clone(), self.stream.peek_all()?);
+        let reads = bytes.get(pending.length..).unwrap_or_default().chunks(PEEK_BYTES_MAX);
+        for (read, key) in reads.zip(keys_behind(origin)) {
+            let rows = place.read(read, Timestamp::now());
+            self.reserve.put_in_annex(Origin { key, ..new_origin(read) }, &rows)?;
+        }
+        Ok(())
     }
 
     fn is_stalled(&self) -> bool {
@@ -344,6 +372,14 @@ impl Lines {
         }
         Ok(true)
     }
+}
+
+/// The keys of the copies of the reads behind this one.
+fn keys_behind(origin: Origin) -> impl Iterator<Item = Key> {
+    (1..=COPIES_MAX).filter_map(move |count| match origin.key {
+        Key::Lines(key) => Some(Key::Lines(key.wrapping_add(count))),
+        Key::Packet(_) => None,
+    })
 }
 
 fn new_origin(bytes: &[u8]) -> Origin {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
-use rustix::pipe::{SpliceFlags, splice, tee};
+use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, splice, tee};
 use rustix::termios::{isatty, tcgetattr, tcgetsid};
 
 use super::page::Page;
@@ -153,6 +153,22 @@ impl Stream {
             }
             result => result,
         }
+    }
+
+    /// All that a pipe or socket holds now.
+    pub(super) fn peek_all(&mut self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.queued_bytes()];
+        let length = match &mut self.kind {
+            Kind::Pipe(reader, writer) => {
+                fcntl_getpipe_size(&self.input).and_then(|size| fcntl_setpipe_size(&*writer, size)).ok();
+                let length = tee(&self.input, writer, bytes.len(), SpliceFlags::NONBLOCK)?;
+                reader.read_exact(&mut bytes[..length]).map(|()| length)?
+            }
+            Kind::Socket => recv(&self.input, &mut bytes[..], RecvFlags::PEEK | RecvFlags::DONTWAIT)?.0,
+            Kind::File | Kind::Device => 0,
+        };
+        bytes.truncate(length);
+        Ok(bytes)
     }
 
     /// Takes bytes that have been looked at.

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use tempfile::TempDir;
 
 use super::*;
-use crate::gauge::spool::records;
+use crate::gauge::spool::{Annex, records};
 
 /// The spool of an earlier version has no reserve, if the disk is full at the first start.
 #[test]
@@ -25,6 +25,47 @@ fn a_pipe_that_is_held_back_for_lack_of_a_reserve_has_the_gauge_wait_for_room() 
         thread::sleep(POLL_PERIOD);
     }
     assert_eq!(rustix::io::ioctl_fionread(&logger), Ok(2));
+}
+
+/// What a gauge stores after two were stopped on a pipe with no room at all. The pipe or the annex may be gone by then.
+fn stored_after_stops_with_no_room(keeps_pipe: bool, keeps_annex: bool) -> Vec<String> {
+    let (spool, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+    File::create(spool.path().join("lock")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
+    let start = |input: io::PipeReader, is_stopped| {
+        let ((gauge, deliveries), (stop, stopped)) = (mpsc::channel(64), watch::channel(is_stopped));
+        spawn(OwnedFd::from(input).into(), Columns::default(), spool.path(), gauge, stopped).unwrap();
+        (deliveries, stop)
+    };
+    for values in [1..=2000, 2001..=3000] {
+        logger.write_all(String::from_iter(values.map(|value| format!("{value}\n"))).as_bytes()).unwrap();
+        let (mut deliveries, _stop) = start(pipe.try_clone().unwrap(), true);
+        while deliveries.blocking_recv().is_some() {}
+    }
+    drop(logger);
+    if !keeps_annex {
+        Annex::of(spool.path(), "reserve").unwrap().remove().unwrap();
+    }
+    let (mut deliveries, _stop) = start(if keeps_pipe { pipe } else { io::pipe().unwrap().0 }, false);
+    let (mut values, mut marks) = (Vec::new(), BTreeSet::new());
+    while let Some(delivery) = deliveries.blocking_recv() {
+        let Delivery::Message(Message { origin, rows, stored }) = delivery else { continue };
+        if marks.insert(origin.unwrap().key) {
+            values.extend(rows.samples.iter().map(|sample| sample.measurements[0].decimal()));
+        }
+        stored();
+    }
+    values
+}
+
+/// A container's shared memory ends with it, and a pipe from outside does not.
+#[test]
+fn what_a_pipe_holds_at_a_stop_with_no_room_is_stored_once_if_the_pipe_or_the_annex_lasts() {
+    let all = Vec::from_iter((1..=3000).map(|value| value.to_string()));
+    for (keeps_pipe, keeps_annex) in [(true, false), (false, true), (true, true)] {
+        let stored = stored_after_stops_with_no_room(keeps_pipe, keeps_annex);
+        assert!(stored == all, "{} rows, with pipe {keeps_pipe} and annex {keeps_annex}", stored.len());
+    }
 }
 
 /// A folder that is missing stands for a disk that is full.

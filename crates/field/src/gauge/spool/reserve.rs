@@ -1,6 +1,6 @@
 //! Room that is taken while there is some, for rows that must leave their input before they can be stored.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -84,7 +84,7 @@ impl Reserve {
         Ok(())
     }
 
-    /// For a message that [`Reserve::put`] has refused, and that its input cannot keep. It survives only a kill.
+    /// For a message that [`Reserve::put`] has refused, and that its input may not keep. It survives only a kill.
     pub(in crate::gauge) fn put_in_annex(&mut self, origin: Origin, rows: &Rows) -> io::Result<()> {
         let annex = self.annex.as_ref().ok_or(io::ErrorKind::NotFound)?;
         annex.append(&records::encode([(origin, rows)])?)?;
@@ -135,11 +135,12 @@ fn read(folder: &Path) -> io::Result<[Vec<u8>; 2]> {
     Ok([own, Annex::of(folder, FILE).and_then(|annex| annex.read()).unwrap_or_default()])
 }
 
-/// Each message once, however many records it has.
+/// Each message once, as its last record has it. A later copy of what a pipe holds may be longer.
 fn decode(parts: [Vec<u8>; 2]) -> Vec<(Origin, Rows)> {
-    let mut seen = BTreeSet::new();
-    let messages = records::decode::<(Origin, Rows)>(&parts.concat()).into_iter();
-    messages.filter(|(origin, _)| seen.insert(origin.key)).collect()
+    let messages = records::decode::<(Origin, Rows)>(&parts.concat());
+    let keys = Vec::from_iter(messages.iter().map(|(origin, _)| origin.key));
+    let mut last = BTreeMap::from_iter(keys.iter().copied().zip(messages));
+    keys.iter().filter_map(|key| last.remove(key)).collect()
 }
 
 /// Syncs the file when asked, and otherwise takes room for it, until the reserve is dropped.
