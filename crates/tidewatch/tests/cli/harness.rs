@@ -264,8 +264,12 @@ impl Program {
         1024 * peak.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).expect("Linux tells it")
     }
 
+    pub(crate) fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
     pub(crate) fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).expect("the process is ours");
+        kill_process(self.pid(), signal).expect("the process is ours");
     }
 
     /// Asks the process to stop, and waits until it has done so cleanly.

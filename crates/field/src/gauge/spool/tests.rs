@@ -78,6 +78,20 @@ fn a_write_torn_at_any_byte_leaves_no_hole_and_no_number_to_reuse() {
 }
 
 #[test]
+fn a_message_whose_slot_lacks_only_padding_is_not_stored_again() {
+    let folder = tempdir().unwrap();
+    let (mut spool, mut marked) = (open(&folder), Changes::default());
+    let origin = Origin { key: Key::Packet(1), digest: 0, is_repeat: true };
+    marked.mark(origin, &[0], &entries(1..=1));
+    spool.append_marked(&entries(1..=1), marked).unwrap();
+    File::options().write(true).open(spool.segments.path(1)).unwrap().set_len(128).unwrap();
+    drop(spool);
+    let spool = open(&folder);
+    assert!(spool.missing(&Changes::default(), Some(origin), 1).is_empty(), "its repeat would be logged too");
+    assert_eq!(backlog(&spool), "1-1");
+}
+
+#[test]
 fn damage_costs_only_its_own_readings() {
     let folder = tempdir().unwrap();
     let mut spool = open(&folder);
