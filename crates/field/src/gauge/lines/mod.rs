@@ -80,10 +80,13 @@ pub(super) fn spawn(
     let mut stream = Stream::new(input, spool)?;
     let shelf = Shelf::open(spool);
     let bookmark = Bookmark::resume(&shelf, &mut stream, columns)?;
-    let (reserve, mut reserved) = Reserve::open(spool)?;
+    let (mut reserve, mut reserved) = Reserve::open(spool)?;
     if let Some(pending) = &bookmark.pending {
         let copies = BTreeSet::from_iter(keys_behind(pending.origin));
-        reserved.retain(|(origin, _)| !copies.contains(&origin.key));
+        if reserved.extract_if(.., |(origin, _)| copies.contains(&origin.key)).count() > 0 {
+            // The copies must be gone before that read is taken, or the next start would use them.
+            reserve.close();
+        }
     }
     let has_let_go = Arc::new(AtomicBool::new(!reserved.is_empty()));
     let mut lines = Lines {

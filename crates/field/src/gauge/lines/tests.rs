@@ -28,7 +28,8 @@ fn a_pipe_that_is_held_back_for_lack_of_a_reserve_has_the_gauge_wait_for_room() 
 }
 
 /// What a gauge stores after two were stopped on a pipe with no room at all. The pipe or the annex may be gone by then.
-fn stored_after_stops_with_no_room(keeps_pipe: bool, keeps_annex: bool) -> Vec<String> {
+/// With `gets_room`, the second finds the annex moved into a reserve with room.
+fn stored_after_stops_with_no_room(keeps_pipe: bool, keeps_annex: bool, gets_room: bool) -> Vec<String> {
     let (spool, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
     File::create(spool.path().join("lock")).unwrap();
     std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
@@ -41,6 +42,10 @@ fn stored_after_stops_with_no_room(keeps_pipe: bool, keeps_annex: bool) -> Vec<S
         logger.write_all(String::from_iter(values.map(|value| format!("{value}\n"))).as_bytes()).unwrap();
         let (mut deliveries, _stop) = start(pipe.try_clone().unwrap(), true);
         while deliveries.blocking_recv().is_some() {}
+        if gets_room && spool.path().join("reserve").is_symlink() {
+            fs::remove_file(spool.path().join("reserve")).unwrap();
+            Reserve::open(spool.path()).unwrap().0.flush().unwrap();
+        }
     }
     drop(logger);
     if !keeps_annex {
@@ -62,10 +67,16 @@ fn stored_after_stops_with_no_room(keeps_pipe: bool, keeps_annex: bool) -> Vec<S
 #[test]
 fn what_a_pipe_holds_at_a_stop_with_no_room_is_stored_once_if_the_pipe_or_the_annex_lasts() {
     let all = Vec::from_iter((1..=3000).map(|value| value.to_string()));
-    for (keeps_pipe, keeps_annex) in [(true, false), (false, true), (true, true)] {
-        let stored = stored_after_stops_with_no_room(keeps_pipe, keeps_annex);
-        assert!(stored == all, "{} rows, with pipe {keeps_pipe} and annex {keeps_annex}", stored.len());
-    }
+    let cases = [(true, false, false), (false, true, false), (true, true, false), (true, true, true)];
+    thread::scope(|scope| {
+        for case @ (keeps_pipe, keeps_annex, gets_room) in cases {
+            let all = &all;
+            scope.spawn(move || {
+                let stored = stored_after_stops_with_no_room(keeps_pipe, keeps_annex, gets_room);
+                assert!(stored == *all, "{} rows with {case:?}", stored.len());
+            });
+        }
+    });
 }
 
 /// A folder that is missing stands for a disk that is full.

@@ -31,7 +31,7 @@ pub(in crate::gauge) struct Reserve {
     sync: SyncSender<()>,
     used_bytes: u64,
     annex: Option<Annex>,
-    /// Whether the annex has records. They come after the file's, so the file takes no others before them.
+    /// Whether the annex may have records. They come after the file's, so the file takes no others before them.
     is_annex_used: bool,
 }
 
@@ -82,6 +82,11 @@ impl Reserve {
         // If a request is waiting already, its sync has yet to begin.
         self.sync.try_send(()).ok();
         Ok(())
+    }
+
+    /// Has [`Reserve::put`] refuse all until it is cleared.
+    pub(in crate::gauge) fn close(&mut self) {
+        self.is_annex_used = true;
     }
 
     /// For a message that [`Reserve::put`] has refused, and that its input may not keep. It survives only a kill.
