@@ -292,6 +292,41 @@ fn a_power_cut_just_after_a_read_of_a_file_does_not_have_it_logged_again() {
     assert_eq!(logged(&site, 4), counted(4));
 }
 
+/// Stands in for a power cut that tears the first write of the bookmark.
+const TEARING_WRITE: &str = r#"
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int file, const void *bytes, size_t count, off_t at) {
+    struct stat own, watched;
+    if (!fstat(file, &own) && !stat("spool/input", &watched) && own.st_ino == watched.st_ino) {
+        syscall(SYS_pwrite64, file, "torn", 4, 100);
+        _exit(9);
+    }
+    return syscall(SYS_pwrite64, file, bytes, count, at);
+}
+"#;
+
+/// The spool of an earlier version has no copy of the bookmark, and an earlier power cut may have torn it.
+#[test]
+fn a_power_cut_at_a_start_does_not_have_a_file_logged_again() {
+    let mut site = Site::start();
+    site.run(GAUGE, "");
+    site.nodes.fill_with(|| None);
+    site.write("rows.csv", "1\n2\n3\n");
+    let start =
+        |site: &Site, mut gauge| Program::spawn_on(&mut gauge, File::open(site.path("rows.csv")).unwrap());
+    let gauge = start(&site, site.command(GAUGE));
+    eventually(|| "the rows to be stored".into(), || (waiting(&site) == 3).then_some(()));
+    drop(gauge);
+    fs::remove_file(site.path("spool/input-copy")).unwrap();
+    assert_eq!(start(&site, gauge_with(&site, TEARING_WRITE)).exit_code(), Some(9));
+    restart_nodes(&mut site);
+    assert_eq!(start(&site, site.command(GAUGE)).exit_code(), Some(0));
+    site.run(GAUGE, "4\n");
+    assert_eq!(logged(&site, 4), counted(4));
+}
+
 /// Without its marks, a read that comes again after a power cut would be stored again.
 #[test]
 fn the_marks_of_a_read_of_a_file_are_synced_with_its_rows() {

@@ -131,6 +131,10 @@ impl Lines {
             self.send_message(origin, rows)?;
         }
         if self.join()? {
+            // Not before, since a port's silence is timed from its opening.
+            if !self.stream.is_unbroken {
+                self.shelf.secure(&self.bookmark);
+            }
             self.read_on()?;
         }
         while self.ahead > 0 && !(*self.stop.borrow() && self.is_stalled()) {
@@ -154,7 +158,11 @@ impl Lines {
             self.stream.consume(0)?;
         }
         // What the old bookmark calls pending must not be believed once the next read has begun.
-        self.write_bookmark(false);
+        if self.stream.is_file() {
+            self.shelf.secure(&self.bookmark)
+        } else {
+            self.write_bookmark(false)
+        }
         let held = self.stream.held.clone();
         if !held.is_empty() && !self.deliver(held)? {
             return Ok(false);
@@ -254,10 +262,10 @@ impl Lines {
         // A logger on a serial port may outlast a power cut here, and does not print its header again. And a file
         // outlasts one, so its rows would be logged again from an older place.
         let must_keep_header = has_header && !self.stream.is_unbroken;
+        self.write_bookmark(must_keep_header || self.stream.is_file());
         if has_header && !self.stream.is_file() {
             self.shelf.write_copy(&self.bookmark, must_keep_header);
         }
-        self.write_bookmark(must_keep_header || self.stream.is_file());
         Ok(true)
     }
 

@@ -75,6 +75,16 @@ impl Shelf {
         }
     }
 
+    /// Writes a new gauge's bookmark, and syncs it. Neither file is written unless the other would survive a power cut.
+    pub(super) fn secure(&mut self, bookmark: &Bookmark) {
+        self.sync();
+        if records::read::<Bookmark>(&self.spool.join(FILE)).is_ok_and(|sound| !sound.is_empty()) {
+            self.write_copy(bookmark, true);
+        }
+        self.write(bookmark, false);
+        self.sync();
+    }
+
     /// Whether the last write found no place.
     pub(super) fn is_behind(&self) -> bool {
         self.is_behind
@@ -116,6 +126,12 @@ impl Shelf {
             fs::write(&path, "\n").or_else(|_| fs::remove_file(&path)).ok();
         }
         self.annex.iter().for_each(|annex| _ = annex.remove());
+    }
+
+    fn sync(&self) {
+        for name in [FILE, COPY_FILE, "."] {
+            File::open(self.spool.join(name)).and_then(|file| file.sync_all()).ok();
+        }
     }
 
     fn write_file(&self, name: &str, bytes: &[u8], sync: bool) -> bool {
