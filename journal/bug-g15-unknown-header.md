@@ -71,7 +71,11 @@ With no page free all refused rows were kept. With a few, some or all were only 
 The author of the overflow ran the same on ext4, with 0 to 20 pages free and room again afterwards. `ad12451` kept 47 of 280 refused rows. The new gauge kept all 280, once each, also when it was stopped or killed before the room came back, and logged all 280 good ones.
 With 10 MB of noise on a disk of 2 MiB, in three runs of one spool, all 1,500 good rows were logged. In its first form the overflow left that disk quite full at a stop, which would have harmed a logger beside it.
 `refused_rows_past_their_share_of_a_nearly_full_disk_are_kept` was an expected failure, and has the same assertion. `noise_past_its_share_takes_no_room_and_holds_up_no_reading` demanded that such a row be given up.
-It is now `noise_past_its_share_keeps_no_room_and_holds_up_no_reading`, and demands that the room be given back. Nobody else has attacked the overflow.
+It is now `noise_past_its_share_keeps_no_room_and_holds_up_no_reading`, and demands that the room be given back.
+
+A second reader ran the author's runs with kills, stops and noise again, with the same results, and by reading found no row that `ad12451` keeps and the overflow loses. That reader checked the two changed tests.
+The old test of noise demanded the very loss that the expected failure beside it called a bug. The new one still demands that `skipped` does not grow and that noise holds up no reading, and allows only room that is given back.
+`one_lot_of_rows_cannot_take_it_past_its_limit` still refuses one byte over 64 MiB, which is now a quarter of the room that it names, and then takes a small lot. Both are as strict in all that is still promised.
 
 ## What it cost
 

@@ -79,8 +79,7 @@ The gauge connected anew after 10 s to a broker that fell silent, also in mid-pa
 Another reader checked the smaller table against the library's source. It bounds only what the gauge would publish, and requests to take or leave a topic draw their identifiers outside it.
 The library refuses a stored session with another size, and the gauge's is made anew with the same constant. The test passed 60 times, twelve at a time on one core.
 
-`a_gauge_that_is_stopped_or_killed_logs_no_message_twice` once counted 902 entries for 900, with the gauge of `ad12451`, on a machine with a load of over 100. Its log was not kept, and the cause is not known. It did not come again in 32 runs of that test on three cores.
-Nor did it in 1,156 stops and kills of that gauge and the present one, with 144,500 messages from Mosquitto, beside busy loops or with the gauge or the broker frozen for up to 12 s. The test also counts a gap, which a kill in the middle of a write can leave, but none came.
+`a_gauge_that_is_stopped_or_killed_logs_no_message_twice` once counted 902 entries for 900, on a busy machine, and 1,156 more stops and kills did not show it again. A second reader then had kills land in the middle of a write, which doubled messages: [G20](bug-g20-kill-in-the-middle-of-a-write.md).
 
 ## What it cost
 

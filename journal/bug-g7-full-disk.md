@@ -22,7 +22,8 @@ A reading that must be signed again gets its room from the file `spare`, of 64 K
 and new rows wait until that is done. A note of progress that finds no room is written in place, within one sector.
 
 A gauge that began on a full disk takes the room of its reserve and its spare as soon as there is some, and makes a port's page then too. The reserve also grows past 4 MiB while it is within an eighth of the free room.
-Once it is full, a port's rows go into an annex in `/dev/shm`, and so does what a pipe holds at a stop. That outlasts a kill, and a gauge that ends moves it to the disk if it can. It is named after the spool's lock, and is read only if it is its owner's alone.
+Once it is full, a port's rows go into an annex in `/dev/shm`. That outlasts a kill, and a gauge that ends moves it to the disk if it can. It is named after the spool's lock, and is read only if it is its owner's alone.
+What a pipe or socket holds at a stop is copied there, and left in the input too, since either may outlast the other. The next start drops the copy if it finds the pending read still in its input, and takes nothing from that input until the copy is gone.
 
 ## The test
 
@@ -77,10 +78,24 @@ Its old wait would now be met by the blank bookmark of the run before. `a_serial
 The `cc` that such tests need is the C compiler that the README asks for, without which nothing builds.
 
 The author of the annex started gauges with no reserve on a full tmpfs of 2 MiB, and killed and stopped them while it was freed and filled at random. On a pseudo-terminal `ad12451` logged 170 of 1,289 rows through 15 starts.
-The new gauge logged each of 2,326 once and in order through 23 starts, and each of 2,225 from a pipe through 18. Nobody else has attacked the annex.
+The new gauge logged each of 2,326 once and in order through 23 starts, and each of 2,225 from a pipe through 18.
+
+A second reader found that the annex could lose rows that `ad12451` kept, since a stop took them out of the pipe. Real gauges were stopped twice on a full tmpfs with no reserve, with 3,000 rows in a pipe or a socket. These many were logged, the same for both inputs:
+
+| What outlasts the gauge | `ad12451` | Rows moved to the annex | Rows copied, as now |
+|---|---|---|---|
+| The input alone, as when a container ends | 3,000 | 0 | 3,000 |
+| Shared memory alone | 0 | 3,000 | 3,000 |
+| Both | 3,000 | 3,000 | 3,000 |
+
+`what_a_pipe_holds_at_a_stop_with_no_room_is_stored_once_if_the_pipe_or_the_annex_lasts` has those cases. Its fourth stored 3,960 rows with the first form of the copy, which let the next gauge read on into a reserve that still had it.
+With the copy, the runs on a filling tmpfs logged each of 2,053 rows from a pipe and 1,976 from a pseudo-terminal once, through 19 starts each. Nobody else has attacked the copy.
+
+That reader also put a true annex of another user's in the annex's place, and that user's link to one, named pipe and folder. The gauge signed nothing of theirs and logged its own rows. The gauge's tests passed with their folders on ext4 and on tmpfs, and left nothing in `/dev/shm`.
 
 By reading, a pipe's read could also be logged twice. If it took 5 s to store, it went into the reserve too, but its marks were not synced, and a power cut then brought it back unknown. Marks are now always synced,
 and `the_marks_of_a_read_of_a_pipe_are_synced_with_its_rows` fails without that. The two tests of a kill between twins put a named pipe in the marks' place, which refuses a sync, so they now preload a sync that does nothing.
+A second reader found them as strict. They only kill, which no sync has a part in, and their inputs and assertions are the same.
 
 ## What it cost
 
@@ -90,7 +105,8 @@ A pipe's logger is held back after about 20,000 rows that cannot be stored, wher
 ## What is left
 
 A serial port cannot hold its logger back. Once the disk and the reserve are both full, its rows have no place but memory, and are lost if the machine or the container is restarted before there is room:
-`known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_the_reserve_are_full`. So it is with what a pipe held at a stop, even if the pipe outlasts the container.
+`known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_the_reserve_are_full`. So it is with what a pipe held at a stop, if the pipe has ended too.
+By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way, and a spool that is moved to another disk leaves its annex behind. And if a gauge on another input uses the copy while the pipe still lasts, a later one on that pipe logs those rows again.
 The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.
 
 The reserve and the spare need some room at some time, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,

@@ -18,6 +18,7 @@ In the second case the file's version holds its time of change, which `chmod` se
 ## The fix
 
 Before each read of a file is noted in `input`, the same note is synced to `input-copy`. So one of the two is whole, and the read that the copy calls pending is known by its marks. For other inputs the copy [keeps the header](bug-o13-lost-bookmark-signs-a-wrong-value.md).
+A start syncs both files first, and then writes one only while the other is sound and synced.
 A file with the same bytes and the same time of its last write is now the same file, whatever its time of change.
 
 ## The test
@@ -27,8 +28,11 @@ A file with the same bytes and the same time of its last write is now the same f
 ## Attempts to break it
 
 `spools.py` passed with seed 33 and 200 gauges, and with seeds 5 to 7 and 150 each. With an earlier version for the first start, seed 5 still doubled 1 file of 100 after `ad12451`, and 8 after `65501da`.
-In each, the power was cut under that version, or just after it was killed. That its bookmark was lost there is inferred, and not traced. Nobody else has attacked the fix.
+
+A second reader traced those, by noting both files after each cut. Most were the earlier version's own doing. Its bookmark was blank, torn or gone before the new gauge first started, or it had saved the whole file and removed its bookmark before it was killed.
+With its spool synced and those last cases left out, 3 files of 300 were still doubled, and that was a hole in the fix. A start wrote `input` in place before there was a copy, and then wrote the copy while `input` was not synced, so one cut could tear the only bookmark, or both.
+That is mended, and `a_power_cut_at_a_start_does_not_have_a_file_logged_again` logged its file twice before. The same 300 then doubled none, and nor did 150 with the new gauge alone. Nobody else has attacked that mend.
 
 ## What it cost
 
-The spool has one more file, and each read of a file syncs that and the folder.
+The spool has one more file, and each read of a file syncs that and the folder. A start on a file or a port takes up to eight more syncs.

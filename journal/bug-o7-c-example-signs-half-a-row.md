@@ -62,6 +62,8 @@ With it the plan `liars` passed once, on four nodes: of 1,521 rows, 23 were in t
 
 That third reader found both changed tests as strict. The case on a pseudo-terminal has its old input, and wants the true value. The outside check's `keptOnce` still wants as many rows as were called recorded, and now excuses only one row for each power cut beyond those in the pipe.
 
+A further reader only read the mend for a file's last row, and found nothing in it. Its former expected failure has the same input, and now wants the right answer.
+
 ## What it cost
 
 The example needs Linux's `tee`, and one more file, which it must be able to map. While half a row waits, it wakes every 20 ms. On a true port, a start takes up to 500 ms longer, and can skip one true row.

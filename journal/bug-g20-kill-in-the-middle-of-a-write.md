@@ -1,0 +1,36 @@
+# G20. A kill in the middle of a write has a row logged twice, or leaves a false gap
+
+Status: fixed.
+
+## How it showed
+
+`a_gauge_that_is_stopped_or_killed_logs_no_message_twice` once counted 902 entries for 900, on a machine with a load of over 100. That log was not kept. The test kills two gauges, each as soon as its segment grows.
+
+A gauge of `ad12451` was then killed 200 times in that way, by a program on the same core that looked every 10 microseconds. Eleven kills left the segment ending at a page's end, within a slot.
+The log had 12,012 entries for 12,001 messages: seven were logged twice, and four had a gap before them. With a look each millisecond, or from another core, no write was torn. That the 902 were two such kills is inferred.
+
+## The cause
+
+Linux may end a write between two pages if its process is killed. A slot has 192 bytes, so it is then cut after 64 or 128.
+
+Cut after 128, most slots lack only their padding. The next start could not read such a slot, and so stored the message again. That write filled the padding with zeros, and the first copy was whole again.
+Cut after 64, the slot was lost and got a gap, though its message came again and nothing was missing.
+
+## The fix
+
+A short slot is read as if it were padded, so a later write cannot change what it holds.
+
+Slots that cross a page's end are first written to the file `slots.part`, which is removed after the write. A start that finds it finishes the torn slot from it, if the checksum at the slot's beginning shows the very same entry. No number is used again.
+
+## The test
+
+`a_message_whose_slot_lacks_only_padding_is_not_stored_again` shows the first case. `a_kill_in_the_middle_of_a_write_leaves_no_gap` has a limit on file sizes end a real gauge's write at a page's end, and logs `gap 22-22` without the fix.
+The test that first showed it is unchanged.
+
+## Attempts to break it
+
+The same kills, 300 times, tore 16 writes of the mended gauge. Its log had each of 18,001 messages once, and no gap. `spools.py` then lost and doubled nothing with 150 gauges. Nobody else has attacked the fix.
+
+## What it cost
+
+About one write in 21 of single rows, and most larger ones, make and remove a small file. It is never synced, so a power cut can still cost a gap, as the guide says. So can a kill when the disk has no room for that file.
