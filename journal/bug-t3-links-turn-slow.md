@@ -82,3 +82,4 @@ A liar that shows a poor ticket early now learns the winner a little sooner, but
 
 `deadly-squall` is still an expected failure. In the seeds that were traced, vertices took several round trips to spread at a fifth lost, from authors whose rates were still those of the dry spell.
 `squall` itself was not run again on 100 real nodes, where one seed of three had taken 3.7 s.
+At `649fc52`, seed 5 of `a_bare_quorum_resumes_after_a_storm_at_the_limit_on_rounds` took 5.1 s to resume, against a limit of 5, and it was not traced. Later changes of timing dealt the seeds anew, and seeds 0 to 39 then took 1.5 s at most. That is no fix: these changes to the election may be the cause.
