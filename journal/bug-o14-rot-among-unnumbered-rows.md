@@ -26,7 +26,9 @@ The case by hand now names the damage and exits with 1.
 ## Attempts to break it
 
 In `rot.py` with seed 31, no gauge lost more rows than the damage had hit. Three still broke `names-loss`, since their file was removed whole. That leaves what a new spool has, and so is a lost spool, which no gauge can name.
-A second reader ran `spools.py` with over 1,000 gauges. Two had a record torn by a power cut, named it and exited with 1, though every row came again from their files and was logged once. That breaks the script's check `stays-up`, and was left, since a torn last record looks like a rotten one.
+In a second reader's run of that seed, one zeroed sector cost 34 rows, which was named. A read's two records lay side by side, so a sector could hit both. Records longer than a sector now have a sector between them,
+and `a_damaged_sector_costs_no_long_read_that_waits_for_a_first_number` shows that.
+That reader ran `spools.py` with over 1,000 gauges. Two had a record torn by a power cut, named it and exited with 1, though every row came again from their files and was logged once. That breaks the script's check `stays-up`, and was left, since a torn last record looks like a rotten one.
 
 ## What it cost
 

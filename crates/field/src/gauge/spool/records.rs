@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::is_unreadable;
+use super::{SECTOR_BYTES, is_unreadable};
 use crate::gauge::BadInput;
 use crate::gauge::source::{INPUT_BYTES_MAX, Rows};
 
@@ -25,6 +25,13 @@ pub(in crate::gauge) fn encode(records: impl IntoIterator<Item = impl Serialize>
         write!(bytes, "\n{}{json}\n", checksum(json.as_bytes()))?;
     }
     Ok(bytes)
+}
+
+/// A record and its twin. Long ones are kept apart, so that one damaged sector cannot hit both.
+pub(super) fn encode_twice(record: impl Serialize) -> io::Result<Vec<u8>> {
+    let bytes = encode([record])?;
+    let space = vec![b'\n'; if bytes.len() > SECTOR_BYTES { SECTOR_BYTES } else { 0 }];
+    Ok([&bytes[..], &space, &bytes].concat())
 }
 
 /// The sound records of a file, which need not exist.

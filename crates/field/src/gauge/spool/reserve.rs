@@ -68,7 +68,10 @@ impl Reserve {
             return Err(io::ErrorKind::StorageFull.into());
         }
         // Twice if it has several rows, so that one rotten byte costs no more than one.
-        let bytes = records::encode(vec![(origin, rows); rows.samples.len().clamp(1, 2)])?;
+        let bytes = match rows.samples.len() {
+            0 | 1 => records::encode([(origin, rows)])?,
+            _ => records::encode_twice((origin, rows))?,
+        };
         let (file, end) = (open(&self.path)?, self.used_bytes + bytes.len() as u64);
         // The gauge may be held up by something other than a full disk.
         if end > file.metadata()?.len() && end <= share(&self.path, PARTS)? {

@@ -92,6 +92,20 @@ fn a_message_whose_slot_lacks_only_padding_is_not_stored_again() {
 }
 
 #[test]
+fn a_damaged_sector_costs_no_long_read_that_waits_for_a_first_number() {
+    let folder = tempdir().unwrap();
+    let samples = vec![Sample { time_ms: 0, measurements: vec!["level=1".parse().unwrap()] }; 40];
+    unnumbered::append(folder.path(), [(None, &samples)].into_iter()).unwrap();
+    let path = folder.path().join("unnumbered");
+    let whole = fs::read(&path).unwrap();
+    for at in 0..whole.len() - SECTOR_BYTES {
+        let mut bytes = whole.clone();
+        bytes[at..at + SECTOR_BYTES].fill(0);
+        assert!(!records::decode::<(Origin, Vec<Sample>)>(&bytes).is_empty(), "damage at {at}");
+    }
+}
+
+#[test]
 fn damage_costs_only_its_own_readings() {
     let folder = tempdir().unwrap();
     let mut spool = open(&folder);

@@ -35,9 +35,11 @@ pub(in crate::gauge) fn append<'a>(
 ) -> io::Result<()> {
     let made_up = || Origin { key: Key::Lines(rand::random()), digest: 0, is_repeat: true };
     let messages = messages.filter(|(_, samples)| !samples.is_empty());
-    let bytes = records::encode(messages.flat_map(|(origin, samples)| {
-        [(origin.map_or_else(made_up, |origin| Origin { is_repeat: true, ..origin }), samples); 2]
-    }))?;
+    let twins = messages.map(|(origin, samples)| {
+        let origin = origin.map_or_else(made_up, |origin| Origin { is_repeat: true, ..origin });
+        records::encode_twice((origin, samples))
+    });
+    let bytes = twins.collect::<io::Result<Vec<_>>>()?.concat();
     let append = || records::append(&folder.join(FILE), &bytes);
     match if bytes.is_empty() { Ok(()) } else { append() } {
         Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append()),
