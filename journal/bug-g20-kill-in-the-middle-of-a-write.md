@@ -29,7 +29,9 @@ The test that first showed it is unchanged.
 
 ## Attempts to break it
 
-The same kills, 300 times, tore 16 writes of the mended gauge. Its log had each of 18,001 messages once, and no gap. `spools.py` then lost and doubled nothing with 150 gauges. Nobody else has attacked the fix.
+The same kills, 300 times, tore 16 writes of the mended gauge. Its log had each of 18,001 messages once, and no gap. `spools.py` then lost and doubled nothing with 150 gauges.
+In `rot.py`, a segment that was cut off within a slot's padding now lost its later readings without a word, where that slot's gap had hinted at it. A start now names any cut within a slot (`a_spool_that_is_cut_short_behind_a_whole_entry_is_named`).
+Nobody else has attacked the fix.
 
 ## What it cost
 

@@ -32,6 +32,8 @@ pub enum Notice {
     Resumed(u64),
     /// This file of rows that waited for their numbers has a bad sector. It is kept, and tried again at each start.
     Unread(PathBuf),
+    /// The spool ends within the slot of this number, after a power cut or damage.
+    CutShort(u64),
     /// The spool is new, and the valley has not yet said which number comes next.
     Asking(ReadError),
     /// No receipt has come for a while.
@@ -82,6 +84,9 @@ impl fmt::Display for Notice {
             }
             Self::Unread(path) => {
                 write!(f, "{} has a bad sector: its rows are tried again at each start", path.display())
+            }
+            Self::CutShort(number) => {
+                write!(f, "the spool is cut short at number {number}: any readings behind that are missing")
             }
             Self::Asking(error) => {
                 let why = "the spool is new, so nothing is signed until the valley gives the last number";
