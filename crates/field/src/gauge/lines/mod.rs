@@ -116,7 +116,7 @@ pub(super) fn mark_saved(spool: &Path) {
 
 /// Gives a gauge with another source the lines that an earlier one left in the reserve.
 pub(super) fn hand_over_reserve(spool: &Path, gauge: &mpsc::Sender<Delivery>) {
-    let held = Reserve::count(spool).is_ok_and(|count| count > 0).then(|| Reserve::open(spool));
+    let held = Reserve::is_used(spool).then(|| Reserve::open(spool));
     let Some(Ok((mut reserve, reserved))) = held else { return };
     let message =
         |origin, rows, stored| gauge.try_send(Delivery::Message(Message { origin, rows, stored })).is_ok();

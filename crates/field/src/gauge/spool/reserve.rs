@@ -1,11 +1,13 @@
 //! Room that is taken while there is some, for rows that must leave their input before they can be stored.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -17,6 +19,8 @@ use super::records::{self, PAGE_BYTES};
 use crate::gauge::source::{Key, Origin, Rows};
 
 const FILE: &str = "reserve";
+/// How many bytes of records the reserve had when it was last synced.
+const LENGTH_FILE: &str = "reserve-length";
 /// What is taken in advance: about 20,000 rows that come one by one, which is 11 hours at one every 2 s.
 const BYTES_MAX: u64 = 4 << 20;
 /// It takes no more than one of so many parts of the free room.
@@ -30,9 +34,58 @@ pub(in crate::gauge) struct Reserve {
     /// Asks another thread for a sync. The reserve is for when the disk is slow, so its owner must not wait for one.
     sync: SyncSender<()>,
     used_bytes: u64,
+    length: Arc<Length>,
     annex: Option<Annex>,
     /// Whether the annex may have records. They come after the file's, so the file takes no others before them.
     is_annex_used: bool,
+}
+
+/// A note of where the records end, so that a reserve that is cut short or removed is seen to be. It never claims more
+/// than is synced, and is lowered before the records are wiped.
+#[derive(Default)]
+struct Length {
+    path: PathBuf,
+    written_bytes: AtomicU64,
+    /// How often the reserve was cleared, so that a length from before cannot land afterwards.
+    clearings: AtomicU64,
+    /// Held while the note is written, but not while the reserve is synced: one sync must not wait for another.
+    noted_bytes: Mutex<u64>,
+}
+
+impl Length {
+    fn read(folder: &Path) -> usize {
+        let noted = records::read(&folder.join(LENGTH_FILE)).unwrap_or_default();
+        noted.first().copied().unwrap_or(0)
+    }
+
+    /// Syncs the reserve. The note may fail to follow, which costs no row.
+    fn sync(&self, reserve: &File) -> io::Result<()> {
+        let clearings = self.clearings.load(Ordering::SeqCst);
+        let bytes = self.written_bytes.load(Ordering::SeqCst);
+        reserve.sync_data()?;
+        let mut noted = self.noted_bytes.lock().unwrap_or_else(PoisonError::into_inner);
+        if bytes > *noted && clearings == self.clearings.load(Ordering::SeqCst) && self.write(bytes).is_ok() {
+            *noted = bytes;
+        }
+        Ok(())
+    }
+
+    fn clear(&self) -> io::Result<()> {
+        let mut noted = self.noted_bytes.lock().unwrap_or_else(PoisonError::into_inner);
+        *noted = 0;
+        self.written_bytes.store(0, Ordering::SeqCst);
+        self.clearings.fetch_add(1, Ordering::SeqCst);
+        self.write(0).or_else(|_| match fs::remove_file(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| File::open(self.path.with_file_name("."))?.sync_all()),
+        })
+    }
+
+    /// In place, which a full disk allows.
+    fn write(&self, bytes: u64) -> io::Result<()> {
+        let (file, record) = (open(&self.path)?, records::encode([bytes])?);
+        file.write_all_at(&record, 0).and_then(|()| file.sync_data())
+    }
 }
 
 impl Reserve {
@@ -43,18 +96,33 @@ impl Reserve {
         // What the disk has taken of the annex may end within a record, which is whole there.
         let whole =
             own.iter().rposition(|&byte| byte == b'\n').filter(|_| is_annex_used).unwrap_or(own.len());
+        let whole = whole.max(Length::read(folder).min(own.len()));
         let damage = Some(records::damage(&own[..whole], FILE)).filter(|rows| !rows.is_empty());
         let origin = Origin { key: Key::Lines(rand::random()), digest: 0, is_repeat: false };
         let messages = decode([own, annexed]).into_iter().chain(damage.map(|rows| (origin, rows)));
         let messages = messages.map(|(origin, rows)| (Origin { is_repeat: true, ..origin }, rows)).collect();
+        let length = Arc::new(Length {
+            path: folder.join(LENGTH_FILE),
+            written_bytes: used_bytes.into(),
+            ..Length::default()
+        });
+        take_room(&length.path, PAGE_BYTES as u64, PARTS).ok();
         take_room(&path, BYTES_MAX, PARTS).ok();
-        let ((sync, requests), theirs) = (sync_channel(1), path.clone());
-        thread::spawn(move || tend(&theirs, &requests));
-        Ok((Self { path, sync, used_bytes, annex: Annex::of(folder, FILE).ok(), is_annex_used }, messages))
+        let ((sync, requests), theirs) = (sync_channel(1), (path.clone(), length.clone()));
+        thread::spawn(move || tend(&theirs.0, &theirs.1, &requests));
+        Ok((
+            Self { path, sync, used_bytes, length, annex: Annex::of(folder, FILE).ok(), is_annex_used },
+            messages,
+        ))
     }
 
     pub(in crate::gauge) fn count(folder: &Path) -> io::Result<u64> {
         Ok(decode(read(folder)?).iter().map(|(_, rows)| rows.samples.len() as u64).sum())
+    }
+
+    /// Whether it has records, or damage in their place.
+    pub(in crate::gauge) fn is_used(folder: &Path) -> bool {
+        read(folder).is_ok_and(|parts| parts.iter().any(|part| !part.is_empty()))
     }
 
     pub(in crate::gauge) fn is_empty(&self) -> bool {
@@ -82,6 +150,7 @@ impl Reserve {
         }
         let at = std::mem::replace(&mut self.used_bytes, end);
         file.write_all_at(&bytes, at)?;
+        self.length.written_bytes.store(end, Ordering::SeqCst);
         // If a request is waiting already, its sync has yet to begin.
         self.sync.try_send(()).ok();
         Ok(())
@@ -107,7 +176,7 @@ impl Reserve {
             return Ok(());
         }
         let file = open(&self.path)?;
-        let synced = file.sync_data();
+        let synced = self.length.sync(&file);
         let Some(annex) = self.annex.as_ref().filter(|_| self.is_annex_used) else { return synced };
         let bytes = annex.read()?;
         let end = self.used_bytes + bytes.len() as u64;
@@ -118,6 +187,7 @@ impl Reserve {
     /// Once all that it holds is stored.
     pub(in crate::gauge) fn clear(&mut self) -> io::Result<()> {
         if self.used_bytes > 0 {
+            self.length.clear()?;
             let file = open(&self.path)?;
             // If zeros cannot be written, the room goes with the rows, and is taken again.
             file.write_all_at(&vec![0; self.used_bytes as usize], 0).or_else(|_| file.set_len(0))?;
@@ -140,6 +210,8 @@ impl Reserve {
 fn read(folder: &Path) -> io::Result<[Vec<u8>; 2]> {
     let (mut own, _) = records::salvage(&folder.join(FILE))?;
     own.truncate(own.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+    // Zeros stand for the records that are gone, and are named as any damage is.
+    own.resize(own.len().max(Length::read(folder)), 0);
     Ok([own, Annex::of(folder, FILE).and_then(|annex| annex.read()).unwrap_or_default()])
 }
 
@@ -152,10 +224,10 @@ fn decode(parts: [Vec<u8>; 2]) -> Vec<(Origin, Rows)> {
 }
 
 /// Syncs the file when asked, and otherwise takes room for it, until the reserve is dropped.
-fn tend(path: &Path, requests: &Receiver<()>) {
+fn tend(path: &Path, length: &Length, requests: &Receiver<()>) {
     loop {
         match requests.recv_timeout(TOP_UP_PERIOD) {
-            Ok(()) => _ = open(path).and_then(|file| file.sync_data()),
+            Ok(()) => _ = open(path).and_then(|file| length.sync(&file)),
             Err(RecvTimeoutError::Timeout) => _ = top_up(path, BYTES_MAX, PARTS),
             Err(RecvTimeoutError::Disconnected) => return,
         }
@@ -205,7 +277,6 @@ fn open(path: &Path) -> io::Result<File> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
     use std::time::Instant;
 
     use super::*;
@@ -251,6 +322,26 @@ mod tests {
         let messages = Reserve::open(folder.path()).unwrap().1;
         let [(_, sound), (_, damage)] = &messages[..] else { panic!("a record is passed over in silence") };
         assert!(sound.skipped.is_empty() && damage.skipped.len() == 1 && damage.kept.contains("1001"));
+    }
+
+    #[test]
+    fn records_that_are_cut_off_or_removed_are_named_until_the_reserve_is_cleared() {
+        for records_left in [Some(1), Some(0), None] {
+            let (folder, rows) = (tempfile::tempdir().unwrap(), Rows::default());
+            let (mut reserve, path) = (Reserve::open(folder.path()).unwrap().0, folder.path().join(FILE));
+            (1..=2).for_each(|key| reserve.put(origin(key), &rows).unwrap());
+            reserve.flush().unwrap();
+            let is_named =
+                || Reserve::open(folder.path()).unwrap().1.iter().any(|(_, rows)| !rows.skipped.is_empty());
+            assert!(!is_named());
+            match records_left {
+                Some(count) => open(&path).unwrap().set_len(count * reserve.used_bytes / 2).unwrap(),
+                None => fs::remove_file(path).unwrap(),
+            }
+            assert!(is_named() && is_named(), "records are lost in silence");
+            reserve.clear().unwrap();
+            assert!(!is_named());
+        }
     }
 
     #[test]
