@@ -49,6 +49,8 @@ pub enum Notice {
     NoRoom,
     /// The gauge's place in its input cannot be written down, so it reads no further.
     NoBookmark,
+    /// So many readings without a receipt were in a file of the spool that is cut short or removed.
+    Gone(u64),
     /// The spool has lost these numbers, so a gap goes in their place.
     Lost {
         /// The first.
@@ -101,6 +103,10 @@ impl fmt::Display for Notice {
                 write!(f, "the disk is full, and rows wait in memory and in the spool's reserve: make room")
             }
             Self::NoBookmark => write!(f, "the spool's file input takes no write, so input is left unread"),
+            Self::Gone(count) => write!(
+                f,
+                "a file of the spool is cut short or removed, and {count} readings without a receipt are gone with it"
+            ),
             Self::Lost { from, to } => {
                 write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")
             }

@@ -164,12 +164,15 @@ fn the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once() {
     let mut site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     site.nodes.fill_with(|| None);
+    let note = site.read("spool/progress");
     let gauge = site.spawn(&command);
     Scripted::accept(&listener).deliver(1, false, "1\n2\n3");
     drop(gauge);
     let segment = site.path("spool/00000000000000000001.entries");
     let slots = fs::read(&segment).unwrap();
     fs::write(segment, &slots[..slots.len() / 3]).unwrap();
+    // A write is torn only before its sync, and is noted only after that.
+    site.write("spool/progress", &note);
     site.start_all();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {} --topic t", listener.local_addr().unwrap()));

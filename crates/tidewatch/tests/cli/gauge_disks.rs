@@ -158,6 +158,22 @@ fn readings_that_must_be_signed_again_are_handed_in_on_a_full_disk() {
 }
 
 #[test]
+fn a_file_of_entries_that_is_cut_short_costs_a_gap_for_what_the_log_lacks() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    store_during_an_outage(&mut site, &["2", "3", "4", "5"]);
+    restart_nodes(&mut site);
+    let slots = fs::read(site.path(FIRST_SEGMENT)).unwrap();
+    fs::write(site.path(FIRST_SEGMENT), &slots[..slots.len() / 5 * 2]).unwrap();
+    let said = String::from_utf8(site.output(GAUGE, "6\n").stderr).unwrap();
+    assert!(
+        said.contains("3 readings without a receipt") && said.contains("numbers 3 to 5 are damaged"),
+        "{said}"
+    );
+    assert_eq!(logged(&site, 4), ["1", "2", "gap 3-5", "6"]);
+}
+
+#[test]
 fn a_bad_sector_costs_only_its_own_reading() {
     let mut site = Site::start();
     site.run(GAUGE, "");

@@ -123,6 +123,107 @@ fn damage_costs_only_its_own_readings() {
 }
 
 #[test]
+fn a_file_that_is_cut_short_or_removed_costs_a_gap_for_just_its_numbers() {
+    let (second, third, last) = (SEGMENT_SLOTS + 1, 2 * SEGMENT_SLOTS + 1, 2 * SEGMENT_SLOTS + 40);
+    for (first, end) in [(1, second), (second, third), (third, last + 1)] {
+        for slots_left in [Some(10), Some(0), None] {
+            let folder = tempdir().unwrap();
+            let mut spool = open(&folder);
+            spool.append_marked(&entries(1..=last), Changes::default()).unwrap();
+            let path = spool.segments.path(first);
+            drop(spool);
+            match slots_left {
+                Some(slots) => {
+                    File::options().write(true).open(path).unwrap().set_len(slots * SLOT_BYTES as u64)
+                }
+                None => fs::remove_file(path),
+            }
+            .unwrap();
+            let (mut spool, from) = (open(&folder), first + slots_left.unwrap_or(0));
+            assert_eq!(spool.next_number(), last + 1, "numbers would be signed again");
+            spool.append(&entries(last + 1..=last + 1)).unwrap();
+            let before = if from > 1 { format!("1-{} ", from - 1) } else { String::new() };
+            assert_eq!(backlog(&spool), format!("{before}lost {from}-{} {end}-{}", end - 1, last + 1));
+        }
+    }
+}
+
+#[test]
+fn a_removed_file_costs_no_gap_for_what_the_log_holds() {
+    let folder = tempdir().unwrap();
+    open(&folder).append_marked(&entries(1..=9), Changes::default()).unwrap();
+    fs::remove_file(open(&folder).segments.path(1)).unwrap();
+    for (logged, held) in [(0, "lost 1-9"), (4, "lost 5-9"), (9, "")] {
+        open(&folder).learn(logged).unwrap();
+        assert_eq!(backlog(&open(&folder)), held);
+    }
+}
+
+#[test]
+fn readings_that_are_removed_while_they_wait_to_be_signed_again_are_counted_once() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=5)).and_then(|()| spool.learn(100)).unwrap();
+    spool.settle(2);
+    spool.append_marked(&entries(101..=101), Changes::default()).unwrap();
+    drop(spool);
+    assert_eq!(open(&folder).gone(), 0);
+    fs::remove_file(open(&folder).segments.path(1)).unwrap();
+    assert_eq!(open(&folder).gone(), 3);
+    open(&folder).note_progress().unwrap();
+    assert_eq!(open(&folder).gone(), 0);
+}
+
+#[test]
+fn a_reading_that_was_signed_again_is_missed_if_its_copy_is_removed() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=1)).and_then(|()| spool.learn(5)).unwrap();
+    assert!(spool.begin_move(1, &spool.sample(1).unwrap().unwrap()).unwrap());
+    spool.append(&entries(6..=6)).and_then(|()| spool.end_move(1)).unwrap();
+    fs::remove_file(spool.segments.path(6)).unwrap();
+    drop(spool);
+    assert_eq!(backlog(&open(&folder)), "lost 6-6");
+}
+
+#[test]
+fn the_highest_number_is_noted_on_a_full_disk_and_never_for_a_write_that_was_undone() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.learn(0).unwrap();
+    symlink("/dev/full", folder.path().join("progress.part")).unwrap();
+    symlink("/dev/full", spool.segments.path(SEGMENT_SLOTS + 1)).unwrap();
+    spool.append_marked(&entries(1..=2), Changes::default()).unwrap();
+    assert!(is_full(&spool.append_marked(&entries(3..=SEGMENT_SLOTS + 1), Changes::default()).unwrap_err()));
+    spool.note_progress().unwrap();
+    fs::remove_file(spool.segments.path(1)).unwrap();
+    drop(spool);
+    assert_eq!(backlog(&open(&folder)), "lost 1-2");
+}
+
+#[test]
+fn rows_that_wait_for_a_first_number_are_counted_if_their_file_is_cut_short_or_removed() {
+    let folder = tempdir().unwrap();
+    let (path, sample) = (folder.path().join("unnumbered"), Sample { time_ms: 0, measurements: Vec::new() });
+    let put = |count| {
+        unnumbered::append(folder.path(), [(None, &vec![sample.clone(); count])].into_iter()).unwrap()
+    };
+    let read = || unnumbered::Unnumbered::open(folder.path()).unwrap();
+    let said = || String::from_iter(read().damage.into_iter().map(|rows| rows.kept));
+    put(2);
+    let first = fs::read(&path).unwrap();
+    put(3);
+    assert_eq!(said(), "");
+    fs::write(&path, first).unwrap();
+    assert!(said().contains(" 3 rows are gone"), "rows are lost in silence");
+    fs::remove_file(&path).unwrap();
+    put(1);
+    assert!(said().contains(" 5 rows are gone") && read().count() == 1);
+    read().remove(folder.path()).unwrap();
+    assert_eq!(said(), "");
+}
+
+#[test]
 fn an_old_copy_goes_on_from_the_logs_last_number() {
     let folder = tempdir().unwrap();
     open(&folder).append(&entries(1..=2)).unwrap();

@@ -2,27 +2,33 @@
 //!
 //! A file of them that has a bad sector is set aside under another name. What can be read of it is numbered, and the
 //! rest is tried again at each start. A read's rows share one checksum, so each record is written twice.
+//!
+//! A file that is cut short or removed leaves no trace of its own, so another file lists the messages that were synced.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use jiff::Timestamp;
+
 use super::{is_unreadable, records};
-use crate::gauge::Sample;
 use crate::gauge::source::{Key, Origin, Rows};
+use crate::gauge::{BadInput, Sample};
 
 const FILE: &str = "unnumbered";
 const ASIDE_PREFIX: &str = "unnumbered-";
 /// The keys of the messages that are stored, of those in the files that are set aside.
 const NUMBERED_FILE: &str = "numbered";
+/// The key of each message that was put aside, and its count of rows.
+const LIST_FILE: &str = "awaited";
 
 /// All that can be read and is not known to be stored, oldest first.
 pub(in crate::gauge) struct Unnumbered {
     pub(in crate::gauge) messages: Vec<(Origin, Vec<Sample>)>,
     /// The files that have a bad sector.
     pub(in crate::gauge) unread: Vec<PathBuf>,
-    /// What is left of the damaged records in the other files.
+    /// What is left of the damaged records in the other files, and word of those that are gone.
     pub(in crate::gauge) damage: Vec<Rows>,
     whole: Vec<PathBuf>,
 }
@@ -35,16 +41,22 @@ pub(in crate::gauge) fn append<'a>(
 ) -> io::Result<()> {
     let made_up = || Origin { key: Key::Lines(rand::random()), digest: 0, is_repeat: true };
     let messages = messages.filter(|(_, samples)| !samples.is_empty());
-    let twins = messages.map(|(origin, samples)| {
-        let origin = origin.map_or_else(made_up, |origin| Origin { is_repeat: true, ..origin });
-        records::encode_twice((origin, samples))
-    });
-    let bytes = twins.collect::<io::Result<Vec<_>>>()?.concat();
-    let append = || records::append(&folder.join(FILE), &bytes);
-    match if bytes.is_empty() { Ok(()) } else { append() } {
-        Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append()),
-        result => result,
+    let messages = Vec::from_iter(messages.map(|(origin, samples)| {
+        (origin.map_or_else(made_up, |origin| Origin { is_repeat: true, ..origin }), samples)
+    }));
+    if messages.is_empty() {
+        return Ok(());
     }
+    let bytes = messages.iter().map(records::encode_twice).collect::<io::Result<Vec<_>>>()?.concat();
+    let list = records::encode(messages.iter().map(|(origin, samples)| (origin.key, samples.len())))?;
+    let append = || records::append(&folder.join(FILE), &bytes);
+    match append() {
+        Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append())?,
+        result => result?,
+    }
+    // They are kept by now, and an error would have them put aside twice.
+    records::append(&folder.join(LIST_FILE), &list).ok();
+    Ok(())
 }
 
 impl Unnumbered {
@@ -61,6 +73,10 @@ impl Unnumbered {
             all.damage
                 .extend(is_whole.then(|| records::damage(&bytes, FILE)).filter(|rows| !rows.is_empty()));
             if is_whole { all.whole.push(path) } else { all.unread.push(path) }
+        }
+        // What is in a bad sector is not given up.
+        if all.unread.is_empty() {
+            all.damage.extend(missing(folder, seen)?);
         }
         Ok(all)
     }
@@ -88,9 +104,23 @@ impl Unnumbered {
             let keys = records::encode(self.messages.iter().map(|(origin, _)| origin.key))?;
             records::append(&folder.join(NUMBERED_FILE), &keys)?;
         }
+        // The list goes first, or a crash would leave it to name rows that are stored.
+        if self.unread.is_empty() {
+            remove(&folder.join(LIST_FILE))?;
+        }
         self.whole.iter().try_for_each(|path| remove(path))?;
         if self.unread.is_empty() { remove(&folder.join(NUMBERED_FILE)) } else { Ok(()) }
     }
+}
+
+/// Word of the listed messages that are not among those `seen`, if there are any.
+fn missing(folder: &Path, mut seen: BTreeSet<Key>) -> io::Result<Option<Rows>> {
+    let listed = records::decode::<(Key, u64)>(&records::salvage(&folder.join(LIST_FILE))?.0);
+    let count: u64 = listed.into_iter().filter(|(key, _)| seen.insert(*key)).map(|(_, rows)| rows).sum();
+    let (mut rows, place) =
+        (Rows::default(), format!("{count} rows that are gone from the spool's file {FILE}"));
+    rows.skip(&place, BadInput::Damaged, format!("{count} rows are gone").as_bytes(), Timestamp::now());
+    Ok((count > 0).then_some(rows))
 }
 
 /// Oldest first.
