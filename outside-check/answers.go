@@ -56,6 +56,7 @@ func (j *Judge) rotten(e *Event) bool {
 
 func (j *Judge) answers() {
 	told, offered, all := map[int64][]bool{}, map[int]int{}, map[string]bool{}
+	sought := map[int64]bool{} // whether a request's newest line says overloaded for want of time
 	for i := range j.events {
 		e, a := &j.events[i], j.events[i].Answer
 		for _, entry := range e.Sent {
@@ -81,6 +82,9 @@ func (j *Judge) answers() {
 			j.inTime(e, e.At, max(e.Wait, 1000), "in-time", "answered")
 		} else if e.Line == 1 {
 			j.inTime(e, e.At, 1000, "in-time", "a first line") // "at once", but "a busy node may still take a second"
+		}
+		if e.Line < 0 && e.Failure == "" && sought[e.ID] { // the search must go on after the line that excuses it
+			j.need(e.At-e.From >= e.Wait/2-1, "true-refusals", e, "the last line says overloaded, after %.0f ms of %.0f", e.At-e.From, e.Wait)
 		}
 		if a == nil || e.Kind == "ready" {
 			continue
@@ -116,7 +120,10 @@ func (j *Judge) answers() {
 					if told[key] == nil {
 						told[key] = make([]bool, len(e.Sent))
 					}
+					sought[key] = false
 					for k, o := range a.Outcomes {
+						sensor, _, _, _ := parse(e.Sent[k])
+						sought[key] = sought[key] || o.Reason == "overloaded" && !crowded(sensor)
 						j.need(told[key][k] == (o.State == "told"), "tells-once", e, "%s, after a proof: %v", o.State, told[key][k])
 						told[key][k] = told[key][k] || o.State == "saved" || o.Logged != nil
 					}

@@ -47,9 +47,20 @@ func (j *Judge) outOfTouch(p int, at float64) bool {
 		}
 	}
 	waited := slices.ContainsFunc(j.waiting[p], func(e *Event) bool {
-		return e.At < at-lateMs+slack && newest(j.rounds[p], e.From) == round && j.life(p, e.From) == j.life(p, at)
+		return e.At < at-lateMs+slack && newest(j.rounds[p], e.From) == round && j.life(p, e.From) == j.life(p, at) && j.callsRound(e)
 	})
 	return round == before && (waited || newest(j.rounds[-1], at-1000) > round)
+}
+
+// callsRound says whether an entry that waits could be logged at once. One that waits behind a hole lets the valley rest.
+func (j *Judge) callsRound(e *Event) bool {
+	for k, o := range e.Answer.Outcomes[:min(len(e.Sent), len(e.Answer.Outcomes))] {
+		sensor, from, _, _ := parse(e.Sent[k])
+		if _, last := j.latest(sensor, j.shownBy(e.Proc, e.At)); o.State == "waiting" && from <= last+1 {
+			return true
+		}
+	}
+	return false
 }
 
 // levelMs is how long a node may go on saying that it is catching up, while it is connected to a valley that keeps time.
@@ -86,14 +97,24 @@ func (j *Judge) mayBeOld(e *Event) bool {
 	round := func(ago float64) int64 { return newest(j.rounds[e.Proc], e.From-ago) }
 	disturbed := slices.ContainsFunc(j.history[e.Proc], func(h *Event) bool { return h.At > e.From-lateMs && h.At < e.At })
 	steady := round(3000) < round(2000) && round(2000) < round(1000) && round(1000) < round(0) && j.shownBy(e.Proc, e.From) >= j.shownBy(-1, e.From-1000)
-	isNew := func(fault *Event) bool { return fault.At > e.From-1500 && fault.At < e.At }
+	isNew := func(fault *Event) bool {
+		isMend := fault.Kind == "start" || fault.Text == "continued" || fault.Text == fmt.Sprintf("%+v", Weather{})
+		return !isMend && fault.At > e.From-1500 && fault.At < e.At
+	}
 	for _, history := range j.history {
 		disturbed = disturbed || slices.ContainsFunc(history, isNew)
 	}
-	for i, s := range j.stageList { // only in these stages do more than f disks hang
-		disturbed = disturbed || hanging && s.Code == free && s.At < e.At && i+1 < len(j.stageList) && j.stageList[i+1].At > e.From
+	for i, s := range j.stageList {
+		disturbed = disturbed || hanging && ailsBeyondF(s) && s.At < e.At && i+1 < len(j.stageList) && j.stageList[i+1].At > e.From
 	}
 	return !steady || disturbed || slices.ContainsFunc(j.weathers, isNew) || j.delayed(e.From) > 1000
+}
+
+// ailsBeyondF says whether more than f disks may be hung or spoilt in a stage. Only `ailing` has such stages, and their names tell.
+func ailsBeyondF(stage *Event) bool {
+	var hung int
+	fmt.Sscanf(stage.Text, "%d hang", &hung)
+	return hung > f || hung > 0 && !strings.HasSuffix(stage.Text, "sound")
 }
 
 // pollMs is how long a request may wait for its poll: the pause between two polls and two round trips, or 5 s more if the node may doubt.

@@ -69,9 +69,68 @@ func TestANodeThatHasLongHeldAReadingWasNotResting(t *testing.T) {
 		j := &Judge{history: map[int][]*Event{0: {start}}, served: map[*Event]float64{start: 2000},
 			shown:   map[int][]Shown{0: {{10000, 83}}, -1: {{10000, 83}, {16760, 93}}},
 			rounds:  map[int][]Shown{0: {{10000, 148}}, -1: {{10000, 148}, {16760, 163}}},
-			waiting: map[int][]*Event{0: {{From: saidWaitingAt, At: saidWaitingAt}}}}
+			waiting: map[int][]*Event{0: {saidWaiting(1, saidWaitingAt)}}}
 		if j.unready(&Event{From: 17160, At: 17161}) != isTrue {
 			t.Errorf("after `waiting` at %.0f ms, the refusal should be judged %v", saidWaitingAt, isTrue)
+		}
+		if j.waiting[0] = []*Event{saidWaiting(2, saidWaitingAt)}; j.unready(&Event{From: 17160, At: 17161}) {
+			t.Error("a reading that waits behind a hole ends no rest")
+		}
+	}
+}
+
+func unsigned(number byte) Hex {
+	entry := make(Hex, 92)
+	entry[0], entry[5], entry[21] = 1, number, 1
+	return entry
+}
+
+func saidWaiting(number byte, at float64) *Event {
+	return &Event{From: at, At: at, Sent: []Hex{unsigned(number)}, Answer: &Answer{Outcomes: []Outcome{{State: "waiting"}}}}
+}
+
+// Node 0 has kept level, and is asked at 20 s.
+func TestOnlyAFaultThatCanSpoilAPollIsCauseForDoubt(t *testing.T) {
+	n, f, hanging = 4, 1, true
+	defer func() { hanging = false }()
+	for e, isCause := range map[*Event]bool{
+		{Kind: "signal", Text: "killed"}:                                true,
+		{Kind: "signal", Text: "continued"}:                             false,
+		{Kind: "start"}:                                                 false,
+		{Kind: "weather", Text: fmt.Sprintf("%+v", Weather{Loss: 60})}:  true,
+		{Kind: "weather", Text: fmt.Sprintf("%+v", Weather{})}:          false,
+		{Kind: "stage", Code: free, Text: "2 hang in [reads], f sound"}: true,
+		{Kind: "stage", Code: free, Text: "1 hang in [reads], f empty"}: true,
+		{Kind: "stage", Code: free, Text: "1 hang in [reads], f sound"}: false,
+	} {
+		e.At = 19500
+		j := &Judge{rounds: map[int][]Shown{0: {{16500, 1}, {17500, 2}, {18500, 3}, {19500, 4}}}}
+		switch e.Kind {
+		case "stage":
+			j.stageList = []*Event{e, {At: 30000}}
+		case "weather":
+			j.weathers = []*Event{e}
+		default:
+			j.history = map[int][]*Event{1: {e}}
+		}
+		if j.mayBeOld(&Event{From: 20000, At: 20100}) != isCause {
+			t.Errorf("%s %s: doubt should be %v", e.Kind, e.Text, isCause)
+		}
+	}
+}
+
+// The first line says overloaded after a second, of a reading that is in the log. The wait is 10 s.
+func TestTheSearchForAnOldReceiptMustGoOnAfterTheFirstLine(t *testing.T) {
+	for endsAt, isBroken := range map[float64]bool{11100: true, 15000: false} {
+		n = 4
+		line := Event{From: 10000, At: 11050, Wait: 10000, Line: 1, Code: 200, Sent: []Hex{unsigned(1)}}
+		end := line
+		line.Answer = &Answer{Outcomes: []Outcome{{State: "refused", Reason: "overloaded", Retry: true}}}
+		end.Line, end.Code, end.At = -1, 0, endsAt
+		j := &Judge{events: []Event{line, end}, log: []Hex{unsigned(1)}, bySensor: map[int][]int64{0: {0}}, shown: map[int][]Shown{0: {{5000, 1}}},
+			cases: map[string]int{}, notes: map[string]int{}, broken: map[string][]string{}}
+		if j.answers(); (j.broken["true-refusals"] != nil) != isBroken {
+			t.Errorf("an end at %.0f ms: a breach should be %v", endsAt, isBroken)
 		}
 	}
 }
