@@ -187,9 +187,11 @@ fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
     let (listener, command) = Scripted::listen(&site);
     site.write("spool/topic", "+");
     for id in 1..=2 {
-        let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+        let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
         assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"));
         broker.deliver(id, false, "1");
+        // If it outlived the broker, it would connect again, and the next accept would get that dead connection.
+        drop(gauge);
     }
     let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     broker.confirm();
