@@ -1,6 +1,6 @@
 # O18. A spool's file that is cut short or removed loses its readings, with no gap and no word
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 
@@ -10,8 +10,43 @@ P65 has a damaged spool cost a gap for just those numbers. The readings are gone
 
 ## The cause
 
-Inferred: only the slots themselves show the highest number that was signed. The file `progress` holds the highest that was settled.
+Only the last file's length showed the highest number that was signed. A first or middle file had later ones to show its numbers, and got its gap. The files `unnumbered` and `reserve` were likewise the only sign of their own rows.
+
+## The fix
+
+A second file now says what each of the three holds. It is written only after the rows are synced, and lowered before they are deleted. So a torn tail, a write that a full disk undid, or an old copy of the whole spool never claims more than is there.
+
+- `progress` has the highest number that was signed. It is written before the input is acknowledged or the reading is sent, and before the old copy of a renumbered reading is blanked. A note once a second would miss the last readings before a power cut, which is when a file system gets repaired. Numbers up to it that have no slot, and that the log lacks, get a gap, and none is used again.
+- `progress` also counts the unsettled slots, and a start says how many are gone. That covers readings that wait to be signed again, whose numbers the log has from elsewhere, so that no gap can tell of them.
+- `awaited` lists the messages in `unnumbered`. Those that are gone are counted, named and noted in `skipped`, and the gauge exits with 1, as for other damage there. Nothing is given up while a bad sector may recover.
+- `reserve-length` says where the reserve's synced records end. What is missing before that is named as damage.
+
+A spool of an earlier version has none of these, and gets the first two from its files at its first start.
+
+## The test
+
+In `spool/tests.rs`, `a_file_that_is_cut_short_or_removed_costs_a_gap_for_just_its_numbers` cuts, empties and removes the first, a middle and the last file. Five more there cover readings that the log holds, renumbering, a full disk and `unnumbered`, and one in `reserve.rs` the reserve.
+All seven fail when the new notes are ignored. `a_file_of_entries_that_is_cut_short_costs_a_gap_for_what_the_log_lacks` has a real gauge.
+
+One test was changed. `the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once` made its torn write by cutting slots that had been synced and acknowledged, which is this very damage, and now earns a gap.
+It now also puts back `progress` as it was before that write, as a true power cut leaves it. Its assertion is the same.
+
+## Attempts to break it
+
+The case by hand now logs a gap from 11 to 43, says so, and gives the next reading number 44. `rot.py` passes with seed 62, which first showed the bug, and with 31. `errors.py` and `blackouts.py` pass with seed 62.
+
+The first form of the reserve's note held a lock through the reserve's sync, so the last sync at a stop waited behind one that hung. `a_gauge_syncs_its_reserve_before_it_ends` caught that, and the lock now covers the note alone.
+
+`spools.py` with seed 62 once had a file logged twice, and passed with it and with 33 after other changes to the gauge. That is no cure: the same story was then run on 100 gauges at a time, and doubled the file on 7 with this fix and on 2 without.
+In each of the 7, `ad12451` had been killed with its only bookmark unsynced. Three starts of the new program were each killed within their first few syncs, before any had written or synced that file, and the power cut then tore it.
+That is [O11](bug-o11-file-logged-twice.md) in the earlier program's own write. A first start now makes two more syncs before it comes to the bookmark, so the trial meets it more often.
+
+Nobody else has attacked the fix.
+
+## What it cost
+
+Each batch of readings, and each reading that is signed again, takes two more syncs before it is sent. A batch that waits for a first number takes one more, and so does each sync of the reserve. The spool has two more small files. `progress` has two more fields, which earlier versions ignore.
 
 ## What is left
 
-No fix has been tried. The spool could note its highest number in `progress` too.
+If a file is lost together with the one that speaks for it, that much is a [lost spool](bug-g17-lost-spool.md). A note that the disk refuses does not hold up the readings, so it can lag behind them while that lasts.
