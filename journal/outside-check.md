@@ -425,7 +425,7 @@ It had also been deaf. Had its peers sealed those entries when it went deaf, or 
 
 ### Checks that were changed at that time
 
-No second reader has yet seen the first four.
+A second reader's verdicts follow the table.
 
 | Check | It was | It is |
 |---|---|---|
@@ -435,6 +435,21 @@ No second reader has yet seen the first four.
 | `coap-in-time` at `/l`, and "may be old" | `/l` came at once, or in 1.5 s from a node in doubt. A node that had kept level for 3 s was in no doubt | **Wider, since every such answer now waits for a poll of its own.** `/l` has the documented pause and two round trips, or 5 s more and four in doubt, and must be acknowledged in 1.5 s. A fault from 1.5 s before the request on is cause for doubt, and so are more than f hung disks |
 | `coap-form`, changed by the author of that poll | Only `/w` could send an empty acknowledgement | `/l` may too. It stands: the documents say so, and P55 does not name `/l` |
 | `true-refusals` for `overloaded`, changed by the author of O9's fix | True after half of the wait | Also in a line after a second, for an entry that is in the log already. It stands: P44 wants the first line by then, P42 counts a lack of time, and `old-receipts` still bounds the receipt |
+
+### A second reader's verdicts on those changes
+
+The reader wrote none of them, and judged kept records again with the check of `ad12451`, the changed one, and a narrower one. The audit was not changed.
+**Each old check was wrong. Each of the four replacements excused more than its reason called for, and has been narrowed.** Each narrowing has a planted breach in `health_test.go`.
+
+| Check | Was the old one wrong? | Where its replacement was too loose, and what it is now |
+|---|---|---|
+| `true-refusals`, for `not_ready` | Yes. It fails the record of `lull -slow` 15 times, for a node that did lack saved entries, and P42 allows that reason | Any `waiting` counted as proof that the node was not resting, though an entry behind a hole calls no round. Now only an entry that follows the node's log counts |
+| `coap-in-time` at `/l`, and "may be old" | Yes, for a node that polls for each request: it fails run 225 33 times, and the new limits are those of [the API](../docs/api.md#where-the-log-ends). They are wider, and that is the price of N1's fix. The acknowledgement keeps the old 1.5 s | Any event at any node was cause for doubt, and bought 5 s: also a start, the end of a pause, and the end of bad weather. Those no longer count. One kill still does, even where a quorum is left |
+| Doubt while disks hang | Yes. Without the excuse, run 211 fails 17 times, and the breaches that were read are in a stage where all four disks hang in writes | It held in every stage of `ailing`, also where only f disks hang and the rest are sound. Now more than f must hang, or others be spoilt as well |
+| `true-refusals` for `overloaded` in a line | Yes. A first line is due in a second, and cannot also wait for half of a longer wait | A node could say `overloaded` after a second and end the request there, since `old-receipts` judges only some requests. Now a request whose last line says so must have lasted half of its wait, as before |
+
+`coap-form` at `/l`, `gets-level` and the strict `not-old` stand as they are. The limit that run 225 broke is still not widened.
+The narrower check gives the same verdicts on the records of `lull -slow` and of runs 194, 207, 211 and 225. A new run of `ailing -gauges 40` on four nodes, with seed 81 and a debug build, passed it with 4,272 `overloaded` outcomes.
 
 ## What it still lacks
 
