@@ -1,6 +1,6 @@
 # O12. JSON and SenML exports are off in the last digits of extreme values
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -17,10 +17,13 @@ It now parses the decimal text, which rounds once. `a_measurement_is_the_nearest
 
 A SenML pack with a version above 10 is now refused and kept, but for the 26 of RFC 9100, which only adds units. `bad_input_says_what_is_wrong` has the case.
 
+A time past the year 9999 was exported in CSV and JSON as `9999-12-31T23:59:59.999Z`. It is now given as its milliseconds since 1970, in the same string. `a_time_past_the_year_9999_is_exported_as_its_milliseconds` has the cases.
+A CAP document keeps the last date that its schema allows, so no document changes.
+
 ## Attempts to break it
 
 A second reader read the mend of the rounding, and ran nothing. Every `i32` with every `i8` exponent is within a float's normal range, so the parse cannot fail or give an infinity, and the rules do not use it.
 
-## What is left
+## What it cost
 
-A time past the year 9999 is exported in CSV and JSON as `9999-12-31T23:59:59.999Z`. The same run of `values.py` showed that. JSON's `entry` still has the true time.
+A program that reads `time` can meet a string of digits there, from a gauge whose clock is some 8,000 years ahead.

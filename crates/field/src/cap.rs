@@ -8,7 +8,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Receipt, Roster};
 
-use crate::export::{gauge_name, timestamp};
+use crate::export::{TIME_MS_MAX, gauge_name, timestamp};
 use crate::rules::{Alert, Certainty, Moment, Rule, Rules, Severity, Status, Take, Urgency};
 
 const NAMESPACE: &str = "urn:oasis:names:tc:emergency:cap:1.2";
@@ -239,5 +239,5 @@ fn describe(roster: &Roster, rule: &Rule, alert: &Alert) -> String {
 
 /// CAP wants whole seconds, and writes UTC as `-00:00`.
 fn cap_time(at: Moment) -> String {
-    format!("{}-00:00", timestamp(at.time_ms).split('.').next().unwrap_or_default())
+    format!("{}-00:00", timestamp(at.time_ms.min(TIME_MS_MAX)).split('.').next().unwrap_or_default())
 }

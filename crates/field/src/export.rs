@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidewatch_proof::{Entry, Payload, Reading, Roster, SensorId};
 
 /// The last millisecond of the year 9999. A sensor can sign a later time, which no date format can write.
-const TIME_MS_MAX: u64 = 253_402_300_799_999;
+pub(crate) const TIME_MS_MAX: u64 = 253_402_300_799_999;
 const CSV_HEADER: [&str; 8] = ["index", "sensor", "gauge", "number", "time", "kind", "value", "unit"];
 
 /// A way to write entries.
@@ -158,7 +158,10 @@ pub(crate) fn gauge_name(roster: &Roster, sensor: SensorId) -> &str {
     roster.sensor(sensor).map_or("unknown", |record| &record.name)
 }
 
-/// RFC 3339, in UTC, to the millisecond.
+/// RFC 3339, in UTC, to the millisecond. A time that has no such form is given as its milliseconds since 1970.
 pub(crate) fn timestamp(time_ms: u64) -> String {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms.min(TIME_MS_MAX))).to_string()
+    if time_ms > TIME_MS_MAX {
+        return time_ms.to_string();
+    }
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
 }
