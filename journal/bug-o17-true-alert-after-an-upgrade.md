@@ -1,18 +1,48 @@
 # O17. `verify` calls a true alert false, if its follower was upgraded shortly before
 
-Status: open.
+Status: partly fixed.
+
+It is left only for a follower that runs with `--from end` on a bookmark that an earlier version began. The service file in `deploy/` has that option.
 
 ## How it showed
 
 [`restarts.py`](../outside-check/edges/restarts.py) upgrades a follower from `ad12451` on its bookmark, while 48 gauges send times with every kind of fault. At `97e458b`, `verify` exited with 1 for that follower's documents with seeds 33 and 35, and not with 34.
-With seed 33 it was one alert of some hundreds: 40 mm had truly fallen within ten minutes, at a gauge whose clock had been set back by 57 minutes just before the upgrade. P80 has `verify` accept every true alert.
+With seed 33 it was one alert of some hundreds, for 40 mm within ten minutes. P80 has `verify` accept every true alert. A second reader met the same with an all-clear on four real nodes, at index 502 for 501, and after the loss of `BOOKMARK.readings` too.
+
+The first report had it that this gauge's clock was set back by 57 minutes, and that a follower which never stopped missed that rain. Its log was read again, and shows no such thing. Readings 114 to 182 are a history: the logger's last hour, with its times and values.
+That flood had its alert at index 3475 and its all-clear at 4435. So the follower that never stopped was right, and the upgraded one raised the old flood again.
 
 ## The cause
 
-Inferred: `verify` runs each version's rules from the start of the log. The upgraded follower ran the present rules on what the earlier ones remembered, and so raised its alert at a reading at which neither version does.
+`verify` runs each version's rules from the start of the log. An upgraded follower ran the present rules on what the earlier ones remembered, and one that lost its archive ran them without it. Neither memory is what the log gives. This came with the archive.
+
+## The fix
+
+Such a follower gives up its memory, and its rules read the log again from where it first started (`follow/rereading.rs`). The bookmark keeps how far they have come, so a restart goes on from there. Its place in the export, and the documents that had not gone out, stay as they were.
+
+The entries that are read again give no documents, but for those that put right which alerts stand. For each subject, the new memory's last document goes out if it is an alert other than the one that stood, or an all-clear that is later than that one.
+So after the loss of the archive nothing goes out, since the rules are the same. If an earlier version gave an all-clear that these rules withhold, their alert goes out again, under its identifier, since the next flood would otherwise have none.
+An alert that stands and that these rules never raised gets a notice and no all-clear, since `verify` would refuse one.
+
+A mark in the document, of what its follower lacked, was weighed and not built. It would cost no time. But the memory would still be wrong, as the repeated flood shows, and a forger could add the mark to turn a refusal into `UNVERIFIED`.
+
+## The test
+
+`a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_verified` in `cli/alerts.rs` has the log of the expected failure, with real nodes and the real `verify`. It also demands that no entry and no alert goes out twice.
+`the_only_documents_of_a_log_that_is_read_again_put_right_which_alerts_stand` has the six ways in which the two memories can end, with a restart at each entry and a second loss on the way.
+`restarts.py` passes with seeds 33 and 35.
+
+## Attempts to break it
+
+None yet by another reader.
+
+## What it cost
+
+After an upgrade or the loss of the file, every rule is `unknown` and new documents wait for as long as a new follower would take from that start. That grows with the log, and was not measured on a long one. The follower says so, and names the way out.
+The state's `index` and `changes` start again. The follower also loses what its clock had shown of readings that were dated ahead, and so is [like any that starts late](bug-a13-silent-gauges-and-wrong-clocks.md#what-is-left). The bookmark's fourth format has the start, and the progress.
 
 ## What is left
 
-No fix has been tried.
-
-A second reader met the same with an all-clear, and after the loss of `BOOKMARK.readings` too. [A8](bug-a8-readings-logged-twice.md#what-is-left) has that case, which is an expected failure in `field/tests/rules.rs`.
+**An earlier version did not note where `--from end` started,** so on such a bookmark the rules go on with the old memory, as before. `known_issue_the_all_clear_of_a_follower_that_was_upgraded_and_knows_no_start_…` in `field/tests/rules.rs` is the old expected failure, renamed.
+Two other starts were weighed, and not tried. Index 0 would bring back a flood that was dated ahead, which is what `--from end` is advised for. The oldest index in the windows would forget the earlier floods, which a history would then raise again.
+Remove such a bookmark at the upgrade.

@@ -29,10 +29,7 @@ pub(super) fn recall(memory: &mut Memory, rules: &Rules, bookmark: &Path) -> Opt
     let path = path_beside(bookmark);
     let file = File::open(&path);
     let lost = memory.recall(rules, file.iter().flat_map(last_first).flatten().flatten().flatten());
-    let outcome = "a history of theirs gives `unknown` for a window and the hold";
-    (lost > 0).then(|| {
-        format!("{} is missing or damaged for {lost} of the rules' gauges: {outcome}", path.display())
-    })
+    (lost > 0).then(|| format!("{} is missing or damaged for {lost} of the rules' gauges", path.display()))
 }
 
 impl Update {

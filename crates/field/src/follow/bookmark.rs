@@ -8,6 +8,7 @@ use tidewatch_proof::Hash;
 
 use super::FollowError;
 use super::outbox::Outbox;
+use super::rereading::Rereading;
 use crate::durable::replace;
 use crate::rules::{FirstMemory, Memory, SecondMemory, ThirdMemory};
 use crate::state::wall_ms;
@@ -25,7 +26,7 @@ pub(super) struct Bookmark {
     pub(super) rules: Option<Hash>,
     /// Where it was told to start.
     pub(super) from: Option<u64>,
-    /// The first index that the rules have not seen; `None` until the log's end is known.
+    /// The first index that the follower has never read; `None` until the log's end is known.
     pub(super) next: Option<u64>,
     pub(super) memory: Memory,
     /// Alerts from before `next` that have not gone out everywhere.
@@ -34,6 +35,13 @@ pub(super) struct Bookmark {
     pub(super) unexported: u64,
     /// Alerts that have gone out, but whose files could not be written.
     pub(super) unfiled: Outbox,
+    /// Where it did start. Earlier formats do not have that of a follower that started at the log's end.
+    pub(super) start: Option<u64>,
+    /// While the memory is not yet back at `next`.
+    pub(super) rereading: Option<Rereading>,
+    /// Whether it was read from an earlier format.
+    #[borsh(skip)]
+    pub(super) is_upgraded: bool,
 }
 
 /// A bookmark of the first format.
@@ -42,6 +50,22 @@ type First = (Hash, Option<Hash>, Option<u64>, Option<u64>, FirstMemory, Outbox,
 type Later<M> = (Hash, Option<Hash>, Option<u64>, Option<u64>, M, Outbox, u64, Outbox);
 
 impl Bookmark {
+    pub(super) fn new(network: Hash, rules: Option<Hash>, from: Option<u64>) -> Self {
+        Self {
+            network,
+            rules,
+            from,
+            next: from,
+            memory: Memory::default(),
+            outbox: Outbox::default(),
+            unexported: 0,
+            unfiled: Outbox::default(),
+            start: from,
+            rereading: None,
+            is_upgraded: false,
+        }
+    }
+
     /// The bookmark kept at `path`, or this one if there is none yet.
     pub(super) fn or_kept(self, path: &Path) -> Result<Self, FollowError> {
         let unfit = |why| FollowError::Bookmark(path.into(), why);
@@ -76,14 +100,15 @@ impl Bookmark {
             return Self::of_later_format(body, ThirdMemory::upgrade);
         }
         let (network, rules, from, next, memory, outbox, unexported): First = borsh::from_slice(body)?;
-        let (memory, unfiled) = (memory.upgrade(wall_ms()), Outbox::default());
-        Ok(Self { network, rules, from, next, memory, outbox, unexported, unfiled })
+        let (memory, new) = (memory.upgrade(wall_ms()), Self::new(network, rules, from));
+        Ok(Self { next, memory, outbox, unexported, is_upgraded: true, ..new })
     }
 
     fn of_later_format<M: BorshDeserialize>(body: &[u8], upgrade: fn(M) -> Memory) -> io::Result<Self> {
         let (network, rules, from, next, memory, outbox, unexported, unfiled): Later<M> =
             borsh::from_slice(body)?;
-        Ok(Self { network, rules, from, next, memory: upgrade(memory), outbox, unexported, unfiled })
+        let (memory, new) = (upgrade(memory), Self::new(network, rules, from));
+        Ok(Self { next, memory, outbox, unexported, unfiled, is_upgraded: true, ..new })
     }
 }
 
@@ -108,20 +133,13 @@ mod tests {
     fn a_bookmark_of_the_first_format_opens_with_nothing_lost() {
         let roster = Valley::new([1; 32], 4, 16).unwrap().roster;
         let rules = Rules::from_toml(include_str!("../../../../examples/rules.toml"), &roster).unwrap();
-        let blank = || Bookmark {
-            network: FIRST[32..64].try_into().unwrap(),
-            rules: Some(rules.fingerprint()),
-            from: Some(0),
-            next: Some(0),
-            memory: Memory::default(),
-            outbox: Outbox::default(),
-            unexported: 0,
-            unfiled: Outbox::default(),
-        };
+        let blank = || Bookmark::new(FIRST[32..64].try_into().unwrap(), Some(rules.fingerprint()), Some(0));
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("bookmark");
         fs::write(&path, FIRST).unwrap();
-        blank().or_kept(&path).unwrap().keeping(&path)().unwrap();
+        let upgraded = blank().or_kept(&path).unwrap();
+        upgraded.keeping(&path)().unwrap();
+        assert!(upgraded.is_upgraded && !blank().or_kept(&path).unwrap().is_upgraded);
         let Bookmark { next, mut memory, mut outbox, unexported, .. } = blank().or_kept(&path).unwrap();
         assert_eq!((next, unexported), (Some(8), 8));
 
@@ -179,6 +197,7 @@ mod tests {
         let head = borsh::to_vec(&([7u8; 32], Some(rules.fingerprint()), Some(0u64), Some(51u64))).unwrap();
         let tail = borsh::to_vec(&(Outbox::default(), 2u64, Outbox::default())).unwrap();
         let kept = Bookmark::of_earlier_format(&[THIRD_FORMAT, &head, THIRD, &tail].concat()).unwrap();
+        assert_eq!((kept.is_upgraded, kept.start), (true, Some(0)));
         let Bookmark { next, mut memory, unexported, .. } = kept;
         assert_eq!((next, unexported, memory.recall(&rules, [].into_iter())), (Some(51), 2, 0));
 

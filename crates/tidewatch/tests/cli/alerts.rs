@@ -84,6 +84,33 @@ fn a_restarted_follower_still_knows_each_reading_and_says_so_if_it_does_not() {
 }
 
 #[test]
+fn a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_verified() {
+    let site = Site::start();
+    let rule = "[[rule]]\nname = 'held'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 3\nhold = '30m'";
+    fs::write(site.path("held.toml"), format!("sender = 'a@b'\n{rule}")).unwrap();
+    let follow = "follow --rules held.toml --alerts alerts --bookmark gate --json";
+    let log = |steps: std::ops::Range<u64>| {
+        let level = |step| if (95..100).contains(&step) { 4 } else { 1 };
+        let rows = steps.map(|step| format!("{},{}\n", 1_700_000_000 + 120 * step, level(step)));
+        site.run(&format!("{GAUGE} --columns time,level"), &String::from_iter(rows));
+    };
+    let mut follower = site.spawn(follow);
+    log(0..105);
+    follower.indices_up_to(104);
+    follower.wait_for("-95-held:");
+    follower.stop();
+    fs::remove_file(site.path("gate.readings")).unwrap();
+    // The logger sends its history again, and goes on.
+    log(0..150);
+    let mut follower = site.spawn(follow);
+    assert_eq!(follower.indices_up_to(254), Vec::from_iter(105..=254));
+    let all_clear = follower.wait_for("-held:");
+    follower.stop();
+    site.run(&format!("verify --rules held.toml {}", file_of(&all_clear)), "");
+    assert!(all_clear.contains("-220-held:"), "{all_clear}");
+}
+
+#[test]
 fn the_broker_hears_when_the_view_is_stale_and_keeps_nothing_of_a_follower_that_dies() {
     let mut site = Site::start();
     let broker = Mosquitto::start(&site);
