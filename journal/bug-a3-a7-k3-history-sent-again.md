@@ -182,11 +182,23 @@ A second reader of the archive gave one rule 2,040 readings from each of 4,000 g
 
 The first two were measured by hand in a debug build, and have no test of their own. Five real followers on four nodes then read 9,500 readings of one gauge, with floods and histories, which is five times its share.
 One was killed again and again within a second of its start, and one had its bookmark on a disk that filled, and was later given room. Both wrote the 99 documents of the one that started at index 0, and `verify` passed them.
-The one that was upgraded from `ad12451` and the one that had lost its file each wrote one all-clear late, which [`verify` refuses](bug-a8-readings-logged-twice.md#what-is-left).
+The one that was upgraded from `ad12451` and the one that had lost its file each wrote one all-clear late, which `verify` refused. That is [O17](bug-o17-true-alert-after-an-upgrade.md).
 That reader read `note_pace`, `carry_rain`, `go_backward` and `Tally::forget`, found no way to a false `clear` beyond those below, and ran no search of them.
 
 That reader also checked the changed tests. The twelve former expected failures have their logs and assertions. The helpers that carry the archive across a restart are as strict, since they still store and read the rest, and the file has tests of its own.
 `an_older_followers_alert_among_forgotten_times_is_not_refused` is stricter, since it demands that the alert be verified. No test of that log reaches `UNVERIFIED` now, but `the_documents_of_rules_that_had_no_archive_…` does.
+
+A third reader of the archive ran both searches again, and read the shortest forms of the logs that had got worse, but for those with an agreement, and those of the first model with a wild clock.
+
+- **The one all-clear** came from a held-back reading that was dated ahead, which is below. The flood before it was dated at the very time of a forgotten one, so `ad12451`, as its code reads, raised no alert that it could have ended.
+- **The lost alerts** that were read in full began with an earlier flood that was dated ahead, which `ad12451` still held. `note_pace` now ends that, and the later flood had its own wild time, or a reading that looked like a copy. In none did the gate say `clear` where `ad12451` did not.
+- **The false alerts** of sums were all rain from both sides of a pause in which the clock was set back. [A8](bug-a8-readings-logged-twice.md#what-is-left) now has that, with an expected failure.
+- **One kind of false rise was a regression, and is mended.** A level that came newest first was set against the line between its two neighbours, which passes it by. It is now tested in its own place (`a_level_that_comes_newest_first_is_not_set_against_…`).
+  The log that showed it still has a false alert, from two such levels within one coarse timestamp, whose order it cannot show.
+- **`carry_rain` could lose a reading, which is mended.** After a jump of whole buckets the last rain was moved to the very time of the next, and if they were alike, one was taken for a double (`rain_that_is_like_the_last_before_a_clock_was_set_back_…`).
+
+`Tally::forget` held in 1,000 rounds of random stretches (`whatever_is_forgotten_stays_within_a_few_stretches`). `note_pace` had only those two searches and a reading, which found no way to `clear` but the one above.
+`fill_holes` and the shared bound were only read, and run in `restarts.py`. As the code reads, a sector that cannot be read stops every shortening until the file is removed.
 
 ## What it cost
 
@@ -195,7 +207,7 @@ The file has 26 bytes for each reading, and grows to twice what is needed. A rea
 In the bookmark, a gauge in order takes 13 bytes more than before, and `memory_and_evidence_are_bounded` is unchanged. One whose times jump about takes up to 80 kB for each rule.
 
 - After a clock is set back, an all-clear waits for a reading that is no copy. Among forgotten readings it waits until the gauge is past them, however long that is, and the gate is not `clear`. `ad12451` waited a day at most.
-- After an upgrade, or the loss of the file, all but 40 readings are forgotten, so the first history gives `unknown` for a window and the hold. A logger that keeps sending more than its share again is never `clear`.
+- After an upgrade, or the loss of the file, the rules [read the log again](bug-o17-true-alert-after-an-upgrade.md). Where they cannot, all but 40 readings are forgotten, so the first history gives `unknown` for a window and the hold. A logger that keeps sending more than its share again is never `clear`.
 - So with a clock that is set back and no history, a gauge stays high for longer, and there are more false alerts: 224 of 2,000 logs, where `65501da` had 184 and `01c2cc0` 144.
 - After a wild time ahead, or a backlog that spans a silence, an all-clear can wait for one more window and hold.
 - Overlapping uploads can give `unknown` below the threshold, by the largest reading at their ends.

@@ -89,6 +89,7 @@ Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear
 - **A history from before the archive, of more than 16 floods,** raises the oldest again (`a_history_of_seventeen_floods_that_have_left_the_archive_…`), and so can one that leaves out a flood's first reading.
   A flood that is not remembered must have its alert, so this is the safe side. It takes a history of over 960 readings under a rule on 1,024 gauges or more, and of over 300,000 under one on three, or one from before an upgrade.
   A new flood that is dated within one of those 16, and is no higher, has no alert until it is past its end, and the gate says `unknown`. Only a memory with no bound could tell these apart.
-- **`verify` refuses a true all-clear of a follower that was upgraded, or lost its archive** (`the_all_clear_of_a_follower_that_was_upgraded_…`). Such a follower takes a history for a gap, and begins the hold anew, where `verify` knows each reading for a copy.
-  A second reader saw it on four real nodes: the all-clear came at index 502 for 501, and `verify` exited with 1. It came with the archive, and errs on the safe side.
-  A fix is possible, and was not tried: the follower could read the log again to make its archive, which would cost `unknown` for that long.
+- **A clock that is set back during a pause** hides the pause, so rain from both sides of it counts together, and can raise a false alert (`rain_from_before_a_pause_in_which_…`). It came with the sum across a jump.
+  With no pause the log is the same, and the rain must have its alert. So this is the safe side.
+
+That `verify` refuses documents of an upgraded follower is [O17](bug-o17-true-alert-after-an-upgrade.md).

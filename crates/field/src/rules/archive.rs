@@ -276,3 +276,27 @@ fn encode(value: impl BorshSerialize) -> [u8; RECORD_BYTES] {
 fn digest(value: impl BorshSerialize) -> u32 {
     u32::from_le_bytes(*blake3::hash(&encode(value)).as_bytes().first_chunk().expect("a hash is longer"))
 }
+
+#[test]
+fn whatever_is_forgotten_stays_within_a_few_stretches() {
+    use rand::{Rng, SeedableRng};
+    let file = "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 3";
+    let rules = Rules::from_toml(file, &tidewatch_proof::Valley::new([1; 32], 4, 1).unwrap().roster).unwrap();
+    for seed in 0..100 {
+        let (mut rng, mut tally, mut all) =
+            (rand::rngs::StdRng::seed_from_u64(seed), Tally::default(), Vec::new());
+        let mut time = || rng.random::<u64>() >> [0, 30, 34, 40, 63][rng.random_range(0..5)];
+        for _ in 0..10 {
+            let stretches =
+                Vec::from_iter((0..100).map(|_| time()).map(|it| (it, it.saturating_add(it % 3 * 1_000))));
+            all.extend(stretches.clone());
+            tally.forget(&rules.rules[0], stretches, time());
+            let kept = tally.forgotten.as_ref().unwrap();
+            assert!(kept.len() <= PAUSES_BEFORE_MAX + PAUSES_AFTER_MAX + 1 && kept.is_sorted());
+            assert!(
+                all.iter().all(|it| kept.iter().any(|kept| kept.0 <= it.0 && it.1 <= kept.1)),
+                "seed {seed}"
+            );
+        }
+    }
+}

@@ -161,7 +161,11 @@ impl Tracks {
             is_near(it) && !novelty.is_copy() && !track.has_own_clock || Some(it.newest_ms()) == from_ms
         };
         for left in self.left.iter_mut().filter(|it| belongs(it)) {
-            figure = figure.or_higher(left.window.add_late(rule, at, value, is_new));
+            let late = left.window.add_late(rule, at, value, is_new);
+            // At the window's start the level was on its way to this reading, and not to a later one.
+            let is_in_place = rule.take == Take::Rise && Some(left.newest_ms()) == from_ms;
+            figure = figure
+                .or_higher(late.map(|it| if is_in_place { left.window.retest(rule, at, value) } else { it }));
         }
         let sure = if track.doubt.is_none() { figure.most } else { figure.least };
         figure.most.0 = figure.most.0.max(figure.least.0.saturating_add(unseen_rain));
