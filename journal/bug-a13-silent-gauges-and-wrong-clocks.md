@@ -90,6 +90,11 @@ The second is narrower, since it stops at the date that is dropped, and does not
 
 The planted bug `gate-believes-a-silent-gauge` had not been caught since the lag came in. The test by the nodes' clocks implies the one by the follower's, so to take out the latter changed only the reason that a state gives. It now takes out both.
 
+A third reader gave the steady clock 20,000 random runs, with a liar, a silent node, one correct clock that jumps ahead, answers that take up to 0.4 s, and pauses between any two answers. It never lost as much as a second of a pause, and never gained more than the jumps.
+
+A node's HTTP library caches the `Date` until the next second, so one whose clock was set back repeated its last date until it was there again, and showed no pause meanwhile. The node now dates its answer to a challenge itself.
+`a_node_whose_clock_is_set_back_does_not_repeat_its_last_date` in `cli/gates.rs` sets a real node's clock back by an hour.
+
 ## What it cost
 
 Nothing on the wire. If more than a third of the nodes are ahead by over a minute, a gauge counts as silent that much sooner, until the follower has seen it report.
@@ -107,6 +112,7 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
   A follower that starts at 13:01 reads the same log, since seals bear no time. To refuse both would close every gate at each restart until its gauges report again, which is what `--from end` does. Times in seals were not tried.
 - **A gate without `--challenge` whose clock is behind** (`known_issue_a_gate_that_only_listens_…`). If its clock is an hour behind and all messages are held up for an hour, it sees just what it sees when all is well.
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
-- For a reading from before the follower's start, or one that it read while it caught up, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer.
-- A node's HTTP library caches the `Date` until the next second, so one whose clock is set back repeats its last date until it is there again, and shows no pause meanwhile. That was read in the library's source, and not run. The node could date that answer itself.
-- The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before.
+- For a reading from before the follower's start, or one that it read while it caught up, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer
+  (`known_issue_a_node_that_is_behind_as_the_follower_is_…` in `leads.rs`). Those are the very leads of one node that is ahead and a liar who joins it, for which `a_liar_can_side_only_once_…` demands no lag.
+- The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before (`known_issue_somebody_on_the_link_cannot_hide_…` in `cli/gates.rs`).
+  The node could sign its time with its answer. That would be a new form of the answer, and was not tried.

@@ -57,6 +57,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a wrong clock is hidden")]
+    fn known_issue_a_node_that_is_behind_as_the_follower_is_does_not_help_a_liar_to_hide_that() {
+        // Nodes 0 and 1 have the right time, but node 1 answers late. Node 2 is behind, and node 3 lies.
+        let steps = [[900, 0, 0, 0], [900, 0, 0, 0], [900, 900, 0, 0]];
+        assert_eq!(lags(steps.into_iter().zip(0..))[2], 900, "a wrong clock is hidden");
+    }
+
+    #[test]
     fn a_clock_that_is_set_right_shows_a_later_pause() {
         let steps = [[900, 0, 0, 0], [900, 0, 0, 0], [0; 4], [0; 4], [60, 0, 60, 0]];
         assert_eq!(lags(steps.into_iter().zip(0..)), [0, 0, 0, 0, 60]);
