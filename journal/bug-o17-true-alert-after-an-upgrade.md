@@ -28,13 +28,14 @@ A mark in the document, of what its follower lacked, was weighed and not built. 
 
 ## The test
 
-`a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_verified` in `cli/alerts.rs` has the log of the expected failure, with real nodes and the real `verify`. It also demands that no entry and no alert goes out twice.
+`a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_verified` in `cli/alerts.rs` has the log of the expected failure, with real nodes and the real `verify`, which refuses its all-clear without the fix. It also demands that no entry and no alert goes out twice.
 `the_only_documents_of_a_log_that_is_read_again_put_right_which_alerts_stand` has the six ways in which the two memories can end, with a restart at each entry and a second loss on the way.
 `restarts.py` passes with seeds 33 and 35.
 
 ## Attempts to break it
 
-None yet by another reader.
+Its author upgraded real followers of `01c2cc0` and `65501da` on the 11,520 entries of seed 33, and stopped or killed each four times within 0.4 s of its start. Both ended with the high gauges and the `changes` of a new follower.
+They exported no entry again, and wrote 101 and 30 documents to put right what stood, which `verify` passed. Each gave notice of two alerts with no all-clear. No other reader has tried it yet.
 
 ## What it cost
 

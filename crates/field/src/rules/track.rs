@@ -137,7 +137,7 @@ impl Tracks {
             (None, 0)
         };
         // Readings that come newest first are not taken to follow one another.
-        let carried = self.carry_rain(rule, at.time_ms, is_new && seen.is_some());
+        let carried = self.carry_rain(rule, at.time_ms, value, is_new && seen.is_some());
         self.change_track(
             rule,
             at.time_ms,
@@ -202,10 +202,10 @@ impl Tracks {
 
     /// If new rain goes back by no more than the window, the rain before the jump counts with it. What is left in a
     /// window that is moved back fell within one window's length, whether the rain was held back or the clock set back.
-    fn carry_rain(&self, rule: &Rule, time_ms: u64, is_new: bool) -> Option<Window> {
+    fn carry_rain(&self, rule: &Rule, time_ms: u64, rain: Millionths, is_new: bool) -> Option<Window> {
         let back_ms = self.present.newest_ms().saturating_sub(time_ms);
         (is_new && rule.take == Take::Sum && rule.silent_after_ms < back_ms && back_ms <= rule.window_ms)
-            .then(|| self.present.window.pressed_back(rule, time_ms))
+            .then(|| self.present.window.pressed_back(rule, time_ms, rain))
     }
 
     /// From the second short step back in a row, gives the figure of those readings in their own order.
