@@ -197,6 +197,7 @@ A third reader of the archive ran both searches again, and read the shortest for
   The log that showed it still has a false alert, from two such levels within one coarse timestamp, whose order it cannot show.
 - **`carry_rain` could lose a reading, which is mended.** After a jump of whole buckets the last rain was moved to the very time of the next, and if they were alike, one was taken for a double (`rain_that_is_like_the_last_before_a_clock_was_set_back_…`).
 
+With both mends, the logs that lack an `alert` are 1,173 and 255, those with a false one 2,131 and 125, and the other rows are as they were.
 `Tally::forget` held in 1,000 rounds of random stretches (`whatever_is_forgotten_stays_within_a_few_stretches`). `note_pace` had only those two searches and a reading, which found no way to `clear` but the one above.
 `fill_holes` and the shared bound were only read, and run in `restarts.py`. As the code reads, a sector that cannot be read stops every shortening until the file is removed.
 
