@@ -33,13 +33,16 @@ It now also puts back `progress` as it was before that write, as a true power cu
 
 ## Attempts to break it
 
-The case by hand now logs a gap from 11 to 43, says so, and gives the next reading number 44. `rot.py` passes with seed 62, which first showed the bug, and with 31. `errors.py` and `blackouts.py` pass with seed 62.
+The case by hand now logs a gap from 11 to 43, says so, and gives the next reading number 44. `rot.py` passes with seed 62, which first showed the bug, and with 31. `errors.py` passes with 62 and 31, and `blackouts.py` with 62.
 
 The first form of the reserve's note held a lock through the reserve's sync, so the last sync at a stop waited behind one that hung. `a_gauge_syncs_its_reserve_before_it_ends` caught that, and the lock now covers the note alone.
 
 `spools.py` with seed 62 once had a file logged twice, and passed with it and with 33 after other changes to the gauge. That is no cure: the same story was then run on 100 gauges at a time, and doubled the file on 7 with this fix and on 2 without.
 In each of the 7, `ad12451` had been killed with its only bookmark unsynced. Three starts of the new program were each killed within their first few syncs, before any had written or synced that file, and the power cut then tore it.
 That is [O11](bug-o11-file-logged-twice.md) in the earlier program's own write. A first start now makes two more syncs before it comes to the bookmark, so the trial meets it more often.
+
+With seed 34, `spools.py` failed `stays-up` for one gauge of 100, which logged all of its 899 rows once and then exited with 1. Its `unnumbered` had a record with zeros in it after three power cuts, which [O14](bug-o14-rot-among-unnumbered-rows.md)'s fix names as damage.
+The new list named nothing. That alarm is needless for a file, which gives the rows again, and true for a pipe. It was left as it is.
 
 Nobody else has attacked the fix.
 
