@@ -61,5 +61,7 @@ fn lacks_more_than_votes(dag: &Dag, round: Round) -> bool {
     let slots = (round..=dag.top()).flat_map(|later| dag.slots(later));
     let mut vertices =
         slots.filter(|&slot| dag.certified(slot).is_some()).map(|slot| dag.certified_vertex(slot));
-    dag.sealed() >= round || vertices.any(|vertex| vertex.is_none_or(|it| it.body.edges.base >= round))
+    dag.sealed() >= round
+        || vertices
+            .any(|vertex| vertex.is_none_or(|it| it.body.edges.vouched(it.header().slot.round) >= round))
 }

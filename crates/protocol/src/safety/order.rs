@@ -28,8 +28,7 @@ impl Edges {
     /// Whether the certificates in view justify every link and every omission of a vertex in `round`.
     /// The viewer's own seal, `sealed`, vouches for `base` and excuses nothing above it.
     pub fn are_justified(&self, view: &impl View, round: Round, sealed: Round) -> bool {
-        // The edges say nothing of the two rounds before, so a base there is no reason to wait for their seals.
-        if self.base.min(round.saturating_sub(OVERLAP)) > sealed {
+        if self.vouched(round) > sealed {
             return false;
         }
         for earlier in rounds_before(round, self.base) {
@@ -43,6 +42,12 @@ impl Edges {
             }
         }
         self.links.is_none()
+    }
+
+    /// The round up to which a certified vertex of `round` shows that a seal exists. Its edges say nothing of the two
+    /// rounds before, so a base there is no reason to wait for their seals, and no proof of them either.
+    pub(crate) fn vouched(&self, round: Round) -> Round {
+        self.base.min(round.saturating_sub(OVERLAP))
     }
 
     fn linked(&self, round: Round) -> Lanes {

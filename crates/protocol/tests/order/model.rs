@@ -41,25 +41,32 @@ struct Node<'a> {
 
 #[test]
 fn nodes_agree_in_two_lanes_of_three_rounds() {
-    assert_eq!(check(2, 3), 71_705);
+    assert_eq!(check(2, 3, false), 71_705);
 }
 
 #[test]
 fn nodes_agree_in_three_lanes_of_two_rounds() {
-    assert_eq!(check(3, 2), 19_961);
+    assert_eq!(check(3, 2, false), 19_961);
 }
 
 #[test]
 fn nodes_agree_in_one_lane_of_six_rounds() {
-    assert_eq!(check(1, 6), 829_237);
+    assert_eq!(check(1, 6, false), 829_237);
+}
+
+/// Such a vertex is echoed with no seal at its base.
+#[test]
+fn nodes_agree_though_a_base_lies_past_the_round_that_its_vertex_builds_on() {
+    assert_eq!([(2, 2), (1, 4)].map(|(lanes, rounds)| check(lanes, rounds, true)), [6225, 15_861]);
 }
 
 /// Checks the first round's slots in every world of this shape; any later round is the first of a
 /// shorter one. Returns the number of DAGs, so that a check which has lost its reach fails too.
-fn check(lanes: u8, rounds: usize) -> usize {
+fn check(lanes: u8, rounds: usize, has_false_bases: bool) -> usize {
     let mut dags = 0;
     for_each_choice(&vec![FATES.to_vec(); usize::from(lanes) * rounds], |world| {
-        let vertices = Vec::from_iter((1..=rounds as Round).map(|nth| echoable(lanes, world, nth * OVERLAP)));
+        let echoable = |nth| echoable(lanes, world, nth * OVERLAP, has_false_bases);
+        let vertices = Vec::from_iter((1..=rounds as Round).map(echoable));
         let versions = |(slot, fate): (usize, u8)| {
             if fate & CERTIFIED == 0 { 1 } else { vertices[slot / usize::from(lanes)].len() }
         };
@@ -85,12 +92,13 @@ fn check(lanes: u8, rounds: usize) -> usize {
 }
 
 /// Every set of edges that some correct node would echo in a round.
-fn echoable(lanes: u8, world: &[u8], round: Round) -> Vec<Edges> {
+fn echoable(lanes: u8, world: &[u8], round: Round, has_false_bases: bool) -> Vec<Edges> {
     let checker = Node::new(lanes, world, &[]);
     let earlier = || (0..round).step_by(OVERLAP as usize);
     let links =
         || earlier().flat_map(|linked| (0..1 << lanes).map(move |mask| Some((linked, mask)))).chain([None]);
-    let all = earlier().flat_map(|base| links().map(move |links| Edges { base, links }));
+    let bases = earlier().chain((round + 1 - OVERLAP..round).filter(|_| has_false_bases));
+    let all = bases.flat_map(|base| links().map(move |links| Edges { base, links }));
     let echoable = Vec::from_iter(
         all.filter(|edges| earlier().any(|sealed| edges.are_justified(&checker, round, sealed))),
     );
