@@ -88,9 +88,20 @@ The storm of 900 s that broke the first version now leaves 117 rounds, and the v
 
 On four real processes, one was dead for 210 s, and a trial liar held back its votes as above, appealed and backed. The pile reached 87 rounds within 35 s, and stood at 108 for the last minute. Readings were saved again within 3 s of the dead node's start.
 
+A second reader of the backing stalled a bare quorum of three in two ways, with real machines on a network in memory. Both are mended, and each has a planted bug.
+
+- **An author gave one node a vertex that it could not justify, and the others a sound one.** That node backed nothing and asked for nothing, and no echo showed the difference. The liar kept its lane until the vote after 20 s, which doubles.
+  An accuser now shows the header that it holds. The liar then went after 6.6 s, where one that sends nothing goes after 7.1 s. The test is `an_author_that_gives_one_node_another_vertex_does_not_stall_a_deep_pile`.
+- **One link between two of the three was cut.** Votes find a way round that, and with no pile readings were saved at once. Backings do not, and the valley was still stalled after 300 s. Now more than f backers are enough from 3 s before the vote after 20 s,
+  and it resumed in 18 s. The test is `a_cut_link_in_a_bare_quorum_does_not_stall_a_deep_pile_for_ever`.
+
+That reader found the changed tests as strict as before, and saw the first three planted bugs named `deep-pile-…` caught. No liar of the swarms appeals, so only the tests named here are known to reach a deep pile. The seed that took 8.7 s is still not traced.
+
 ## What it cost
 
-Backing is a further message within version 1. Deep in a pile, each echo waits for it, by up to 0.4 s and any loss. A node that does not know the message backs nobody, so a quorum that needs one stays stalled there until it is upgraded.
+Backing is a further message within version 1. Deep in a pile, each echo waits for it, by up to 0.4 s and any loss. A node that does not know the message backs nobody, and nothing warns of that. A quorum that needs one, or that has a cut link,
+waits there for the vote after 20 s, which doubles. If a node that it needs hears no more than f backers, itself included, it waits for an upgrade or for the link. No mixed valley was run.
+Echoes with fewer backers can split with too few witnesses. That takes correct nodes that differ over an author for 17 s, and it lasts until that same vote.
 
 The wire has a new message, within version 1. A node of `65501da` drops a datagram that holds one and sends none, so in a mixed valley a dismissal at the limit can take 20 s.
 If links are so bad that a correct node has to appeal again and again with no seal between, its appeals too are granted later, by up to 10 s. Any other accuser's appeal will do meanwhile.

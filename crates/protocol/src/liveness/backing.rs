@@ -5,6 +5,10 @@
 //! has done so. If correct nodes then echo two authors, a quorum has backed the loser. That shares more than f nodes with
 //! any correct quorum, and each of them knows that it has backed another, or that it has restarted and may have. These are
 //! the *witnesses*. So a dismissal that is of any use has more than f appeals, and the liars' alone can be ignored.
+//!
+//! Backings are not passed on, as votes are. Where a link between two nodes of a bare quorum is cut, or a node's program is
+//! too old to back, no quorum of them may ever come. So more than f will do just before the nodes give up on the slot by
+//! themselves. If that splits the echoes, the dismissal that it takes was about to come anyway.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +19,7 @@ use crate::safety::dag::Dag;
 use crate::safety::order::OVERLAP;
 use crate::tuning::{APPEALED_ROUNDS_MAX, ONE_HOP_NODES_MAX, unsealed_rounds_max};
 use crate::wire::vertex::Seat;
-use crate::wire::vote::Lane;
+use crate::wire::vote::{Lane, Lanes};
 
 /// Whether a round is so far past the seal that its echoes need backing. Each node must then hear from a quorum, so
 /// large valleys do without.
@@ -31,6 +35,8 @@ pub(crate) struct Backing {
     own: Vec<Seat>,
     /// What each peer has last backed in each lane.
     heard: BTreeMap<(Lane, NodeId), Seat>,
+    /// The lanes in which the node has waited so long that more than f backers will do.
+    pub(crate) overdue: Lanes,
 }
 
 impl Backing {
@@ -44,9 +50,11 @@ impl Backing {
         }
     }
 
-    pub(crate) fn has_quorum(&self, cx: &Context, seat: Seat) -> bool {
+    pub(crate) fn is_enough(&self, cx: &Context, seat: Seat) -> bool {
         let peers = self.heard.values().filter(|&&it| it == seat).count();
-        peers + usize::from(self.own.contains(&seat)) >= cx.params.quorum()
+        let backers = peers + usize::from(self.own.contains(&seat));
+        backers >= cx.params.quorum()
+            || self.overdue >> seat.slot.lane & 1 == 1 && backers > cx.params.faults()
     }
 
     /// The author in office, if this node has backed it.
