@@ -223,14 +223,20 @@ fn a_bad_sector_among_the_rows_that_wait_for_a_first_number_does_not_stop_the_ga
     assert!(site.output(GAUGE, "").status.success(), "a bad sector stopped the gauge");
 }
 
+/// The file is made before its rows are written, and until then `backlog` fails, since nothing has been kept.
+fn wait_until_put_aside(site: &Site, count: u64) {
+    let is_begun = || site.output("backlog spool", "").status.success();
+    let is_kept = || site.path("spool/unnumbered").exists() && is_begun() && waiting(site) == count;
+    eventually(|| "the rows to be put aside".into(), || is_kept().then_some(()));
+}
+
 #[test]
 fn rows_that_wait_for_a_first_number_in_a_bad_sector_are_logged_once_if_it_recovers() {
     let mut site = Site::laid_out();
     let put_aside = |site: &Site, line, count| {
         let mut gauge = site.spawn(GAUGE);
         gauge.type_line(line);
-        let is_kept = || site.path("spool/unnumbered").exists() && waiting(site) == count;
-        eventually(|| "a row to be put aside".into(), || is_kept().then_some(()));
+        wait_until_put_aside(site, count);
         gauge.stop();
         site.read("spool/unnumbered")
     };
@@ -259,8 +265,7 @@ fn a_rotten_byte_among_the_rows_that_wait_for_a_first_number_costs_none_and_is_n
     let mut site = Site::laid_out();
     let mut gauge = site.spawn(GAUGE);
     gauge.type_line(&counted(300).join("\n"));
-    let is_kept = || site.path("spool/unnumbered").exists() && waiting(&site) == 300;
-    eventually(|| "the rows to be put aside".into(), || is_kept().then_some(()));
+    wait_until_put_aside(&site, 300);
     gauge.stop();
     site.write("spool/unnumbered", &site.read("spool/unnumbered").replacen("time_ms\":1", "time_ms\":7", 1));
     site.start_all();
