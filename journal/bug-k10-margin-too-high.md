@@ -45,12 +45,22 @@ By reading, the roll call repeats its probes in the order of the roster, 256 in 
 The abstention was run by its author on four real nodes at rest, asked every 6 s. From 6 s after one node's syncs began to hang, the margin read 0, where `ad12451` gave 1 twice more. While all were sound it read 1,
 but for the first 8 s of the new valley, in which it read 0.
 
+A second reader of the abstention found that **a peer which had abstained once was not waited for again.** Its question stayed open, with its second used up. So a later status left it out, though it was long since free to vote, unless it was in the last certificate.
+A question is now asked anew if its roll call has ended and the peer has been seen since. `a_peer_that_abstained_from_an_earlier_roll_call_…` fails without that.
+
+The low margin of a new valley is older than the abstention, and errs low. Four real nodes were asked every second. With `ad12451` the margin was -1 for 3 s, and 1 from 4 s on. With the abstention it was 1 from 4 or 5 s on, in three runs, and so it was
+in two valleys that mixed the two programs. After a restart it was 1 again within 7 to 13 s in all of them. `docs/operating.md` now says so.
+By reading, an abstention counts only with the nonce that was sent to its peer, and leaves out only that peer. A liar can so make a status take a second longer, as it could by answering only now and then. The message has its seed for the fuzzer.
+
+That reader also checked the former expected failure. Its old input was a plain answer, which is just what the honest test gives and demands the opposite of, so no program could pass both. The new one keeps the history and the assertion,
+and repeats it five times. With the two tests that a real node abstains, it is as strict.
+
 ## What it cost
 
 A status can take a round trip longer in a quiet valley, and a second longer once after a death. A node that is watched probes up to all its peers every 2 s, 64 at a time, and a peer that does not answer five times a second while it would be listed.
 The count of voters in a node's own log has no roll call behind it, and can be too low in a quiet valley.
 
-An abstention is a further message in version 1 of the wire. Only a marked probe brings one, so an older program gets none, and counts as it did. A peer that abstains is asked as often as one that is silent.
+An abstention is a further message in version 1 of the wire. Only a marked probe brings one, so an older program gets none, and counts as it did. A peer that abstains is asked as often as one that is silent, and while it does, a status takes a second longer unless another was asked for in the last second.
 
 ## What is left
 

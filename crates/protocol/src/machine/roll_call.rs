@@ -105,9 +105,12 @@ impl RollCall {
                 continue;
             }
             let is_missing = !self.peers[peer.index()].was_fit(TURNOUT_WINDOW, now);
-            let question = &mut self.peers[peer.index()].question;
-            // A roll call that ended before this question had had its tries has shown nothing.
-            question.take_if(|it| it.repeat_at < it.asked_at + ROLL_CALL_WAIT && it.repeat_at + wait <= now);
+            let Peer { seen_at, question, .. } = &mut self.peers[peer.index()];
+            // A roll call that ended before this question had had its tries has shown nothing. And a peer that has been
+            // seen since, if only to abstain, may be free to vote by now.
+            let is_moot =
+                |it: &Question| it.repeat_at < it.asked_at + ROLL_CALL_WAIT || *seen_at >= Some(it.asked_at);
+            question.take_if(|it| is_moot(it) && it.repeat_at + wait <= now);
             if room > 0 && question.is_none_or(|question| question.repeat_at <= now) {
                 let new = || Question { nonce: None, asked_at: now, repeat_at: now };
                 let Question { nonce, repeat_at, .. } = question.get_or_insert_with(new);
