@@ -61,6 +61,11 @@ A fourth reader went through the proof of a single copy by reading, and found no
 The line `can_prove = true` leaves the former expected failure with its assertion, but the puppet's disk then grants the proof, so that test now shows only that the last copy reaches the store.
 The store's test and the one with real nodes do the rest, and the three together are as strict. The helper in `cli/rot.rs` rots the same bytes as before for the old test.
 
+A second reader of the joint tries found no fault. By reading, a piece is written on hearsay only once its own root leads to a known hash, and only at a place that the index or the sound frames before it give.
+A peer's length only chooses where a frame is looked for. That read is bounded, and the frame's checksum covers its piece's number, so no other piece can pass for it. The forged frame that is named below was not tried either.
+A store with no index and all of its 11 pieces rotten was sent 40 false copies of each, of many lengths. It took none, the slowest try took 57 ms in a development build, and the whole test took 20 MB.
+The changed helper in `cli/rot.rs` rots the same bytes as before for the old tests, and waits for as many mends as it rotted pieces, so it is as strict.
+
 ## What it cost
 
 A new message, in version 1 of the wire. A piece that nobody can prove is fetched f + 1 times. And f + 1 liars, which is beyond the bound, could now put false entries in a piece that has rotted, on a node that has lost its index too. Their proofs would not verify.
