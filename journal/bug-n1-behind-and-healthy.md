@@ -157,6 +157,35 @@ At 1.2 s it had its reading saved under a new number after 2.5 to 11.5 s with bo
 Its author found two faults before it landed. A request for `/l` now stays open, so copies of one entry could have filled the places that new readings need. And the node stopped asking silent peers once a quorum had named
 a round that it had entered, so liars could name the one that it was about to call. Only rounds that had begun before the poll count now. Liars can thus hold an answer up only until such a round is sealed.
 
+A second reader of the poll for each request found no old answer, and no refusal while a correct quorum was connected. Real nodes ran on four cores of their own, with two readings a second or none, and the kernel lost datagrams at random.
+Each cell has the median and the longest wait in seconds. Of the 1,626 requests to the new program none was refused and none got an old number. `ad12451` gave two old numbers.
+
+| Valley | Program | A lone read, at rest | A lone read, busy | One client in turn | A client at every node |
+|---|---|--:|--:|--:|--:|
+| 43 nodes, 20% loss | `ad12451` | 0.1, 0.2 | 0.1, 0.1 | 0.0, 0.0 | 0.0, 0.2 |
+| | now | 0.1, 0.1 | 0.1, 0.1 | 1.9, 2.1 | 1.7, 2.0 |
+| 64 nodes, no loss | `ad12451` | 0.0, 0.1 | 0.0, 0.1 | 0.0, 0.0 | 0.0, 0.1 |
+| | now | 0.0, 0.0 | 0.0, 0.0 | 2.0, 2.0 | 1.7, 2.0 |
+| 64 nodes, 21 dead, 20% loss | `ad12451` | 0.3, 0.6 | 0.4, 0.7 | 0.0, 0.8 | 0.0, 0.8 |
+| | now | 0.4, 0.6 | 0.4, 0.6 | 1.9, 2.2 | 1.6, 2.3 |
+
+- **A lone read does not wait for the pace,** but one stranger can make every other plain read at its node wait up to 2 s.
+- **Seals cannot spare the polls.** Even one that holds this node's newest vote may have had all its other votes long ago, while the valley went on without this node.
+- **Tidewatch's own clients.** By reading, the Rust reader, Python, the page, the audit and the drills' readers send `max-stale`, and no client of `ad12451` reads `Tidewatch-May-Be-Old`.
+  On 43 nodes at 20% loss, with a stranger asking every node, `submit`, `tail --once` and `audit` took 0.7 to 1.1 s. The firmware's C example lost its spool, and had its reading saved after 2.3 and 3.0 s, against 0.2 and 0.5 s with `ad12451`.
+  When 999 did so at once, all were done in 18 s, against 35 s. That was one run of each, on busy cores.
+- **Strangers' reads and the 3 s.** In a scratch build of the simulator every node polled all the time. The mean p99 of `small-siege` in 54 seeds was 3.22 s, against 3.14 s without polls, and seeds differ by 0.6 s.
+  It missed the 3 s in 29 seeds against 27, which is [T7](bug-t7-aimed-attacks.md). `slow-quorum` had 3.45 s against 3.37 s in 14 seeds, all within its limit. No poll took longer than a client waits while the log moves.
+- Liars, replays, restarts, and a node that has voted and holds no seal were gone through by reading and with the tests of `polls.rs`. Overloaded valleys were not tried.
+
+That reader also checked the changed tests. 84 of the node's tests, with those among them, passed four times side by side on three cores.
+
+- The former expected failure asked for an age of 5 s after 3 s, which only a false age could give. The new one adds a cut of 1 ms and demands the answer too, and `cut_off` allows no age where `age_the_log` allowed 5 s. Both are stricter.
+- The test of the pace allows 240 hellos in 10 s where it allowed 30. That is the fix's cost, and it still demands silence once clients have left and in a stall.
+- The CoAP test that was replaced guarded a gauge on long links by a means that is gone. Its successor demands the answer itself after a slow poll, which is as strict.
+- The reads in `limits.rs` are only barriers. The one in `hung_reads.rs` is stricter with `max-stale`, since a missing poll can no longer be the cause of its 503.
+- The outside check takes an empty acknowledgement at `/l`, as `docs/coap.md` now promises, and still demands the answer in time.
+
 ## What it cost
 
 A node that is 5 s behind sends gauges and readers elsewhere, and one that keeps falling that far behind goes on doing so. One that was paused during a rest may do so for a moment at the next seal.

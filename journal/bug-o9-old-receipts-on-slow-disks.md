@@ -77,6 +77,11 @@ The early first line had been put off for fear that gauges would hand their runs
 All 15,360 receipts came in 12 s, with 34 MB in a node at most, against 20 s and 29 MB with `ad12451`. That is one run of each on a busy machine, and thousands of gauges were not tried.
 At 0.7 s a read, a client that asked with a wait of 1 s had its receipt after 4 s, and from `ad12451` none in 20 s.
 
+A second reader of the early line and the kept entries ran 1,000 Linux gauges with 256 old entries each, against four real nodes whose reads took 0.1 s. Strangers at 200 addresses asked for old receipts and left after half a second.
+All of that shared four cores, and was stopped after 75 s. The gauges had 18,618 receipts by then, and a node took 106 MB at most, against 3,248 and 102 MB with `ad12451`. That is one run of each.
+By reading, what is kept is bounded, and a stranger that asks for the very entries of a gauge can have them ousted as its own, which costs that gauge a further search.
+The outside check now takes `overloaded` in a line from a second on, for logged numbers only. That is just what `docs/api.md` now says, and the two former expected failures lost only their markers and prefixes.
+
 ## What it cost
 
 On a node whose read hangs, an answer in lines with old entries stays open until `wait_ms` is over. An entry can be `overloaded` in one line and `saved` in a later one, whose seal can be older than those before it.
