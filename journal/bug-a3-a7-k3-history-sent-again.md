@@ -199,7 +199,8 @@ A third reader of the archive ran both searches again, and read the shortest for
 
 With both mends, the logs that lack an `alert` are 1,173 and 255, those with a false one 2,131 and 125, and the other rows are as they were.
 `Tally::forget` held in 1,000 rounds of random stretches (`whatever_is_forgotten_stays_within_a_few_stretches`). `note_pace` had only those two searches and a reading, which found no way to `clear` but the one above.
-`fill_holes` and the shared bound were only read, and run in `restarts.py`. As the code reads, a sector that cannot be read stops every shortening until the file is removed.
+`fill_holes` and the shared bound were only read, and run in `restarts.py`. A sector that could not be read stopped every shortening until the file was removed.
+A fourth reader mended that: its chunk is now written over or cut off, like any that is not needed (`a_sector_that_cannot_be_read_…`, which fakes the error). If it held needed readings, the next start reads the log again, as it would have anyway.
 
 ## What it cost
 

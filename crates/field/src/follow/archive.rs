@@ -4,7 +4,7 @@
 //! has all that the bookmark on the disk needs.
 
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -57,7 +57,7 @@ impl Update {
         let compact = || -> io::Result<()> {
             let file = File::options().read(true).write(true).open(&self.path)?;
             if file.metadata()?.len() > 2 * self.needed.bytes() + SPARE_BYTES_MAX {
-                let end = fill_holes(&file, &self.needed)?;
+                let end = fill_holes(&file, record_count(&file)?, &self.needed)?;
                 file.sync_data()?;
                 file.set_len(end)?;
                 file.sync_data()?;
@@ -70,24 +70,33 @@ impl Update {
 
 /// Copies needed records from the end over those that are not needed, and returns where the file can then be cut.
 /// That takes no room on the disk. No needed byte changes, so a power cut leaves each such record, once or twice.
-fn fill_holes(mut file: &File, needed: &Needed) -> io::Result<u64> {
-    let (mut sieve, mut is_needed) = (needed.sieve(), Vec::new());
-    for chunk in last_first(file)? {
-        is_needed.extend(chunk?.map(|record| sieve(record).is_some()));
+/// A chunk that cannot be read would be lost to the next start too, so it is written over like any other hole.
+fn fill_holes(file: &impl FileExt, count: usize, needed: &Needed) -> io::Result<u64> {
+    let (mut sieve, mut is_needed) = (needed.sieve(), vec![false; count]);
+    for (chunk, places) in is_needed.chunks_mut(CHUNK_RECORDS).enumerate().rev() {
+        let records = read(file, chunk * CHUNK_RECORDS, places.len()).unwrap_or_default();
+        places.iter_mut().zip(records).rev().for_each(|(place, record)| *place = sieve(record).is_some());
     }
-    is_needed.reverse();
-    let (head, tail) = is_needed.split_at(is_needed.iter().filter(|it| **it).count());
-    file.seek(SeekFrom::Start(offset(head.len())))?;
-    let mut rest = BufReader::with_capacity(CHUNK_RECORDS * RECORD_BYTES, file);
-    let mut tail = tail.iter();
+    let read_if_needed = |first, places: &[bool]| {
+        if places.contains(&true) {
+            read(file, first, places.len())
+        } else {
+            Ok(vec![[0; RECORD_BYTES]; places.len()])
+        }
+    };
+    let head = &is_needed[..is_needed.iter().filter(|it| **it).count()];
+    let (mut rest, mut moving) = (is_needed.chunks(CHUNK_RECORDS).enumerate().rev(), Vec::new());
     for (first, places) in (0..).step_by(CHUNK_RECORDS).zip(head.chunks(CHUNK_RECORDS)) {
         if places.contains(&false) {
-            let mut records = read(file, first, places.len())?;
+            let mut records = read_if_needed(first, places)?;
             for (hole, _) in records.iter_mut().zip(places).filter(|(_, is_needed)| !**is_needed) {
-                rest.read_exact(hole)?;
-                while tail.next() == Some(&false) {
-                    rest.read_exact(hole)?;
+                while moving.is_empty() {
+                    let (chunk, places) =
+                        rest.next().expect("a needed record lies past the head for each hole");
+                    let records = read_if_needed(chunk * CHUNK_RECORDS, places)?.into_iter().zip(places);
+                    moving.extend(records.filter(|(_, is_needed)| **is_needed).map(|(record, _)| record));
                 }
+                *hole = moving.pop().expect("it is not empty");
             }
             file.write_all_at(records.as_flattened(), offset(first))?;
         }
@@ -104,7 +113,7 @@ fn last_first(
     Ok((0..count).step_by(CHUNK_RECORDS).rev().map(chunk))
 }
 
-fn read(file: &File, first: usize, count: usize) -> io::Result<Vec<[u8; RECORD_BYTES]>> {
+fn read(file: &impl FileExt, first: usize, count: usize) -> io::Result<Vec<[u8; RECORD_BYTES]>> {
     let mut records = vec![[0; RECORD_BYTES]; count];
     file.read_exact_at(records.as_flattened_mut(), offset(first)).map(|()| records)
 }
@@ -214,6 +223,39 @@ mod tests {
             assert_eq!(recall(&mut memory, &rules, &path), None);
             update.compact();
             assert_eq!(recall(&mut memory, &rules, &path), None);
+        }
+    }
+
+    /// A file with a byte that cannot be read until it is written.
+    struct Ailing(File, std::cell::Cell<Option<u64>>);
+
+    impl FileExt for Ailing {
+        fn read_at(&self, bytes: &mut [u8], at: u64) -> io::Result<usize> {
+            let is_bad = self.1.get().is_some_and(|bad| (at..at + bytes.len() as u64).contains(&bad));
+            if is_bad { Err(io::Error::other("a bad sector")) } else { self.0.read_at(bytes, at) }
+        }
+
+        fn write_at(&self, bytes: &[u8], at: u64) -> io::Result<usize> {
+            self.1.set(self.1.get().filter(|bad| !(at..at + bytes.len() as u64).contains(bad)));
+            self.0.write_at(bytes, at)
+        }
+    }
+
+    #[test]
+    fn a_sector_that_cannot_be_read_does_not_keep_the_file_from_being_shortened() {
+        let (rules, folder, mut memory) = (rules(), tempfile::tempdir().unwrap(), Memory::default());
+        let path = folder.path().join("bookmark");
+        fill(&mut Memory::default(), &rules, &path, 2);
+        let update = fill(&mut memory, &rules, &path, 1);
+        let before = fs::read(&update.path).unwrap();
+        for bad in [10, 5_000, 10_000] {
+            fs::write(&update.path, &before).unwrap();
+            let file = File::options().read(true).write(true).open(&update.path).unwrap();
+            let file = Ailing(file, Some(offset(bad)).into());
+            let end = fill_holes(&file, before.len() / RECORD_BYTES, &update.needed).unwrap();
+            file.0.set_len(end).unwrap();
+            assert_eq!((end, recall(&mut memory, &rules, &path)), (update.needed.bytes(), None));
+            assert!(file.1.get().is_none_or(|bad| bad >= end));
         }
     }
 
