@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-It is left only for a follower that runs with `--from end` on a bookmark that an earlier version began. The service file in `deploy/` has that option.
+It is left for documents that are written while a long log is being read again, and for a follower that runs with `--from end` on a bookmark that an earlier version began. The service file in `deploy/` has that option.
 
 ## How it showed
 
@@ -18,7 +18,9 @@ That flood had its alert at index 3475 and its all-clear at 4435. So the followe
 
 ## The fix
 
-Such a follower gives up its memory, and its rules read the log again from where it first started (`follow/rereading.rs`). The bookmark keeps how far they have come, so a restart goes on from there. Its place in the export, and the documents that had not gone out, stay as they were.
+Such a follower makes a new memory, by reading the log again from where it first started (`follow/rereading.rs`). The old one serves the log's head until the new one has caught up, so the state, documents and exports do not wait.
+The bookmark keeps both, so a restart goes on from there. The follower holds the newest 32,768 entries meanwhile, since pages alone would never reach the end of a log that grows.
+If 50,000 entries or fewer are left at a start, it reads those first, for 5 s at most, so that with a short log the old memory writes no document at all.
 
 The entries that are read again give no documents, but for those that put right which alerts stand. For each subject, the new memory's last document goes out if it is an alert other than the one that stood, or an all-clear that is later than that one.
 So after the loss of the archive nothing goes out, since the rules are the same. If an earlier version gave an all-clear that these rules withhold, their alert goes out again, under its identifier, since the next flood would otherwise have none.
@@ -30,20 +32,33 @@ A mark in the document, of what its follower lacked, was weighed and not built. 
 
 `a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_verified` in `cli/alerts.rs` has the log of the expected failure, with real nodes and the real `verify`, which refuses its all-clear without the fix. It also demands that no entry and no alert goes out twice.
 `the_only_documents_of_a_log_that_is_read_again_put_right_which_alerts_stand` has the six ways in which the two memories can end, with a restart at each entry and a second loss on the way.
-`restarts.py` passes with seeds 33 and 35.
+`a_flood_does_not_wait_for_a_follower_to_read_the_log_again` in `cli/alerts.rs` has nodes that never serve the log's start, and demands a new flood's document, `alert` and its export, and no second document afterwards.
+`the_new_memory_catches_up_with_a_log_that_grows_during_every_page` demands the very memory of a follower that never stopped.
+`restarts.py` passed with seeds 33 and 35 under the first form of the fix.
 
 ## Attempts to break it
 
 Its author upgraded real followers of `01c2cc0` and `65501da` on the 11,520 entries of seed 33, and stopped or killed each four times within 0.4 s of its start. Both ended with the high gauges and the `changes` of a new follower.
-They exported no entry again, and wrote 101 and 30 documents to put right what stood, which `verify` passed. Each gave notice of two alerts with no all-clear. No other reader has tried it yet.
+They exported no entry again, and wrote 101 and 30 documents to put right what stood, which `verify` passed. Each gave notice of two alerts with no all-clear.
+
+A second reader broke that first form, which gave up the old memory at once. Until the whole log had been read again, a new flood had no document, a standing alert was `unknown`, and nothing was exported. The log is never pruned, so that could be days, which is worse than this bug.
+The old memory now serves meanwhile. On loopback a debug build read 200,001 entries again in 0.9 s, which makes 13 minutes for each day of a log at 2,000 entries a second. A flood that waited at the start had its document after 926 ms before the mend, and after 39 ms with it.
+Real followers of `01c2cc0`, `65501da` and `ad12451` were upgraded on that log while a gauge flooded, and each was stopped or killed eight times within a second of its start. A fourth had a disk that filled and was later given room, and was then killed.
+All ended with the 13 documents of a new follower, and had exported every entry. The outside check's plan `upgrade` from `ad12451` passed with seed 91. No power cut and no thin link was tried.
+
+That reader changed the helper of `the_only_documents_…` to the new calls. It has the same six cases and answers, and counts only the notices of a missing all-clear, since there is now one of the end too.
 
 ## What it cost
 
-After an upgrade or the loss of the file, every rule is `unknown` and new documents wait for as long as a new follower would take from that start. That grows with the log, and was not measured on a long one. The follower says so, and names the way out.
-The state's `index` and `changes` start again. The follower also loses what its clock had shown of readings that were dated ahead, and so is [like any that starts late](bug-a13-silent-gauges-and-wrong-clocks.md#what-is-left). The bookmark's fourth format has the start, and the progress.
+After an upgrade or the loss of the file, the follower fetches the log once more, and holds two memories until it is through. On a thin link it gives way to the log's head, so it may never be through. A start can take 5 s longer.
+The file of readings is the new memory's, so the old one may forget its readings at each restart meanwhile. When the new one takes over, the state's `changes` can step either way. The follower also loses what its clock had shown of readings that were dated ahead, and so is [like any that starts late](bug-a13-silent-gauges-and-wrong-clocks.md#what-is-left). The bookmark's fourth format has the start, and the progress.
 
 ## What is left
+
+**Until the new memory has caught up, documents come from the old one,** and `verify` can refuse them as before. The expected failure below shows that too, since it runs the rules on a memory that has lost its archive. To hold those documents back was tried, and is the first form above.
 
 **An earlier version did not note where `--from end` started,** so on such a bookmark the rules go on with the old memory, as before. `known_issue_the_all_clear_of_a_follower_that_was_upgraded_and_knows_no_start_…` in `field/tests/rules.rs` is the old expected failure, renamed.
 Two other starts were weighed, and not tried. Index 0 would bring back a flood that was dated ahead, which is what `--from end` is advised for. The oldest index in the windows would forget the earlier floods, which a history would then raise again.
 Remove such a bookmark at the upgrade.
+
+**An alert that the old memory raised, and the log does not give, gets no all-clear,** only a notice. If the new memory has another alert of that subject, that one's all-clear is the only one that follows.

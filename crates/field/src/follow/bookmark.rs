@@ -37,7 +37,7 @@ pub(super) struct Bookmark {
     pub(super) unfiled: Outbox,
     /// Where it did start. Earlier formats do not have that of a follower that started at the log's end.
     pub(super) start: Option<u64>,
-    /// While the memory is not yet back at `next`.
+    /// While a new memory has not yet caught up with that one.
     pub(super) rereading: Option<Rereading>,
     /// Whether it was read from an earlier format.
     #[borsh(skip)]

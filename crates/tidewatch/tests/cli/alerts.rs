@@ -3,7 +3,8 @@
 use std::fs;
 
 use crate::gauges::GAUGE;
-use crate::harness::{Program, Site};
+use crate::harness::{Program, Site, eventually};
+use crate::liar::{Liars, Lie};
 use crate::mosquitto::Mosquitto;
 
 /// The file of the alert that this line announces.
@@ -108,6 +109,36 @@ fn a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_ve
     follower.stop();
     site.run(&format!("verify --rules held.toml {}", file_of(&all_clear)), "");
     assert!(all_clear.contains("-220-held:"), "{all_clear}");
+}
+
+#[test]
+fn a_flood_does_not_wait_for_a_follower_to_read_the_log_again() {
+    let site = Site::start();
+    let rule = "[[rule]]\nname = 'high'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 3";
+    site.write("high.toml", &format!("sender = 'a@b'\n{rule}"));
+    let follow = "follow --rules high.toml --alerts alerts --bookmark gate --state state --json";
+    let log = |row| site.run(&format!("{GAUGE} --columns time,level"), row);
+    let mut follower = site.spawn(follow);
+    log("1700000000,1\n");
+    follower.indices_up_to(0);
+    follower.stop();
+    fs::remove_file(site.path("gate.readings")).unwrap();
+
+    let _nodes = Liars::start(&site, 4, Lie::HoldsTheStart);
+    log("1700000060,4\n");
+    let mut follower = site.spawn(&format!("{follow} --roster lying.toml"));
+    follower.wait_for("read the log again from 0");
+    let alert = follower.wait_for("-1-high:");
+    assert_eq!(follower.indices_up_to(1), [1]);
+    let is_alert = |state: &String| state.contains(r#""answer":"alert""#);
+    eventually(|| "`alert`".into(), || fs::read_to_string(site.path("state")).ok().filter(is_alert));
+    follower.stop();
+    site.run(&format!("verify --rules high.toml {}", file_of(&alert)), "");
+
+    let mut follower = site.spawn(follow);
+    follower.wait_for("have read the log again");
+    log("1700000120,1\n");
+    assert!(follower.wait_for("-high:").contains("-2-high:"), "the alert went out twice");
 }
 
 #[test]
