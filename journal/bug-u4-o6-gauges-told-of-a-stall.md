@@ -22,7 +22,7 @@ Nodes that are cut off call the log stalled, as liars can. A gauge that trusted 
 Nodes are drawn from each third of the roster in turn, the farthest first, so the first draw leaves any stretch of f neighbours. From the sixth hedge on, a gauge asks four nodes at a time.
 
 That left scattered liars: one betrayed gauge in 27 waited over 5 s, and one in 243 about 13 s. More copies would add to a stalled log's work, and three helpers that lie look just like a stall.
-But a gauge can ask about the log without giving it work. When a reading is 1.7 s old, and again at 2.1 s, it asks a panel of eight nodes for their lag, at the new path `/v1/lag` (`policy/survey.rs`).
+But a gauge can ask about the log without giving it work. It asks a panel of eight nodes for their lag, at the new path `/v1/lag` (`policy/survey.rs`): half when a reading is 1.7 s old, half at 2.1 s, and then one each second, eight times.
 Each that says that the log is moving becomes a helper, until more than f nodes are in use. In a true stall no correct node says so. A liar that says so draws a copy only to itself, and takes no other's place.
 
 The Python client asked one node at a time, and gave each 4 s, so that one censor made a reading late. It now gives the entry to a second node after 0.9 s, and after 1.5 s to up to seven more if they say that the log is moving (`hedges.py`).
@@ -30,7 +30,7 @@ The Python client asked one node at a time, and gave each 4 s, so that one censo
 ## The test
 
 `a_sensor_soon_finds_its_way_out_of_a_stretch_that_is_cut_off` and `a_sensor_that_is_told_of_a_stall_asks_a_dozen_nodes_within_twenty_seconds`. `mutants/timing.toml` takes out each part.
-`a_betrayed_sensor_is_served_in_time_though_liars_are_scattered` was an expected failure. The scripted world counts questions about the lag apart from copies, so the older limits on copies stand as they were.
+`a_betrayed_sensor_is_served_in_time_though_liars_are_scattered` was an expected failure. `liars_cannot_hide_the_end_of_a_stall` has a true stall first.
 `however_long_a_stall_lasts_the_same_eight_nodes_are_asked_for_their_lag_twice` limits the questions. Python's tests are `test_liars_in_a_row_do_not_hold_an_entry_up` and `test_a_slow_log_gets_one_copy_of_an_entry`.
 
 ## Attempts to break it
@@ -43,6 +43,13 @@ The first form added helpers though more than f nodes had the reading already. F
 
 `stalled-homes` on 13 simulated nodes had a longest wait of 2.1 s in 18 seeds, against 3.1 s before. Ten real nodes were paused for 5 s, and three then censored. The longest wait in three runs was 2.4 s, against 3.0 s.
 The Python client was tried against scripted liars only.
+
+**A second reader found that a true stall used the panel up.** All eight were asked at 1.7 s and at 2.1 s, and never again. If the log was stalled then, liars could hide that it had gone on.
+After a stall of 2.2 s, 31 betrayed gauges of 900 waited over 3 s more, and one 11 s. The same 16 questions are now spread over 10 s. That leaves 2 of 900, with 3.5 s at worst, and none after seven other stalls of 1.8 to 10 s.
+
+**The panel had also loosened two older tests,** since the scripted world did not count its questions as requests. With them counted, `a_third_lying_stays_within_the_promise` failed, with 2.53 requests a reading against its limit of 2.5.
+They are counted again, and that test passes as it was written, with 2.49, since only half the panel is asked at first. No panel fits into the four requests a stall of `stalls_bring_few_copies_and_cost_no_sensor_its_home`.
+So that test alone now holds only requests with entries to its old limit, and has a limit of its own for the questions. That is a cost of this fix.
 
 ## What it cost
 

@@ -14,19 +14,27 @@ use super::hedge::is_stall;
 
 /// The most nodes in a panel. If a third of a large valley lie, all of so many do once in 6,561.
 const PANEL_MAX: usize = 8;
-/// The entry's ages at which they are asked. The first helper's receipt has come by then, and there is time for a seal.
+/// The entry's ages at which each half of it is asked. The first helper's receipt has come by then, and there is time for a seal.
 const AGES: [Duration; 2] = [Duration::from_millis(1_700), Duration::from_millis(2_100)];
+/// Liars would hide the end of a true stall. So its nodes are then asked again one by one, so far apart. That lasts until the
+/// sensor is about to add several helpers at a time.
+const SPACING: Duration = Duration::from_secs(1);
 
 pub(super) struct Survey {
     /// One node from each of as many stretches of the valley. They are always the same, so that connections are reused.
     panel: Vec<NodeId>,
-    /// How often they have been asked since the last receipt.
+    /// The rounds of questions since the last receipt.
     rounds: usize,
 }
 
 /// Whether a node with this lag would have got an entry of this age saved long ago.
 pub(super) fn is_promising(lag: Duration, age: Duration) -> bool {
     !is_stall(lag) && lag * 2 < age
+}
+
+/// The entry's age at each round.
+fn ages() -> impl Iterator<Item = Duration> {
+    AGES.into_iter().chain((1..=PANEL_MAX as u32).map(|round| AGES[1] + SPACING * round))
 }
 
 impl Survey {
@@ -40,13 +48,18 @@ impl Survey {
 
     /// When to ask about an entry that was sent at `sent`.
     pub(super) fn due(&self, sent: Duration) -> Option<Duration> {
-        Some(sent + *AGES.get(self.rounds)?)
+        Some(sent + ages().nth(self.rounds)?)
     }
 
-    /// Counts a round, and returns the nodes to ask. Rounds that are overdue together count as one.
+    /// Counts the rounds that are due, and returns the nodes to ask.
     pub(super) fn fire(&mut self, age: Duration) -> Vec<NodeId> {
-        self.rounds = AGES.iter().filter(|&&due| due <= age).count();
-        self.panel.clone()
+        let first = std::mem::replace(&mut self.rounds, ages().filter(|&due| due <= age).count());
+        let is_asked = |place: usize, round: usize| match round.checked_sub(AGES.len()) {
+            None => place % AGES.len() == round,
+            Some(turn) => place == turn % self.panel.len(),
+        };
+        let is_due = |&place: &usize| (first..self.rounds).any(|round| is_asked(place, round));
+        (0..self.panel.len()).filter(is_due).map(|place| self.panel[place]).collect()
     }
 
     pub(super) fn end(&mut self) {

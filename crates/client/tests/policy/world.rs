@@ -56,8 +56,6 @@ pub(crate) struct World {
     pub(crate) submitter: Submitter,
     pub(crate) log: Vec<Entry>,
     pub(crate) sent: Vec<(Duration, Request)>,
-    /// The nodes that were asked for their lag alone.
-    pub(crate) surveyed: Vec<NodeId>,
     /// By number: how long it waited, and its result.
     pub(crate) settled: BTreeMap<u64, (Duration, Result<Receipt, Refused>)>,
     pub(crate) random: SmallRng,
@@ -131,7 +129,6 @@ impl World {
             submitter: Submitter::new(&params, HOME, seed),
             log: Vec::new(),
             sent: Vec::new(),
-            surveyed: Vec::new(),
             settled: BTreeMap::new(),
             random: SmallRng::seed_from_u64(!seed),
             signed: Vec::new(),
@@ -146,6 +143,12 @@ impl World {
     pub(crate) fn push(&mut self, entry: Entry) {
         self.signed.push(self.now);
         self.submitter.push(entry).expect("there is room");
+    }
+
+    /// The nodes that were asked for their lag alone.
+    pub(crate) fn surveyed(&self) -> Vec<NodeId> {
+        let questions = self.sent.iter().filter(|(_, request)| request.entries.is_empty());
+        questions.map(|(_, request)| request.to).collect()
     }
 
     /// Signs `count` readings, `period_ms` apart, and lets the last period pass too.
@@ -206,12 +209,8 @@ impl World {
 
     fn act(&mut self, action: Action) {
         match action {
-            Action::Send(request) => {
+            Action::Send(request) | Action::AskLag(request) => {
                 self.sent.push((self.now, request.clone()));
-                self.travel(request.to, Event::Arrives(request));
-            }
-            Action::AskLag(request) => {
-                self.surveyed.push(request.to);
                 self.travel(request.to, Event::Arrives(request));
             }
             Action::Cancel(id) => self.held.retain(|request| request.id != id),
