@@ -40,6 +40,9 @@ The test that was an expected failure is unchanged but for its name.
 
 A third reader moved a fade of 1.1 s over the copies, in 60 seeds with 20% loss. One liar among four held nothing back. Two among seven held all later readings in 2 seeds, and four among 16 in 4. That led to the repairs.
 
+A fourth reader had f liars in a row change their lies every 0.7 s, among 4, 7 and 16 scripted nodes with 10% loss. Runs with restarts, with numbers that jump after a lost spool, and with five readings a second were added.
+In 600 runs no reading was out of the log for over 3.5 s, against 29 runs at `ad12451`. In a valley whose log lags, 22 runs of 120 had such a reading, as they had then. That is listed below.
+
 ## What it cost
 
 With 16 simulated nodes, a quarter of them dead, and 20% loss, a reading takes 2,550 bytes. It took 1,155 with no copies, and 2,260 with four. A valley of 46 nodes or more takes 15 copies, and dead nodes in the list are asked five times for each reading.
@@ -50,3 +53,6 @@ A gauge that checks no seal must hand a reading to f + 1 nodes. Any f of them co
 A copy takes about 130 bytes, and f is 333 in the largest valley, which no radio link carries. So the gauge stops at 15 copies, or at one for each 1,000 bytes a second, but makes four on any link.
 If a third lie and the list is random, one gauge in 43 million has 16 liars in a row, and one in 243 has five.
 `known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_on_a_thin_link` shows it. On a link of under 8,000 bytes a second, one liar can also hold new readings while the gauge collects old receipts.
+
+While the log lags by over 0.9 s, correct nodes refuse the copies beyond four, so five liars in a row are enough on any link. `known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_while_the_log_lags` shows it.
+If they took those copies, up to 16 nodes would work on each reading just when a valley is overloaded, as in [G35](bug-g35-retries-keep-a-valley-slow.md). That was not tried.

@@ -41,6 +41,9 @@ At first no link of under 8,000 bytes a second had hedges. The room that each wa
 That was tried at 3,000 to 7,000 bytes a second, in 36 cases of six seeds each. With a reading every 2 s and 20% loss, 155 readings of 1,920 were late without hedges, and 3 with them, for up to 60% more bytes.
 One case was worse, with 115 late of 240 against 75: a reading a second on 3,000 bytes, with three liars and an `answer_wait` too short for a full datagram.
 
+A further reader compared 72 cases of 3,000 to 7,000 bytes a second with `ad12451`, in six seeds each. Of 19,440 readings, 2,842 were late, against 3,339. Six cases had over five more late readings, at worst 199 of 270 against 141.
+All six had 20% loss and one or two readings a second, and had at least 42 late readings before. So the hedges are kept: the links that they make worse were far from the promise already.
+
 ## What it cost
 
 These are simulated, with seeds 1 to 18. Each link loses 20% each way unless it says otherwise. The p99 is the range of the seeds, and the bytes are their median. Before is `65501da`.

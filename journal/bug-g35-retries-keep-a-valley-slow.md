@@ -28,7 +28,7 @@ A gauge cannot tell a slow valley from liars, but a correct node knows which it 
 - Copies and hedges are marked as spare. A node refuses those unchecked while its lag is over 0.9 s and other requests wait.
 - So a gauge can afford to ask enough nodes about every late reading. Hedges need not be paid for until those that have answered outnumber a third of the list.
   On a thin link, which may have no hedges, the copies go on until a third of the list has been left.
-- If its readings are slow and all that answered have refused, the gauge stays with its node and asks that again, so that one node works on each reading. One node that takes the hedge ends that.
+- If its readings are slow and all that answered have refused, the gauge stays with its node and asks that again, so that one node works on each reading. One node that takes the hedge ends that, and so does a reading that its own node serves late.
 
 ## The test
 
@@ -86,7 +86,18 @@ Ten real nodes were paused for 5 s under 150 radio gauges, and three then censor
 - **A censor was excused for 7.5 s** in the first form, in a valley that stayed slow, and three readings were late by it. A node now has half as long again as readings have lately taken.
 - Four nodes at 50 times were still draining 35 s after the pause in most seeds, with a p50 of 0.8 to 6.6 s. Wired gauges had 7.2 to 8.4 s then, so that is not the radio gauges' doing.
 
+### A liar that makes long waits usual
+
+**A second reader of the spare requests found that one liar among four could hold a gauge for good.** Seals took 1 s, so correct nodes refused hedges, though they would have been in time. The liar gave each receipt a little later than the last.
+Its own waits were what the gauge took for usual, so it was always excused. Then 48 readings of 60 were late, and the worst case had waits of 6.8 s. At `ad12451` none was late.
+
+A node is now no longer excused once a reading has been late that was taken after it began to serve the gauge. It is excused again when another has served. So the liar makes one reading late, by up to 0.7 s in those cases, and is left.
+`a_liar_cannot_hold_a_gauge_by_making_long_waits_usual` has three of the cases that failed. Four simulated nodes at 46 and 48 times still recover from the pause, with a p99 of 1.4 to 2.6 s in eight runs, against 1.4 to 4.2 s without this mend.
+
+That reader ran [K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) again, with nodes that refuse spare copies, thin links, seven nodes and backlogs added. In 1,400 runs no reading was falsely called saved or dropped, and no gauge was stuck.
+Of the 600 that set the spool back, 17 doubled readings, against 13 at `ad12451`. Each had set it back at least twice. The tests that were expected failures have their old assertions, and the scripted world is as before at its defaults.
+
 ## What it cost
 
-The gauge takes 4,880 bytes, where it took 4,504, so C code must be built again with the new header. There is one more elective option, which nodes that are not upgraded ignore.
+The gauge takes 4,904 bytes, where it took 4,504, so C code must be built again with the new header. There is one more elective option, which nodes that are not upgraded ignore.
 Where seals take over 1.5 s, a reading takes a third to a half more bytes on its link, for the hedges that are refused. If a gauge's node begins to censor in such a valley, one reading waits about two and a half times as long as the others.

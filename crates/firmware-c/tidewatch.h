@@ -59,7 +59,7 @@ typedef struct {
 } tw_config;
 
 typedef struct {
-    uint64_t opaque[610];
+    uint64_t opaque[613];
 } tw_gauge;
 
 /* Each number is settled once and in order, by one of the three kinds after TW_NOTHING. */

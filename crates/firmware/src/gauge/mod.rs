@@ -272,7 +272,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (Verdict::Lost, Some(_)) => return self.ask_again_later(now),
         };
         self.doubt = None;
-        self.hedge.settle(now, number);
+        self.hedge.settle(now, number, self.retry.node());
         if self.queue.release(number) {
             self.begin_run();
         }
@@ -435,7 +435,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (_, None) => {}
             (Answer::Acknowledged(_), Some(request)) if request.wants_receipt => {
                 let collector = &self.session.collector;
-                if let Some(span) = self.hedge.excuse(now) {
+                if let Some(span) = self.hedge.excuse(now, self.retry.node()) {
                     self.retry.stay(now, span);
                 }
                 self.retry.acknowledge(now, collector.is_overdue(request.number()), collector.disk_wait());
