@@ -42,7 +42,6 @@ By reading, liars that fill the farthest third get the first draw for certain, b
 The first form added helpers though more than f nodes had the reading already. Four nodes on thin links, with 4,000 gauges at once, were then late in 5 seeds of 16, against 2 before. With that limit they are late in 4 of 40, as before.
 
 `stalled-homes` on 13 simulated nodes had a longest wait of 2.1 s in 18 seeds, against 3.1 s before. Ten real nodes were paused for 5 s, and three then censored. The longest wait in three runs was 2.4 s, against 3.0 s.
-The Python client was tried against scripted liars only.
 
 **A second reader found that a true stall used the panel up.** All eight were asked at 1.7 s and at 2.1 s, and never again. If the log was stalled then, liars could hide that it had gone on.
 After a stall of 2.2 s, 31 betrayed gauges of 900 waited over 3 s more, and one 11 s. The same 16 questions are now spread over 10 s. That leaves 2 of 900, with 3.5 s at worst, and none after seven other stalls of 1.8 to 10 s.
@@ -50,6 +49,15 @@ After a stall of 2.2 s, 31 betrayed gauges of 900 waited over 3 s more, and one 
 **The panel had also loosened two older tests,** since the scripted world did not count its questions as requests. With them counted, `a_third_lying_stays_within_the_promise` failed, with 2.53 requests a reading against its limit of 2.5.
 They are counted again, and that test passes as it was written, with 2.49, since only half the panel is asked at first. No panel fits into the four requests a stall of `stalls_bring_few_copies_and_cost_no_sensor_its_home`.
 So that test alone now holds only requests with entries to its old limit, and has a limit of its own for the questions. That is a cost of this fix.
+
+The Python client had the same hole, since it asked each helper for its lag once. It now asks again every 1.5 s, and `test_liars_cannot_hide_the_end_of_a_stall` fails without that.
+`test_a_slow_log_gets_one_copy_of_an_entry` sets that pause to a minute, so that it still counts one round. Among seven real nodes, with its own node or the next too paused, a reading took 0.9 to 1.7 s in six tries.
+Among nodes of `ad12451`, which have no `/v1/lag`, two paused nodes cost it 10 s.
+
+The panel's connections were measured on 22 real nodes, with 800 gauges that each had their own, and no quorum for 20 s. A node then had 612 connections with the panel, and 509 without.
+The largest took 44 and 45 MB, and the readings drained in 4.5 and 4.6 s. With `limits.connections` at 400, the nodes closed 6,741 connections against 2,821, and the readings drained in 2.8 s against 5.4 s. Each is one run, and all readings were saved.
+With 4,000 such gauges a node reached its `limits.memory_mb` at about 1,900 connections, with the panel or without, and took at most 86 MB. Those runs had not drained 24 s after the stall, nor had one of ten nodes at `ad12451`.
+All shared three cores of a busy machine with their gauges, so they do not show how such a valley recovers on machines of its own.
 
 ## What it cost
 

@@ -87,7 +87,24 @@ def test_liars_in_a_row_do_not_hold_an_entry_up(roster, vectors, answers, hold_s
     assert next(before for node, before in asked if node == correct) < len(liars)
 
 
-def test_a_slow_log_gets_one_copy_of_an_entry(roster, vectors, answers):
+def test_liars_cannot_hide_the_end_of_a_stall(roster, vectors, answers):
+    """The correct node truly says at first that the log is slow. The two liars never let go."""
+    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(7)]
+    true, ended, lags = vectors["receipts"][0], Event(), iter([5000])
+    client = Client(roster, node=0, patience=60)
+    *liars, correct = islice(client._order, 3)
+    answers.update({node: lambda: ended.wait(20) for node in liars})
+    answers[correct] = lambda: {**saved(true), "lag_ms": next(lags, 300)}
+    started = time.monotonic()
+    try:
+        client.submit(Entry.from_hex(true["entry"]))
+        assert client.node == correct and time.monotonic() < started + 20
+    finally:
+        ended.set()
+
+
+def test_a_slow_log_gets_one_copy_of_an_entry(roster, vectors, answers, monkeypatch):
+    monkeypatch.setattr("tidewatch.hedges._PAUSE_S", 60)
     roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(25)]
     true, surveyed, paths = vectors["receipts"][0], Event(), []
     answers.update({node: {"lag_ms": 5000} for node in range(1, 25)})

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from http.client import HTTPException
+from threading import Event
 from typing import Any, TypeVar
 
 from .errors import Invalid, decoding, require
@@ -17,6 +18,8 @@ HELPERS_MAX = 8
 _AGES_S = (0.9, 1.5)
 # With more lag than this, a copy would come too late, and only add to the log's work.
 _LAG_MS_MAX = 900
+# A node that says so is asked again after this, or liars could hide the end of a stall.
+_PAUSE_S = 1.5
 
 
 class Race:
@@ -30,7 +33,8 @@ class Race:
     ) -> None:
         def submit_if_moving(node: int) -> Any:
             with decoding("answer"):
-                require(ask_lag(node)["lag_ms"] <= _LAG_MS_MAX, "it says that the log is slow")
+                while ask_lag(node)["lag_ms"] > _LAG_MS_MAX:
+                    require(not self._closed.wait(_PAUSE_S), "it says that the log is slow")
             return submit(node)
 
         first, second = (time.monotonic() + age for age in _AGES_S)
@@ -38,9 +42,11 @@ class Race:
         self._due += [(second, submit_if_moving, node) for node in helpers[1:]]
         self._submit, self._pool = submit, ThreadPoolExecutor(HELPERS_MAX + 1)
         self._pending: dict[Future[Any], int] = {}
+        self._closed = Event()
 
     def close(self) -> None:
         """Requests that are under way end by themselves."""
+        self._closed.set()
         self._pool.shutdown(wait=False)
 
     def run(self, own: int, check: Callable[[Any], T]) -> tuple[int, T]:
