@@ -91,8 +91,9 @@ Ten real nodes were paused for 5 s under 150 radio gauges, and three then censor
 **A second reader of the spare requests found that one liar among four could hold a gauge for good.** Seals took 1 s, so correct nodes refused hedges, though they would have been in time. The liar gave each receipt a little later than the last.
 Its own waits were what the gauge took for usual, so it was always excused. Then 48 readings of 60 were late, and the worst case had waits of 6.8 s. At `ad12451` none was late.
 
-A node is now no longer excused once a reading has been late that was taken after it began to serve the gauge. It is excused again when another has served. So the liar makes one reading late, by up to 0.7 s in those cases, and is left.
-`a_liar_cannot_hold_a_gauge_by_making_long_waits_usual` has three of the cases that failed. Four simulated nodes at 46 and 48 times still recover from the pause, with a p99 of 1.4 to 2.6 s in eight runs, against 1.4 to 4.2 s without this mend.
+A node is now no longer excused once a reading has been late that was taken after it began to serve the gauge. So the liar makes one reading late, by up to 0.7 s in those cases, and is left.
+At first that was forgotten when another node had served, and the liar made a reading late each time that the gauge came back to it. Now it is forgotten only when more nodes have been late than may lie, or at a restart.
+`a_liar_cannot_hold_a_gauge_by_making_long_waits_usual` fails without either part. Four simulated nodes at 46 and 48 times still recover from the pause, with a p99 of 1.4 to 2.6 s in eight runs, against 1.4 to 4.2 s without this mend.
 
 That reader ran [K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) again, with nodes that refuse spare copies, thin links, seven nodes and backlogs added. In 1,400 runs no reading was falsely called saved or dropped, and no gauge was stuck.
 Of the 600 that set the spool back, 17 doubled readings, against 13 at `ad12451`. Each had set it back at least twice. The tests that were expected failures have their old assertions, and the scripted world is as before at its defaults.

@@ -59,17 +59,37 @@ pub(super) struct Hedge {
     is_taken: bool,
     /// Until when it holds that all which answered the last errand have refused it.
     refused_until: Duration,
-    server: Server,
+    suspects: Suspects,
 }
 
-/// The node that settled the last reading.
+/// The nodes that have served a reading late.
 #[derive(Default)]
-struct Server {
-    node: u16,
-    /// When it settled its first.
+struct Suspects {
+    /// A bit for each, at its place in the list modulo their count.
+    bits: u16,
+    /// The node that settled the last reading, and since when it has done so. It is not to blame for earlier readings.
+    server: u16,
     since: Duration,
-    /// Whether a reading that was taken after that has been late.
-    has_been_late: bool,
+}
+
+impl Suspects {
+    fn bit(node: u16) -> u16 {
+        1u16.rotate_left(node.into())
+    }
+
+    /// `node`, of a list of so many `addresses`, has settled a reading after this `wait`.
+    fn note(&mut self, now: Duration, wait: Duration, node: u16, addresses: u16) {
+        if node != self.server {
+            (self.server, self.since) = (node, now);
+        }
+        if wait > PROMISE && now - wait >= self.since {
+            self.bits |= Self::bit(node);
+            // More than may lie have been late, so the valley has been.
+            if 3 * self.bits.count_ones() >= u32::from(addresses).min(u16::BITS) {
+                self.bits = Self::bit(node);
+            }
+        }
+    }
 }
 
 /// How long a reading may be left to the gauge's own node, on a link with this wait for an answer.
@@ -83,17 +103,14 @@ impl Hedge {
         self.round_at = now + PROMISE;
     }
 
-    /// The oldest reading is settled, and `node` is the gauge's own.
-    pub(super) fn settle(&mut self, now: Duration, number: u64, node: u16) {
+    /// The oldest reading is settled, and `node` is the gauge's own among so many `addresses`.
+    pub(super) fn settle(&mut self, now: Duration, number: u64, node: u16, addresses: u16) {
         let seen_at =
             (self.seen < number + WAITING_MAX).then_some(self.seen_at[(number % WAITING_MAX) as usize]);
         let is_within = |span| seen_at.is_some_and(|seen_at| now <= seen_at + span);
         self.debt = self.debt.saturating_sub(if is_within(PROMISE) { SHARES_PER_ROUND } else { 1 });
         let wait = seen_at.map_or(Duration::ZERO, |seen_at| now.saturating_sub(seen_at));
-        if node != self.server.node {
-            self.server = Server { node, since: now, has_been_late: false };
-        }
-        self.server.has_been_late |= wait > PROMISE && now - wait >= self.server.since;
+        self.suspects.note(now, wait, node, addresses);
         self.usual_wait = wait.max(self.usual_wait * 3 / 4);
         self.slow_run = if is_within(PROMISE / 2) { 0 } else { self.slow_run.saturating_add(1) };
         if self.slow_run == 0 {
@@ -116,9 +133,9 @@ impl Hedge {
 
     /// How long the gauge's own node may take over a receipt, if both the gauge and further nodes find the valley slow. To go
     /// from node to node would then only make each of them work on each reading. It may be a liar all the same, which
-    /// sets the usual wait itself. So one that has been late is not excused again until another has served the gauge.
+    /// sets the usual wait itself. So one that has been late is not excused again.
     pub(super) fn excuse(&self, now: Duration, node: u16) -> Option<Duration> {
-        let is_suspect = node == self.server.node && self.server.has_been_late;
+        let is_suspect = self.suspects.bits & Suspects::bit(node) != 0;
         (self.is_valley_slow() && now < self.refused_until && !is_suspect).then(|| self.usual_wait * 3 / 2)
     }
 }
