@@ -93,7 +93,8 @@ Its own waits were what the gauge took for usual, so it was always excused. Then
 
 A node is now no longer excused once a reading has been late that was taken after it began to serve the gauge. So the liar makes one reading late, by up to 0.7 s in those cases, and is left.
 At first that was forgotten when another node had served, and the liar made a reading late each time that the gauge came back to it. Now it is forgotten only when more nodes have been late than may lie, or at a restart.
-`a_liar_cannot_hold_a_gauge_by_making_long_waits_usual` fails without either part. Four simulated nodes at 46 and 48 times still recover from the pause, with a p99 of 1.4 to 2.6 s in eight runs, against 1.4 to 4.2 s without this mend.
+`a_liar_cannot_hold_a_gauge_by_making_long_waits_usual` fails without either part. Four simulated nodes at 46 times still recover from the pause, with a p99 of 1.4 to 1.6 s in four seeds.
+At 48 times, two seeds of four were still late 30 s after it, with up to 4.1 s. Without this mend one was, with 4.2 s.
 
 That reader ran [K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) again, with nodes that refuse spare copies, thin links, seven nodes and backlogs added. In 1,400 runs no reading was falsely called saved or dropped, and no gauge was stuck.
 Of the 600 that set the spool back, 17 doubled readings, against 13 at `ad12451`. Each had set it back at least twice. The tests that were expected failures have their old assertions, and the scripted world is as before at its defaults.
