@@ -66,6 +66,20 @@ by old and new programs alike, whatever seals they know. The model check had nev
 But one more place took a certified vertex's base for proof of a seal. One liar could so stop a node under `trust_lost_journal` that lacked only votes, with the word that entries were gone.
 `a_false_base_stops_no_node_that_trusts_its_journal` showed that, and it is mended.
 
+That reader also looked for correct authors that the new rules would dismiss in larger valleys, with one simulated seed each beside `ad12451`. On 100 nodes with cellular links and a fifth lost, with a third dead as well, with 30% far away, or with a backlog,
+on 300 with cellular links, and on 200 with `late-authors`, there were no more dismissals than before, and the p99 was at most 2% higher. `survivors`, cut to 16 s on 1,000 nodes, had none and a p99 of 0.8 s.
+The scenarios whose worst seeds had grown were run again, with all the later changes. Each misses less often, so the rules are kept, but the worst seed of three is still higher.
+
+| Scenario | Seeds | With `ad12451`: over 3 s, median, worst | Now |
+|---|--:|--:|--:|
+| `small-lurk` | 36 | 18; 3.0 s; 4.6 s | 10; 2.7 s; 4.8 s |
+| `lean-padding` | 36 | 17; 2.6 s; 4.0 s | 0; 2.2 s; 2.9 s |
+| `deadly-squall` | 36 | 9; 2.7 s; 3.4 s | 2; 2.2 s; 4.7 s |
+| `far-call` | 100 | 4; 1.6 s; 4.2 s | 2; 1.5 s; 4.4 s |
+
+In the worst seed of `deadly-squall`, one lane lost its new author too, while the round trip was still growing, and the log then waited for an anchor. Which rule ended that term was not traced. Under `small-lurk` a node now sends 205 kB/s, where it sent 140.
+The expected failures of `in-turn` and `false-base` may try more seeds than before. They keep their limits and their first seeds, and stop at the first miss, which is seed 5 and seed 30. That of `lean-padding` is seed 41.
+
 ## What it cost
 
 After a dismissal, a waiting reading may be carried by every lane. Where the quorum needs far nodes, a node sent a fifth more, as authors changed more often. A liar that fills its vertices with new readings keeps its excuse for being late.
