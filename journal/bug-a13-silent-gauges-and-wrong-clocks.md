@@ -94,6 +94,7 @@ A third reader gave the steady clock 20,000 random runs, with a liar, a silent n
 
 A node's HTTP library caches the `Date` until the next second, so one whose clock was set back repeated its last date until it was there again, and showed no pause meanwhile. The node now dates its answer to a challenge itself.
 `a_node_whose_clock_is_set_back_does_not_repeat_its_last_date` in `cli/gates.rs` sets a real node's clock back by an hour.
+A fourth reader asked a real node with `curl`, and got one `Date`, so the library adds no second.
 
 ## What it cost
 

@@ -24,6 +24,8 @@ A CAP document keeps the last date that its schema allows, so no document change
 
 A second reader read the mend of the rounding, and ran nothing. Every `i32` with every `i8` exponent is within a float's normal range, so the parse cannot fail or give an infinity, and the rules do not use it.
 
+A third reader searched for what reads an exported `time`. The Python package does not, and the outside check accepts the digits. CAP's dates are held to the year 9999 before they are written.
+
 ## What it cost
 
 A program that reads `time` can meet a string of digits there, from a gauge whose clock is some 8,000 years ahead.
