@@ -202,6 +202,10 @@ With both mends, the logs that lack an `alert` are 1,173 and 255, those with a f
 `fill_holes` and the shared bound were only read, and run in `restarts.py`. A sector that could not be read stopped every shortening until the file was removed.
 A fourth reader mended that: its chunk is now written over or cut off, like any that is not needed (`a_sector_that_cannot_be_read_…`, which fakes the error). If it held needed readings, the next start reads the log again, as it would have anyway.
 
+That reader also gave a rule of rises 3,000 random backlogs of three to five levels after a silence, in order and newest first. In order, 1,799 had an alert. Newest first, 107 lacked it and 284 had a false one.
+**The mend of the false rise made that 150 and 123, so it lost true alerts.** A level that came later moved the line for those before it, which were not tested again. They now are, and it is 84 and 127 (`a_level_that_comes_newest_first_shows_the_rise_…`).
+The mend of `carry_rain` held for a jump of each whole minute of the window, with rain that was alike and with rain that was not (`rain_on_both_sides_of_any_jump_…`).
+
 ## What it cost
 
 The bookmark has a fourth format, and a file beside it. The first three are still read, and an older program refuses the fourth. A full archive took 22 MB of memory for a rule on three gauges, and 115 MB with all else for one on 4,000.
@@ -234,3 +238,6 @@ In the others the safe side would fail a sound gauge, and a test demands the ans
 - **Fresh rain that repeats readings from the middle of a history, in their turn,** is missed, and the gate can say `clear` (`rain_that_looks_like_the_middle_of_a_history_…`). So is rain that looks like the reading at which the last history began too.
   Both are the log of a plain history, and `a_logger_that_sends_all_its_history_each_time_…` demands `clear` of one that has two such readings.
   To count just one from anywhere would pass that test, but such a logger would never be `clear` again after a cloudburst.
+
+**A rise out of a silence can depend on the order of its backlog.** The level at a window's start is read from a line between the two readings around the silence. If the backlog comes newest first, each reading moves that line, and an alert cannot be taken back (`known_issue_a_slow_rise_out_of_a_silence_…`).
+A reading that is over a window older than the backlog's newest does not join that window, so an alert that rests on its line is missed (`known_issue_a_rise_out_of_a_silence_…`). A line in the window that runs backward might mend that, and was not tried.
