@@ -34,7 +34,7 @@ A mark in the document, of what its follower lacked, was weighed and not built. 
 `the_only_documents_of_a_log_that_is_read_again_put_right_which_alerts_stand` has the six ways in which the two memories can end, with a restart at each entry and a second loss on the way.
 `a_flood_does_not_wait_for_a_follower_to_read_the_log_again` in `cli/alerts.rs` has nodes that never serve the log's start, and demands a new flood's document, `alert` and its export, and no second document afterwards.
 `the_new_memory_catches_up_with_a_log_that_grows_during_every_page` demands the very memory of a follower that never stopped.
-`restarts.py` passed with seeds 33 and 35 under the first form of the fix.
+`restarts.py` passes with seeds 33 and 35.
 
 ## Attempts to break it
 
