@@ -28,8 +28,13 @@ The case by hand now names the damage and exits with 1.
 In `rot.py` with seed 31, no gauge lost more rows than the damage had hit. Three still broke `names-loss`, since their file was removed whole. That leaves what a new spool has, and so is a lost spool, which no gauge can name.
 In a second reader's run of that seed, one zeroed sector cost 34 rows, which was named. A read's two records lay side by side, so a sector could hit both. Records longer than a sector now have a sector between them,
 and `a_damaged_sector_costs_no_long_read_that_waits_for_a_first_number` shows that.
-That reader ran `spools.py` with over 1,000 gauges. Two had a record torn by a power cut, named it and exited with 1, though every row came again from their files and was logged once. That breaks the script's check `stays-up`, and was left, since a torn last record looks like a rotten one.
+That reader ran `spools.py` with over 1,000 gauges. Two had a record torn by a power cut, named it and exited with 1, though every row came again from their files and was logged once. That breaks the script's check `stays-up`.
+
+A third reader mended that. The file `awaited` now also says which stretches of `unnumbered` were synced. An unsound record outside them was torn before its input let go of it, so it is kept in `skipped` and not named.
+Of 60 new gauges with no link and up to six power cuts each, two exited with 1 before, and none afterwards. `a_write_that_a_power_cut_tore_among_the_rows_that_wait_for_a_first_number_is_no_damage` also has rot before and behind such a tear, and in an earlier version's rows.
+By reading, a power cut while the reserve was wiped gave the same false alarm. `reserve-length` now says that a wipe is under way (`a_wipe_that_a_power_cut_tore_is_no_damage`).
 
 ## What it cost
 
-Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore.
+Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore in the reserve, whose rows had left their input, or while a file is set aside for a bad sector.
+If the disk refuses a write of `awaited`, rot in that batch is kept but not named. A first batch, and each wipe of the reserve, take one more sync.

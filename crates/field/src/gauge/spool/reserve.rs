@@ -58,31 +58,41 @@ impl Length {
         noted.first().copied().unwrap_or(0)
     }
 
+    /// Whether the reserve was being wiped, so that any record in it may be torn, and all are stored.
+    fn is_wiping(folder: &Path) -> bool {
+        records::read::<Option<u64>>(&folder.join(LENGTH_FILE))
+            .is_ok_and(|noted| noted.first() == Some(&None))
+    }
+
     /// Syncs the reserve. The note may fail to follow, which costs no row.
     fn sync(&self, reserve: &File) -> io::Result<()> {
         let clearings = self.clearings.load(Ordering::SeqCst);
         let bytes = self.written_bytes.load(Ordering::SeqCst);
         reserve.sync_data()?;
         let mut noted = self.noted_bytes.lock().unwrap_or_else(PoisonError::into_inner);
-        if bytes > *noted && clearings == self.clearings.load(Ordering::SeqCst) && self.write(bytes).is_ok() {
+        if bytes > *noted
+            && clearings == self.clearings.load(Ordering::SeqCst)
+            && self.write(Some(bytes)).is_ok()
+        {
             *noted = bytes;
         }
         Ok(())
     }
 
-    fn clear(&self) -> io::Result<()> {
+    /// To no length at all before the records are wiped, and to 0 once they are.
+    fn clear(&self, bytes: Option<u64>) -> io::Result<()> {
         let mut noted = self.noted_bytes.lock().unwrap_or_else(PoisonError::into_inner);
         *noted = 0;
         self.written_bytes.store(0, Ordering::SeqCst);
         self.clearings.fetch_add(1, Ordering::SeqCst);
-        self.write(0).or_else(|_| match fs::remove_file(&self.path) {
+        self.write(bytes).or_else(|_| match fs::remove_file(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| File::open(self.path.with_file_name("."))?.sync_all()),
         })
     }
 
     /// In place, which a full disk allows.
-    fn write(&self, bytes: u64) -> io::Result<()> {
+    fn write(&self, bytes: Option<u64>) -> io::Result<()> {
         let (file, record) = (open(&self.path)?, records::encode([bytes])?);
         file.write_all_at(&record, 0).and_then(|()| file.sync_data())
     }
@@ -97,6 +107,7 @@ impl Reserve {
         let whole =
             own.iter().rposition(|&byte| byte == b'\n').filter(|_| is_annex_used).unwrap_or(own.len());
         let whole = whole.max(Length::read(folder).min(own.len()));
+        let whole = if Length::is_wiping(folder) { 0 } else { whole };
         let damage = Some(records::damage(&own[..whole], FILE)).filter(|rows| !rows.is_empty());
         let origin = Origin { key: Key::Lines(rand::random()), digest: 0, is_repeat: false };
         let messages = decode([own, annexed]).into_iter().chain(damage.map(|rows| (origin, rows)));
@@ -187,7 +198,7 @@ impl Reserve {
     /// Once all that it holds is stored.
     pub(in crate::gauge) fn clear(&mut self) -> io::Result<()> {
         if self.used_bytes > 0 {
-            self.length.clear()?;
+            self.length.clear(None)?;
             let file = open(&self.path)?;
             // If zeros cannot be written, the room goes with the rows, and is taken again.
             file.write_all_at(&vec![0; self.used_bytes as usize], 0).or_else(|_| file.set_len(0))?;
@@ -196,6 +207,7 @@ impl Reserve {
                 file.set_len(BYTES_MAX)?;
             }
             file.sync_data()?;
+            self.length.clear(Some(0))?;
             self.used_bytes = 0;
         }
         if self.is_annex_used {
@@ -342,6 +354,19 @@ mod tests {
             reserve.clear().unwrap();
             assert!(!is_named());
         }
+    }
+
+    #[test]
+    fn a_wipe_that_a_power_cut_tore_is_no_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut reserve = Reserve::open(folder.path()).unwrap().0;
+        let zero = || open(&folder.path().join(FILE)).unwrap().write_all_at(&[0; 30], 0).unwrap();
+        (1..=2).for_each(|key| reserve.put(origin(key), &Rows::default()).unwrap());
+        reserve.length.clear(None).unwrap();
+        zero();
+        assert_eq!(keys(folder.path()), [Key::Lines(2)], "a record that is stored is named as damaged");
+        reserve.clear().unwrap();
+        assert!(!Length::is_wiping(folder.path()));
     }
 
     #[test]

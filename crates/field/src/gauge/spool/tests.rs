@@ -224,6 +224,32 @@ fn rows_that_wait_for_a_first_number_are_counted_if_their_file_is_cut_short_or_r
 }
 
 #[test]
+fn a_write_that_a_power_cut_tore_among_the_rows_that_wait_for_a_first_number_is_no_damage() {
+    let folder = tempdir().unwrap();
+    let [path, list] = ["unnumbered", "awaited"].map(|name| folder.path().join(name));
+    let samples = vec![Sample { time_ms: 0, measurements: Vec::new() }];
+    let put = || unnumbered::append(folder.path(), [(None, &samples)].into_iter()).unwrap();
+    let damage = || unnumbered::Unnumbered::open(folder.path()).unwrap().damage;
+    let named = || damage().iter().map(|rows| rows.skipped.len()).sum::<usize>();
+    let rot = |at| File::options().write(true).open(&path).unwrap().write_all_at(b"?", at).unwrap();
+    // An earlier version kept no list.
+    put();
+    fs::remove_file(&list).unwrap();
+    put();
+    let (length, listed) = (fs::metadata(&path).unwrap().len(), fs::read(&list).unwrap());
+    put();
+    File::options().write(true).open(&path).unwrap().set_len(length + 40).unwrap();
+    fs::write(&list, listed).unwrap();
+    assert_eq!(named(), 0, "a torn write is named as damage");
+    put();
+    assert_eq!((named(), damage()[0].kept.lines().count()), (0, 1));
+    for (count, at) in (1..).zip([1, length - 5, length + 45]) {
+        rot(at);
+        assert_eq!(named(), count);
+    }
+}
+
+#[test]
 fn an_old_copy_goes_on_from_the_logs_last_number() {
     let folder = tempdir().unwrap();
     open(&folder).append(&entries(1..=2)).unwrap();

@@ -4,10 +4,12 @@
 //! rest is tried again at each start. A read's rows share one checksum, so each record is written twice.
 //!
 //! A file that is cut short or removed leaves no trace of its own, so another file lists the messages that were synced.
+//! It also says which bytes those were. Any others that are not sound were torn by a crash, before their input let go of them.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use jiff::Timestamp;
@@ -20,7 +22,7 @@ const FILE: &str = "unnumbered";
 const ASIDE_PREFIX: &str = "unnumbered-";
 /// The keys of the messages that are stored, of those in the files that are set aside.
 const NUMBERED_FILE: &str = "numbered";
-/// The key of each message that was put aside, and its count of rows.
+/// The key of each message that was put aside, and its count of rows. Also each stretch of the file that was synced.
 const LIST_FILE: &str = "awaited";
 
 /// All that can be read and is not known to be stored, oldest first.
@@ -49,13 +51,19 @@ pub(in crate::gauge) fn append<'a>(
     }
     let bytes = messages.iter().map(records::encode_twice).collect::<io::Result<Vec<_>>>()?.concat();
     let list = records::encode(messages.iter().map(|(origin, samples)| (origin.key, samples.len())))?;
+    let length = |name| fs::metadata(folder.join(name)).map_or(0, |file| file.len() as usize);
+    if length(LIST_FILE) == 0 {
+        // All that an earlier version wrote is before this, and counts as synced.
+        records::append(&folder.join(LIST_FILE), &records::encode(Some(length(FILE)..length(FILE)))?).ok();
+    }
     let append = || records::append(&folder.join(FILE), &bytes);
     match append() {
         Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append())?,
         result => result?,
     }
     // They are kept by now, and an error would have them put aside twice.
-    records::append(&folder.join(LIST_FILE), &list).ok();
+    let synced = records::encode(Some(length(FILE).saturating_sub(bytes.len())..length(FILE)))?;
+    records::append(&folder.join(LIST_FILE), &[synced, list].concat()).ok();
     Ok(())
 }
 
@@ -66,17 +74,19 @@ impl Unnumbered {
         let mut seen = BTreeSet::from_iter(records::decode::<Key>(&numbered));
         let mut all =
             Self { messages: Vec::new(), unread: Vec::new(), damage: Vec::new(), whole: Vec::new() };
-        for path in files_aside(folder)?.into_iter().chain([folder.join(FILE)]) {
+        let (aside, list) = (files_aside(folder)?, records::salvage(&folder.join(LIST_FILE))?.0);
+        // The list does not say of which file a stretch is.
+        let synced = if aside.is_empty() { records::decode(&list) } else { Vec::new() };
+        for path in aside.into_iter().chain([folder.join(FILE)]) {
             let (bytes, is_whole) = records::salvage(&path)?;
             let messages = records::decode::<(Origin, _)>(&bytes).into_iter();
             all.messages.extend(messages.filter(|(origin, _)| seen.insert(origin.key)));
-            all.damage
-                .extend(is_whole.then(|| records::damage(&bytes, FILE)).filter(|rows| !rows.is_empty()));
+            all.damage.extend(is_whole.then(|| damage(&bytes, &synced)).flatten());
             if is_whole { all.whole.push(path) } else { all.unread.push(path) }
         }
         // What is in a bad sector is not given up.
         if all.unread.is_empty() {
-            all.damage.extend(missing(folder, seen)?);
+            all.damage.extend(missing(&list, seen));
         }
         Ok(all)
     }
@@ -113,14 +123,27 @@ impl Unnumbered {
     }
 }
 
+/// What is left of a file's unsound records. All of it is to be kept, and what was not merely torn is named too.
+fn damage(bytes: &[u8], synced: &[Range<usize>]) -> Option<Rows> {
+    let mut acknowledged = vec![b'\n'; bytes.len()];
+    let earlier = 0..synced.first().map_or(bytes.len(), |first| first.start);
+    for stretch in synced.iter().chain([&earlier]) {
+        let end = stretch.end.min(bytes.len());
+        let start = stretch.start.min(end);
+        acknowledged[start..end].copy_from_slice(&bytes[start..end]);
+    }
+    let rows = Rows { kept: records::damage(bytes, FILE).kept, ..records::damage(&acknowledged, FILE) };
+    Some(rows).filter(|rows| !rows.is_empty() || !rows.kept.is_empty())
+}
+
 /// Word of the listed messages that are not among those `seen`, if there are any.
-fn missing(folder: &Path, mut seen: BTreeSet<Key>) -> io::Result<Option<Rows>> {
-    let listed = records::decode::<(Key, u64)>(&records::salvage(&folder.join(LIST_FILE))?.0);
+fn missing(list: &[u8], mut seen: BTreeSet<Key>) -> Option<Rows> {
+    let listed = records::decode::<(Key, u64)>(list);
     let count: u64 = listed.into_iter().filter(|(key, _)| seen.insert(*key)).map(|(_, rows)| rows).sum();
     let (mut rows, place) =
         (Rows::default(), format!("{count} rows that are gone from the spool's file {FILE}"));
     rows.skip(&place, BadInput::Damaged, format!("{count} rows are gone").as_bytes(), Timestamp::now());
-    Ok((count > 0).then_some(rows))
+    (count > 0).then_some(rows)
 }
 
 /// Oldest first.
