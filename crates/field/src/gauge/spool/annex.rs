@@ -9,10 +9,13 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::OFlags;
+use rustix::fs::{CWD, OFlags, RenameFlags, renameat_with};
 use rustix::process::geteuid;
+use tidewatch_proof::{Hash, SensorId};
 
 const FOLDER: &str = "/dev/shm";
+/// The files of the spool that can have one.
+const FILES: [&str; 2] = ["reserve", "input"];
 
 pub(in crate::gauge) struct Annex {
     path: PathBuf,
@@ -23,10 +26,24 @@ impl Annex {
     /// It is named after the spool's lock, so a spool that is emptied for another sensor does not inherit it.
     pub(in crate::gauge) fn of(spool: &Path, file: &str) -> io::Result<Self> {
         let lock = fs::metadata(spool.join(super::LOCK))?;
-        // An inode's number alone is soon used again.
-        let born = lock.created()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        let name = format!("tidewatch-{}-{}-{born}-{file}", lock.dev(), lock.ino());
-        Ok(Self { path: Path::new(FOLDER).join(name), owner: lock.uid() })
+        Ok(Self { path: path(&name(&lock)?, file), owner: lock.uid() })
+    }
+
+    /// Fetches what a spool left behind when it was moved to another disk, which gave it another lock. An empty file
+    /// in it is named after the last lock, since a full disk still takes that.
+    pub(super) fn follow(spool: &Path, network: Hash, sensor: SensorId) -> io::Result<()> {
+        let own = name(&fs::metadata(spool.join(super::LOCK))?)?;
+        let prefix = format!("annex-{}-{sensor}-", hex::encode(&network[..8]));
+        for label in fs::read_dir(spool)?.collect::<io::Result<Vec<_>>>()? {
+            let name = label.file_name().to_string_lossy().into_owned();
+            if let Some(last) = name.strip_prefix(&prefix).filter(|last| *last != own) {
+                for file in FILES {
+                    renameat_with(CWD, path(last, file), CWD, path(&own, file), RenameFlags::NOREPLACE).ok();
+                }
+                fs::remove_file(label.path())?;
+            }
+        }
+        File::create(spool.join(prefix + &own)).map(drop)
     }
 
     pub(in crate::gauge) fn read(&self) -> io::Result<Vec<u8>> {
@@ -60,6 +77,16 @@ impl Annex {
         }
         Ok(file)
     }
+}
+
+fn name(lock: &fs::Metadata) -> io::Result<String> {
+    // An inode's number alone is soon used again.
+    let born = lock.created()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+    Ok(format!("{}-{}-{born}", lock.dev(), lock.ino()))
+}
+
+fn path(name: &str, file: &str) -> PathBuf {
+    Path::new(FOLDER).join(format!("tidewatch-{name}-{file}"))
 }
 
 #[cfg(test)]

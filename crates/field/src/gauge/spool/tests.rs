@@ -250,6 +250,23 @@ fn a_write_that_a_power_cut_tore_among_the_rows_that_wait_for_a_first_number_is_
 }
 
 #[test]
+fn a_spool_that_is_moved_takes_its_annex_along_but_not_to_another_sensor() {
+    let (folder, other, moved) = (tempdir().unwrap(), tempdir().unwrap(), tempdir().unwrap());
+    let annex = |folder: &TempDir| Annex::of(folder.path(), "reserve").unwrap();
+    drop(open(&folder));
+    annex(&folder).append(b"rows").unwrap();
+    for file in fs::read_dir(&folder).unwrap().flatten() {
+        fs::copy(file.path(), other.path().join(file.file_name())).unwrap();
+        fs::copy(file.path(), moved.path().join(file.file_name())).unwrap();
+    }
+    Spool::open(other.path(), [1; 32], SensorId(9)).unwrap();
+    drop(open(&moved));
+    let found = [&folder, &other, &moved].map(|folder| annex(folder).read().is_ok());
+    [&folder, &other, &moved].into_iter().for_each(|folder| annex(folder).remove().unwrap());
+    assert_eq!(found, [false, false, true], "its rows are left behind");
+}
+
+#[test]
 fn an_old_copy_goes_on_from_the_logs_last_number() {
     let folder = tempdir().unwrap();
     open(&folder).append(&entries(1..=2)).unwrap();
