@@ -17,7 +17,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -79,8 +79,14 @@ pub(super) fn spawn(
     }
     let mut stream = Stream::new(input, spool)?;
     let shelf = Shelf::open(spool);
-    let bookmark = Bookmark::resume(&shelf, &mut stream, columns)?;
+    let mut bookmark = Bookmark::resume(&shelf, &mut stream, columns)?;
     let (mut reserve, mut reserved) = Reserve::open(spool)?;
+    // A named pipe may have been emptied, and its next row may look like the pending one.
+    let is_gone =
+        |pending: &mut Pending| !stream.is_unbroken && lacks_copies(&mut stream, pending, &reserved);
+    if let Some(pending) = bookmark.pending.take_if(is_gone) {
+        bookmark.place = pending.after;
+    }
     if let Some(pending) = &bookmark.pending {
         let copies = BTreeSet::from_iter(keys_behind(pending.origin));
         if reserved.extract_if(.., |(origin, _)| copies.contains(&origin.key)).count() > 0 {
@@ -383,6 +389,18 @@ impl Lines {
         }
         Ok(true)
     }
+}
+
+/// Whether the reserve has copies of reads that are no longer behind the pending one in the input.
+fn lacks_copies(stream: &mut Stream, pending: &Pending, reserved: &[(Origin, Rows)]) -> bool {
+    let digests = BTreeMap::from_iter(reserved.iter().map(|(origin, _)| (origin.key, origin.digest)));
+    let Ok(bytes) = stream.peek_all() else { return false };
+    let mut reads = bytes.get(pending.length..).unwrap_or_default().chunks(PEEK_BYTES_MAX);
+    keys_behind(pending.origin).map_while(|key| digests.get(&key)).any(|&copy| {
+        // More may have come since the last one was copied.
+        let read = reads.next().unwrap_or_default();
+        (1..=read.len()).rev().all(|length| digest(&[&read[..length]]) != copy)
+    })
 }
 
 /// The keys of the copies of the reads behind this one.

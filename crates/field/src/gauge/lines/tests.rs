@@ -79,6 +79,68 @@ fn what_a_pipe_holds_at_a_stop_with_no_room_is_stored_once_if_the_pipe_or_the_an
     });
 }
 
+/// A named pipe drops what it holds once nobody has it open, and keeps its name.
+#[test]
+fn the_copy_of_a_named_pipe_is_used_though_the_next_row_looks_like_the_pending_one() {
+    for (keeps_pipe, count) in [(false, 4), (true, 3)] {
+        let spool = tempfile::tempdir().unwrap();
+        let path = spool.path().join("pipe");
+        File::create(spool.path().join("lock")).unwrap();
+        std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        let start = |is_stopped| {
+            let ((gauge, deliveries), (stop, stopped)) = (mpsc::channel(64), watch::channel(is_stopped));
+            spawn(File::open(&path).unwrap(), Columns::default(), spool.path(), gauge, stopped).unwrap();
+            (deliveries, stop)
+        };
+        let mut logger = File::options().read(true).write(true).open(&path).unwrap();
+        logger.write_all(b"1\n").unwrap();
+        let (mut deliveries, stop) = start(false);
+        while !matches!(deliveries.blocking_recv().unwrap(), Delivery::Message(_)) {}
+        logger.write_all(b"1\n1\n").unwrap();
+        stop.send_replace(true);
+        while deliveries.blocking_recv().is_some() {}
+        if !keeps_pipe {
+            io::Read::read_exact(&mut logger, &mut [0; 6]).unwrap();
+            logger.write_all(b"1\n").unwrap();
+        }
+        let ((mut deliveries, _stop), mut reads) = (start(false), BTreeMap::new());
+        drop(logger);
+        while let Some(delivery) = deliveries.blocking_recv() {
+            let Delivery::Message(Message { origin, rows, stored }) = delivery else { continue };
+            reads.insert(origin.unwrap().key, rows.samples.len());
+            stored();
+        }
+        assert_eq!(reads.values().sum::<usize>(), count);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the copy and the pipe were both stored")]
+fn known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_runs_in_between() {
+    let (spool, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
+    File::create(spool.path().join("lock")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
+    logger.write_all(b"1\n2\n").unwrap();
+    drop(logger);
+    let mut reads = BTreeMap::new();
+    let other = io::pipe().unwrap().0;
+    // The first is stopped with no room at all.
+    for (input, has_room) in [(pipe.try_clone().unwrap(), false), (other, true), (pipe, true)] {
+        let ((gauge, mut deliveries), (_stop, stopped)) = (mpsc::channel(64), watch::channel(!has_room));
+        spawn(OwnedFd::from(input).into(), Columns::default(), spool.path(), gauge, stopped).unwrap();
+        while let Some(delivery) = deliveries.blocking_recv() {
+            if let (Delivery::Message(Message { origin, rows, stored }), true) = (delivery, has_room) {
+                reads.insert(origin.unwrap().key, rows.samples.len());
+                stored();
+            }
+        }
+    }
+    let count = reads.values().sum::<usize>();
+    assert!(count >= 2, "rows were lost");
+    assert_eq!(count, 2, "the copy and the pipe were both stored");
+}
+
 /// A folder that is missing stands for a disk that is full.
 #[test]
 fn a_device_gets_its_page_once_there_is_room_for_one() {
