@@ -31,7 +31,8 @@ The test that first showed it is unchanged.
 
 The same kills, 300 times, tore 16 writes of the mended gauge. Its log had each of 18,001 messages once, and no gap. `spools.py` then lost and doubled nothing with 150 gauges.
 In `rot.py`, a segment that was cut off within a slot's padding now lost its later readings without a word, where that slot's gap had hinted at it. A start now names any cut within a slot (`a_spool_that_is_cut_short_behind_a_whole_entry_is_named`).
-Nobody else has attacked the fix.
+A third reader started crowds of gauges on one spool and one pipe, and killed them at random, and ran two gauges with one key on two spools. In six runs of each, every row was logged once.
+Eighteen spools that `01c2cc0` left at a kill or a stop, with up to 5,000 readings, were logged in order and with no word of damage. No kill was aimed at a write.
 
 ## What it cost
 

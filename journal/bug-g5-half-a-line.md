@@ -107,6 +107,8 @@ So that reader had the gauge give a growing file of rows without times a tripwir
 
 A second reader broke the tripwire, and it was undone. A file that was not truncated may still have been overwritten. A logger wrote one to five equal tips of rain from the file's beginning, with a real gauge after each. `ad12451` logged all 15, and the gauge with the tripwire 6.
 It had also set the file's time of change, which a logger or a backup may go by. `a_file_without_times_that_is_overwritten_with_the_same_rows_and_more_loses_none` guards both. The other mends of that change are kept.
+A third reader found nothing of the tripwire left in the code or the guides, and checked the two tests that changed with it. The one that was dropped demanded just what loses these rows, and no released version had it. Its case is a known issue again.
+`a_file_that_is_written_anew_for_each_reading_has_each_logged` has its old rows and assertion. It lost only the check that no tripwire was laid, and the new test checks that the file's time of change is left alone.
 
 That reader also tried to keep the first row from a port, if it has the form of the next row and no longer number that ends in it is nearer to that. On three made-up series of 200,000 rows, that kept 93 to 98% of whole rows.
 But of all the ways to cut those rows, it signed a false value for 0.2 to 0.8%: a level about zero without its sign, `0.2` for a shower of `10.2`, and the end of a spike. So it was not built.

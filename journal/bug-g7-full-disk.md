@@ -89,13 +89,19 @@ A second reader found that the annex could lose rows that `ad12451` kept, since 
 | Both | 3,000 | 3,000 | 3,000 |
 
 `what_a_pipe_holds_at_a_stop_with_no_room_is_stored_once_if_the_pipe_or_the_annex_lasts` has those cases. Its fourth stored 3,960 rows with the first form of the copy, which let the next gauge read on into a reserve that still had it.
-With the copy, the runs on a filling tmpfs logged each of 2,053 rows from a pipe and 1,976 from a pseudo-terminal once, through 19 starts each. Nobody else has attacked the copy.
+With the copy, the runs on a filling tmpfs logged each of 2,053 rows from a pipe and 1,976 from a pseudo-terminal once, through 19 starts each.
 
 That reader also put a true annex of another user's in the annex's place, and that user's link to one, named pipe and folder. The gauge signed nothing of theirs and logged its own rows. The gauge's tests passed with their folders on ext4 and on tmpfs, and left nothing in `/dev/shm`.
 
 By reading, a pipe's read could also be logged twice. If it took 5 s to store, it went into the reserve too, but its marks were not synced, and a power cut then brought it back unknown. Marks are now always synced,
 and `the_marks_of_a_read_of_a_pipe_are_synced_with_its_rows` fails without that. The two tests of a kill between twins put a named pipe in the marks' place, which refuses a sync, so they now preload a sync that does nothing.
 A second reader found them as strict. They only kill, which no sync has a part in, and their inputs and assertions are the same.
+
+A third reader moved a spool off a full tmpfs while 200 rows of a pseudo-terminal were in its annex, and none was logged. The spool now has an empty file that is named after its sensor and its last lock, and a start fetches that lock's annex.
+All 200 were then logged. `a_spool_that_is_moved_takes_its_annex_along_but_not_to_another_sensor` is the test.
+
+That reader also broke the copy with a named pipe that was emptied, and whose next row looked like the pending one. The copy was dropped as if the pipe still had it. It is now dropped only if the pipe has all of it,
+and `the_copy_of_a_named_pipe_is_used_though_the_next_row_looks_like_the_pending_one` fails without that.
 
 ## What it cost
 
@@ -106,7 +112,9 @@ A pipe's logger is held back after about 20,000 rows that cannot be stored, wher
 
 A serial port cannot hold its logger back. Once the disk and the reserve are both full, its rows have no place but memory, and are lost if the machine or the container is restarted before there is room:
 `known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_the_reserve_are_full`. So it is with what a pipe held at a stop, if the pipe has ended too.
-By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way, and a spool that is moved to another disk leaves its annex behind. And if a gauge on another input uses the copy while the pipe still lasts, a later one on that pipe logs those rows again.
+By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way. A named pipe that was emptied, and is filled with the very same bytes before the next start, looks like one that lasted, so those rows are logged once and not twice.
+If a gauge on another input uses the copy while the pipe still lasts, a later one on that pipe logs those rows again: `known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_runs_in_between`.
+The spool has one bookmark. A mend would keep the pipe's beside it, with the copy's length, and take those bytes out of the pipe unread. It was not built.
 The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.
 
 The reserve and the spare need some room at some time, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,

@@ -44,7 +44,8 @@ That is [O11](bug-o11-file-logged-twice.md) in the earlier program's own write. 
 With seed 34, `spools.py` failed `stays-up` for one gauge of 100, which logged all of its 899 rows once and then exited with 1. Its `unnumbered` had a record with zeros in it after three power cuts, which [O14](bug-o14-rot-among-unnumbered-rows.md)'s fix names as damage.
 The new list named nothing. That alarm is needless for a file, which gives the rows again, and true for a pipe. It was left as it is.
 
-Nobody else has attacked the fix.
+A second reader killed 100 gauges at a random sync up to six times each, with and without a link, and with power cuts that tore what was not synced. Sixteen also had files of entries cut, emptied or removed.
+No noted number got a second reading, no row was doubled, and there was a gap at least as long as what was missing. None of the other 84 lost a row or said that any was gone, and the 36 with no power cut had no gap.
 
 ## What it cost
 

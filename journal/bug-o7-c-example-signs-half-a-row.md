@@ -63,6 +63,7 @@ With it the plan `liars` passed once, on four nodes: of 1,521 rows, 23 were in t
 That third reader found both changed tests as strict. The case on a pseudo-terminal has its old input, and wants the true value. The outside check's `keptOnce` still wants as many rows as were called recorded, and now excuses only one row for each power cut beyond those in the pipe.
 
 A further reader only read the mend for a file's last row, and found nothing in it. Its former expected failure has the same input, and now wants the right answer.
+Another had the example killed at each of its first reads, writes and syncs in turn, on a file whose last row has no newline, and gave the next start the same open file or another. All 88 runs, of which 70 reached their kill, stored each row once.
 
 ## What it cost
 
