@@ -15,14 +15,30 @@ The node believes a poll, and a seal, for 5 s by its own clock. This is inferred
 
 That of [N1](bug-n1-behind-and-healthy.md): a poll that begins after the request has come needs no clock. At `20ee6c0` and `71b611a`, `frozen.py` got no old last number and no false 404.
 
+With all its clocks stopped, a node cannot tell the pause from no pause, except by a question that it asks after the request has come. So `/readyz` now waits for a poll too, but never for the pause between two polls.
+If the pace lets a poll begin at once, it waits for that one, and otherwise for the last that has begun. A stranger can so make it wait for one poll at most, as it would alone.
+It is enough that a quorum names no round but those which the node has seen begin. So the probe does not wait for a seal, which is slow in a flood.
+
+## The test
+
+`a_node_that_was_paused_with_its_clocks_is_not_ready_in_an_outage` was the expected failure, and is unchanged but for its name. Two tests whose names begin with `a_probe_for_readiness` are in `crates/puppet/tests/executions/polls.rs`.
+`frozen.py` now passes, with seed 1.
+
+## Attempts to break it
+
+A first cure had `/readyz` wait for the next poll, as a last number does. But polls are paced, and anyone can use them up. On 43 real nodes the probe took 1.0 to 1.3 s while one stranger asked that node for last numbers.
+A load balancer could so be made to drop every sound node, and that cure was not kept. Polls with no pace would let strangers fill the links instead.
+
+The present one was run by its author on 16 real nodes, with five probes in each case. They took up to 0.08 s, with that stranger or without. With five nodes dead and 20% loss they took up to 0.59 s alone, and 0.34 s with the stranger. All were 200.
+
+A clock that counts a machine's suspend was not built. It would do nothing for a paused virtual machine.
+
+## What it cost
+
+Each probe of a healthy node sends a hello to its peers, within the pace of the polls. In a large valley, probes that come every second or two use up that pace, so a client that asks for a last number waits up to 2 s more.
+A probe takes a round trip or a few, and up to 3 s for a bare quorum of 1,000 nodes at 20% loss, by the unit test of the polls. In the first 5 s of an outage it takes over 3 s to say 503.
+
 ## What is left
 
-`/readyz` still goes by the age of the last seal, and so does `healthy` in the status and the metrics. A node that wakes in an outage says 200 for up to 5 s.
-`known_issue_a_node_that_was_paused_with_its_clocks_is_not_ready_in_an_outage` shows it. Its node has a young seal and peers that do not answer, which is all that such a node can see.
-
-With all its clocks stopped, a node cannot tell the pause from no pause, except by a question that it asks after the request has come. A second reader built that: `/readyz` waited for a poll, as a last number does.
-`frozen.py` then passed, where it failed without it. But polls are paced, and anyone can use them up. On 43 real nodes, `/readyz` took 0.01 to 0.7 s alone, and 1.0 to 1.3 s while one stranger asked that node for last numbers. By the pace it can take 2 s.
-A load balancer that waits a second, as Kubernetes does by default, could so be made to drop every sound node. That is worse than a 200 for a valley that is down, so the change was not kept.
-Polls with no pace would let strangers fill the links instead.
-
-Two partial cures were not tried. A clock that counts a machine's suspend would cure that case, and not a paused virtual machine. And `/readyz` could poll only when the pace lets a poll begin at once, which would cure a node that nobody else asks.
+A node that is paused between two polls believes the last one until the pace allows the next. That is 50 ms for each peer, and 2 s at most, where it was 5 s. It takes clients that had used up the pace just before the pause.
+`known_issue_a_node_that_was_paused_between_two_polls_is_not_ready_in_an_outage` shows it. `healthy` in the status and the metrics still goes by the age of the last seal.

@@ -169,6 +169,20 @@ impl Puppet {
         self.step();
     }
 
+    /// A load balancer asks whether the node is ready. Returns the moment from which a poll counts.
+    pub fn want_prompt_poll(&mut self) -> Time {
+        let node = self.node.as_mut().expect("the node has power");
+        let poll_at = node.prompt_poll_at(self.now);
+        node.want_current(self.now, poll_at);
+        self.step();
+        poll_at
+    }
+
+    /// Whether a quorum has answered a poll that began then or later.
+    pub fn has_heard_quorum_since(&self, at: Time) -> bool {
+        self.node.as_ref().is_some_and(|node| node.answer_age(self.now) <= self.now - at)
+    }
+
     /// Lets time pass with no input.
     pub fn wait_ms(&mut self, ms: u64) {
         let end = self.now + Time::from_millis(ms);

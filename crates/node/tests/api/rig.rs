@@ -40,6 +40,8 @@ pub(crate) struct Script {
     /// What [`Engine::poll_time`] says.
     pub(crate) poll_time: Time,
     current_at: Time,
+    /// Whether the pause after its last poll still lasts.
+    pub(crate) is_between_polls: bool,
     /// How often the engine has heard that a client asks where the log ends.
     pub(crate) reminders: usize,
     pub(crate) refusal: Option<Refusal>,
@@ -87,6 +89,7 @@ impl Rig {
             poll_takes: Some(Time::ZERO),
             poll_time: Time::ZERO,
             current_at: Time::ZERO,
+            is_between_polls: false,
             reminders: 0,
             refusal: None,
             waiting: vec![],
@@ -292,6 +295,11 @@ impl Engine for Scripted {
         let shown = script.poll_takes.map(|takes| now.saturating_sub(takes));
         script.current_at = script.current_at.max(shown.unwrap_or_default());
         now - script.current_at
+    }
+
+    fn prompt_poll_at(&self, now: Time) -> Time {
+        let script = self.script.lock().unwrap();
+        if script.is_between_polls { script.current_at } else { now }
     }
 
     fn poll_time(&self) -> Time {

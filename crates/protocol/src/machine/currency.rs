@@ -26,7 +26,9 @@ use crate::{Engine, Phase, Rejected, Time};
 pub(crate) struct Currency {
     /// When the newest poll began whose heights the log has reached.
     current_at: Option<Time>,
-    /// The polls since that one, oldest first. A log that is a moment behind reaches one after the next has begun.
+    /// When the newest poll began to which a quorum named no round that the node has not seen begin. That needs no seal.
+    answered_at: Option<Time>,
+    /// The polls since the current one, oldest first. A log that is a moment behind reaches one after the next has begun.
     polls: VecDeque<Poll>,
     /// Whether a client has asked since the last poll began, and when the next may begin.
     is_wanted: bool,
@@ -57,6 +59,16 @@ impl Poll {
 impl Currency {
     pub(crate) fn age(&self, now: Time) -> Time {
         self.current_at.map_or(Time::MAX, |at| now.saturating_sub(at))
+    }
+
+    pub(crate) fn answer_age(&self, now: Time) -> Time {
+        self.answered_at.max(self.current_at).map_or(Time::MAX, |at| now.saturating_sub(at))
+    }
+
+    /// `now` if the pace lets a poll begin at once, and else when the last one began.
+    pub(crate) fn prompt_poll_at(&self, now: Time) -> Time {
+        let last = self.polls.back().map(|poll| poll.began_at).or(self.current_at);
+        last.filter(|_| now < self.begin_at).unwrap_or(now)
     }
 
     /// An answer counts for the earlier polls too, since it was given after they began.
@@ -92,6 +104,8 @@ impl Currency {
 
     /// Notes that the log holds all that was sealed up to this round.
     fn reach(&mut self, cx: &Context, round: Round) {
+        let is_answered = |poll: &&Poll| poll.has_quorum_up_to(poll.begun.max(round), cx.params.quorum());
+        self.answered_at = self.answered_at.max(self.polls.iter().rfind(is_answered).map(|it| it.began_at));
         if let Some(index) = self.polls.iter().rposition(|it| it.has_quorum_up_to(round, cx.params.quorum()))
         {
             self.current_at = Some(self.polls[index].began_at);

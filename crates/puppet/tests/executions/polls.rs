@@ -209,3 +209,36 @@ fn a_poll_that_waits_for_a_round_has_the_node_call_it() {
     node.wait_ms(1_000);
     assert_eq!(node.status().round, NEXT);
 }
+
+/// Strangers ask where the log ends all the time, and peers answer at once. Hellos leave in batches, which are 20 ms apart.
+#[test]
+fn a_probe_for_readiness_never_waits_for_the_pause_between_polls() {
+    let mut node = asked();
+    for turn in 0..500 {
+        node.want_current();
+        let poll_at = node.want_prompt_poll();
+        node.wait_ms(20);
+        let open = hellos(&mut node);
+        answer(&mut node, &open, JOINED);
+        assert!(node.has_heard_quorum_since(poll_at), "turn {turn}");
+        node.wait_ms(7);
+    }
+}
+
+#[test]
+fn a_probe_for_readiness_takes_a_quorum_that_is_not_ahead_and_no_seal() {
+    let mut node = asked();
+    node.welcome(JOINED);
+    node.wait_ms(3_000);
+    node.want_seal();
+    node.wait_ms(500);
+    assert_eq!(node.status().round, NEXT);
+    node.said.clear();
+    let poll_at = node.want_prompt_poll();
+    let open = hellos(&mut node);
+    answer(&mut node, &open[..3], JOINED);
+    answer(&mut node, &open[3..], NEXT + 100);
+    assert!(!node.has_heard_quorum_since(poll_at));
+    answer(&mut node, &open[3..4], NEXT);
+    assert!(node.has_heard_quorum_since(poll_at) && node.log_age() >= Time::from_secs(3));
+}
