@@ -52,6 +52,8 @@ The low margin of a new valley is older than the abstention, and errs low. Four 
 in two valleys that mixed the two programs. After a restart it was 1 again within 7 to 13 s in all of them. `docs/operating.md` now says so.
 By reading, an abstention counts only with the nonce that was sent to its peer, and leaves out only that peer. A liar can so make a status take a second longer, as it could by answering only now and then. The message has its seed for the fuzzer.
 
+A third reader went through that mend by reading alone, and found no fault. A peer that abstains and then dies is waited for once more, and no oftener. While a question is dropped and not yet asked anew, the roll call stays open.
+
 That reader also checked the former expected failure. Its old input was a plain answer, which is just what the honest test gives and demands the opposite of, so no program could pass both. The new one keeps the history and the assertion,
 and repeats it five times. With the two tests that a real node abstains, it is as strict.
 
