@@ -56,7 +56,16 @@ took `hamlet`, with 400 gauges and a fifth lost, from 16 misses in 24 seeds to 7
 
 A form of that rule was built together with three others: bytes sent before a cut prove no rate, and the trials of [T1](bug-t1-jitter.md) and [T16](bug-t16-seen-late.md). That `hamlet` then missed in 7 of 18 seeds, and `thin-backlog` in 2 of 18.
 Three real runs of a near form of the set on that `hamlet` showed no gain: 2.0, 2.7 and 3.6 s, against 2.4, 2.4 and 2.8. And `satellite-three` missed in 29 of 42 seeds, against 9. So the set was not kept. The rule on bytes before a cut does that harm by itself: with it alone 13 of 18 seeds missed, against 4.
-The others are worth a sweep without it.
+
+A second reader then simulated the other three rules, each by itself, beside the node without it.
+
+| Rule | Seeds of that `hamlet` over 3 s | Of `satellite-three` | Other runs |
+|---|--:|--:|---|
+| No copies of shards for 4 s after one has waited 100 ms | 12 of 48, against 23 | 27 of 72, against 24 | `full-false-clock` missed in 12 of 24, against 16, but its worst p99 was 18 s, against 9 |
+| T1's, with the gaps counted for each peer, since a liar could raise their sum | 39 of 72, against 36 | 5 of 24, against 6 | The harsher `first-jitter` missed in none of 64, against 5 of 24 |
+| T16's | 11 of 24, as without | 6 of 24, as without | None, so no liar was aimed at it |
+
+T16's rules cure no seed, and were dropped. The first two are gains, but were not kept, since the swarms and some of the simulator's tests had not been run on them.
 
 Six more trials failed. Most ran on near forms of that set.
 
