@@ -1,6 +1,6 @@
 # O16. A read that fails at a restart has MQTT messages logged twice
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 
@@ -9,11 +9,32 @@ The start after that could read again. Which messages are in flight at a kill de
 
 ## The cause
 
-By reading: a slot that cannot be read is taken not to hold its message, so the broker's repeat is stored anew. If the slot can be read later, that copy is logged too.
+A slot that cannot be read is taken not to hold its message, so the broker's repeat is stored anew. If the slot can be read later, that copy is logged too.
+
+## The fix
+
+A start now reads its marks and their slots again if the disk fails, up to ten times in all, 100 ms apart. That cures a failure that passes within a second.
+
+## The test
+
+`a_read_that_fails_at_a_start_is_tried_again_but_not_for_ever` covers the retry alone. By hand, eight real gauges were killed between storing four rows and taking them from their pipe, and at the next start one to three reads of a slot failed.
+All eight doubled rows before, and none afterwards.
+
+## Attempts to break it
+
+Nobody else has attacked the fix.
+
+## What it cost
+
+A start on a dead sector takes a second and ten failed reads longer.
 
 ## What is left
 
-No fix has been tried. The gauge errs on the safe side, since the slot may never be read again.
+The first case, in which reads fail for a whole run, is not cured. The gauge errs on the safe side, since the slot may never be read again.
 
 `known_issue_a_message_whose_slot_cannot_be_read_at_a_start_is_stored_again` shows it. To drop the repeat would lose the message if the sector is dead. A fix would rebuild the very entry from the repeat, under its old number, and keep it beside the bad sector.
 That needs a note of each append that succeeded, since the number may have gone to another reading, and would then be signed twice. It was not built.
+The note of the highest number that was signed is not enough, since a mark is written before its entry and outlives an append that failed.
+
+So it is if the slot is gone after its reading was logged, and before the input let go of it. In a search with power cuts and removed files, one gauge of 200 doubled 64 rows of a file in that way.
+`known_issue_a_logged_message_whose_slot_is_gone_at_a_start_is_stored_again` shows it.

@@ -46,6 +46,7 @@ The new list named nothing. That alarm is needless for a file, which gives the r
 
 A second reader killed 100 gauges at a random sync up to six times each, with and without a link, and with power cuts that tore what was not synced. Sixteen also had files of entries cut, emptied or removed.
 No noted number got a second reading, no row was doubled, and there was a gap at least as long as what was missing. None of the other 84 lost a row or said that any was gone, and the 36 with no power cut had no gap.
+With a second seed all that held but for one gauge, whose file was removed after a part of its pending read was logged. That part was doubled, which is [O16](bug-o16-failed-read-doubles-messages.md#what-is-left).
 
 ## What it cost
 

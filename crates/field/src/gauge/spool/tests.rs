@@ -374,6 +374,21 @@ fn known_issue_a_message_whose_slot_cannot_be_read_at_a_start_is_stored_again() 
 }
 
 #[test]
+#[should_panic(expected = "its repeat would be logged too")]
+fn known_issue_a_logged_message_whose_slot_is_gone_at_a_start_is_stored_again() {
+    let folder = tempdir().unwrap();
+    let (mut spool, mut marked) = (open(&folder), Changes::default());
+    let origin = Origin { key: Key::Packet(1), digest: 0, is_repeat: true };
+    marked.mark(origin, &[0], &entries(1..=1));
+    spool.append_marked(&entries(1..=1), marked).unwrap();
+    spool.settle(1);
+    spool.note_progress().and_then(|()| fs::remove_file(spool.segments.path(1))).unwrap();
+    drop(spool);
+    let missing = open(&folder).missing(&Changes::default(), Some(origin), 1);
+    assert!(missing.is_empty(), "its repeat would be logged too");
+}
+
+#[test]
 fn a_note_in_a_bad_sector_counts_as_none() {
     let folder = tempdir().unwrap();
     open(&folder).append(&entries(1..=2)).unwrap();
