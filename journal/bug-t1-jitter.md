@@ -1,6 +1,6 @@
 # T1. Jitter was taken for a queue, and waits grew without end
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -24,8 +24,24 @@ A survey sends each probe twice. The copies leave together, so the gap between t
 That left two faults, since only surveys measured the gaps. A cut that was made on a few small gaps was never taken back. And jitter that had ended was never forgotten, so it hid true queues for good.
 So an ordinary probe now goes twice too, if the last one waited, and for 4 s after a cut. When the jitter comes to explain a cut, the node learns its rate anew.
 
+That still left a node's first seconds. With 300 ms of jitter and a fifth lost, a trace showed an idle node cut to 16 kB/s on one or two gaps that were short by chance.
+So a node now sends every probe twice until it has seven gaps for most of its panel, unless it rests and has measured none. Until then a gap counts up to four times as much, and a cut is followed by a probe every 50 ms.
+
+| [`first-jitter`](../scenarios/first-jitter.toml) with 300 ms of jitter and a fifth lost, simulated | Seeds over 3 s | Worst p99 |
+|---|--:|--:|
+| Without this | 6 of 32, and later 5 of 24 | 7.3 s |
+| Tried: no cut unless the node had sent enough to queue on the slowest link | 4 of 32 | 4.5 s |
+| Tried: the wider margin alone | 1 of 48 | 3.5 s |
+| Tried: the margin, and copies only after a first gap | 3 of 127 | 6.6 s |
+| Tried: all three rules, with the gaps of all peers summed | 0 of 127 | 1.9 s |
+| **Now** | 0 of 127 | 1.7 s in 64 seeds of a near form |
+
+Three real runs had a p99 of 1.3 to 1.6 s, and three of `ad12451` beside them 1.3 to 1.9 s. So they show no harm, but none met the bug.
+
 ## The test
 
+`jitter_that_is_yet_to_be_measured_is_no_queue` runs those 127 seeds. It was an expected failure, with the same assertion and seeds.
+`short_first_gaps_let_no_jitter_pass_for_a_queue_though_liars_repeat_their_replies` guards the margin and the count. There are also
 `jitter_is_not_taken_for_a_queue` in the simulator, and `jitter_that_shows_only_after_a_cut_takes_it_back` and `jitter_that_has_ended_does_not_hide_a_queue_for_good` in `sync/probe.rs`.
 `mutants/timing.toml` takes out each part.
 
@@ -41,15 +57,20 @@ A second reader ran four and seven nodes on 0.5 and 1 Mbit/s, with up to 80 ms o
 On links that are all but full, [both collapse in some seeds](bug-t8-backlogs-on-thin-links.md). At 385 readings a second, 8 seeds of 32 missed now, and 7 before; at 402, 18 of 50 in both. At 410, **42 of 76 missed now, and 30 before**,
 and 36 with the taking back of cuts switched off. Chance gives such a difference about one time in twenty, but 120 further seeds bore it out. [The collapse has since been traced](bug-t8-backlogs-on-thin-links.md), and 23 of those seeds now miss, against 58 at `01c2cc0`.
 
+A second reader found, by reading, that one liar could switch off the rules for a node's start. The gaps of all peers were summed, and a liar can repeat a reply at will. They are now counted for each peer, and the median counts.
+As with the jitter itself, liars set it only where they are most of a panel. That reader ran a near form, which took the median of however small a panel.
+
+| Simulated: seeds over 3 s; median p99; worst p99 | Without the rules for a start | With them |
+|---|--:|--:|
+| The harsher `first-jitter`, with a `false-jitter` liar | not measured | 0 of 64; 1.3 s; 1.9 s |
+| `satellite-three` | 6 of 24; 2.9 s; 3.8 s | 5 of 24; 2.8 s; 3.6 s |
+| `hamlet` with 400 gauges and a fifth lost | 36 of 72; 3.1 s; 8.8 s | 39 of 72; 3.0 s; 15 s |
+| A start with 300 readings a second on 1 Mbit/s, 100 ms of jitter and 15% lost | 0 of 24; 1.8 s; 2.1 s | 0 of 24; 1.8 s; 2.6 s |
+
+The misses are alike, but the worst seeds on full links are slower. That may be chance, since `ad12451` took up to 17 s on that `hamlet`, or the wider margin may hide a queue for longer.
+The unit tests of `sync/probe.rs` now begin with a node that has measured its gaps. Their margin is then two, as it was, so they are as strict.
+
 ## What it cost
 
 A node with a full or jittery link sends up to twice as many probes. On `hamlet` its bytes stayed at 64 kB/s.
-
-## What is left
-
-A false cut in a node's first seconds, before it has measured the jitter, can still cost a change of author. Of 100 simulated runs of 6 s, one missed, at 3.4 s. With only the first half of the fix six did, at up to 9 s.
-The expected failure is [`first-jitter`](../scenarios/known-issues/first-jitter.toml).
-
-With 300 ms of jitter and a fifth lost, a trace showed an idle node cut to 16 kB/s on one or two gaps that were short by chance. In a trial, a node sent every probe twice until it had seven gaps for each peer, counted a gap up to four times as much until then,
-and probed every 50 ms after a cut. None of 127 seeds then missed, against 6 of 32. But it was part of [a set of rules](bug-t8-backlogs-on-thin-links.md#what-else-was-tried) that made `satellite-three` worse, and was not kept.
-A rule that a node cuts only if it has sent enough to queue on the slowest link left 4 of 32.
+So does every node until it has its seven gaps, which takes 4 s or more among four nodes, and 20 s or more with a full panel of 15. Meanwhile a true queue must be longer to be seen through jitter.

@@ -31,7 +31,8 @@ No test now has more than 127 seeds. Those whose files seldom miss make them har
 | `rising-hamlet` | 1 of 18 | 280 gauges | 4 of 7 |
 | `flapping` | 1 of 31 | 0.5 Mbit/s for the two nodes | 7 of 7 |
 
-So these tests no longer show the rare miss of the file itself. `sim/tests/long_paths.rs` guards what was gained on each of those files but `first-jitter`, and on `satellite-three`.
+The test of `first-jitter` has since become [an ordinary one](bug-t1-jitter.md).
+These tests no longer show the rare miss of the file itself. `sim/tests/long_paths.rs` guards what was gained on each of those files but `first-jitter`, and on `satellite-three`.
 Its tests of `deadly-squall` and `end-of-a-storm` took the median of five seeds. With one seed in six over the limit, that fails once in thirty times that the seeds are dealt anew, so they now take eleven.
 
 ## A reading of the harsher tests

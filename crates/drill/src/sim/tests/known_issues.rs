@@ -66,11 +66,8 @@ fn a_fork_does_not_pass_for_a_late_reading() {
 }
 
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_jitter_that_is_yet_to_be_measured_is_no_queue() {
-    assert_timely_if("known-issues/first-jitter", |it| {
-        (it.network.loss, it.network.jitter_ms) = (0.2, 300.0)
-    });
+fn jitter_that_is_yet_to_be_measured_is_no_queue() {
+    assert_timely_if("first-jitter", |it| (it.network.loss, it.network.jitter_ms) = (0.2, 300.0));
 }
 
 #[test]
