@@ -65,7 +65,8 @@ A second reader then simulated the other three rules, each by itself, beside the
 | T1's, with the gaps counted for each peer, since a liar could raise their sum | 39 of 72, against 36 | 5 of 24, against 6 | The harsher `first-jitter` missed in none of 64, against 5 of 24 |
 | T16's | 11 of 24, as without | 6 of 24, as without | None, so no liar was aimed at it |
 
-T16's rules cure no seed, and were dropped. T1's were kept. The rule on copies is a gain, but was not kept, since the swarms and the simulator's tests had not been run on it.
+T16's rules cure no seed, and were dropped. T1's were kept, and so was the rule on copies, which `no_copies_are_sent_for_some_seconds_after_shards_have_queued` guards.
+For 4 s after a queue, a lost first hop now costs everyone the shard. The rule has no real run of its own.
 
 Six more trials failed. Most ran on near forms of that set.
 

@@ -19,9 +19,13 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     let layout = cx.schedule.layout(slot.round);
     // With one group, one lost datagram costs everyone the shard, so it goes twice if that takes under half a hop.
     // That holds on clean links too, since the first vertices that meet a loss are sent before anyone has seen it.
+    // On a full link the queues lengthen the round trip, and the copies would lengthen the queues.
+    // Shards also wait while a quick link's rate is being learned, and that link has room for copies.
+    let is_full = cx.outbox.is_full() && !cx.congestion.has_headroom();
     let quick_bytes = cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0;
-    let is_doubled =
-        layout.groups().len() == 1 && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
+    let is_doubled = layout.groups().len() == 1
+        && !is_full
+        && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
     for index in 0..shape.total {
         let groups = layout.groups().choose_multiple(&mut cx.rng, FIRST_RELAYS);
         let relays =
@@ -133,9 +137,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_small_vertex_leaves_twice_in_a_valley_of_one_group_though_nothing_has_been_lost() {
-        let mut cx = Context { lossy: false, ..Context::first_of_seven(Time::ZERO) };
+    /// Launches an empty vertex, and returns its shards.
+    fn launch_small(cx: &mut Context) -> usize {
         let params = cx.params;
         let seat = Seat { slot: Slot { round: 1, lane: 0 }, term: 0, author: cx.me };
         let body = Body {
@@ -144,10 +147,41 @@ mod tests {
             is_full: false,
         };
         let (vertex, coded) = Vertex::build(seat, body, 1.0, &params, &*cx.keys);
+        launch(cx, &Assembly::whole(&vertex, Some(coded), Time::ZERO));
+        vertex.header().shape.total.into()
+    }
 
-        launch(&mut cx, &Assembly::whole(&vertex, Some(coded), Time::ZERO));
+    fn flush(cx: &mut Context) -> usize {
         let mut sent = Datagrams(0);
         cx.outbox.flush(cx.now, Time::ZERO, &mut cx.congestion, &mut sent);
-        assert_eq!(sent.0, 2 * usize::from(vertex.header().shape.total));
+        sent.0
+    }
+
+    #[test]
+    fn a_small_vertex_leaves_twice_in_a_valley_of_one_group_though_nothing_has_been_lost() {
+        let mut cx = Context { lossy: false, ..Context::first_of_seven(Time::ZERO) };
+        let shards = launch_small(&mut cx);
+        assert_eq!(flush(&mut cx), 2 * shards);
+    }
+
+    /// A queue lengthened the round trip, so ever larger vertices went twice, and lengthened the queue.
+    #[test]
+    fn no_copies_are_sent_for_some_seconds_after_shards_have_queued() {
+        let mut cx = Context::first_of_seven(Time::ZERO);
+        cx.timers.measured(NodeId(1), Time::from_millis(300), Time::MAX, cx.now);
+        cx.congestion.on_sent(12_500, cx.now);
+        cx.now += Time::from_millis(1);
+        cx.congestion.on_queue(cx.now, Time::from_millis(100), cx.now);
+        cx.now += Time::from_secs(1);
+        let mut sent_after = |vertices: usize, ms: u64| {
+            (0..vertices).for_each(|_| _ = launch_small(&mut cx));
+            for _ in 0..ms {
+                flush(&mut cx);
+                cx.now += Time::from_millis(1);
+            }
+            let shards = launch_small(&mut cx);
+            flush(&mut cx) > shards
+        };
+        assert_eq!([sent_after(0, 0), sent_after(15, 2000), sent_after(0, 4000)], [true, false, true]);
     }
 }

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use tidewatch_proof::{NodeId, Round};
 
 use crate::peers::congestion::Congestion;
-use crate::tuning::{DATAGRAM_EXPIRY, HISTORY_SHARE, LINK_QUEUE_MAX, REPLIES_MAX};
+use crate::tuning::{
+    DATAGRAM_EXPIRY, FULL_FOR, FULL_SHARD_DELAY, HISTORY_SHARE, LINK_QUEUE_MAX, REPLIES_MAX,
+};
 use crate::wire::message::Message;
 use crate::{PAYLOAD_BYTES_MAX, Time, Wire};
 
@@ -32,6 +34,7 @@ pub(crate) struct Outbox {
     flushed_at: Time,
     is_backlogged: bool,
     shard_delay: Time,
+    full_until: Time,
     /// From when history has had less than its part of the link.
     history_at: Time,
 }
@@ -63,6 +66,7 @@ impl Outbox {
             flushed_at: now,
             is_backlogged: false,
             shard_delay: Time::ZERO,
+            full_until: Time::ZERO,
             history_at: now,
         }
     }
@@ -132,6 +136,11 @@ impl Outbox {
         self.shard_delay
     }
 
+    /// Whether a shard has had to wait long in the last seconds. The queue may well be empty between two rounds.
+    pub(crate) fn is_full(&self) -> bool {
+        self.flushed_at < self.full_until
+    }
+
     /// Whether offers are waiting for the link.
     pub(crate) fn is_offering(&self) -> bool {
         !self.offers.is_empty()
@@ -194,6 +203,9 @@ impl Outbox {
         let waited = oldest.map_or(Time::ZERO, |at| now.saturating_sub(at).min(DATAGRAM_EXPIRY));
         self.shard_delay =
             self.shard_delay.saturating_sub(now.saturating_sub(self.flushed_at) / 4).max(waited);
+        if waited >= FULL_SHARD_DELAY {
+            self.full_until = now + FULL_FOR;
+        }
     }
 }
 
