@@ -60,4 +60,10 @@ Four of 24 seeds still missed, at up to 4.6 s. In each, one node of the bare quo
 With the first alone, 1 of 17 seeds missed, at 10.9 s. With all but the node's own pauses, 1 of 500 did, at 3.3 s. Now none of 500 does, and the worst takes 2.0 s.
 It was not run on real nodes. The expected failure is now the ordinary test `an_author_that_dies_as_a_storm_ends_is_replaced_in_time`, with its 127 seeds, and `only_a_lasting_delay_lengthens_the_waits_for_a_peer` tests the second cause.
 
-By reading, an author that dies in the instant when only part of its vertex has left, too little for anyone to rebuild it, still gets the doubled waits. No seed has shown that.
+## The fourth fix
+
+A second reader **broke it with an author that dies in the middle of a vertex.** Once one shard had come, nobody hailed the author. A puppet whose waits were fully doubled voted to dismiss it only after 10 s.
+Such an author is now hailed too, and if it answers nothing it gets the undoubled vertex timeout. An author that answers keeps the doubled one, and such an author is not hailed while the waits are undoubled.
+The test is `an_author_that_dies_in_the_middle_of_a_vertex_does_not_get_the_doubled_waits`, which fails without the fix. No whole valley has shown the case.
+
+The waits stay doubled, for up to 40 s after a storm, wherever probes cannot show that they are needless: for an author that answers and sends no vertex, for echoes that split in the middle of a term, and in valleys of over 128 nodes, which hail nobody.
