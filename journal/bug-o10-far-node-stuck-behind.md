@@ -49,12 +49,21 @@ The first case, `far -nodes 7 -gauges 100 -seed 23`, was run once more, with a d
 The first fix left two ways to stand still, and both were reproduced with the fetch alone.
 
 - **Every peer could be in a backoff at once.** The doublings that peers earn while the path is taken for a short one stay. One refusal each, at the true retry, then left the node with nobody to ask for 64 retries, or 49 s.
-  A backoff now only chooses among peers: while all are in one, each is still asked for a piece every 2 s, and one that serves it is free again. So backoffs cannot stop a fetch for longer than that, however they came about.
+  A backoff now only chooses among peers: while all are in a long one, each is still asked for a piece every 2 s, and one that serves it is free again. So backoffs cannot stop a fetch for longer than that, however they came about.
 - **A new target freed every piece that had not begun,** every 2 s. An answer on its way was then dropped, and a silent peer, which times out after 3 s on such a path, was never blamed.
   A request now stands for two retries, and a peer that has sent nothing by then has failed.
 
 The tests are `a_fetch_does_not_stand_still_while_all_its_peers_are_left_alone` and `a_new_target_waits_for_an_answer_that_is_on_its_way_and_blames_a_silent_peer`, and `mutants/timing.toml` takes out each part.
 A node that nobody serves now sends each peer a request every 2 s. Liars gain no turn while any peer is free.
+
+A second reader **broke the second fix in three ways,** with the fetch alone. Each has a test that fails without its mend.
+
+- **Liars got a piece whenever every correct peer had just been busy,** since a backoff of one retry counted too, and a liar can hold a piece for twelve. A backoff that ends within 2 s is now waited out (`a_piece_waits_for_busy_peers_and_does_not_go_back_to_liars`).
+  If every correct peer is in a longer one, liars still get their turn. Nothing tells them from correct peers whose answers were lost.
+- **A piece could keep an old target** while some peer was being asked for it at every change. It now follows the target once it is free (`a_piece_that_is_declined_moves_to_the_new_target`).
+- **A new target blamed a peer after two guessed retries,** though [it has 2 s until a round trip is known](bug-t15-slow-regrouping.md) (`a_new_target_blames_no_peer_by_a_guess_of_the_round_trip`).
+
+That reader also planted `a-peer-that-served-once-is-preferred-for-good` by hand, and its test failed.
 
 The real run's logs do not say whom the node asked, so which of the three causes it had cannot be known. No whole valley, simulated or real, has stood still for 20 s again. The first case was run once more with these fixes, and passed.
 The dismissals that followed each other in such valleys are [mended under T2](bug-t2-far-nodes.md#the-third-fix).
