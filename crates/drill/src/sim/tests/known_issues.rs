@@ -113,6 +113,12 @@ fn known_issue_authors_that_die_soon_after_two_pauses_are_replaced_in_time() {
 
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
+fn known_issue_authors_that_keep_pausing_beside_a_liar_serve_readings_in_time() {
+    assert_timely("pauses-beside-an-ouster", SOMETIMES);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
 fn known_issue_an_ambush_delays_no_reading() {
     assert_timely("small-ambush", OFTEN);
 }
