@@ -80,7 +80,7 @@ The test is `far_nodes_keep_up_with_a_valley_that_seals_many_rounds_in_their_rou
 To have a far author resign was tried, and made all three valleys worse, since that is one more change of author.
 
 A second reader found that **the kept rounds tripled the processor time** of a simulated valley of seven with quick rounds, from 1.4 to 4.2 s. Every step weighed them all, and every new certificate shed them all again.
-They are now weighed once for each seal, and shed once. That took a debug build from 6.4 to about 3.8 s with the same latencies. It was measured with a profiler, and has no test.
+They are now weighed once for each seal, and shed once. That took a debug build from 6.4 to about 3.8 s with the same latencies. It was measured with a profiler. The two tests in `machine/shed.rs` hold the node to both.
 By reading, the 512 KiB count only whole vertices, so liars can add parts of vertices, but no more than reach the node in about 3 s.
 A third reader ran seven scenarios, three of them with liars, in three seeds each, with and without that saving. Their latencies and bytes were the same.
 

@@ -35,6 +35,11 @@ fn params(lanes: u8, rounds: Round) -> Params {
     Params { network: [0; 32], epoch: 0, nodes: CORRECT + 1, sensors, lanes, pace_ms: 500 }
 }
 
+/// A node of such a valley with one lane, just started.
+pub(super) fn new_machine() -> super::Machine {
+    node::Node::new(params(1, 1), NodeId(0)).machine
+}
+
 /// The sensor that only this slot carries, so that a log shows which slots it has kept.
 fn sensor(params: &Params, slot: Slot) -> SensorId {
     SensorId((slot.round as u32 - 1) * u32::from(params.lanes) + u32::from(slot.lane))
