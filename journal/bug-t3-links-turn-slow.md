@@ -84,11 +84,12 @@ At `649fc52`, seed 5 of `a_bare_quorum_resumes_after_a_storm_at_the_limit_on_rou
 In both, a node that had missed a ticket echoed a vertex of its own in the middle of a term, so the bare quorum had to time out. But the first seals after the storm had all waited it out, and **two of them were taken for overwork**,
 which made the timeouts about four times as long. The nodes timed out only when those samples expired, 4 s after the last seal. That rule is older than the third fix.
 
-Of the seals that have waited out one outage, only the first now counts that wait. With that change alone, at those commits, the two seeds take 3.4 and 2.7 s. The test is `seals_that_waited_out_one_outage_do_not_lengthen_the_waits`.
+Of the seals that have waited out one outage, only the first now counts that wait. With that change alone, at those commits, the two seeds take 3.4 and 2.7 s, and the slowest of the 300 takes 2.8 s. The test is `seals_that_waited_out_one_outage_do_not_lengthen_the_waits`.
 A liar gains nothing, since 4 s without a seal had already cleared the samples. To halve the wait of any lane in which a peer has echoed otherwise took the second seed only to 3.9 s, and was not kept, since a liar could bring it about.
 
 That reader also ran honest valleys with a fifth lost, in which one author paused and two died, beside `ad12451`: six seeds of 100 nodes, two of 300 and one of 1,000, for 6 s each. Neither program dismissed more than those three authors, and the p99 was the same, at 0.45 to 0.63 s.
 At `56bc283`, `far-ouster` missed in 5 of 48 seeds and `late` liars in 32 of 48, which is no more often than before the third fix. `flood-at-once` missed in 4 of 16 with the first vertices' extra parity and in 2 without, with worst cases of 4.0 and 3.8 s. That is too few seeds to tell them apart.
+With the quick answer to a rival and the sign of a split both switched off, 16 seeds each of `equivocate`, `twin` and `small-sniper` missed 1, 3 and 0 times, against 1, 4 and 0.
 `poor-ticket-shown-too-late` and `ticket-shown-early` were planted by hand, and their tests failed. No liar was written that shows a poor ticket early to find the winner.
 ## What is left
 
