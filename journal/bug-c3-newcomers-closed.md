@@ -43,3 +43,6 @@ A gauge that is new to the node since its start, or has a new address, is still 
 
 No order of closing can help it. Let more addresses than there are places each open a connection and send the same first bytes. The node must close one. In one history that one was the gauge, and in another a stranger, and its input is the same.
 It errs on the safe side: nothing is confirmed, and the gauge keeps its reading and asks another node. To have the kernel hold connections until their first byte would pass the test, and was not built, since an attacker need only send one.
+
+[The tags of CoAP](bug-n31-rogue-behind-a-nat.md#the-fix) were weighed for this too. In a request they would come too late, since the connection is closed before its first bytes arrive.
+A gauge would have to send one by UDP before it connects, so that its address is expected. That needs a CoAP port on the node and a second transport in each HTTP client, and was not built.

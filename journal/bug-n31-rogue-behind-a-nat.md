@@ -17,10 +17,15 @@ It is spent only when the address's is gone, and by that port alone. The port al
 
 So a rogue that passes for one sensor takes nothing from the others. What it can make the node do grows only with the new entries that it is the first to bring, and by one a second for each such sensor.
 
+A gauge that is new to the node shows its key with a [tag](../docs/coap.md#what-junk-costs). A crowded node offers an X25519 key with its challenge, and the gauge repeats a hash of their shared secret and the Echo value, in place of that value.
+The node works out each sensor's secret once, so a false tag costs it two hashes and needs no allowance. A true one brings earnings and places of the sensor's own. They are tried after the known port's, and take nothing from any other sender.
+The gauge needs no further round trip, no further byte in a request, and no RAM.
+
 ## The test
 
 In `crates/node/tests/api/coap.rs`: `a_rogue_behind_a_nat_leaves_room_for_a_neighbour_that_has_sent_a_new_reading`, and two that were expected failures, whose names end in `a_known_neighbour` and `a_known_neighbours_old_receipt`.
 `a_copy_of_a_waiting_entry_neither_takes_a_gauges_earnings_nor_adds_to_them` and `a_gauge_stays_known_though_a_copy_of_its_entry_is_answered_first` try to take the gauge's place.
+For tags there are `a_rogue_behind_a_nat_leaves_room_for_a_new_neighbour_with_a_tag`, `a_tag_holds_for_one_sensor_and_one_port`, `a_stolen_key_gains_no_allowance_by_tags_from_ever_new_ports` and `the_firmware_gets_past_a_rogue_behind_its_nat`.
 
 ## Attempts to break it
 
@@ -38,12 +43,20 @@ The earned allowance mends both. By reading, its first form could be stolen: a g
 A later reader did so, with four real nodes and `gauge.c` at two readings a second on one of them. The rogue sent about 950 forgeries a second of the gauge's next entry for 15 s, and in a second run also copies of its newest true ones.
 Nine in ten of the rogue's requests were refused, and the gauge had all 30 readings saved within 0.03 s each time. The two tests that were expected failures are unchanged but for their names.
 
+Two other cures for a new gauge were dropped on paper. A signature of the Echo value costs as much to check as an entry, so a rogue would forge those instead. An allowance for each port fails where a rogue can go through all of a NAT's ports, or has a /64.
+
+Tags were run by their author on four real nodes, with `gauge.c` new to its only node and a rogue that sent thousands of forgeries a second from the same address. Without tags, none of four gauges had its reading saved within 6 s.
+With tags, all four had within 0.05 s. One of them had lost its spool, and so also asked for its last entry. No crowd of addresses was run on real nodes, and no second reader has tried the tags.
+
 ## What it cost
 
 The node keeps an address and three numbers for each sensor. A rogue that brought every sensor's entries first could cause nine times their work.
+Tags add as much again for each sensor, and a secret of 32 bytes. A crowded node's challenge is 35 bytes longer, and the gauge answers it with one X25519 multiplication, whose code takes 1.4 kB of flash. That uses the scalar of the signing key, as the nodes' links do. A stolen key gains 1,024 entries once, and then one a second and eight for each new one.
 
 ## What is left
 
-A gauge that is new to the node, or whose port has changed, still shares the rogue's allowance until one of its new readings gets through. So does one whose entries the rogue overhears and delivers sooner.
-Its request differs from a forgery only in whether the signature holds, so a node that checks a bounded number cannot be sure to check that one. It would take a key that the gauge shares with the node, for a tag that is cheap to check.
-`known_issue_a_rogue_behind_a_nat_leaves_room_for_its_neighbours` shows it.
+A client that sends no tag, as plain CoAP clients and older firmware do, still shares the rogue's allowance until one of its new readings gets through.
+Its request differs from a forgery only in whether the signature holds, so a node that checks a bounded number cannot be sure to check that one. `known_issue_a_rogue_behind_a_nat_leaves_room_for_its_neighbours` shows it.
+
+A gauge knows its nodes only by their places in its list, so a tag does not name the node. A lying node that the gauge asks can pass another node's challenge off as its own, and spend the sensor's tagged earnings there.
+The gauge is then served as one without a tag. That was found by reading. The firmware also tags only for its present node, and not for hedges and copies.

@@ -14,11 +14,12 @@ Each such request waited at least 1 s for the disk, in the table of open request
 
 Requests for receipts that only the disk has have places of their own, so they leave room for new readings. Addresses share 256, may have four each up to 512, and one each up to 1,024.
 A gauge that is [known to the node](bug-n31-rogue-behind-a-nat.md) has places of its sensor's, of which one is always free. At first there were only the 512, which 65 addresses could fill for everybody.
+A gauge that is new to the node gets such places by its [tag](bug-n31-rogue-behind-a-nat.md#the-fix), which takes its key.
 
 ## The test
 
 `requests_for_old_receipts_leave_room_for_other_addresses` and `addresses_that_ask_for_old_receipts_one_after_the_other_leave_room_too`, in `crates/node/tests/api/coap.rs`. Both fail without the limit.
-`a_hundred_addresses_leave_room_for_a_gauges_old_receipt` was an expected failure, and `no_number_of_addresses_keeps_a_known_gauge_from_an_old_receipt` has 3,000 addresses.
+`a_hundred_addresses_leave_room_for_a_gauges_old_receipt` was an expected failure, and `no_number_of_addresses_keeps_a_known_gauge_from_an_old_receipt` has 3,000 addresses. So has `no_number_of_addresses_keeps_a_new_gauge_with_a_tag_from_an_old_receipt`.
 In the first reproduction, on real nodes, all 100 gauges now get their receipts beside one, two and four hostile addresses.
 
 ## Attempts to break it
@@ -33,11 +34,11 @@ A later reader found the test with a hundred addresses unchanged but for its nam
 ## What it cost
 
 Gauges behind one NAT get at most 256 old receipts at once from a node, and further ones must try another. They meet that limit if hundreds collect an interval's receipts at the same time. Known gauges have more.
-Up to 1,536 requests, and one for each sensor, can now wait for the disk beside those that wait for a seal.
+Up to 1,536 requests, and two for each sensor, can now wait for the disk beside those that wait for a seal.
 
 ## What is left
 
-With about 600 addresses a stranger fills all places but the known gauges'. A gauge that has brought the node no new reading then gets no old receipt from it.
+With about 600 addresses a stranger fills all places but the known and tagged gauges'. A client that sends no tag, and has brought the node no new reading, then gets no old receipt from it.
 Its request is byte for byte what a stranger can copy from the log, so no rule can prefer it. `known_issue_a_thousand_addresses_leave_room_for_an_unknown_gauges_old_receipt` shows it.
-A gauge could sign the node's Echo value, which no stranger can. That was not built. The firmware's next new reading goes along with its request, and makes it known, so it waits only for that.
+Older firmware's next new reading goes along with its request, and makes it known, so it waits only for that.
 Addresses take turns at the disk, so a crowd also slows a known gauge's receipts. That was not measured.

@@ -61,6 +61,11 @@ impl Key {
         Some(self.point()?.mul_clamped(secret).to_montgomery().0)
     }
 
+    /// The X25519 public key of a secret scalar.
+    pub fn public_for_agreement(secret: [u8; 32]) -> [u8; 32] {
+        EdwardsPoint::mul_base_clamped(secret).to_montgomery().0
+    }
+
     fn point(&self) -> Option<EdwardsPoint> {
         self.point
             .get_or_init(|| CompressedEdwardsY(self.bytes).decompress().map(Box::new))

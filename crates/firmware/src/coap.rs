@@ -21,6 +21,8 @@ const ECHO: u8 = 252;
 const PATIENCE: u16 = 65_000;
 /// Says that other nodes have been given the entries, so that one whose log lags may refuse them. It is elective too.
 const SPARE: u16 = 65_002;
+/// With it, a crowded node gives the key under which a gauge can tag its Echo value.
+const TAG_KEY: u16 = 65_004;
 const PAYLOAD_MARKER: u8 = 0xff;
 /// The header, a token, four options and the payload's marker.
 const HEAD_BYTES_MAX: usize = 4 + 2 + 9 + 2 + 10 + 3 + 1;
@@ -53,6 +55,7 @@ pub(crate) struct Response<'a> {
     pub(crate) id: u16,
     pub(crate) token: Option<u16>,
     pub(crate) echo: Option<Echo>,
+    pub(crate) tag_key: Option<&'a [u8; 32]>,
     pub(crate) answer: Answer<'a>,
 }
 
@@ -122,13 +125,15 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
         [] => None,
         token => Some(u16::from_le_bytes(token.try_into().ok()?)),
     };
-    let (mut option, mut echo) = (0, None);
+    let (mut option, mut echo, mut tag_key) = (0, None, None);
     while let Some(&head) = rest.split_off_first().filter(|&&head| head != PAYLOAD_MARKER) {
         option = extended(head >> 4, &mut rest)?.checked_add(option)?;
         let length = extended(head & 15, &mut rest)?;
         let value = rest.split_off(..length)?;
         if option == usize::from(ECHO) {
             echo = value.try_into().ok();
+        } else if option == usize::from(TAG_KEY) {
+            tag_key = value.try_into().ok();
         }
     }
     let answer = match (code, rest) {
@@ -147,7 +152,7 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
         _ if CLIENT_ERRORS.contains(&code) => Answer::Rejected,
         _ => Answer::Unavailable,
     };
-    Some(Response { id: u16::from_be_bytes([high, low]), token, echo, answer })
+    Some(Response { id: u16::from_be_bytes([high, low]), token, echo, tag_key, answer })
 }
 
 /// The sensor's last number in the log, if that is what the payload holds.

@@ -2,12 +2,14 @@
 
 use bls12_381::hash_to_curve::{ExpandMsgXmd, HashToCurve};
 use bls12_381::{G1Affine, G1Projective, G2Affine, G2Projective, pairing};
+use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::{Signer, SigningKey};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 
 use crate::Entry;
 
 const ENTRY_TAG: &[u8] = b"\x11tidewatch/1/entry";
+const ECHO_TAG: &[u8] = b"\x10tidewatch/1/echo";
 const SEAL_TAG: &[u8] = b"\x10tidewatch/1/seal";
 const SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -21,6 +23,11 @@ pub trait Keys {
 
     /// Whether a quorum of the valley's nodes signed this.
     fn verify(&self, seal: &Seal) -> bool;
+
+    /// The sensor's tag of an Echo value, under a crowded node's X25519 key. Without it the gauge is one of the crowd.
+    fn tag(&self, _node_key: &[u8; 32], _echo: [u8; 8]) -> Option<[u8; 8]> {
+        None
+    }
 }
 
 /// A head of the log, and who is said to have signed it.
@@ -92,6 +99,12 @@ impl Keys for SoftwareKeys<'_> {
     fn sign(&self, payload: &[u8]) -> [u8; 64] {
         // The tag and the network are shorter than a signature, so the message fits in an entry's room.
         self.key.sign(Entry::of(&[ENTRY_TAG, &self.valley.network, payload]).bytes()).to_bytes()
+    }
+
+    fn tag(&self, node_key: &[u8; 32], echo: [u8; 8]) -> Option<[u8; 8]> {
+        let shared = MontgomeryPoint(*node_key).mul_clamped(self.key.to_scalar_bytes());
+        let hash = Sha256::new().chain_update(ECHO_TAG).chain_update(shared.0).chain_update(echo).finalize();
+        hash.first_chunk().copied()
     }
 
     fn verify(&self, seal: &Seal) -> bool {

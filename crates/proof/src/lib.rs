@@ -20,6 +20,7 @@ mod roster_file;
 mod seal;
 pub mod secret_file;
 mod signers;
+mod tagger;
 mod valley;
 
 pub use bls::VoteSignature;
@@ -33,4 +34,5 @@ pub use roster::Roster;
 pub use roster_file::{NodeRecord, RosterFile, SensorRecord};
 pub use seal::{Head, Receipt, Seal};
 pub use signers::Signers;
+pub use tagger::Tagger;
 pub use valley::Valley;

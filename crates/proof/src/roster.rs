@@ -158,6 +158,10 @@ impl Roster {
         claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)
     }
 
+    pub(crate) fn sensor_key(&self, id: SensorId) -> Option<&ed25519::Key> {
+        self.sensor_keys.get(id.index())
+    }
+
     pub(crate) fn node_key(&self, id: NodeId) -> Option<&ed25519::Key> {
         self.node_keys.get(id.index())
     }

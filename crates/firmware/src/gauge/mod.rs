@@ -405,7 +405,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
 
     /// Takes the present node's answer.
     fn take(&mut self, now: Duration, response: Response) -> Result<(), BadAnswer> {
-        let Response { id, token, echo, answer } = response;
+        let Response { id, token, echo, tag_key, answer } = response;
         let ask = self.session.collector.with_id(id);
         let request = self.request.clone().filter(|_| id == self.id);
         // A repeat takes newer readings along. The receipt that an earlier try asked for is still of use.
@@ -417,7 +417,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         if ask.is_none() && request.is_none() && !(number.is_some() && matches!(answer, Answer::Proof(..))) {
             return Ok(());
         }
-        self.session.echo = echo.or(self.session.echo);
+        let tag = tag_key.zip(echo).and_then(|(key, echo)| self.keys.tag(key, echo));
+        self.session.echo = tag.or(echo).or(self.session.echo);
         match (answer, request) {
             (Answer::Proof(logged, proof), _) => match (ask, number) {
                 (Some(Ask { question: Question::LogsEnd, number, .. }), _) => {

@@ -6,12 +6,16 @@
 //! An address's allowance is spent before any signature is checked, so a rogue behind the same NAT can spend it all. But
 //! only a gauge, or somebody who overhears it, can be the first to bring its next entry. That makes the port *known* for
 //! the sensor, and earns it a small allowance that nobody else can spend.
+//!
+//! A gauge that is new to the node must get through the crowd once for that. So a node that has lately turned somebody away
+//! offers a key with each Echo value. A gauge that repeats its *tag* of the value, in place of the value, has shown its
+//! sensor's key for the price of a hash. It has a further allowance, which does not depend on who was first.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tidewatch_proof::SensorId;
+use tidewatch_proof::{SensorId, Tagger};
 
 use crate::http::client::address_of;
 
@@ -39,12 +43,28 @@ const EARNED_ENTRIES_MAX: u32 = 1024;
 
 pub(super) type Echo = [u8; 8];
 
+/// An Echo value, and the key for its tag if the node is crowded.
+pub(super) struct Offer {
+    pub(super) echo: Echo,
+    pub(super) tag_key: Option<[u8; 32]>,
+}
+
+/// How a sender has shown that it is a sensor's gauge. Each way has its own earnings, so that whoever passes by one takes
+/// nothing from the other.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Pass {
+    Known(SensorId),
+    Tagged(SensorId),
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Sender {
     pub(super) peer: SocketAddr,
     pub(super) is_proved: bool,
-    /// The sensor whose earnings pay for the request, if its address cannot.
-    pub(super) earner: Option<SensorId>,
+    /// Whether it has proved itself with the tag of the sensor that it speaks for.
+    pub(super) is_tagged: bool,
+    /// Whose earnings pay for the request, if its address cannot.
+    pub(super) earner: Option<Pass>,
     /// Whether its Echo value is in its last period.
     pub(super) needs_fresh_echo: bool,
 }
@@ -54,11 +74,14 @@ pub(super) struct Admission {
     /// For each allowance, the time until which it is spent, as in the generic cell rate algorithm.
     unproved: Duration,
     proved: Vec<Duration>,
-    /// At most one for each sensor in the roster.
-    known: HashMap<SensorId, Known>,
+    /// At most two for each sensor in the roster.
+    known: HashMap<Pass, Known>,
+    pub(super) tagger: Option<Tagger>,
+    /// When a proved sender was last turned away.
+    pub(super) crowded_at: Option<Duration>,
 }
 
-/// The port that was the first to bring a sensor's newest entry.
+/// The port that was the first to bring a sensor's newest entry, or the first to show its tag.
 struct Known {
     peer: SocketAddr,
     number: u64,
@@ -75,38 +98,80 @@ impl Admission {
             unproved: Duration::ZERO,
             proved: vec![Duration::ZERO; ALLOWANCES],
             known: HashMap::new(),
+            tagger: None,
+            crowded_at: None,
         }
     }
 
     /// The value with which `peer` can prove itself.
-    pub(super) fn echo(&self, now: Duration, peer: SocketAddr) -> Echo {
+    fn echo(&self, now: Duration, peer: SocketAddr) -> Echo {
         self.hash(period(now), peer)
     }
 
-    pub(super) fn identify(&self, now: Duration, peer: SocketAddr, echo: Option<Echo>) -> Sender {
-        let is_of = |period| {
-            echo.is_some_and(|echo| u64::from_le_bytes(echo) == u64::from_le_bytes(self.hash(period, peer)))
-        };
-        let is_fresh = is_of(period(now));
-        let needs_fresh_echo = !is_fresh && is_of(period(now) - 1);
-        Sender { peer, is_proved: is_fresh || needs_fresh_echo, earner: None, needs_fresh_echo }
+    /// A tag costs a gauge time and bytes, so the key is offered only for a period after a refusal.
+    pub(super) fn offer(&self, now: Duration, peer: SocketAddr) -> Offer {
+        let is_crowded = self.crowded_at.is_some_and(|at| now < at + ECHO_PERIOD);
+        Offer {
+            echo: self.echo(now, peer),
+            tag_key: self.tagger.as_ref().filter(|_| is_crowded).map(Tagger::public),
+        }
     }
 
-    pub(super) fn is_known(&self, sender: Sender, sensor: SensorId) -> bool {
-        sender.is_proved && self.known.get(&sensor).is_some_and(|known| known.peer == sender.peer)
+    pub(super) fn identify(&self, now: Duration, peer: SocketAddr, echo: Option<Echo>) -> Sender {
+        let is_of = |period| echo.is_some_and(|echo| is_same(echo, self.hash(period, peer)));
+        let is_fresh = is_of(period(now));
+        let needs_fresh_echo = !is_fresh && is_of(period(now) - 1);
+        Sender {
+            peer,
+            is_proved: is_fresh || needs_fresh_echo,
+            is_tagged: false,
+            earner: None,
+            needs_fresh_echo,
+        }
+    }
+
+    /// The sender, if `tag` is the sensor's of an Echo value that holds for `peer`.
+    pub(super) fn identify_tag(
+        &mut self,
+        now: Duration,
+        peer: SocketAddr,
+        tag: Echo,
+        sensor: SensorId,
+    ) -> Option<Sender> {
+        let echoes = [0, 1].map(|age| self.hash(period(now) - age, peer));
+        let tagger = self.tagger.as_mut().filter(|_| self.crowded_at.is_some())?;
+        let age =
+            echoes.iter().position(|&echo| tagger.tag(sensor, echo).is_some_and(|it| is_same(it, tag)))?;
+        // It starts with full savings, for a backlog. Its debts follow it from port to port.
+        let fresh = Known { peer, number: 0, arrival: 0, spent_until: now };
+        self.known.entry(Pass::Tagged(sensor)).or_insert(fresh);
+        Some(Sender { peer, is_proved: true, is_tagged: true, earner: None, needs_fresh_echo: age > 0 })
+    }
+
+    /// The ways in which the sender has shown that it is this sensor's gauge.
+    pub(super) fn passes(&self, sender: Sender, sensor: SensorId) -> [Option<Pass>; 2] {
+        let known =
+            self.known.get(&Pass::Known(sensor)).filter(|it| sender.is_proved && it.peer == sender.peer);
+        [known.map(|_| Pass::Known(sensor)), sender.is_tagged.then_some(Pass::Tagged(sensor))]
     }
 
     /// Notes true entries that the log lacked. Those that somebody has brought before earn nothing.
     pub(super) fn earn(
         &mut self,
         now: Duration,
-        peer: SocketAddr,
+        sender: Sender,
         sensor: SensorId,
         number: u64,
         arrival: u64,
     ) {
+        let tagged = self.known.get_mut(&Pass::Tagged(sensor));
+        if let Some(tagged) = tagged.filter(|it| sender.is_tagged && number > it.number) {
+            tagged.number = number;
+            tagged.spent_until = tagged.spent_until.saturating_sub(EARNING_PERIOD * EARNED_ENTRIES);
+        }
+        let peer = sender.peer;
         let fresh = Known { peer, number: 0, arrival, spent_until: earning_time(now) };
-        let known = self.known.entry(sensor).or_insert(fresh);
+        let known = self.known.entry(Pass::Known(sensor)).or_insert(fresh);
         if number > known.number || number == known.number && arrival < known.arrival {
             // What another port has overspent is not the newcomer's debt.
             let debt_max = if known.peer == peer { Duration::MAX } else { earning_time(now) };
@@ -117,7 +182,7 @@ impl Admission {
 
     /// Whether the sender's allowance has room, which these entries then take.
     pub(super) fn admit(&mut self, now: Duration, sender: Sender, entries: usize) -> bool {
-        let has_room = match sender.earner.and_then(|sensor| self.known.get(&sensor)) {
+        let has_room = match sender.earner.and_then(|pass| self.known.get(&pass)) {
             Some(known) => known.spent_until < earning_time(now),
             None => *self.allowance(sender).0 < now + BURST,
         };
@@ -142,9 +207,10 @@ impl Admission {
     }
 
     fn charge(&mut self, now: Duration, sender: Sender, entries: u32) {
-        if let Some(sensor) = sender.earner {
+        if let Some(pass) = sender.earner {
             // The time that has passed since the saving was full earns nothing.
-            let known = self.known.get_mut(&sensor).filter(|known| known.peer == sender.peer);
+            let is_payer = |known: &&mut Known| matches!(pass, Pass::Tagged(_)) || known.peer == sender.peer;
+            let known = self.known.get_mut(&pass).filter(is_payer);
             return known
                 .into_iter()
                 .for_each(|known| known.spent_until = now.max(known.spent_until) + EARNING_PERIOD * entries);
@@ -171,6 +237,11 @@ impl Admission {
         let hash = blake3::keyed_hash(&self.key, &input);
         std::array::from_fn(|at| hash.as_bytes()[at])
     }
+}
+
+/// As numbers, so that the time taken does not tell how many bytes agree.
+fn is_same(one: Echo, other: Echo) -> bool {
+    u64::from_le_bytes(one) == u64::from_le_bytes(other)
 }
 
 /// Earnings are counted on a clock that is ahead by the most that can be saved up.
@@ -215,6 +286,7 @@ mod tests {
                 let sender = Sender {
                     peer: peer(host(turn), turn as u16),
                     is_proved,
+                    is_tagged: false,
                     earner: None,
                     needs_fresh_echo: false,
                 };

@@ -8,7 +8,7 @@ use coap_lite::{
 use tidewatch_client::api::Reason;
 use tidewatch_proof::{Entry, Receipt, SensorId};
 
-use super::admission::Echo;
+use super::admission::{Echo, Offer};
 use super::short;
 use crate::http::failure::RETRY_AFTER_S;
 
@@ -20,6 +20,8 @@ const ECHO: CoapOption = CoapOption::Unknown(252);
 const PATIENCE: CoapOption = CoapOption::Unknown(65_000);
 /// Ours too. With it, a gauge says that it has given the entries to another node.
 const SPARE: CoapOption = CoapOption::Unknown(65_002);
+/// Ours too. With it, a crowded node gives the key under which a gauge can tag the Echo value.
+const TAG_KEY: CoapOption = CoapOption::Unknown(65_004);
 
 /// All that is needed to answer a request.
 pub(super) struct Request {
@@ -122,7 +124,7 @@ impl Request {
     }
 
     /// The datagram to send back. Unless the address `is_proved`, it is no longer than the request was.
-    pub(super) fn answer(&self, answer: Answer, echo: Option<Echo>, is_proved: bool) -> Option<Vec<u8>> {
+    pub(super) fn answer(&self, answer: Answer, offer: Option<Offer>, is_proved: bool) -> Option<Vec<u8>> {
         let mut packet = Packet::new();
         // A gauge's own message IDs do not repeat for a while, so they serve for non-confirmable answers too.
         packet.header.message_id = self.id();
@@ -154,7 +156,10 @@ impl Request {
         });
         (packet.header.code, packet.payload) = (MessageClass::Response(code), payload);
         packet.set_token(self.token.clone());
-        echo.into_iter().for_each(|echo| packet.add_option(ECHO, echo.into()));
+        if let Some(Offer { echo, tag_key }) = offer {
+            packet.add_option(ECHO, echo.into());
+            tag_key.into_iter().for_each(|key| packet.add_option(TAG_KEY, key.into()));
+        }
         if code == ResponseType::ServiceUnavailable {
             packet.add_option(CoapOption::MaxAge, vec![RETRY_AFTER_S as u8]);
         }

@@ -1,0 +1,40 @@
+//! Tags by which a node tells a gauge from a stranger for the price of a hash. They never vouch for an entry.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use sha2::{Digest, Sha256};
+use tidewatch_ed25519::Key;
+
+use crate::params::tagged;
+use crate::{Roster, SensorId};
+
+/// A node's side of an X25519 agreement with each sensor.
+pub struct Tagger {
+    roster: Arc<Roster>,
+    secret: [u8; 32],
+    public: [u8; 32],
+    /// Each is worked out once, so strangers can cause no more of that work than the roster has sensors.
+    shared: HashMap<SensorId, [u8; 32]>,
+}
+
+impl Tagger {
+    /// `secret` must be random, and serve nothing else.
+    pub fn new(roster: Arc<Roster>, secret: [u8; 32]) -> Self {
+        Self { roster, secret, public: Key::public_for_agreement(secret), shared: HashMap::new() }
+    }
+
+    /// What a gauge needs, beside its own secret, to make the same tags.
+    pub fn public(&self) -> [u8; 32] {
+        self.public
+    }
+
+    /// The sensor's tag of an Echo value. `None` if there is no such sensor.
+    pub fn tag(&mut self, sensor: SensorId, echo: [u8; 8]) -> Option<[u8; 8]> {
+        if !self.shared.contains_key(&sensor) {
+            self.shared.insert(sensor, self.roster.sensor_key(sensor)?.agree(self.secret)?);
+        }
+        let hash = Sha256::digest(tagged("tidewatch/1/echo", &[&self.shared[&sensor], &echo]));
+        Some(std::array::from_fn(|at| hash[at]))
+    }
+}
