@@ -206,6 +206,10 @@ That reader also gave a rule of rises 3,000 random backlogs of three to five lev
 **The mend of the false rise made that 150 and 123, so it lost true alerts.** A level that came later moved the line for those before it, which were not tested again. They now are, and it is 84 and 127 (`a_level_that_comes_newest_first_shows_the_rise_…`).
 The mend of `carry_rain` held for a jump of each whole minute of the window, with rain that was alike and with rain that was not (`rain_on_both_sides_of_any_jump_…`).
 
+A fifth reader found that to test every later level again raised a second alert for a rise that had had its all-clear, if low levels from before it then came newest first (`low_levels_that_come_newest_first_…`).
+If a later level has risen already, only the newest and those that were logged after it are now tested again. That search gives the same counts.
+To leave out instead each level that had already risen was tried, and lost 132 true alerts. That reader only read the change to `fill_holes`, and found no fault.
+
 ## What it cost
 
 The bookmark has a fourth format, and a file beside it. The first three are still read, and an older program refuses the fourth. A full archive took 22 MB of memory for a rule on three gauges, and 115 MB with all else for one on 4,000.

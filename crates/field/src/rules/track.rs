@@ -161,11 +161,12 @@ impl Tracks {
             is_near(it) && !novelty.is_copy() && !track.has_own_clock || Some(it.newest_ms()) == from_ms
         };
         for left in self.left.iter_mut().filter(|it| belongs(it)) {
-            let late = left.window.add_late(rule, at, value, is_new);
             // At the window's start the level was on its way to this reading, and not to a later one.
             let is_in_place = rule.take == Take::Rise && Some(left.newest_ms()) == from_ms;
-            figure = figure
-                .or_higher(late.map(|it| if is_in_place { left.window.retest(rule, at, value) } else { it }));
+            let from = is_in_place.then(|| left.window.retest_from(rule, at));
+            let late = left.window.add_late(rule, at, value, is_new);
+            let retest = |from| left.window.retest(rule, at, value, from);
+            figure = figure.or_higher(late.map(|it| from.map_or(it, retest)));
         }
         let sure = if track.doubt.is_none() { figure.most } else { figure.least };
         figure.most.0 = figure.most.0.max(figure.least.0.saturating_add(unseen_rain));
