@@ -48,10 +48,21 @@ All ended with the 13 documents of a new follower, and had exported every entry.
 
 That reader changed the helper of `the_only_documents_…` to the new calls. It has the same six cases and answers, and counts only the notices of a missing all-clear, since there is now one of the end too.
 
+A third reader found that change as strict: it has the same cases, restarts and answers, and now checks the range that is left before each entry.
+
+**That reader broke the handover: the gate could go from `unknown` or `alert` to `clear` with no new reading.** The new memory reads each entry long after it came, and so believed times that had been in the future then.
+A dead gauge whose last low reading was dated an hour ahead was `clear` if that was read again an hour later. So was one that only the steady clock showed to be dead, and a flood that was dated ahead could be over.
+The new memory now takes the old one's doubts (`keep_doubts_of`). `a_dead_gauge_whose_last_reading_…`, `a_gauge_that_is_dead_by_the_steady_clock_…` and `a_flood_does_not_end_because_…` fail without that, and so do the 3,000 random logs of `to_read_the_log_again_never_turns_…`.
+No program in the project acts on `changes`.
+
+A real follower read 64,000 entries again behind a link of 256 kbit/s, while a gauge sent ten readings a second. None of 550 looks at its state found it stale or `unknown`, and it wrote the same documents as one with nothing to read again, but for their receipts.
+Another was killed 14 times within 0.6 s of its start, mostly with a torn file of readings or the bookmark from before that run. Both ended with the 36 documents and the `changes` of a follower that lost nothing. No disk really lost its unsynced writes.
+The two tests in `cli/alerts.rs` passed nine times, three side by side on three busy cores, in 9 s each time.
+
 ## What it cost
 
 After an upgrade or the loss of the file, the follower fetches the log once more, and holds two memories until it is through. On a thin link it gives way to the log's head, so it may never be through. A start can take 5 s longer.
-The file of readings is the new memory's, so the old one may forget its readings at each restart meanwhile. When the new one takes over, the state's `changes` can step either way. The follower also loses what its clock had shown of readings that were dated ahead, and so is [like any that starts late](bug-a13-silent-gauges-and-wrong-clocks.md#what-is-left). The bookmark's fourth format has the start, and the progress.
+The file of readings is the new memory's, so the old one may forget its readings at each restart meanwhile. When the new one takes over, the state's `changes` can step either way. The follower keeps its doubts about each gauge's times, but not its trust. So a gauge can be `unknown` until its next reading, and a flood that was dated ahead, and was over by the follower's clock, is `alert` again until that clock shows it anew. The bookmark's fourth format has the start, and the progress.
 
 ## What is left
 
@@ -61,4 +72,4 @@ The file of readings is the new memory's, so the old one may forget its readings
 Two other starts were weighed, and not tried. Index 0 would bring back a flood that was dated ahead, which is what `--from end` is advised for. The oldest index in the windows would forget the earlier floods, which a history would then raise again.
 Remove such a bookmark at the upgrade.
 
-**An alert that the old memory raised, and the log does not give, gets no all-clear,** only a notice. If the new memory has another alert of that subject, that one's all-clear is the only one that follows.
+**An alert that the old memory raised, and the log does not give, gets no all-clear,** only a notice (`known_issue_an_alert_that_only_the_old_memory_raised_…`). No reading tips such an all-clear, so `verify` would refuse it, and no mend was tried. If the new memory has another alert of that subject, that one's all-clear is the only one that follows.

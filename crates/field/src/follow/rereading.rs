@@ -144,17 +144,22 @@ impl Bookmark {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
     use tidewatch_proof::{Payload, Reading, SensorId, Valley};
 
     use super::*;
+    use crate::state::Answer;
+
+    const MINUTE_MS: u64 = 60_000;
+
+    fn entry(minute: u64, level: u32) -> Entry {
+        let measurements = vec![format!("level={level}").parse().unwrap()];
+        let reading = Reading { sensor: SensorId(0), number: 1, time_ms: MINUTE_MS * minute, measurements };
+        Entry::new(&Payload::Reading(reading), [0; 64]).unwrap()
+    }
 
     fn entries(levels: &[u32]) -> Vec<Entry> {
-        let entry = |(minute, level): (u64, &u32)| {
-            let measurements = vec![format!("level={level}").parse().unwrap()];
-            let reading = Reading { sensor: SensorId(0), number: 1, time_ms: 60_000 * minute, measurements };
-            Entry::new(&Payload::Reading(reading), [0; 64]).unwrap()
-        };
-        (0..).zip(levels).map(entry).collect()
+        (0..).zip(levels).map(|(minute, level)| entry(minute, *level)).collect()
     }
 
     /// The indices of the documents that follow, and the notices, if the old memory took the log for `believed`.
@@ -190,6 +195,105 @@ mod tests {
         assert_eq!(handover(&[1, 4, 1, 1], &[1, 4, 4, 4]), (vec![1], 0), "an all-clear was false");
         assert_eq!(handover(&[1, 4, 4, 4], &[1, 4, 4, 1]), (vec![3], 0), "an all-clear was missed");
         assert_eq!(handover(&[4, 1, 1, 4], &[4, 1, 1, 1]), (vec![], 1), "an alert was false");
+    }
+
+    #[test]
+    #[should_panic(expected = "the alert stands for ever")]
+    fn known_issue_an_alert_that_only_the_old_memory_raised_gets_an_all_clear() {
+        assert!(!handover(&[4, 1, 1, 4], &[4, 1, 1, 1]).0.is_empty(), "the alert stands for ever");
+    }
+
+    /// A follower of one gauge that sees each reading come into the log. Times are minutes.
+    struct Witness {
+        rules: Rules,
+        bookmark: Bookmark,
+        log: Vec<Entry>,
+    }
+
+    impl Witness {
+        fn new(more: &str) -> Self {
+            let rule = "name = 'r'\nkind = 'level'\nabove = 3\nsilent_after = '10m'";
+            let roster = Valley::new([1; 32], 4, 1).unwrap().roster;
+            let rules =
+                Rules::from_toml(&format!("sender = 'a@b'\n[[rule]]\n{rule}\n{more}"), &roster).unwrap();
+            Self { rules, bookmark: Bookmark::new([0; 32], None, Some(0)), log: Vec::new() }
+        }
+
+        fn see(&mut self, now: u64, dated: u64, level: u32) {
+            let (index, entry) = (self.log.len() as u64, entry(dated, level));
+            self.rules.apply(&mut self.bookmark.memory, index, &entry, now * MINUTE_MS);
+            self.bookmark.next = Some(index + 1);
+            self.log.push(entry);
+        }
+
+        /// Reads each entry again at the time that `now` gives.
+        fn reread(&mut self, mut now: impl FnMut() -> u64) {
+            self.bookmark.start_rereading().unwrap();
+            for entry in self.log.chunks(1) {
+                self.bookmark.reread(&self.rules, entry, now() * MINUTE_MS, &|_| ());
+            }
+        }
+
+        fn answer(&self, now: u64) -> Answer {
+            self.rules.states(&self.bookmark.memory, now * MINUTE_MS)["r"].answer
+        }
+    }
+
+    #[test]
+    fn a_dead_gauge_whose_last_reading_was_dated_ahead_is_not_clear_once_the_log_has_been_read_again() {
+        let mut witness = Witness::new("");
+        witness.see(100, 100, 1);
+        witness.see(101, 160, 1);
+        witness.reread(|| 162);
+        assert_eq!(witness.answer(162), Answer::Unknown);
+        witness.see(163, 163, 1);
+        assert_eq!(witness.answer(163), Answer::Clear);
+    }
+
+    #[test]
+    fn a_gauge_that_is_dead_by_the_steady_clock_is_not_clear_once_the_log_has_been_read_again() {
+        let mut witness = Witness::new("");
+        witness.see(100, 100, 1);
+        // An hour passes, and the follower's clock is set back by as much.
+        witness.bookmark.memory.set_steady_time(Duration::from_secs(3_600));
+        witness.reread(|| 101);
+        assert_eq!(witness.answer(101), Answer::Unknown);
+    }
+
+    #[test]
+    fn a_flood_does_not_end_because_readings_that_were_dated_ahead_are_read_again_at_their_time() {
+        let mut witness = Witness::new("");
+        witness.see(100, 5_000, 4);
+        witness.see(100, 160, 1);
+        let mut times = [101, 160].into_iter();
+        witness.reread(|| times.next().unwrap());
+        assert_eq!(witness.answer(160), Answer::Alert);
+    }
+
+    #[test]
+    fn to_read_the_log_again_never_turns_an_answer_to_clear_or_ends_an_alert() {
+        let rng = &mut rand::rngs::StdRng::seed_from_u64(1);
+        let mut witnesses = ["", "hold = '3m'"].map(Witness::new);
+        for round in 0..3_000 {
+            let (witness, mut now) = (&mut witnesses[round % 2], 1_000);
+            (witness.bookmark, witness.log) = (Bookmark::new([0; 32], None, Some(0)), Vec::new());
+            for _ in 0..rng.random_range(1..12) {
+                now += rng.random_range(0..4);
+                let dated = now + [0, 0, 0, 0, 5, 20, 60, 3_000][rng.random_range(0..8)];
+                witness.see(now, dated - 15 * u64::from(rng.random_bool(0.1)), rng.random_range(0..5));
+            }
+            let old = witness.bookmark.memory.clone();
+            witness.reread(|| {
+                now += rng.random_range(0..10);
+                now
+            });
+            for now in now..now + 12 {
+                let before = witness.rules.states(&old, now * MINUTE_MS)["r"].answer;
+                let after = witness.answer(now);
+                let is_safe = after == before || after == Answer::Alert || before == Answer::Clear;
+                assert!(is_safe, "round {round}: {before:?} became {after:?}");
+            }
+        }
     }
 
     #[test]
