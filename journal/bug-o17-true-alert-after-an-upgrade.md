@@ -57,7 +57,7 @@ No program in the project acts on `changes`.
 
 A real follower read 64,000 entries again behind a link of 256 kbit/s, while a gauge sent ten readings a second. None of 550 looks at its state found it stale or `unknown`, and it wrote the same documents as one with nothing to read again, but for their receipts.
 Another was killed 14 times within 0.6 s of its start, mostly with a torn file of readings or the bookmark from before that run. Both ended with the 36 documents and the `changes` of a follower that lost nothing. No disk really lost its unsynced writes.
-The two tests in `cli/alerts.rs` passed nine times, three side by side on three busy cores, in 9 s each time.
+The two tests in `cli/alerts.rs` had once taken over a minute on a very busy machine. That did not recur: they passed 63 times, up to six side by side on one busy core, in 14 s at most.
 
 ## What it cost
 
