@@ -145,6 +145,11 @@ impl World {
         self.submitter.push(entry).expect("there is room");
     }
 
+    /// The requests that carried entries.
+    pub(crate) fn submitted(&self) -> impl Iterator<Item = &Request> {
+        self.sent.iter().map(|(_, request)| request).filter(|request| !request.entries.is_empty())
+    }
+
     /// The nodes that were asked for their lag alone.
     pub(crate) fn surveyed(&self) -> Vec<NodeId> {
         let questions = self.sent.iter().filter(|(_, request)| request.entries.is_empty());
