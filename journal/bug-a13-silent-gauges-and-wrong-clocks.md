@@ -115,5 +115,7 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
 - For a reading from before the follower's start, or one that it read while it caught up, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer
   (`known_issue_a_node_that_is_behind_as_the_follower_is_…` in `leads.rs`). Those are the very leads of one node that is ahead and a liar who joins it, for which `a_liar_can_side_only_once_…` demands no lag.
+- For such a reading, liars who have always sided with a correct clock that is ahead can also still hide a pause of the follower's machine (`known_issue_a_liar_who_has_always_sided_…` in `leads.rs`).
+  The steady clock could age it from the moment when the follower caught up. That was not tried.
 - The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before (`known_issue_somebody_on_the_link_cannot_hide_…` in `cli/gates.rs`).
   The node could sign its time with its answer. That would be a new form of the answer, and was not tried.
