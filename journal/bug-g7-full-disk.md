@@ -112,7 +112,7 @@ A pipe's logger is held back after about 20,000 rows that cannot be stored, wher
 
 A serial port cannot hold its logger back. Once the disk and the reserve are both full, its rows have no place but memory, and are lost if the machine or the container is restarted before there is room:
 `known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_the_reserve_are_full`. So it is with what a pipe held at a stop, if the pipe has ended too.
-By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way. A named pipe that was emptied, and is filled with the very same bytes before the next start, looks like one that lasted, so those rows are logged once and not twice.
+By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way. A named pipe that was emptied, and is filled with the very same bytes before the next start, looks like one that lasted, so the new rows are lost: `known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy`.
 If a gauge on another input uses the copy while the pipe still lasts, a later one on that pipe logs those rows again: `known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_runs_in_between`.
 The spool has one bookmark. A mend would keep the pipe's beside it, with the copy's length, and take those bytes out of the pipe unread. It was not built.
 The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.

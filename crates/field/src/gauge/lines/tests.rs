@@ -79,40 +79,49 @@ fn what_a_pipe_holds_at_a_stop_with_no_room_is_stored_once_if_the_pipe_or_the_an
     });
 }
 
-/// A named pipe drops what it holds once nobody has it open, and keeps its name.
+/// A named pipe drops what it holds once nobody has it open, and keeps its name. A gauge with no room is stopped on one
+/// that holds three rows, which `refill` replaces. This counts the rows that the next gauge stores.
+fn stored_from_a_named_pipe(refill: Option<&[u8]>) -> usize {
+    let spool = tempfile::tempdir().unwrap();
+    let path = spool.path().join("pipe");
+    File::create(spool.path().join("lock")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let start = |is_stopped| {
+        let ((gauge, deliveries), (stop, stopped)) = (mpsc::channel(64), watch::channel(is_stopped));
+        spawn(File::open(&path).unwrap(), Columns::default(), spool.path(), gauge, stopped).unwrap();
+        (deliveries, stop)
+    };
+    let mut logger = File::options().read(true).write(true).open(&path).unwrap();
+    logger.write_all(b"1\n").unwrap();
+    let (mut deliveries, stop) = start(false);
+    while !matches!(deliveries.blocking_recv().unwrap(), Delivery::Message(_)) {}
+    logger.write_all(b"1\n1\n").unwrap();
+    stop.send_replace(true);
+    while deliveries.blocking_recv().is_some() {}
+    if let Some(rows) = refill {
+        io::Read::read_exact(&mut logger, &mut [0; 6]).unwrap();
+        logger.write_all(rows).unwrap();
+    }
+    let ((mut deliveries, _stop), mut reads) = (start(false), BTreeMap::new());
+    drop(logger);
+    while let Some(delivery) = deliveries.blocking_recv() {
+        let Delivery::Message(Message { origin, rows, stored }) = delivery else { continue };
+        reads.insert(origin.unwrap().key, rows.samples.len());
+        stored();
+    }
+    reads.values().sum()
+}
+
 #[test]
 fn the_copy_of_a_named_pipe_is_used_though_the_next_row_looks_like_the_pending_one() {
-    for (keeps_pipe, count) in [(false, 4), (true, 3)] {
-        let spool = tempfile::tempdir().unwrap();
-        let path = spool.path().join("pipe");
-        File::create(spool.path().join("lock")).unwrap();
-        std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
-        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
-        let start = |is_stopped| {
-            let ((gauge, deliveries), (stop, stopped)) = (mpsc::channel(64), watch::channel(is_stopped));
-            spawn(File::open(&path).unwrap(), Columns::default(), spool.path(), gauge, stopped).unwrap();
-            (deliveries, stop)
-        };
-        let mut logger = File::options().read(true).write(true).open(&path).unwrap();
-        logger.write_all(b"1\n").unwrap();
-        let (mut deliveries, stop) = start(false);
-        while !matches!(deliveries.blocking_recv().unwrap(), Delivery::Message(_)) {}
-        logger.write_all(b"1\n1\n").unwrap();
-        stop.send_replace(true);
-        while deliveries.blocking_recv().is_some() {}
-        if !keeps_pipe {
-            io::Read::read_exact(&mut logger, &mut [0; 6]).unwrap();
-            logger.write_all(b"1\n").unwrap();
-        }
-        let ((mut deliveries, _stop), mut reads) = (start(false), BTreeMap::new());
-        drop(logger);
-        while let Some(delivery) = deliveries.blocking_recv() {
-            let Delivery::Message(Message { origin, rows, stored }) = delivery else { continue };
-            reads.insert(origin.unwrap().key, rows.samples.len());
-            stored();
-        }
-        assert_eq!(reads.values().sum::<usize>(), count);
-    }
+    assert_eq!([stored_from_a_named_pipe(Some(b"1\n")), stored_from_a_named_pipe(None)], [4, 3]);
+}
+
+#[test]
+#[should_panic(expected = "new rows were taken for the copied ones")]
+fn known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy() {
+    assert_eq!(stored_from_a_named_pipe(Some(b"1\n1\n1\n")), 6, "new rows were taken for the copied ones");
 }
 
 #[test]
