@@ -63,7 +63,7 @@ A third reader put 19 names of quantities and units under a header of one column
 Noise on a nearly full disk cost none of 500 good rows. But once `skipped` has 16 KiB, it took no more while the disk was full, even for a moment: 10 rows under a banner were not kept, and the gauge said so.
 
 A later reader mended that. A disk that takes no page has no room for good rows either, so to wait for it holds none up. Past its share, the file is lengthened by a page and cut back. If that finds no room, the refused rows are held as good ones are.
-`rows_past_the_least_share_wait_for_room_on_a_full_disk` fails without that, and `noise_past_its_share_takes_no_room_and_holds_up_no_reading` guards the other side. On a full tmpfs the gauge ended with the error and the 10 rows in its reserve,
+`rows_past_the_least_share_wait_for_room_on_a_full_disk` fails without that, and the test that is now `noise_past_its_share_keeps_no_room_and_holds_up_no_reading` guards the other side. On a full tmpfs the gauge ended with the error and the 10 rows in its reserve,
 and the next start kept all 10. With 3 MB of noise on a disk of 2 MiB, all 500 good rows were logged.
 A further reader tried it on ext4, as root and not, with 0 to 40 pages free and 40 refused rows between 40 good ones. Every good row was logged once, and the trial page was never left behind.
 With no page free all refused rows were kept. With a few, some or all were only named, as told below.

@@ -39,7 +39,7 @@ Each seal that the log lacks has its own clock. With one clock for the oldest al
 not count as current for a request until peers have answered a later poll. In the node's tests the helper `cut_off` leaves the log current until the very moment of the cut, where it used to age it by 5 s.
 `a_poll_that_is_under_way_…` and `clients_cause_20_hellos_…` test the sharing and the pace, and `a_gauge_is_told_…` and `requests_for_a_last_entry_…` test `/l`. The tests of the earlier forms follow.
 
-In the node's tests, `a_node_whose_log_may_be_old_…` asks every path over HTTP and CoAP, and `a_node_that_has_rested_calls_a_round_and_answers_from_its_seal` is the honest case.
+In the node's tests, `a_node_whose_log_may_be_old_…` asks every path over HTTP and CoAP, and `a_node_answers_from_what_it_has_logged_while_the_client_waited` is the honest case.
 In `fetches.rs`, `a_node_that_hears_no_seal_gives_no_old_last_number` was the expected failure. It demanded that the node leave `Serving` within 10 s, which would refuse proven entries and new readings too.
 It now demands that the log count as old within 5 s, of a cut or of a pause. `a_seal_that_comes_while_an_earlier_one_is_owed_counts_from_then` tests the clocks.
 
@@ -82,7 +82,7 @@ At that time a seal dated the log, to the arrival of the seal before or to when 
 - **One honest peer could make an old log pass for current,** which led to the poll. Three of ten nodes were cut off a second apart. The first then heard the second again, and for 1.5 s gave a last number of 2, where 6 had been saved over 10 s before.
 - The demo's page got 503 for its levels once the valley was cut, since the demo passed on no header. `test_the_controls_harm_the_valley_…` now asks for them in the cut.
 - A reader that waited at the end of an old log got 503, though its entry had come meanwhile. It now gets the entry at once: `a_reader_that_waits_at_the_end_of_an_old_log_…`.
-- A request's wait began anew whenever the log's date moved on, so a scripted node that stayed just 5 s behind never answered. Each request now has one deadline: `a_node_that_stays_just_5_s_behind_…`.
+- A request's wait began anew whenever the log's date moved on, so a scripted node that stayed just 5 s behind never answered. Each request now has one deadline: `a_node_that_stays_behind_refuses_…`.
 
 These held. On four resting nodes at 20% loss, readers without `max-stale` polled the log's end for 18 readings from the `submit` of `01c2cc0`. None was refused, and each saw each reading within 0.1 s of a reader with that header.
 After three outages and four cuts of one node, in which a request had been refused, the next was answered within 50 ms. A stranger that asked all of 13 resting nodes for last numbers caused 6 rounds in 20 s, and one that asked for the status 13.
