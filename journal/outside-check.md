@@ -451,6 +451,29 @@ The reader wrote none of them, and judged kept records again with the check of `
 `coap-form` at `/l`, `gets-level` and the strict `not-old` stand as they are. The limit that run 225 broke is still not widened.
 The narrower check gives the same verdicts on the records of `lull -slow` and of runs 194, 207, 211 and 225. A new run of `ailing -gauges 40` on four nodes, with seed 81 and a debug build, passed it with 4,272 `overloaded` outcomes.
 
+## The tests that were changed after `ad12451`
+
+A reader who wrote none of them read each changed or deleted line of the tests, scenarios and planted bugs of `ad12451`. The verdicts rest on reading, and only the tests that were mended were run.
+The audit and the CI script are unchanged, and no scenario has another number. **Two tests had been loosened, and one expected failure had gone too soon. All three are restored.**
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_sensor_that_is_told_of_a_stall_asks_a_dozen_…`, `a_backlog_is_not_copied_again_…` | Their world came to count questions about the lag as requests | **Looser,** since nodes that were never given the reading counted toward their lower limits. They count only requests with entries again, and pass |
+| The expected failure of a liar who sides with a clock that is ahead ([A13](bug-a13-silent-gauges-and-wrong-clocks.md#what-is-left)) | It became a test of the steady clock | **The bug is only partly gone.** A reading that was read while catching up still ages by the lag, whose code is the same. The expected failure is back, with its leads and assertion |
+| `stalls_bring_few_copies_…` | Its limit of 20 leaves out those questions, which have their own | As strict for copies. In all it allows up to 75 requests, which is a cost of [U4's fix](bug-u4-o6-gauges-told-of-a-stall.md) |
+| `clients_cause_20_hellos_a_second_…` | It allows 240 hellos for 30 | Wider, and a cost of [N1's fix](bug-n1-behind-and-healthy.md). It still demands silence in a stall, and once clients have left |
+| The node's tests of an old log, and `a_node_that_has_just_been_cut_off_…` | A cut of no length, where the log was aged by 5 s | Stricter. The call of a round is now tested in the engine. A page with entries is no longer expected to lack `Tidewatch-May-Be-Old`, which is the safe side |
+| `the_margin_leaves_out_a_peer_…` | Its peer abstains | The input is another, since the protocol is. Two new tests show that a real node sends it, and with them it is as strict |
+| The rules' twelve former expected failures | The archive is carried across each restart | Their logs and assertions are the same, and the archive's file has tests of its own. Two of the bugs are known to remain past the archive's bound, and one of those lacked an expected failure. It has one now |
+| `noise_past_its_share_…`, `one_lot_of_rows_…` | The row is kept until its room is needed; the limit follows the free room | The first had demanded the bug. The second tests the same 64 MiB |
+| `the_rows_of_a_message_that_a_power_cut_tore_…` | It puts back the note of progress too | Right, since that note is written only after the slots are synced. Slots that vanish later are [O18](bug-o18-spool-cut-short.md), which has its own tests |
+| `an_earlier_topic_is_left_…`, `logged_around_a_kill_between_twins`, the barriers in `limits.rs` and `gauge_disks.rs`, the `surveyor` of `probe.rs` | The order of a teardown, a sync that a named pipe would refuse, and preconditions | The assertions are the same, and they are as strict |
+| The expected failures `in-turn` and `false-base` | 127 seeds for 31, and 2,047 for 127 | They ask more of the program |
+| The other former expected failures | They lost their marks, and some moved into a shared function | The workloads, seeds and limits are the same |
+| Four planted bugs that had come to be missed | Three name another test, and one is planted in both tests of a reading's age | Each still plants its bug. Later fixes had hidden them from their earlier tests |
+
+In a run of the planted bugs, `swarm-passed-taken-as-skip` was caught in one seed of 6,999, where its entry asks for two. The entry was not changed, so that run stands as failed. The model check catches the same bug.
+
 ## What it still lacks
 
 - Liars among the nodes' votes, other than twins: so no pile of rounds (K5, R2), and no forgery or false history that is offered to a peer.
