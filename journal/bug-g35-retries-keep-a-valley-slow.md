@@ -1,6 +1,6 @@
 # G35. Radio gauges' retries keep a busy valley slow
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ A gauge cannot tell a slow valley from liars, but a correct node knows which it 
 - Copies and hedges are marked as spare. A node refuses those unchecked while its lag is over 0.9 s and other requests wait.
 - So a gauge can afford to ask enough nodes about every late reading. Hedges need not be paid for until those that have answered outnumber a third of the list.
   On a thin link, which may have no hedges, the copies go on until a third of the list has been left.
-- If its readings are slow and all that answered have refused, the gauge stays with its node and asks that again, so that one node works on each reading. One node that takes the hedge ends that, and so does a reading that its own node serves late.
+- If its readings are slow and all that answered have refused, the gauge stays with its node and asks that again, so that one node works on each reading. One node that takes the hedge ends that, and so does a reading that is late for it.
 
 ## The test
 
@@ -99,7 +99,28 @@ At 48 times, two seeds of four were still late 30 s after it, with up to 4.1 s. 
 That reader ran [K4's and G17's searches](bug-g17-lost-spool.md#attempts-to-break-it) again, with nodes that refuse spare copies, thin links, seven nodes and backlogs added. In 1,400 runs no reading was falsely called saved or dropped, and no gauge was stuck.
 Of the 600 that set the spool back, 17 doubled readings, against 13 at `ad12451`. Each had set it back at least twice. The tests that were expected failures have their old assertions, and the scripted world is as before at its defaults.
 
+### Liars that leave the late receipt to another
+
+**A third reader found that liars could still hold a gauge for good,** since only the node that served a late reading was blamed, and not for its first.
+Five liars among 16 gave the receipts by turns, through the hedges. With seals of 1 s, 66 readings of 98 waited 3 to 5 s. One liar among four could also make long waits usual, and then leave the receipt to a correct node, at each visit.
+
+The blame now falls on the first node that was excused for the reading, whoever serves it, and on no new node if a suspect had it first. Only the readings that waited at the last blame are passed over.
+Of 60 readings, the five liars now make 7 late where they made 26, and the one liar 2 where it made 6. The tests are `liars_cannot_hold_a_gauge_by_turns` and `a_liar_that_leaves_its_late_readings_to_others_is_not_excused_again`.
+To blame every node that was excused, or the first to acknowledge, was no better on the whole.
+
+Four simulated nodes at 46 times recover from the pause in all of six seeds, with a p99 of 1.4 to 1.7 s. At 48 times 12 seeds of 18 were still late 30 s after it, against 10 before this mend.
+Correct scripted nodes that take 2.5 to 5 s are given as many entries as before, and the gauge is timely from its first reading after they are quick again.
+
+That reader also checked the firmware's tests against `ad12451`. The five that were expected failures have their old assertions, workloads and seeds, and no other test's limit has changed. The scripted world's new parts are off by default.
+
 ## What it cost
 
 The gauge takes 4,904 bytes, where it took 4,504, so C code must be built again with the new header. There is one more elective option, which nodes that are not upgraded ignore.
 Where seals take over 1.5 s, a reading takes a third to a half more bytes on its link, for the hedges that are refused. If a gauge's node begins to censor in such a valley, one reading waits about two and a half times as long as the others.
+
+## What is left
+
+Where correct nodes take 1.4 to 1.7 s for a seal, they make readings late now and then too. The gauge then forgets its suspects, and liars are excused again.
+One liar among four made 11 readings of 60 late there, with 7.7 s at worst, and five among 16 made 31. With no excuses at all that was none and 12, but then every node works on each reading of a slow valley.
+Each liar can also make a reading or two late once where seals take 1 s, with up to 6.6 s. By reading, six liars in a list of over 18 can make the gauge forget by themselves, since it has 16 bits for its suspects.
+`known_issue_where_seals_take_half_the_promised_time_a_liar_makes_no_reading_late` shows the first case. The slow recovery at 48 times has no test.

@@ -62,33 +62,38 @@ pub(super) struct Hedge {
     suspects: Suspects,
 }
 
-/// The nodes that have served a reading late.
+/// The nodes that were excused for a reading that then was late, whoever served it.
 #[derive(Default)]
 struct Suspects {
     /// A bit for each, at its place in the list modulo their count.
     bits: u16,
-    /// The node that settled the last reading, and since when it has done so. It is not to blame for earlier readings.
-    server: u16,
-    since: Duration,
+    /// The bit of the first node that has held the oldest reading with an excuse, or as a suspect.
+    holder: u16,
+    /// When a node was last blamed. No other is to blame for the readings that waited then.
+    blamed_at: Duration,
 }
 
 impl Suspects {
-    fn bit(node: u16) -> u16 {
-        1u16.rotate_left(node.into())
-    }
-
-    /// `node`, of a list of so many `addresses`, has settled a reading after this `wait`.
-    fn note(&mut self, now: Duration, wait: Duration, node: u16, addresses: u16) {
-        if node != self.server {
-            (self.server, self.since) = (node, now);
-        }
-        if wait > PROMISE && now - wait >= self.since {
-            self.bits |= Self::bit(node);
+    /// The oldest reading is settled after this `wait`. The list has so many `addresses`.
+    fn note(&mut self, now: Duration, wait: Duration, addresses: u16) {
+        let holder = core::mem::take(&mut self.holder);
+        if holder != 0 && wait > PROMISE && now - wait >= self.blamed_at {
+            (self.bits, self.blamed_at) = (self.bits | holder, now);
             // More than may lie have been late, so the valley has been.
             if 3 * self.bits.count_ones() >= u32::from(addresses).min(u16::BITS) {
-                self.bits = Self::bit(node);
+                self.bits = holder;
             }
         }
+    }
+
+    /// `node` has the oldest reading, and no receipt yet. Returns whether it is excused.
+    fn excuse(&mut self, node: u16, is_valley_to_blame: bool) -> bool {
+        let bit = 1u16.rotate_left(node.into());
+        let is_suspect = self.bits & bit != 0;
+        if self.holder == 0 && (is_suspect || is_valley_to_blame) {
+            self.holder = bit;
+        }
+        is_valley_to_blame && !is_suspect
     }
 }
 
@@ -103,14 +108,14 @@ impl Hedge {
         self.round_at = now + PROMISE;
     }
 
-    /// The oldest reading is settled, and `node` is the gauge's own among so many `addresses`.
-    pub(super) fn settle(&mut self, now: Duration, number: u64, node: u16, addresses: u16) {
+    /// The oldest reading is settled, and the list has so many `addresses`.
+    pub(super) fn settle(&mut self, now: Duration, number: u64, addresses: u16) {
         let seen_at =
             (self.seen < number + WAITING_MAX).then_some(self.seen_at[(number % WAITING_MAX) as usize]);
         let is_within = |span| seen_at.is_some_and(|seen_at| now <= seen_at + span);
         self.debt = self.debt.saturating_sub(if is_within(PROMISE) { SHARES_PER_ROUND } else { 1 });
         let wait = seen_at.map_or(Duration::ZERO, |seen_at| now.saturating_sub(seen_at));
-        self.suspects.note(now, wait, node, addresses);
+        self.suspects.note(now, wait, addresses);
         self.usual_wait = wait.max(self.usual_wait * 3 / 4);
         self.slow_run = if is_within(PROMISE / 2) { 0 } else { self.slow_run.saturating_add(1) };
         if self.slow_run == 0 {
@@ -133,10 +138,10 @@ impl Hedge {
 
     /// How long the gauge's own node may take over a receipt, if both the gauge and further nodes find the valley slow. To go
     /// from node to node would then only make each of them work on each reading. It may be a liar all the same, which
-    /// sets the usual wait itself. So one that has been late is not excused again.
-    pub(super) fn excuse(&self, now: Duration, node: u16) -> Option<Duration> {
-        let is_suspect = self.suspects.bits & Suspects::bit(node) != 0;
-        (self.is_valley_slow() && now < self.refused_until && !is_suspect).then(|| self.usual_wait * 3 / 2)
+    /// sets the usual wait itself. So one whose excuse has made a reading late is not excused again.
+    pub(super) fn excuse(&mut self, now: Duration, node: u16) -> Option<Duration> {
+        let is_valley_to_blame = self.is_valley_slow() && now < self.refused_until;
+        self.suspects.excuse(node, is_valley_to_blame).then(|| self.usual_wait * 3 / 2)
     }
 }
 

@@ -272,7 +272,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (Verdict::Lost, Some(_)) => return self.ask_again_later(now),
         };
         self.doubt = None;
-        self.hedge.settle(now, number, self.retry.node(), self.settings.addresses);
+        self.hedge.settle(now, number, self.settings.addresses);
         if self.queue.release(number) {
             self.begin_run();
         }
