@@ -103,6 +103,23 @@ def test_liars_cannot_hide_the_end_of_a_stall(roster, vectors, answers):
         ended.set()
 
 
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_node_whose_request_ended_in_a_stall_is_asked_again(roster, vectors, answers, place):
+    """Of the first two nodes, the correct one has no receipt at first. The other never lets go."""
+    roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(4)]
+    true, ended = vectors["receipts"][0], Event()
+    client, stalled = Client(roster, node=0, patience=60), iter([{"outcomes": [{"status": "waiting"}]}])
+    correct, liar = client._order[place], client._order[1 - place]
+    answers[liar] = lambda: ended.wait(20)
+    answers[correct] = lambda: next(stalled, {**saved(true), "lag_ms": 300})
+    started = time.monotonic()
+    try:
+        client.submit(Entry.from_hex(true["entry"]))
+        assert client.node == correct and time.monotonic() < started + 20
+    finally:
+        ended.set()
+
+
 def test_a_slow_log_gets_one_copy_of_an_entry(roster, vectors, answers, monkeypatch):
     monkeypatch.setattr("tidewatch.hedges._PAUSE_S", 60)
     roster.urls = [f"{roster.urls[0][:-1]}{node}" for node in range(25)]

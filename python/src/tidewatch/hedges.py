@@ -18,7 +18,8 @@ HELPERS_MAX = 8
 _AGES_S = (0.9, 1.5)
 # With more lag than this, a copy would come too late, and only add to the log's work.
 _LAG_MS_MAX = 900
-# A node that says so is asked again after this, or liars could hide the end of a stall.
+# A node that says so, or gives no receipt, is asked again after this,
+# or liars could hide the end of a stall.
 _PAUSE_S = 1.5
 
 
@@ -29,7 +30,7 @@ class Race:
     """
 
     def __init__(
-        self, helpers: list[int], submit: Callable[[int], Any], ask_lag: Callable[[int], Any]
+        self, own: int, helpers: list[int], submit: Callable[[int], Any], ask_lag: Callable[[int], Any]
     ) -> None:
         def submit_if_moving(node: int) -> Any:
             with decoding("answer"):
@@ -40,7 +41,8 @@ class Race:
         first, second = (time.monotonic() + age for age in _AGES_S)
         self._due = [(first, submit, node) for node in helpers[:1]]
         self._due += [(second, submit_if_moving, node) for node in helpers[1:]]
-        self._submit, self._pool = submit, ThreadPoolExecutor(HELPERS_MAX + 1)
+        self._submit, self._submit_if_moving, self._panel = submit, submit_if_moving, {own, *helpers}
+        self._pool = ThreadPoolExecutor(HELPERS_MAX + 2)
         self._pending: dict[Future[Any], int] = {}
         self._closed = Event()
 
@@ -61,8 +63,15 @@ class Race:
             left_s = max(self._due[0][0] - time.monotonic(), 0) if self._due else None
             answered = wait(self._pending, left_s, FIRST_COMPLETED).done
             for answer in answered - {request}:
-                node = self._pending.pop(answer)
+                node = self._end(answer)
                 with suppress(HTTPException, Invalid, OSError):
                     return node, check(answer.result())
             if request in answered:
-                return self._pending.pop(request), check(request.result())
+                return self._end(request), check(request.result())
+
+    def _end(self, request: Future[Any]) -> int:
+        """The request's node. One of the panel gets another, unless it has one, in case this has failed."""
+        node = self._pending.pop(request)
+        if node in self._panel - {*self._pending.values(), *(due for _, _, due in self._due)}:
+            self._due.append((time.monotonic() + _PAUSE_S, self._submit_if_moving, node))
+        return node
