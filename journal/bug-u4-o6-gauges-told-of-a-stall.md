@@ -1,6 +1,6 @@
 # U4, O6. A gauge that was told of a stall asked one node at a time, ever later
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -59,9 +59,29 @@ The largest took 44 and 45 MB, and the readings drained in 4.5 and 4.6 s. With `
 With 4,000 such gauges a node reached its `limits.memory_mb` at about 1,900 connections, with the panel or without, and took at most 86 MB. Those runs had not drained 24 s after the stall, nor had one of ten nodes at `ad12451`.
 All shared three cores of a busy machine with their gauges, so they do not show how such a valley recovers on machines of its own.
 
+**A third reader tried stalls that outlast the panel's 10 s,** with 300 betrayed gauges for each of 13 lengths from 1.8 to 60 s. After stalls of 11 s and more none was late, since by then the wider hedges have given a correct node the reading.
+After 2.2, 2.5 and 3.2 s one gauge was late each time, and after 10.2 s three were, with 3.6 s at worst.
+
+**That reader found that the Python client never asked a helper again whose request had ended,** as each does after 4 s of a stall. Among four nodes a liar could then hold the receipt back for the client's whole patience, once its turn came.
+The helpers and the first node are now asked for their lag again 1.5 s after any failure. `test_a_node_whose_request_ended_in_a_stall_is_asked_again` fails without that.
+
+The third reader's verdicts on the tests that were changed since `ad12451`:
+
+- `a_third_lying_stays_within_the_promise` has its old text, and the questions count toward its limit. It is as strict.
+- `a_betrayed_sensor_is_served_in_time_though_liars_are_scattered` has its old assertion, workload and seeds. That assertion allows 3 late gauges of 300, so it does not show that none is late.
+- `stalls_bring_few_copies_and_cost_no_sensor_its_home` has its old workload and seeds, and is as strict on requests with entries, which were the only kind. It is looser on all requests together: a stall may have 11 to 15, where it had 4.
+  That is accepted as the cost of this fix, since a question gives the log no work, and the questions have a limit of their own.
+- `test_a_slow_log_gets_one_copy_of_an_entry` is newer than `ad12451`. Its assertion is unchanged, but with the pause at a minute it sees only the first round of questions. It is as strict on that round, and sets no limit on later ones.
+
 ## What it cost
 
 In a stall of more than 10 s, a gauge asks up to four times as many nodes. In one of over 1.7 s it makes up to 16 small requests, and keeps connections to up to eight more nodes, always the same.
 A node that is not upgraded answers those with 404, and is passed over.
+The Python client asks each of up to nine nodes every 1.5 s, for as long as a stall lasts.
+
+## What is left
+
+After its first two rounds the panel is asked one node a second, so a few liars in a row in it can hide the end of a stall. Up to one betrayed gauge in 100 then waits 3.2 to 3.6 s more.
+`known_issue_no_betrayed_sensor_is_late_after_a_stall` shows that. More questions would shorten it, but the tests' limits on requests leave no room for them, and no such mend was tried.
 
 The panel is a sample once f is over 7. If a third of a large valley lie, it has only liars for one gauge in 6,561. That gauge is then served as before, so that a reading is late for fewer than one betrayed gauge in 50,000.
