@@ -59,7 +59,7 @@ The largest took 44 and 45 MB, and the readings drained in 4.5 and 4.6 s. With `
 With 4,000 such gauges a node reached its `limits.memory_mb` at about 1,900 connections, with the panel or without, and took at most 86 MB. Those runs had not drained 24 s after the stall, nor had one of ten nodes at `ad12451`.
 All shared three cores of a busy machine with their gauges, so they do not show how such a valley recovers on machines of its own.
 
-A third reader looked for a livelock there, and found none. Four real nodes had no quorum for 20 s, and each gauge had its own connections and reported every 8 s. Each row is one run, but for the third, which is two.
+A third reader looked for a livelock there, and found none while the processor had room. Four real nodes had no quorum for 20 s, and each gauge had its own connections and reported every 8 s. Each row is one run, but for the third, which is two.
 
 | Gauges | `limits.memory_mb`, `limits.connections` | The backlog drained in |
 |--:|---|---|
@@ -72,7 +72,8 @@ A third reader looked for a livelock there, and found none. Four real nodes had 
 
 In the first four rows the nodes reached a limit and closed hundreds or thousands of honest connections. All readings were saved, and the p99 then fell to under 0.2 s. A node keeps the entries of a connection that it closes.
 The last two shared three full cores with their gauges and with other work, and failed with or without the limits, which points to a lack of processor, as in [T12](bug-t12-too-few-cores.md).
-But closing does slow the recovery, since gauges connect again at once. Whether 4,000 such gauges recover promptly on enough cores is still not measured.
+With a reading every 20 s, the rate of the 1,600, they had not drained within 48 s either, and each node still closed about 450 connections a second. So the load that lasts is the gauges' retries. All gauges ran on one thread, which may itself have been the limit.
+Closing also slows the recovery, since gauges connect again at once. Whether 4,000 such gauges recover promptly on enough cores is still not measured, and no test shows this case.
 
 **A third reader tried stalls that outlast the panel's 10 s,** with 300 betrayed gauges for each of 13 lengths from 1.8 to 60 s. After stalls of 11 s and more none was late, since by then the wider hedges have given a correct node the reading.
 After 2.2, 2.5 and 3.2 s one gauge was late each time, and after 10.2 s three were, with 3.6 s at worst.
