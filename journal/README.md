@@ -136,7 +136,13 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [G33](bug-g33-radio-after-an-outage.md) | After an outage, a radio gauge was slow to find a live node | fixed |
 | [G34](bug-g34-a-receipt-for-each-reading.md) | A receipt for each reading costs an interval's saving, and stalled on very slow disks | partly fixed |
 | [G35](bug-g35-retries-keep-a-valley-slow.md) | Radio gauges' retries keep a busy valley slow | partly fixed |
-| [O7](bug-o7-c-example-signs-half-a-row.md) | The C example signs the rest of a row after a kill | partly fixed |
+| [G20](bug-g20-kill-in-the-middle-of-a-write.md) | A kill in the middle of a write has a row logged twice, or leaves a false gap | fixed |
+| [O18](bug-o18-spool-cut-short.md) | A spool's file that is cut short or removed loses its readings, with no gap and no word | fixed |
+| [O16](bug-o16-failed-read-doubles-messages.md) | A read that fails at a restart has MQTT messages logged twice | partly fixed |
+| [O14](bug-o14-rot-among-unnumbered-rows.md) | One rotten byte silently loses hundreds of a new gauge's rows | fixed |
+| [O13](bug-o13-lost-bookmark-signs-a-wrong-value.md) | After one failed write of its bookmark, a gauge signs half a row, under the wrong kind | fixed |
+| [O11](bug-o11-file-logged-twice.md) | A gauge logs a whole file twice, after a torn bookmark or a `chmod` | fixed |
+| [O7](bug-o7-c-example-signs-half-a-row.md) | The C example signs the rest of a row after a kill | fixed |
 | [K4](bug-k4-covered-readings.md) | The firmware called a reading saved that was not in the log | fixed |
 
 ### Gates, followers and the page
@@ -155,6 +161,8 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [A11](bug-a11-clocks-export-and-python.md) | Clocks that are ahead, an unsynced export, and Python's `follow` | fixed |
 | [A12](bug-a12-followers-with-one-secret.md) | Followers with one secret can speak for each other | partly fixed |
 | [A13](bug-a13-silent-gauges-and-wrong-clocks.md) | A gate hears `clear` while a flood silences its gauges, or a clock is wrong | partly fixed |
+| [O17](bug-o17-true-alert-after-an-upgrade.md) | `verify` calls a true alert false, if its follower was upgraded shortly before | partly fixed |
+| [O12](bug-o12-inexact-exports.md) | JSON and SenML exports are off in the last digits of extreme values | fixed |
 | [O8](bug-o8-false-rise-after-old-samples.md) | A falling river raised an alert for a rise | fixed |
 
 ### Nodes, their disks and their answers
@@ -164,9 +172,9 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [K6](bug-k6-old-end-of-the-log.md) | `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest | fixed |
 | [K7](bug-k7-ready-in-an-outage.md) | `/readyz` said 200 for 25 s of an outage | fixed |
 | [K8](bug-k8-upgrades.md) | A clean stop left saved readings only in the journal, and an error advised throwing it away | fixed |
-| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | partly fixed |
+| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | fixed |
 | [K11](bug-k11-replayed-datagrams.md) | Replayed datagrams make a dead node look live | fixed |
-| [N1](bug-n1-behind-and-healthy.md) | A node that was paused or cut off said `healthy`, and answered from its old log, all through its catch-up | partly fixed |
+| [N1](bug-n1-behind-and-healthy.md) | A node that was paused or cut off said `healthy`, and answered from its old log, all through its catch-up | fixed |
 | [N2](bug-n2-watchdog-drift.md) | Under systemd, a node closed its gauges' connections after some weeks | fixed |
 | [N3](bug-n3-lost-volume.md) | A lost volume was mended at one piece in 2 s, with no receipts meanwhile | fixed |
 | [N4](bug-n4-hung-disk.md) | On a hung disk a node stayed healthy, never stopped and grew | fixed |
@@ -180,7 +188,8 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [N13](bug-n13-rot-on-every-node.md) | A log was past mending, though every piece survived three times | partly fixed |
 | [N14](bug-n14-rot-in-the-last-batch.md) | Rot in the journal's last batch could go unseen after a power cut | partly fixed |
 | [N31](bug-n31-rogue-behind-a-nat.md) | A rogue behind a NAT crowds out its CoAP neighbours | partly fixed |
-| [O9](bug-o9-old-receipts-on-slow-disks.md) | On a slow disk, an answer in lines lacks its old receipts, or its first line is late | partly fixed |
+| [O15](bug-o15-paused-with-its-clocks.md) | A node that was paused with its clocks gives old answers of any age | partly fixed |
+| [O9](bug-o9-old-receipts-on-slow-disks.md) | On a slow disk, an answer in lines lacks its old receipts, or its first line is late | fixed |
 | [O1, N7](bug-o1-n7-coap-words.md) | Over CoAP, a dropped reading or a forgery was said to be in the log | fixed |
 | [O3](bug-o3-hung-reads.md) | One hung read froze a node's whole API | fixed |
 | [S3, M1](bug-s3-m1-healthy-too-soon.md) | A node was `healthy` while it still counted as lost, or before it could vote | fixed |
@@ -209,15 +218,15 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 
 | Id | Bug | Status |
 |---|---|---|
-| [T1](bug-t1-jitter.md) | Jitter was taken for a queue, and waits grew without end | partly fixed |
+| [T1](bug-t1-jitter.md) | Jitter was taken for a queue, and waits grew without end | fixed |
 | [T2](bug-t2-far-nodes.md) | A few far nodes turned one author's restart into 5 to 40 s without a seal | partly fixed |
 | [T3](bug-t3-links-turn-slow.md) | When every link turned slow, correct authors were dismissed | partly fixed |
 | [T4](bug-t4-needed-laggard.md) | A quorum that needs a node which is still fetching seals nothing | open |
 | [T5](bug-t5-long-round-trips.md) | On long round trips, a change of author took more than 3 s | partly fixed |
-| [T6](bug-t6-ambush.md) | Liars that hold every lane, or play for time, delay readings | open |
+| [T6](bug-t6-ambush.md) | Liars that hold every lane, or play for time, delay readings | partly fixed |
 | [T7](bug-t7-aimed-attacks.md) | An attacker who strikes each new author delays every reading | open |
 | [T8](bug-t8-backlogs-on-thin-links.md) | On links that the load nearly fills, a backlog outlasts its cause | partly fixed |
-| [T9](bug-t9-liars-oust-authors.md) | Where the quorum needs a far node, liars can get correct authors dismissed | open |
+| [T9](bug-t9-liars-oust-authors.md) | Where the quorum needs a far node, liars can get correct authors dismissed | partly fixed |
 | [T10](bug-t10-radio-modems.md) | A few nodes on radio modems miss now and then when one is away | partly fixed |
 | [T11](bug-t11-slow-quorum.md) | A quorum that needs a slow disk takes five of its syncs | partly fixed |
 | [T12](bug-t12-too-few-cores.md) | On too few cores, a burst or a surge takes more than 3 s | open |
@@ -225,11 +234,11 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [T14](bug-t14-slow-radio-gauges.md) | Radio gauges missed 3 s on slow links and after an outage | fixed |
 | [T15](bug-t15-slow-regrouping.md) | After a blackout, a bare quorum with laggards takes more than 5 s to resume | open |
 | [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |
-| [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | open |
-| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | partly fixed |
+| [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | partly fixed |
+| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | fixed |
 | [U1, O4](bug-u1-o4-handover.md) | A fetch went round and round the peers that had been cut off | fixed |
 | [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | fixed |
-| [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | partly fixed |
+| [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | fixed |
 | [U4, O6](bug-u4-o6-gauges-told-of-a-stall.md) | A gauge that was told of a stall asked one node at a time, ever later | partly fixed |
 
 ### Commands, tests and other limits
