@@ -92,21 +92,39 @@ A second reader of the backing stalled a bare quorum of three in two ways, with 
 
 - **An author gave one node a vertex that it could not justify, and the others a sound one.** That node backed nothing and asked for nothing, and no echo showed the difference. The liar kept its lane until the vote after 20 s, which doubles.
   An accuser now shows the header that it holds. The liar then went after 6.6 s, where one that sends nothing goes after 7.1 s. The test is `an_author_that_gives_one_node_another_vertex_does_not_stall_a_deep_pile`.
-- **One link between two of the three was cut.** Votes find a way round that, and with no pile readings were saved at once. Backings do not, and the valley was still stalled after 300 s. Now more than f backers are enough from 3 s before the vote after 20 s,
-  and it resumed in 18 s. The test is `a_cut_link_in_a_bare_quorum_does_not_stall_a_deep_pile_for_ever`.
+- **One link between two of the three was cut.** Votes find a way round that, and with no pile readings were saved at once. Backings do not, and the valley was still stalled after 300 s. The first mend let more than f backers do from 3 s before the vote after 20 s,
+  and it resumed in 18 s. The rule below has replaced that. The test is `a_cut_link_in_a_bare_quorum_does_not_stall_a_deep_pile_for_ever`.
 
 That reader found the changed tests as strict as before, and saw the first three planted bugs named `deep-pile-…` caught. No liar of the swarms appeals, so only the tests named here are known to reach a deep pile. The seed that took 8.7 s is still not traced.
+
+That mend left a stall for good, where a needed node heard no more than f backers. So a third reader made **backing only a delay**. A node that lacks nothing else echoes after 10 s, with any number of backers. And after 60 deep rounds come 30 that need no backing, in turn.
+
+The argument has two cases. If dismissals stop, each node's wait ends and it echoes what `ad12451` would. A dismissal that is still needed then comes by the vote after 20 s, which asks for nobody's appeal.
+If dismissals go on, each adds rounds, so the pile comes again and again to 30 rounds that are handled just as in `ad12451`. This assumes that a needed node hears some peer, and runs for the length of those waits without a restart.
+
+- `a_deep_pile_is_sealed_though_backings_stay_lost` is a random search. Its storms cut links, hide tickets, cut power to some nodes or all, and wipe a disk. Afterwards a link may stay cut, half the nodes hear no backing, and any liars appeal, stand, write two vertices and sign nothing.
+  In the seeds with a wiped disk all nodes stay, and in the others just a quorum. All 43 runs on four and seven nodes resumed, from piles of 104 to 218 rounds: 6 within 5 s, 28 in 10 to 15 s, and 9 in 21 to 33 s.
+  No run stalled, so none was compared with `ad12451`. Its program was not run in a mixed valley: lost backings stood in for it.
+- With the wait never ending, `nodes_that_hear_no_backing_do_not_stall_a_deep_pile` and the test of the cut link were still stalled after 600 s.
+- **A plain wait of 10 s was tried first.** A node that is cut off during an election takes itself for the winner of every lane, and so echoed its own vertices. After a storm of 900 s the valley then stalled for over 120 s.
+  The second half of the wait now begins only when a peer is heard. The valley resumes in 0.7 s, in `a_node_that_is_cut_off_in_an_election_does_not_split_a_deep_pile`.
+
+That reader planted by hand the bugs `deep-pile-accuser-shows-no-header`, `deep-pile-needs-every-link` in its new form, `deep-pile-always-needs-backing` and `deep-pile-waived-while-cut-off`. Each test failed as it should.
 
 ## What it cost
 
 Backing is a further message within version 1. Deep in a pile, each echo waits for it, by up to 0.4 s and any loss. A node that does not know the message backs nobody, and nothing warns of that. A quorum that needs one, or that has a cut link,
-waits there for the vote after 20 s, which doubles. If a node that it needs hears no more than f backers, itself included, it waits for an upgrade or for the link. No mixed valley was run.
-Echoes with fewer backers can split with too few witnesses. That takes correct nodes that differ over an author for 17 s, and it lasts until that same vote.
+waits there for 10 s, once or a few times. No mixed valley was run.
 
 The wire has a new message, within version 1. A node of `65501da` drops a datagram that holds one and sends none, so in a mixed valley a dismissal at the limit can take 20 s.
 If links are so bad that a correct node has to appeal again and again with no seal between, its appeals too are granted later, by up to 10 s. Any other accuser's appeal will do meanwhile.
 
 ## What is left
+
+**Backing has brought a stall of its own, which ends but can be long.** A node that hears its peers and none of an election's tickets for 10 s echoes its own vertices. If a bare quorum needs it, its appeal is the only one, and the others wait for their vote after 20 s.
+That has doubled with each such vote, so it can be about as far off as the outage was long. After a storm of 900 s the valley was still stalled after 120 s, where it resumed in 1.4 s with backing switched off.
+`known_issue_a_long_storm_that_hides_an_election_for_long_stalls_no_deep_pile` shows it. By the rules, one more node or a restart of the nodes ends it, which was not run.
+A longer wait for backing would make it rarer, and every cut link dearer. A cap on the doubling would bound it, and give liars a steady rate of rounds again. Neither was tried.
 
 Valleys of over 128 nodes do without backing, since each node would have to hear from a quorum. There a liar that keeps appealing still has a dismissal in each lane every 10 s. A signed backing, added up like any vote, would do for them, and was not built.
 Each liar also has nine rounds for a lost journal, once. So 333 liars that a quorum needs can still add thousands of rounds, which slow down as before. That was not run.

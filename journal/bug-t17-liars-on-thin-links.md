@@ -65,6 +65,7 @@ A second reader checked the rule on bases for safety. A base past r − 3 is jus
 by old and new programs alike, whatever seals they know. The model check had never drawn such a base. With them it found no fork in its three shapes, 11.9 million DAGs, and two smaller shapes now run with the tests.
 But one more place took a certified vertex's base for proof of a seal. One liar could so stop a node under `trust_lost_journal` that lacked only votes, with the word that entries were gone.
 `a_false_base_stops_no_node_that_trusts_its_journal` showed that, and it is mended.
+A third reader put the bug back by hand and saw that test fail, and by reading found no other place that takes a base for proof of a seal.
 
 That reader also looked for correct authors that the new rules would dismiss in larger valleys, with one simulated seed each beside `ad12451`. On 100 nodes with cellular links and a fifth lost, with a third dead as well, with 30% far away, or with a backlog,
 on 300 with cellular links, and on 200 with `late-authors`, there were no more dismissals than before, and the p99 was at most 2% higher. `survivors`, cut to 16 s on 1,000 nodes, had none and a p99 of 0.8 s.

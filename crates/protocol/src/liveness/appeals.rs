@@ -15,9 +15,7 @@ use tidewatch_proof::{NodeId, Round};
 
 use crate::context::Context;
 use crate::safety::dag::Dag;
-use crate::tuning::{
-    APPEAL_PAUSE, APPEAL_PEERS, APPEAL_SPACING, APPEAL_SPACING_MAX, FEWER_BACKERS_LEAD, HEARTBEAT,
-};
+use crate::tuning::{APPEAL_PAUSE, APPEAL_PEERS, APPEAL_SPACING, APPEAL_SPACING_MAX, HEARTBEAT};
 use crate::wire::message::Message;
 use crate::wire::vote::{Lane, Term};
 use crate::{Rejected, Time};
@@ -113,12 +111,6 @@ impl Appeals {
         docket.grants.insert(node, Grants { count: count(node) + 1, at: cx.now, round: dag.top() + 1 });
         docket.granted = Some(term);
         true
-    }
-
-    /// Whether the node is about to grant an appeal of its own.
-    pub(crate) fn is_near_last_resort(&self, cx: &mut Context, lane: Lane, entered_at: Time) -> bool {
-        let own = self.0.get(&lane).and_then(|docket| docket.grants.get(&cx.me));
-        cx.is_due(entered_at + doubled(HEARTBEAT, own.map_or(0, |it| it.count)) - FEWER_BACKERS_LEAD)
     }
 }
 
