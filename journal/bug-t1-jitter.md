@@ -70,6 +70,19 @@ As with the jitter itself, liars set it only where they are most of a panel. Tha
 The misses are alike, but the worst seeds on full links are slower. That may be chance, since `ad12451` took up to 17 s on that `hamlet`, or the wider margin may hide a queue for longer.
 The unit tests of `sync/probe.rs` now begin with a node that has measured its gaps. Their margin is then two, as it was, so they are as strict.
 
+A third reader simulated the rules as they stand, on new seeds, and without [the rule on copies of shards](bug-t8-backlogs-on-thin-links.md#the-two-latest-rules-together). The two starts have 100 ms of jitter and 15% lost, and links so full that a hidden queue should show.
+
+| Simulated: seeds over 3 s; median p99; worst p99 | Without the rules for a start | With them |
+|---|--:|--:|
+| A start of 16 nodes, so with a full panel, at 550 readings a second on 2 Mbit/s | 10 of 18; 3.2 s; 15 s | 5 of 18; 2.0 s; 13 s |
+| A start of four nodes, at 350 readings a second on 1 Mbit/s | 1 of 18; 2.1 s; 3.5 s | 0 of 18; 2.3 s; 2.6 s |
+| `full-false-clock` | 27 of 48; 3.4 s; 14 s | 26 of 48; 3.1 s; 16 s |
+| Four nodes at 250 readings a second on 1 Mbit/s, with a `starve` liar | 31 of 48; 3.9 s; 9.8 s | 29 of 48; 3.7 s; 16 s |
+| `hamlet` with 400 gauges and a fifth lost | 20 of 48; 2.8 s; 7.4 s | 22 of 48; 2.9 s; 13 s |
+
+So the starts show no hidden queue. The worst seeds of the last three rows are again slower, and no trace was taken of them. But in 48 further seeds, that `hamlet` took 11, 12 and 16 s without the rules.
+With the rule on copies as well, its worst of all 96 took 10 s. The rules were kept. No liar was aimed at the count of gaps in these runs.
+
 ## What it cost
 
 A node with a full or jittery link sends up to twice as many probes. On `hamlet` its bytes stayed at 64 kB/s.

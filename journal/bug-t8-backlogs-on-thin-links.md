@@ -33,6 +33,8 @@ A node measures how long its own shards wait for its link, and takes other links
 - The shards of the oldest round leave first.
 - While shards wait over 50 ms, an offer goes once. It is repeated as before if it gets no answer.
 
+A later rule sends no second copies of an author's shards for 4 s after one has waited 100 ms. It has [figures of its own](#the-two-latest-rules-together), and those here predate it.
+
 | Simulated: seeds over 3 s; median p99; worst p99 | `9e5c2b0` | With the fix |
 |---|--:|--:|
 | `thin-backlog` | 14 of 18; 5.6 s; 12 s | 3 of 18; 1.4 s; 8.8 s |
@@ -66,7 +68,7 @@ A second reader then simulated the other three rules, each by itself, beside the
 | T16's | 11 of 24, as without | 6 of 24, as without | None, so no liar was aimed at it |
 
 T16's rules cure no seed, and were dropped. T1's were kept, and so was the rule on copies, which `no_copies_are_sent_for_some_seconds_after_shards_have_queued` guards.
-For 4 s after a queue, a lost first hop now costs everyone the shard. The rule has no real run of its own.
+For 4 s after a queue, a lost first hop now costs everyone the shard.
 
 Six more trials failed. Most ran on near forms of that set.
 
@@ -117,9 +119,29 @@ Some also play `lean-starve`, to fill the queues. The large valleys ran for 16 s
 
 So the two misses of `rising-hamlet` were chance. Liars that starve and relay late do break the 3 s promise on such links, with the rules and without, and [T17](bug-t17-liars-on-thin-links.md) has the test. No valley of 1,000 nodes was compared.
 
+### The two latest rules together
+
+A third reader compared `2fdc791`, which has the rule on copies of shards and [T1's rules for a start](bug-t1-jitter.md), with `9ed982c`, which has neither. The seeds begin at 101, and a p99 is the worse of saved and seen.
+
+| Simulated: seeds over 3 s; median p99; worst p99 | With neither | With both |
+|---|--:|--:|
+| `hamlet` with 400 gauges and a fifth lost | 46 of 96; 2.9 s; 16 s | 29 of 96; 2.6 s; 10 s |
+| `hamlet` | 0 of 35; 1.9 s; 2.7 s | 0 of 35; 1.8 s; 2.7 s |
+| `rising-hamlet` with 280 gauges | 6 of 18; 2.8 s; 6.3 s | 3 of 18; 2.5 s; 7.3 s |
+| `thin-backlog` | 7 of 48; 1.2 s; 14 s | 10 of 48; 1.2 s; 13 s |
+| `full-false-clock` | 27 of 48; 3.4 s; 14 s | 23 of 48; 2.8 s; 15 s |
+| Four nodes at 250 readings a second on the same links, with a `starve` liar | 31 of 48; 3.9 s; 9.8 s | 27 of 48; 3.4 s; 12 s |
+| `thin-starve` | 6 of 6; 9.3 s; 12 s | 6 of 6; 8.6 s; 12 s |
+| A start of 16 nodes at 550 readings a second on 2 Mbit/s, with 100 ms of jitter | 10 of 18; 3.2 s; 15 s | 4 of 18; 2.0 s; 6.1 s |
+
+No run broke a promise other than one of time, and a node sent 3 to 9% less. Only the first row and the last differ by more than chance easily gives. `thin-backlog` is no better.
+The worst seed of `full-false-clock` is now alike on both sides, so the 18 s against 9 above was probably chance. Both rules were kept.
+
+Three real runs of `hamlet`, side by side on a busy machine, saved at a p99 of 1.6 to 1.9 s with both rules. Three with neither, run afterwards, took 1.5 to 1.7 s. All six passed, so they show neither a gain nor a clear harm.
+
 ## What it cost
 
-No format changed. A node with a queue sees new loss up to three rounds later, and a lost offer costs it a retry.
+No format changed. A node with a queue sees new loss up to three rounds later, and a lost offer costs it a retry. For 4 s after a queue, a shard that is lost on its first hop is lost to everyone.
 
 ## What is left
 
