@@ -77,6 +77,8 @@ struct Session {
     /// What it wants as proof of the gauge's address, and whether it wants that for requests that bring no receipt too.
     echo: Option<Echo>,
     always_needs_echo: bool,
+    /// Whether a tag has been made since the last request.
+    has_new_tag: bool,
     /// Whether it has said where the log ends. It can name too early an entry, so it is not asked twice.
     has_told_end: bool,
     /// A number before the spool's oldest for which it says that the log waits. If that is false, a gap there is harmless.
@@ -151,7 +153,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
 
     /// If a request is due, writes it, and returns which of the nodes it is for and its length. Call it until there is none.
     pub fn poll(&mut self, now: Duration, datagram: &mut [u8; REQUEST_BYTES_MAX]) -> Option<(u16, usize)> {
-        self.poll_own(now, datagram).or_else(|| match self.has_interval() {
+        let own = self.poll_own(now, datagram).inspect(|_| self.session.has_new_tag = false);
+        own.or_else(|| match self.has_interval() {
             true => self.poll_spread(now, datagram),
             false => self.poll_hedge(now, datagram),
         })
@@ -417,8 +420,12 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         if ask.is_none() && request.is_none() && !(number.is_some() && matches!(answer, Answer::Proof(..))) {
             return Ok(());
         }
-        let tag = tag_key.zip(echo).and_then(|(key, echo)| self.keys.tag(key, echo));
-        self.session.echo = tag.or(echo).or(self.session.echo);
+        // A tag is slow to make, and a liar can repeat its answers at will. Only a request's challenge counts just once.
+        if !self.session.has_new_tag || matches!((&answer, &request), (Answer::Challenge(_), Some(_))) {
+            let tag = tag_key.zip(echo).and_then(|(key, echo)| self.keys.tag(key, echo));
+            self.session.echo = tag.or(echo).or(self.session.echo);
+            self.session.has_new_tag = tag.is_some();
+        }
         match (answer, request) {
             (Answer::Proof(logged, proof), _) => match (ask, number) {
                 (Some(Ask { question: Question::LogsEnd, number, .. }), _) => {

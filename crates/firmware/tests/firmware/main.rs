@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod link;
+mod tags;
 mod vectors;
 mod world;
 
