@@ -46,7 +46,13 @@ Nine in ten of the rogue's requests were refused, and the gauge had all 30 readi
 Two other cures for a new gauge were dropped on paper. A signature of the Echo value costs as much to check as an entry, so a rogue would forge those instead. An allowance for each port fails where a rogue can go through all of a NAT's ports, or has a /64.
 
 Tags were run by their author on four real nodes, with `gauge.c` new to its only node and a rogue that sent thousands of forgeries a second from the same address. Without tags, none of four gauges had its reading saved within 6 s.
-With tags, all four had within 0.05 s. One of them had lost its spool, and so also asked for its last entry. No crowd of addresses was run on real nodes, and no second reader has tried the tags.
+With tags, all four had within 0.05 s. One of them had lost its spool, and so also asked for its last entry. No crowd of addresses was run on real nodes.
+
+A second reader went for the signing key. Every point of small order on the curve and its twist, in each encoding, gives the same tag under 32 keys (`a_tag_under_a_point_of_small_order_tells_nothing_of_the_key`).
+By reading, the ladder takes constant time and the product is never shown but as 64 bits of a hash, so a liar has no Diffie-Hellman oracle. Neither time nor power was measured, and `SECURITY.md` now names the side channel.
+A liar could burn a gauge's time, though: 191 acknowledgements of one request, each with a new key, cost 191 multiplications. They now cost one (`a_flood_of_keys_costs_a_gauge_one_multiplication_for_each_request`).
+A request's challenge is still always tagged, since a second one makes the gauge leave. Also by reading, a stranger can make a node multiply only once for each sensor, and an overheard tag holds only from the gauge's own address and port, as an Echo value does.
+The existing tests' bench now takes tags, as a real node does. None of their assertions changed.
 
 ## What it cost
 
