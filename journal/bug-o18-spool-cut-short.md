@@ -40,6 +40,8 @@ The first form of the reserve's note held a lock through the reserve's sync, so 
 `spools.py` with seed 62 once had a file logged twice, and passed with it and with 33 after other changes to the gauge. That is no cure: the same story was then run on 100 gauges at a time, and doubled the file on 7 with this fix and on 2 without.
 In each of the 7, `ad12451` had been killed with its only bookmark unsynced. Three starts of the new program were each killed within their first few syncs, before any had written or synced that file, and the power cut then tore it.
 That is [O11](bug-o11-file-logged-twice.md) in the earlier program's own write. A first start now makes two more syncs before it comes to the bookmark, so the trial meets it more often.
+A start now syncs the bookmark before anything else, and `a_start_syncs_the_old_bookmark_before_anything_else` fails without that. Seed 62 doubled its file again just before the change, and passed with it.
+That story on 100 gauges doubled 1 file before and none afterwards, which is too few to prove much.
 
 With seed 34, `spools.py` failed `stays-up` for one gauge of 100, which logged all of its 899 rows once and then exited with 1. Its `unnumbered` had a record with zeros in it after three power cuts, which [O14](bug-o14-rot-among-unnumbered-rows.md)'s fix names as damage.
 The new list named nothing. That alarm is needless for a file, which gives the rows again, and true for a pipe. It was left as it is.
@@ -50,8 +52,10 @@ With a second seed all that held but for one gauge, whose file was removed after
 
 ## What it cost
 
-Each batch of readings, and each reading that is signed again, takes two more syncs before it is sent. A batch that waits for a first number takes one more, and so does each sync of the reserve. The spool has two more small files. `progress` has two more fields, which earlier versions ignore.
+Each batch of readings, and each reading that is signed again, takes two more syncs before it is sent. A batch that waits for a first number takes one more, and so does each sync of the reserve. The spool has two more small files. `progress` has two more fields, which earlier versions ignore. A start takes up to three more syncs.
 
 ## What is left
+
+A power cut can still tear an earlier version's unsynced bookmark, until the first sync of the new program's first start has ended. Nothing can come before that sync. To be sure, run `sync` after the earlier version has ended.
 
 If a file is lost together with the one that speaks for it, that much is a [lost spool](bug-g17-lost-spool.md). A note that the disk refuses does not hold up the readings, so it can lag behind them while that lasts.

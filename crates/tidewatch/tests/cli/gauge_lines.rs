@@ -251,6 +251,26 @@ fn a_gauge_syncs_its_reserve_before_it_ends() {
     assert_eq!(logged(&site, 3), counted(3));
 }
 
+/// Ends the gauge at its first sync, with 7 if that is the bookmark's.
+const ENDING_SYNC: &str = r#"
+#include <sys/stat.h>
+#include <unistd.h>
+int fsync(int file) {
+    struct stat own, bookmark;
+    _exit(!fstat(file, &own) && !stat("spool/input", &bookmark) && own.st_ino == bookmark.st_ino ? 7 : 8);
+}
+int fdatasync(int file) { return fsync(file); }
+"#;
+
+/// An earlier version may have been killed with its only bookmark unsynced.
+#[test]
+fn a_start_syncs_the_old_bookmark_before_anything_else() {
+    let site = Site::laid_out();
+    fs::create_dir(site.path("spool")).unwrap();
+    site.write("spool/input", "\n");
+    assert_eq!(Program::spawn(&mut gauge_with(&site, ENDING_SYNC)).exit_code(), Some(7));
+}
+
 #[test]
 fn a_power_cut_does_not_have_a_file_logged_again() {
     let mut site = Site::start();

@@ -115,6 +115,11 @@ pub(super) fn spawn(
     Ok(has_let_go)
 }
 
+/// Before any other sync of a start, since an earlier version may have been killed with its only bookmark unsynced.
+pub(super) fn sync_bookmark(spool: &Path) {
+    Shelf::open(spool).sync();
+}
+
 /// Notes that the last regular file that was read into this spool is saved to its end.
 pub(super) fn mark_saved(spool: &Path) {
     Shelf::open(spool).mark_saved();

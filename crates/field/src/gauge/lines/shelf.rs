@@ -128,7 +128,7 @@ impl Shelf {
         self.annex.iter().for_each(|annex| _ = annex.remove());
     }
 
-    fn sync(&self) {
+    pub(super) fn sync(&self) {
         for name in [FILE, COPY_FILE, "."] {
             File::open(self.spool.join(name)).and_then(|file| file.sync_all()).ok();
         }
