@@ -53,6 +53,9 @@ A third reader ran rumqttd 0.20 again, through 4 changes: none of 322 messages w
 a copy came by, but not which message it is a copy of. A tip that was published before the new topic was taken comes by the old topic alone, and an equal tip after the old one was left comes by the new one alone. The broker's answers can overtake
 messages that wait for the limit of 32, so both tips may arrive side by side, just as the two copies of one tip do. A rule that goes by their order would lose readings on a broker that keeps a queue for each topic, as rumqttd does.
 
+`an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill` once failed by accepting a dead connection, and now kills the gauge before its broker goes. A fourth reader found it as strict.
+The broker used to be dropped first, so the gauge could connect again in the instant before its kill, which was the test's own race. The kill still comes with the request to leave unanswered, and the messages, limits and assertions are the same.
+
 ## What it cost
 
 The spool has a new file. A subscription that `01c2cc0` made is not in it, so start the new program once with the old topic before changing it.

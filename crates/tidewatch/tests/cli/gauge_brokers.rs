@@ -159,8 +159,8 @@ fn a_gauge_that_is_stopped_waits_until_the_broker_has_its_acknowledgements() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
 }
 
-#[test]
-fn the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once() {
+/// What is logged if a message's last two slots are cut off, and the broker sends it again.
+fn logged_after_a_cut(was_noted: bool) -> Vec<String> {
     let mut site = Site::start();
     let (listener, command) = Scripted::listen(&site);
     site.nodes.fill_with(|| None);
@@ -169,16 +169,30 @@ fn the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once() {
     Scripted::accept(&listener).deliver(1, false, "1\n2\n3");
     drop(gauge);
     let segment = site.path("spool/00000000000000000001.entries");
-    let slots = fs::read(&segment).unwrap();
-    fs::write(segment, &slots[..slots.len() / 3]).unwrap();
-    // A write is torn only before its sync, and is noted only after that.
-    site.write("spool/progress", &note);
+    let slots = fs::read(&segment).expect("it is there");
+    fs::write(segment, &slots[..slots.len() / 3]).expect("room on the disk");
+    if !was_noted {
+        site.write("spool/progress", &note);
+    }
     site.start_all();
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {} --topic t", listener.local_addr().unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
+    let address = listener.local_addr().expect("it is bound");
+    let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {address} --topic t"));
     let mut broker = Scripted::accept(&listener);
     broker.deliver(1, true, "1\n2\n3");
-    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(3));
+    logged_in_all(&site, &mut broker, &mut gauge)
+}
+
+/// A write is torn only before its sync, and is noted only after that.
+#[test]
+fn the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once() {
+    assert_eq!(logged_after_a_cut(false), counted(3));
+}
+
+/// Their first numbers may have been sent, and are not used again.
+#[test]
+fn the_rows_of_a_message_that_were_cut_off_after_their_sync_are_each_logged_once_behind_a_gap() {
+    assert_eq!(logged_after_a_cut(true), ["1", "gap 2-3", "2", "3"]);
 }
 
 #[test]
