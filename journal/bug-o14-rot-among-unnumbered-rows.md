@@ -34,10 +34,14 @@ A third reader mended that. The file `awaited` now also says which stretches of 
 Of 60 new gauges with no link and up to six power cuts each, two exited with 1 before, and none afterwards. `a_write_that_a_power_cut_tore_among_the_rows_that_wait_for_a_first_number_is_no_damage` also has rot before and behind such a tear, and in an earlier version's rows.
 By reading, a power cut while the reserve was wiped gave the same false alarm. `reserve-length` now says that a wipe is under way (`a_wipe_that_a_power_cut_tore_is_no_damage`).
 
+A fourth reader broke the first of those mends. If the same batch was zeroed in both `unnumbered` and `awaited`, its rows passed for a torn write and were lost without a word, where they had been named before.
+A list that has damage of its own now excuses nothing. `rot_that_also_hits_the_list_of_the_rows_that_wait_for_a_first_number_is_named` fails without that. That reader only read the mend of the wipe, and found nothing.
+
 Two tests in `gauge_disks.rs` ran `backlog` as soon as `unnumbered` existed, and one failed before the file's first write. They now wait until `backlog` succeeds. A fourth reader found them as strict.
 Its refusal in that instant is true, since nothing has been kept. The same count is awaited under the same limit, a refusal that lasts still fails the test, and no assertion has changed.
 
 ## What it cost
 
 Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore in the reserve, whose rows had left their input, or while a file is set aside for a bad sector.
-If the disk refuses a write of `awaited`, rot in that batch is kept but not named. A first batch, and each wipe of the reserve, take one more sync.
+A torn record is also named if a power cut has torn `awaited` too.
+If the disk refuses a write of `awaited`, or that file is cut short just between two records, rot in that batch is kept but not named. A first batch, and each wipe of the reserve, take one more sync.

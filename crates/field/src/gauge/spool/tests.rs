@@ -250,6 +250,24 @@ fn a_write_that_a_power_cut_tore_among_the_rows_that_wait_for_a_first_number_is_
 }
 
 #[test]
+fn rot_that_also_hits_the_list_of_the_rows_that_wait_for_a_first_number_is_named() {
+    let folder = tempdir().unwrap();
+    let [path, list] = ["unnumbered", "awaited"].map(|name| folder.path().join(name));
+    let samples = vec![Sample { time_ms: 0, measurements: Vec::new() }];
+    let put = || unnumbered::append(folder.path(), [(None, &samples)].into_iter()).unwrap();
+    put();
+    let files = [path, list].map(|path| (fs::read(&path).unwrap(), path));
+    put();
+    for (mut bytes, path) in files {
+        bytes.resize(fs::metadata(&path).unwrap().len() as usize, 0);
+        fs::write(path, bytes).unwrap();
+    }
+    let waiting = unnumbered::Unnumbered::open(folder.path()).unwrap();
+    assert_eq!(waiting.count(), 1);
+    assert!(waiting.damage.iter().any(|rows| !rows.skipped.is_empty()), "a row is lost in silence");
+}
+
+#[test]
 fn a_spool_that_is_moved_takes_its_annex_along_but_not_to_another_sensor() {
     let (folder, other, moved) = (tempdir().unwrap(), tempdir().unwrap(), tempdir().unwrap());
     let annex = |folder: &TempDir| Annex::of(folder.path(), "reserve").unwrap();

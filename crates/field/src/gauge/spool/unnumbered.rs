@@ -75,8 +75,9 @@ impl Unnumbered {
         let mut all =
             Self { messages: Vec::new(), unread: Vec::new(), damage: Vec::new(), whole: Vec::new() };
         let (aside, list) = (files_aside(folder)?, records::salvage(&folder.join(LIST_FILE))?.0);
-        // The list does not say of which file a stretch is.
-        let synced = if aside.is_empty() { records::decode(&list) } else { Vec::new() };
+        // The list does not say of which file a stretch is, and a damaged one may lack some.
+        let is_sure = aside.is_empty() && records::damage(&list, LIST_FILE).is_empty();
+        let synced = if is_sure { records::decode(&list) } else { Vec::new() };
         for path in aside.into_iter().chain([folder.join(FILE)]) {
             let (bytes, is_whole) = records::salvage(&path)?;
             let messages = records::decode::<(Origin, _)>(&bytes).into_iter();
