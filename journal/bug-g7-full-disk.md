@@ -103,6 +103,10 @@ All 200 were then logged. `a_spool_that_is_moved_takes_its_annex_along_but_not_t
 That reader also broke the copy with a named pipe that was emptied, and whose next row looked like the pending one. The copy was dropped as if the pipe still had it. It is now dropped only if the pipe has all of it,
 and `the_copy_of_a_named_pipe_is_used_though_the_next_row_looks_like_the_pending_one` fails without that.
 
+A fourth reader copied the spool of a running gauge that had 50 rows of a pseudo-terminal in its annex, and started the copy. Each row was logged once if the original then got room, was killed, or was stopped and deleted, since both sign the very same entries.
+All 50 were logged twice when both went on and the key had also been used elsewhere, so that each signed them again. With no link, and both killed, the original's next start logged none, and the copy's all 50.
+That reader only read the mend for a named pipe, and found nothing.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
@@ -115,6 +119,9 @@ A serial port cannot hold its logger back. Once the disk and the reserve are bot
 By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way. A named pipe that was emptied, and is filled with the very same bytes before the next start, looks like one that lasted, so the new rows are lost: `known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy`.
 If a gauge on another input uses the copy while the pipe still lasts, a later one on that pipe logs those rows again: `known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_runs_in_between`.
 The spool has one bookmark. A mend would keep the pipe's beside it, with the copy's length, and take those bytes out of the pipe unread. It was not built.
+A start takes a copy of a spool for one that was moved, and takes the original's annex. Those rows are lost if the copy is deleted before it has saved them, and the original has ended or ends before it has room:
+`known_issue_a_copy_of_a_spool_takes_the_originals_rows_out_of_shared_memory`. To leave the annex to an original that still runs would lose the rows of an operator who starts the copy first, and then deletes the original.
+To copy the annex would serve both, but must happen just once through kills and failed writes, which a rename gives for nothing. It was not built.
 The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.
 
 The reserve and the spare need some room at some time, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,

@@ -22,7 +22,7 @@ All eight doubled rows before, and none afterwards.
 
 ## Attempts to break it
 
-Nobody else has attacked the fix.
+A second reader only read it, and found no way for it to lose or double a stored row. The tries are counted and not timed, so a disk that takes long to fail holds up the start, and the reading of a port, for ten more such reads.
 
 ## What it cost
 

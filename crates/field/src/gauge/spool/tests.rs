@@ -268,6 +268,21 @@ fn rot_that_also_hits_the_list_of_the_rows_that_wait_for_a_first_number_is_named
 }
 
 #[test]
+#[should_panic(expected = "the rows would be lost with the copy")]
+fn known_issue_a_copy_of_a_spool_takes_the_originals_rows_out_of_shared_memory() {
+    let (folder, copy) = (tempdir().unwrap(), tempdir().unwrap());
+    let _running = open(&folder);
+    Annex::of(folder.path(), "reserve").unwrap().append(b"rows").unwrap();
+    for file in fs::read_dir(&folder).unwrap().flatten() {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    drop(open(&copy));
+    let is_kept = Reserve::is_used(folder.path());
+    [&folder, &copy].iter().for_each(|folder| Annex::of(folder.path(), "reserve").unwrap().remove().unwrap());
+    assert!(is_kept, "the rows would be lost with the copy");
+}
+
+#[test]
 fn a_spool_that_is_moved_takes_its_annex_along_but_not_to_another_sensor() {
     let (folder, other, moved) = (tempdir().unwrap(), tempdir().unwrap(), tempdir().unwrap());
     let annex = |folder: &TempDir| Annex::of(folder.path(), "reserve").unwrap();
