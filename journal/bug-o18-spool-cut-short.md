@@ -33,6 +33,10 @@ It now also puts back `progress` as it was before that write, as a true power cu
 A fourth reader, who wrote neither, found the change right: `progress` is written only after the slots are synced, so no power cut leaves what the old test made. But the old story can come from a repair of the file system, and no test had it any more.
 It is back as `the_rows_of_a_message_that_were_cut_off_after_their_sync_are_each_logged_once_behind_a_gap`. Each row is still logged once, and all that differs from the old assertion is the gap for the two numbers that were used.
 
+With each sync of the gauge slowed by 60 ms, that reader had `a_file_of_entries_that_is_cut_short_costs_a_gap_for_what_the_log_lacks` fail in both of two runs, and `a_backlog_that_has_filled_the_disk_is_handed_in` in one.
+Their helper `store_during_an_outage` killed the gauge once `backlog` counted the slots, which is before they are synced, noted or acknowledged. That left an old `progress`, or a `progress.part` where the test puts its own.
+The helper now waits for the note too. No assertion, limit or workload has changed.
+
 ## Attempts to break it
 
 The case by hand now logs a gap from 11 to 43, says so, and gives the next reading number 44. `rot.py` passes with seed 62, which first showed the bug, and with 31. `errors.py` passes with 62 and 31, and `blackouts.py` with 62.
