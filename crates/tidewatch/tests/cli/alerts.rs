@@ -101,14 +101,22 @@ fn a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_ve
     follower.wait_for("-95-held:");
     follower.stop();
     fs::remove_file(site.path("gate.readings")).unwrap();
+    let mut follower = site.spawn(follow);
+    follower.wait_for("have read the log again");
     // The logger sends its history again, and goes on.
     log(0..150);
-    let mut follower = site.spawn(follow);
     assert_eq!(follower.indices_up_to(254), Vec::from_iter(105..=254));
     let all_clear = follower.wait_for("-held:");
     follower.stop();
     site.run(&format!("verify --rules held.toml {}", file_of(&all_clear)), "");
     assert!(all_clear.contains("-220-held:"), "{all_clear}");
+
+    // So short a log is read again before any new entry, unless that takes all of the head start.
+    fs::remove_file(site.path("gate.readings")).unwrap();
+    log(150..300);
+    let started = std::time::Instant::now();
+    let through = site.spawn(follow).wait_for("have read the log again");
+    assert!(through.contains("up to 255") || started.elapsed().as_secs() >= 5, "{through}");
 }
 
 #[test]
