@@ -49,7 +49,7 @@ The first case, `far -nodes 7 -gauges 100 -seed 23`, was run once more, with a d
 The first fix left two ways to stand still, and both were reproduced with the fetch alone.
 
 - **Every peer could be in a backoff at once.** The doublings that peers earn while the path is taken for a short one stay. One refusal each, at the true retry, then left the node with nobody to ask for 64 retries, or 49 s.
-  A backoff now only chooses among peers: while all are in a long one, each is still asked for a piece every 2 s, and one that serves it is free again. So backoffs cannot stop a fetch for longer than that, however they came about.
+  A backoff now only chooses among peers: while all are in a long one, each is still asked for a piece every 2 s, and one that serves it is free again. So backoffs cannot leave a fetch with nobody to ask for much longer than that, however they came about.
 - **A new target freed every piece that had not begun,** every 2 s. An answer on its way was then dropped, and a silent peer, which times out after 3 s on such a path, was never blamed.
   A request now stands for two retries, and a peer that has sent nothing by then has failed.
 
@@ -64,6 +64,9 @@ A second reader **broke the second fix in three ways,** with the fetch alone. Ea
 - **A new target blamed a peer after two guessed retries,** though [it has 2 s until a round trip is known](bug-t15-slow-regrouping.md) (`a_new_target_blames_no_peer_by_a_guess_of_the_round_trip`).
 
 That reader also planted `a-peer-that-served-once-is-preferred-for-good` by hand, and its test failed.
+
+A third reader found no lasting stall, but **liars can use the wait for a short backoff.** The fetch alone had four correct peers in the longest backoff, of 49 s, and two liars who held each piece for a random time and then declined it or let it expire.
+In the worst of 2,000 runs a correct peer was asked after 23 s, and without that wait after 15 s. Each refusal doubles a liar's backoff, which ends the trick. By reading, more liars could keep it up until a correct peer's backoff ends. No whole valley has shown this, and the code was left as it is.
 
 The real run's logs do not say whom the node asked, so which of the three causes it had cannot be known. No whole valley, simulated or real, has stood still for 20 s again. The first case was run once more with these fixes, and passed.
 The dismissals that followed each other in such valleys are [mended under T2](bug-t2-far-nodes.md#the-third-fix).

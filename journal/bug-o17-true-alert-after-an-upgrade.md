@@ -59,6 +59,10 @@ A real follower read 64,000 entries again behind a link of 256 kbit/s, while a g
 Another was killed 14 times within 0.6 s of its start, mostly with a torn file of readings or the bookmark from before that run. Both ended with the 36 documents and the `changes` of a follower that lost nothing. No disk really lost its unsynced writes.
 The two tests in `cli/alerts.rs` had once taken over a minute on a very busy machine. That did not recur: they passed 63 times, up to six side by side on one busy core, in 14 s at most.
 
+A last reader gave the handover 50,000 random logs, under rules of levels, rises and sums, and then 90 minutes of sound readings. No answer became `clear` or left `alert` before the old memory's did, and every gauge was `clear` at the end.
+`a_follower_that_lost_its_readings_…` needed its 105 entries to be read again within the head start of 5 s, which a stalled machine could miss. It now waits for the follower's word before the history is logged, with the same readings and assertions.
+A new last step keeps the head start under test: with new entries waiting, the follower must be through before it takes any, unless 5 s have passed. That step failed three times of three with no head start, and the test passed nine times, three side by side on three cores.
+
 ## What it cost
 
 After an upgrade or the loss of the file, the follower fetches the log once more, and holds two memories until it is through. On a thin link it gives way to the log's head, so it may never be through. A start can take 5 s longer.

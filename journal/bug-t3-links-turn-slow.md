@@ -91,6 +91,10 @@ That reader also ran honest valleys with a fifth lost, in which one author pause
 At `56bc283`, `far-ouster` missed in 5 of 48 seeds and `late` liars in 32 of 48, which is no more often than before the third fix. `flood-at-once` missed in 4 of 16 with the first vertices' extra parity and in 2 without, with worst cases of 4.0 and 3.8 s. That is too few seeds to tell them apart.
 With the quick answer to a rival and the sign of a split both switched off, 16 seeds each of `equivocate`, `twin` and `small-sniper` missed 1, 3 and 0 times, against 1, 4 and 0.
 `poor-ticket-shown-too-late` and `ticket-shown-early` were planted by hand, and their tests failed. No liar was written that shows a poor ticket early to find the winner.
+
+A third reader ran the change about seals on a large backlog, beside `ad12451`: 64 simulated nodes and 4,000 gauges at 15% loss, with an outage of 30 s that left 60,000 readings waiting. In two seeds every datagram was lost, and in one half the valley was cut off.
+Both programs saved every reading, had cleared the backlog 6 s after the outage, and were back under 0.7 s at p99 after 8 s. On the way the new one was up to 4,600 readings behind, which is about a third of a second. Other changes lie between the two programs too.
+
 ## What is left
 
 `deadly-squall` is still an expected failure. In the seeds that were traced, vertices took several round trips to spread at a fifth lost, from authors whose rates were still those of the dry spell.

@@ -65,5 +65,6 @@ It was not run on real nodes. The expected failure is now the ordinary test `an_
 A second reader **broke it with an author that dies in the middle of a vertex.** Once one shard had come, nobody hailed the author. A puppet whose waits were fully doubled voted to dismiss it only after 10 s.
 Such an author is now hailed too, and if it answers nothing it gets the undoubled vertex timeout. An author that answers keeps the doubled one, and such an author is not hailed while the waits are undoubled.
 The test is `an_author_that_dies_in_the_middle_of_a_vertex_does_not_get_the_doubled_waits`, which fails without the fix. No whole valley has shown the case.
+A third reader found no fault by reading, nor in 24 further seeds of `end-of-a-storm` (1.7 s at worst) and 318 seeds of the swarm with `--lasting` from 900000 on. None of those aims at the middle of a vertex.
 
 The waits stay doubled, for up to 40 s after a storm, wherever probes cannot show that they are needless: for an author that answers and sends no vertex, for echoes that split in the middle of a term, and in valleys of over 128 nodes, which hail nobody.
