@@ -31,6 +31,11 @@ A load balancer could so be made to drop every sound node, and that cure was not
 
 The present one was run by its author on 16 real nodes, with five probes in each case. They took up to 0.08 s, with that stranger or without. With five nodes dead and 20% loss they took up to 0.59 s alone, and 0.34 s with the stranger. All were 200.
 
+A second reader probed 7 and 22 real nodes at rest, and 43 under 30 readings a second: at 20% loss, then on a bare quorum too, then beside strangers that asked for `/readyz` and last numbers.
+Every probe was 200. On a bare quorum they took up to 0.94 s, where `ad12451` took up to 0.17 s on 7 and 43 nodes, so a timeout of 1 s is too short. No delay was added to the links.
+With one more node killed, the last 200 came within 0.8 s, where it had come after 3.3 and 4.9 s. A 503 took up to 4.1 s on 7 and 22 nodes. `audit/run -quiet -sensors 400` passed, with 4,173 cases of `says-unwell`.
+No file in `deploy/` probes `/readyz`.
+
 A clock that counts a machine's suspend was not built. It would do nothing for a paused virtual machine.
 
 ## What it cost
