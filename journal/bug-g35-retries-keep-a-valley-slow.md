@@ -113,6 +113,10 @@ Correct scripted nodes that take 2.5 to 5 s are given as many entries as before,
 
 That reader also checked the firmware's tests against `ad12451`. The five that were expected failures have their old assertions, workloads and seeds, and no other test's limit has changed. The scripted world's new parts are off by default.
 
+A further reader put the liars at other places in the list, in a row and scattered, among 4, 7 and 16 nodes. Each of 96 runs had 200 readings with seals of 1 s, and half began with a slow spell. Every reading was saved.
+Liars that creep, leave the receipt to a correct node or only make excuses made at most 5 late. Five that take turns among 16 made 18 late in their worst run, 16 of them in its second half, and a reading waited 8.8 s at worst.
+That is more than the two for each liar that the test allows at the head of the list. It was not traced, so it is not known whether they can keep it up.
+
 ## What it cost
 
 The gauge takes 4,904 bytes, where it took 4,504, so C code must be built again with the new header. There is one more elective option, which nodes that are not upgraded ignore.

@@ -111,6 +111,19 @@ If dismissals go on, each adds rounds, so the pile comes again and again to 30 r
 
 That reader planted by hand the bugs `deep-pile-accuser-shows-no-header`, `deep-pile-needs-every-link` in its new form, `deep-pile-always-needs-backing` and `deep-pile-waived-while-cut-off`. Each test failed as it should.
 
+A further reader set **liars alone** against the wait of 10 s, with real machines on a network in memory that lost nothing. While f correct nodes were away, the liars deepened the pile and appealed. They showed tickets up to 16 s late and to only some nodes,
+backed for only some, and wrote no vertex, one or two. Then they fell silent, and the absent nodes came back. Each correct node's echoes and readies were compared with its earlier ones. In no run was there a double vote, a fork or a long stall.
+
+| The absent nodes | Runs, on four or seven nodes | The outage | Rounds | Resumes in |
+|---|--:|--:|--:|--:|
+| start again | 34 | 3 to 43 minutes | 109 to 120 | 2.2 to 5.7 s |
+| start again, and the others lose power about every 25 s | 12, all on four | 4 to 6 minutes | 135 to 201 | 2.2 to 2.8 s |
+| were frozen and cut off, and go on | 20 | 4 to 6 minutes | 110 to 114 | 4.7 to 15.1 s |
+
+- Liars alone did not reach the rounds that need no backing. With restarts they did, and the pile grew by 10 to 20 rounds a minute.
+- **A node that goes on without a restart can take over 5 s to catch up with a pile.** In the slowest run it went through 108 rounds in about 14 s, and the seal followed at once. Why it is slower than a node that starts again was not traced, `ad12451` was not compared, and no test shows it.
+- In six more runs only votes and certificates passed between the correct nodes for 45 s of an election, beside a liar. They resumed in 2.2 to 14.8 s, so these did not bring the long stall either.
+
 ## What it cost
 
 Backing is a further message within version 1. Deep in a pile, each echo waits for it, by up to 0.4 s and any loss. A node that does not know the message backs nobody, and nothing warns of that. A quorum that needs one, or that has a cut link,

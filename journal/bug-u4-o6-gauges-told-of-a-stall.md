@@ -89,6 +89,9 @@ The third reader's verdicts on the tests that were changed since `ad12451`:
   That is accepted as the cost of this fix, since a question gives the log no work, and the questions have a limit of their own.
 - `test_a_slow_log_gets_one_copy_of_an_entry` is newer than `ad12451`. Its assertion is unchanged, but with the pause at a minute it sees only the first round of questions. It is as strict on that round, and sets no limit on later ones.
 
+A further reader counted the Python client's requests for 4 to 5 s, among 4 and 25 nodes that answered at once with no receipt, with nonsense or with a high lag, while its own node did so too or held the request.
+There was no tight loop. The most was 72 requests in 4 s in all and 14 to one node, and none came after the call had ended.
+
 ## What it cost
 
 In a stall of more than 10 s, a gauge asks up to four times as many nodes. In one of over 1.7 s it makes up to 16 small requests, and keeps connections to up to eight more nodes, always the same.
