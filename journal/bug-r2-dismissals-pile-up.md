@@ -121,7 +121,7 @@ backed for only some, and wrote no vertex, one or two. Then they fell silent, an
 | were frozen and cut off, and go on | 20 | 4 to 6 minutes | 110 to 114 | 4.7 to 15.1 s |
 
 - Liars alone did not reach the rounds that need no backing. With restarts they did, and the pile grew by 10 to 20 rounds a minute.
-- **A node that goes on without a restart can take over 5 s to catch up with a pile.** In the slowest run it went through 108 rounds in about 14 s, and the seal followed at once. Why it is slower than a node that starts again was not traced, `ad12451` was not compared, and no test shows it.
+- **A node that goes on without a restart can take over 5 s to catch up with a pile.** In the slowest run it went through 108 rounds in about 14 s, and the seal followed at once. Why it is slower than a node that starts again was not traced. It is [left open](#what-is-left).
 - In six more runs only votes and certificates passed between the correct nodes for 45 s of an election, beside a liar. They resumed in 2.2 to 14.8 s, so these did not bring the long stall either.
 
 ## What it cost
