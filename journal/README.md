@@ -172,7 +172,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [K6](bug-k6-old-end-of-the-log.md) | `tail --once`, `submit`, a new spool and Python took an old end of the log for the newest | fixed |
 | [K7](bug-k7-ready-in-an-outage.md) | `/readyz` said 200 for 25 s of an outage | fixed |
 | [K8](bug-k8-upgrades.md) | A clean stop left saved readings only in the journal, and an error advised throwing it away | fixed |
-| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | fixed |
+| [K10](bug-k10-margin-too-high.md) | The margin counts a node that has stopped voting | partly fixed |
 | [K11](bug-k11-replayed-datagrams.md) | Replayed datagrams make a dead node look live | fixed |
 | [N1](bug-n1-behind-and-healthy.md) | A node that was paused or cut off said `healthy`, and answered from its old log, all through its catch-up | fixed |
 | [N2](bug-n2-watchdog-drift.md) | Under systemd, a node closed its gauges' connections after some weeks | fixed |
@@ -235,7 +235,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [T15](bug-t15-slow-regrouping.md) | After a blackout, a bare quorum with laggards takes more than 5 s to resume | open |
 | [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |
 | [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | partly fixed |
-| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | fixed |
+| [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | partly fixed |
 | [U1, O4](bug-u1-o4-handover.md) | A fetch went round and round the peers that had been cut off | fixed |
 | [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | fixed |
 | [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | fixed |

@@ -1,6 +1,6 @@
 # K10. The margin counts a node that has stopped voting
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 

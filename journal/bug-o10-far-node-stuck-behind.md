@@ -1,6 +1,6 @@
 # O10. A far node fell behind, and its fetch stood still for 20 s
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -70,3 +70,7 @@ In the worst of 2,000 runs a correct peer was asked after 23 s, and without that
 
 The real run's logs do not say whom the node asked, so which of the three causes it had cannot be known. No whole valley, simulated or real, has stood still for 20 s again. The first case was run once more with these fixes, and passed.
 The dismissals that followed each other in such valleys are [mended under T2](bug-t2-far-nodes.md#the-third-fix).
+
+## What is left
+
+While every correct peer is in a long backoff, liars can put off the fetch, as the third reader found: two of them by up to 23 s.
