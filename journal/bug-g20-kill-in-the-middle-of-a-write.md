@@ -1,6 +1,6 @@
 # G20. A kill in the middle of a write has a row logged twice, or leaves a false gap
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -36,4 +36,8 @@ Eighteen spools that `01c2cc0` left at a kill or a stop, with up to 5,000 readin
 
 ## What it cost
 
-About one write in 21 of single rows, and most larger ones, make and remove a small file. It is never synced, so a power cut can still cost a gap, as the guide says. So can a kill when the disk has no room for that file.
+About one write in 21 of single rows, and most larger ones, make and remove a small file.
+
+## What is left
+
+The small file that a write makes is never synced, so a power cut can still cost a gap, as the guide says. So can a kill when the disk has no room for that file. That has no test.

@@ -1,6 +1,6 @@
 # O14. One rotten byte silently loses hundreds of a new gauge's rows
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -44,4 +44,8 @@ Its refusal in that instant is true, since nothing has been kept. The same count
 
 Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore in the reserve, whose rows had left their input, or while a file is set aside for a bad sector.
 A torn record is also named if a power cut has torn `awaited` too.
-If the disk refuses a write of `awaited`, or that file is cut short just between two records, rot in that batch is kept but not named. A first batch, and each wipe of the reserve, take one more sync.
+A first batch, and each wipe of the reserve, take one more sync.
+
+## What is left
+
+If the disk refuses a write of `awaited`, or that file is cut short just between two records, rot in that batch is kept but not named. That has no test.

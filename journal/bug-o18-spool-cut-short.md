@@ -1,6 +1,6 @@
 # O18. A spool's file that is cut short or removed loses its readings, with no gap and no word
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -62,6 +62,6 @@ Each batch of readings, and each reading that is signed again, takes two more sy
 
 ## What is left
 
-A power cut can still tear an earlier version's unsynced bookmark, until the first sync of the new program's first start has ended. Nothing can come before that sync. To be sure, run `sync` after the earlier version has ended.
+A power cut can still tear an earlier version's unsynced bookmark, until the first sync of the new program's first start has ended. Nothing can come before that sync. To be sure, run `sync` after the earlier version has ended. That has no test.
 
 If a file is lost together with the one that speaks for it, that much is a [lost spool](bug-g17-lost-spool.md). A note that the disk refuses does not hold up the readings, so it can lag behind them while that lasts.
