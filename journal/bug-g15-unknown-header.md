@@ -84,7 +84,7 @@ On a full disk a refused row can end the gauge, as [a good one can](bug-g7-full-
 
 ## What is left
 
-Refused rows past the share and the overflow are only named: `known_issue_refused_rows_past_their_share_and_the_overflow_are_not_kept`. Those that have given their room to readings are lost if the gauge ends before there is room again.
+Refused rows past the share and the overflow are only named: `known_issue_refused_rows_past_their_share_and_the_overflow_are_not_kept`. Those that have given their room to readings are lost if the gauge ends before there is room again: `known_issue_rows_that_gave_their_room_back_outlive_the_gauge`.
 Nothing deletes refused rows, so enough of them fill any disk, and then either they or the readings behind them must go. To write them all was tried, and cost 320 of 500 good readings.
 To hold the input back gives up the same readings at the logger or at the broker's limit, and silences the gauge until an operator comes. A regular file still has its refused rows, so it gains nothing by waiting.
 

@@ -40,4 +40,4 @@ About one write in 21 of single rows, and most larger ones, make and remove a sm
 
 ## What is left
 
-The small file that a write makes is never synced, so a power cut can still cost a gap, as the guide says. So can a kill when the disk has no room for that file. That has no test.
+The small file that a write makes is never synced, so a power cut can still cost a gap, as the guide says. So can a kill when the disk has no room for that file. `known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap` shows it. It lays out the torn segment by hand, with no `slots.part`, so a fix that syncs that file must add it to the test.

@@ -48,4 +48,4 @@ A first batch, and each wipe of the reserve, take one more sync.
 
 ## What is left
 
-If the disk refuses a write of `awaited`, or that file is cut short just between two records, rot in that batch is kept but not named. That has no test.
+If the disk refuses a write of `awaited`, or that file is cut short just between two records, rot in that batch is kept but not named. `known_issue_rot_among_waiting_rows_that_their_list_lacks_is_named` shows it.

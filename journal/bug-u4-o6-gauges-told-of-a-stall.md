@@ -104,3 +104,4 @@ After its first two rounds the panel is asked one node a second, so a few liars 
 `known_issue_no_betrayed_sensor_is_late_after_a_stall` shows that. More questions would shorten it, but the tests' limits on requests leave no room for them, and no such mend was tried.
 
 The panel is a sample once f is over 7. If a third of a large valley lie, it has only liars for one gauge in 6,561. That gauge is then served as before, so that a reading is late for fewer than one betrayed gauge in 50,000.
+`known_issue_no_betrayed_sensor_is_late_if_its_whole_panel_lies` shows such gauges.

@@ -248,6 +248,18 @@ mod tests {
         assert!(result.err().is_none_or(|error| is_full(&error)), "a refused row was given up");
     }
 
+    /// Readings have taken the row's room, and the gauge is killed before there is room again.
+    #[test]
+    #[should_panic(expected = "a refused row was lost with the gauge")]
+    fn known_issue_rows_that_gave_their_room_back_outlive_the_gauge() {
+        let (folder, mut skipped, lines) = filled();
+        skipped.append_with_room(b"2\n", 0).unwrap();
+        skipped.give_room();
+        drop(skipped);
+        Skipped::open(folder.path()).unwrap().tend_with_room(1 << 30);
+        assert!(read(&folder, FILE) == lines + "2\n", "a refused row was lost with the gauge");
+    }
+
     /// Nothing deletes it, so the gauge would never store a reading again.
     #[test]
     fn noise_leaves_most_of_the_free_room_to_readings() {

@@ -267,6 +267,39 @@ fn rot_that_also_hits_the_list_of_the_rows_that_wait_for_a_first_number_is_named
     assert!(waiting.damage.iter().any(|rows| !rows.skipped.is_empty()), "a row is lost in silence");
 }
 
+/// The list lacks the second batch, as it does if the disk refused that write, or if it was cut short there.
+#[test]
+#[should_panic(expected = "rot has gone unnamed")]
+fn known_issue_rot_among_waiting_rows_that_their_list_lacks_is_named() {
+    let folder = tempdir().unwrap();
+    let [path, list] = ["unnumbered", "awaited"].map(|name| folder.path().join(name));
+    let samples = vec![Sample { time_ms: 0, measurements: Vec::new() }];
+    let put = || unnumbered::append(folder.path(), [(None, &samples)].into_iter()).unwrap();
+    put();
+    let (mut bytes, listed) = (fs::read(&path).unwrap(), fs::read(&list).unwrap());
+    put();
+    bytes.resize(fs::metadata(&path).unwrap().len() as usize, b'?');
+    fs::write(&path, bytes).unwrap();
+    fs::write(&list, listed).unwrap();
+    let waiting = unnumbered::Unnumbered::open(folder.path()).unwrap();
+    assert_eq!(waiting.count(), 1);
+    assert!(waiting.damage.iter().any(|rows| !rows.skipped.is_empty()), "rot has gone unnamed");
+}
+
+/// The disk has only the first page of a write that never returned, so its row will come again.
+#[test]
+#[should_panic(expected = "a gap stands for no missing reading")]
+fn known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap() {
+    let (folder, uncut) = (tempdir().unwrap(), tempdir().unwrap());
+    let (mut spool, mut whole) = (open(&folder), open(&uncut));
+    spool.append(&entries(1..=21)).unwrap();
+    whole.append(&entries(1..=22)).unwrap();
+    fs::write(spool.segments.path(1), &fs::read(whole.segments.path(1)).unwrap()[..4096]).unwrap();
+    drop(spool);
+    let backlog = backlog(&open(&folder));
+    assert!(!backlog.contains("lost"), "a gap stands for no missing reading: {backlog}");
+}
+
 #[test]
 #[should_panic(expected = "the rows would be lost with the copy")]
 fn known_issue_a_copy_of_a_spool_takes_the_originals_rows_out_of_shared_memory() {
