@@ -23,7 +23,7 @@ was only slow costs one more try. Only a vote or a plain answer to the roll call
 
 ## The test
 
-`the_margin_leaves_out_a_peer_that_answers_and_has_stopped_voting` was the last expected failure, and keeps its history and assertion. Its peer now abstains, since a plain answer was the very input of the honest case.
+`the_margin_leaves_out_a_peer_that_answers_and_has_stopped_voting` was an expected failure, and keeps its history and assertion. Its peer now abstains, since a plain answer was the very input of the honest case.
 The two tests `a_node_abstains_…` show that a real node does so, and `a_peer_whose_sync_was_only_slow_…` is the honest case.
 
 In `margin.rs`, `the_margin_leaves_out_a_peer_that_has_stopped_voting` was the expected failure. `a_peer_that_was_too_slow_for_the_last_round_counts_once_…` is the honest case, with two probes lost,
@@ -66,5 +66,6 @@ An abstention is a further message in version 1 of the wire. Only a marked probe
 
 ## What is left
 
-A disk that hangs while the valley rests shows only with the next round, since no node writes before that. A liar can count without voting, as it could by voting only now and then.
+A disk that hangs while the valley rests shows only with the next round, since no node writes before that. `known_issue_a_node_whose_disk_hangs_while_the_valley_rests_abstains` shows it.
+A liar can count without voting, as it could by voting only now and then.
 A dead node counts for 3 s, which cannot be avoided, since a silent node may only be slow.

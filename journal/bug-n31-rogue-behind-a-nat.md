@@ -65,4 +65,5 @@ A client that sends no tag, as plain CoAP clients and older firmware do, still s
 Its request differs from a forgery only in whether the signature holds, so a node that checks a bounded number cannot be sure to check that one. `known_issue_a_rogue_behind_a_nat_leaves_room_for_its_neighbours` shows it.
 
 A gauge knows its nodes only by their places in its list, so a tag does not name the node. A lying node that the gauge asks can pass another node's challenge off as its own, and spend the sensor's tagged earnings there.
-The gauge is then served as one without a tag. That was found by reading. The firmware also tags only for its present node, and not for hedges and copies.
+The gauge is then served as one without a tag. That was found by reading, and `known_issue_a_rogue_and_a_lying_node_leave_room_for_a_new_gauge_with_a_tag` shows it.
+The firmware also tags only for its present node, and not for hedges and copies.

@@ -41,4 +41,5 @@ Up to 1,536 requests, and two for each sensor, can now wait for the disk beside 
 With about 600 addresses a stranger fills all places but the known and tagged gauges'. A client that sends no tag, and has brought the node no new reading, then gets no old receipt from it.
 Its request is byte for byte what a stranger can copy from the log, so no rule can prefer it. `known_issue_a_thousand_addresses_leave_room_for_an_unknown_gauges_old_receipt` shows it.
 Older firmware's next new reading goes along with its request, and makes it known, so it waits only for that.
+A lying node that [has a gauge make a tag for it](bug-n31-rogue-behind-a-nat.md#what-is-left) can hold that sensor's places, as `known_issue_a_crowd_and_a_lying_node_leave_room_for_a_tagged_gauges_old_receipt` shows.
 Addresses take turns at the disk, so a crowd also slows a known gauge's receipts. That was not measured.

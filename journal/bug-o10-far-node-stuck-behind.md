@@ -74,3 +74,4 @@ The dismissals that followed each other in such valleys are [mended under T2](bu
 ## What is left
 
 While every correct peer is in a long backoff, liars can put off the fetch, as the third reader found: two of them by up to 23 s.
+In `known_issue_liars_that_take_turns_do_not_put_off_a_fetch`, each holds the piece for 3 s and then declines it, and a correct peer is asked after 24 s.

@@ -46,4 +46,5 @@ A probe takes a round trip or a few, and up to 3 s for a bare quorum of 1,000 no
 ## What is left
 
 A node that is paused between two polls believes the last one until the pace allows the next. That is 50 ms for each peer, and 2 s at most, where it was 5 s. It takes clients that had used up the pace just before the pause.
-`known_issue_a_node_that_was_paused_between_two_polls_is_not_ready_in_an_outage` shows it. `healthy` in the status and the metrics still goes by the age of the last seal.
+`known_issue_a_node_that_was_paused_between_two_polls_is_not_ready_in_an_outage` shows it. `healthy` in the status and the metrics still goes by the age of the last seal,
+as `known_issue_a_node_that_was_paused_with_its_clocks_is_not_healthy_in_an_outage` shows.

@@ -63,6 +63,7 @@ The way out takes 3 s longer. A node on which the line is left stops if, while i
 **A trusted node that the quorum needs may vote twice.** Take two runs in which X and too many others have lost their disks. In one, X had not voted in an open slot. In the other it had echoed a vertex, and that echo reached only nodes whose disks are gone, or liars.
 All that is left is the same in both. In the first, the way out must go on, which takes X's vote in that slot. So X votes in the second too.
 `known_issue_a_trusted_node_that_the_quorum_needs_does_not_vote_twice` is the second run. By the same argument, a seal that only the lost disks knew cannot be told from none, so its readings are lost unseen.
+`known_issue_a_trusted_node_does_not_go_on_without_a_reading_that_only_lost_disks_knew` shows that.
 
 **No safe way leads past the first three cases.** Take two runs in which a quorum's disks are lost just after a round was certified. In one, they had sealed it, and a gauge has its receipt. In the other they had not. What is left is the same, so to go on
 without the round would break the first promise in the first run. Nor can a node know that no further disk will come back. So it stops, and keeps everything.
