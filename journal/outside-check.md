@@ -476,6 +476,57 @@ The audit and the CI script are unchanged, and no scenario has another number. *
 
 In a run of the planted bugs, `swarm-passed-taken-as-skip` was caught in one seed of 6,999, where its entry asks for two. The entry was not changed, so that run stands as failed. The model check catches the same bug.
 
+## At `d8c898a` and `7465c70`
+
+A sixth person, who wrote none of the node, repeated the check on release builds, with its narrowed excuses, and changed no check.
+**21 of 26 runs of plans passed. None lost a saved reading, forked a log, logged a forgery or gave a wrong answer.** `beyond` failed as it is meant to, the other four broke only limits of time, and no new bug was found.
+Each run was made once. Up to seven at a time shared eight cores, which were mostly full. The valley of 49 nodes ran alone. There was no time for `control` or `short`, nor for more at `7465c70`.
+
+| | Commit | `-plan` | Nodes | Seed | Verdict | Cause |
+|--:|---|---|--:|--:|---|---|
+| 230 | `d8c898a` | `upgrade -gauges 40 -earlier ad12451` | 4 | 101 | passed |  |
+| 231 | `d8c898a` | `known -gauges 200` | 7 | 101 | passed |  |
+| 232 | `d8c898a` | `field -gauges 40` | 4 | 101 | broke coap-in-time | As run 225. One `/l` took 676 ms, where the check allows 650, with a bare quorum, 20% loss and the cores 3% idle. A list at that node waited as long, so it was one slow poll. [The API](../docs/api.md#where-the-log-ends) allows 3 s, and no promise names `/l` |
+| 233 | `d8c898a` | `liars -gauges 40` | 4 | 101 | passed |  |
+| 234 | `d8c898a` | `behind` | 4 | 101 | passed |  |
+| 235 | `d8c898a` | `upgrade -gauges 40 -earlier 65501da` | 4 | 101 | passed |  |
+| 236 | `d8c898a` | `upgrade -gauges 40 -earlier 01c2cc0` | 4 | 101 | passed |  |
+| 237 | `d8c898a` | `mistakes` | 4 | 101 | passed |  |
+| 238 | `d8c898a` | `known` | 49 | 101 | broke coap-in-time | The same. One `/l` took 2,550 ms, where the check allows 2,500, with a third of the nodes deaf and 20% loss. It ended with two later requests, so it was the pause of 2 s and a slow poll. Every timely stage had a p99 under 2.5 s |
+| 239 | `d8c898a` | `lull -slow` | 7 | 101 | passed |  |
+| 240 | `d8c898a` | `chaos -gauges 100 -wire` | 7 | 101 | passed |  |
+| 241 | `d8c898a` | `relapse` | 4 | 101 | passed |  |
+| 242 | `d8c898a` | `rest` | 7 | 101 | broke coap-in-time, in-time, timely | **T12,** by the breaches that the report lists. All are in the first burst of 4,000 readings, with the cores 2% idle and the checker itself 826 ms late. Its p99 was 3,028 ms, and the four later bursts had 1.0 to 1.6 s. Three valleys and two trials shared the cores, which earlier runs of `rest` had to themselves |
+| 243 | `d8c898a` | `dry -wire` | 4 | 101 | passed |  |
+| 244 | `d8c898a` | `disks -gauges 100 -slow` | 7 | 101 | passed |  |
+| 245 | `d8c898a` | `twins -gauges 150` | 13 | 101 | passed |  |
+| 246 | `d8c898a` | `wayout -gauges 60` | 7 | 101 | passed |  |
+| 247 | `d8c898a` | `hung -gauges 150` | 4 | 101 | passed |  |
+| 248 | `d8c898a` | `ailing -gauges 150` | 4 | 101 | broke old-receipts | The p99 was 4.4 s. The receipts were first asked for as two disks of four began to hang in reads and writes and one rotted, on cores that were 2% idle. That hang lasted 6.5 s, and the slowest receipt took 6.7 s. The plan marks the stage as promising no time, yet this check judges it. The single requests were not traced, and the run stands as failed |
+| 249 | `d8c898a` | `handover -gauges 100` | 13 | 101 | passed |  |
+| 250 | `d8c898a` | `jitter` | 4 | 101 | passed |  |
+| 251 | `d8c898a` | `far -gauges 100` | 7 | 101 | passed |  |
+| 252 | `d8c898a` | `beyond -gauges 100` | 4 | 101 | broke drains, gauge-keeps, reaches-all, stays-up, true-tools | As it always does, and nothing else |
+| 253 | `7465c70` | `upgrade -gauges 40 -earlier ad12451` | 4 | 102 | passed |  |
+| 254 | `7465c70` | `relapse` | 4 | 102 | passed |  |
+| 255 | `7465c70` | `liars -gauges 40` | 4 | 102 | passed |  |
+
+**`audit/run -power -seed 101` failed three checks of time at `d8c898a`,** and passed the other 24, with 601,545 entries in the log. All three were in the stage "a long outage", at 2,000 readings a second beside four other valleys, which found the cores under 10% idle.
+The valley resumed in 5.9 s, its backlog of 55,662 took 15.8 s, and the p99 was 8.8 s. To tell [T12](bug-t12-too-few-cores.md) from a new fault, a scratch copy of the audit ran only the calm and that stage, once in each of three ways.
+They point to T12, since the new program is no slower than the old when both are starved. They do not make the audit pass.
+
+| Program | Cores | Slowest to resume | Backlog | p99 |
+|---|--:|--:|--:|--:|
+| `ad12451` | 3 | 4.7 s | 9.2 s | 3,032 ms |
+| `d8c898a`, at the same time | 3 others | 4.5 s | 8.5 s | 2,558 ms |
+| `d8c898a`, alone | 8 | 2.5 s | 5.3 s | 88 ms |
+
+**All ten trials passed at `d8c898a`,** with seed 101 and `EARLIER` = `ad12451`. That includes `values.py`, `rot.py`, `frozen.py` and `restarts.py`, which had found O12, O18, O15 and O17.
+
+**At `7465c70`, `spools.py` broke `gauge-once` with seed 102.** Two gauges of 100 logged one and two rows twice, and none lost a row. In both, `ad12451` made the first start and the power was cut before the new program had ever run.
+That fits [O11](bug-o11-file-logged-twice.md) in the earlier program's own bookmark, though the trial does not keep the bookmark as the cut left it. As a control, the same seed passed with the new program at every start.
+[The known issues](../README.md#known-issues) have that case, and advise a `sync` once the earlier version has ended.
+
 ## What it still lacks
 
 - Liars among the nodes' votes, other than twins: so no pile of rounds (K5, R2), and no forgery or false history that is offered to a peer.
