@@ -136,10 +136,10 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [G33](bug-g33-radio-after-an-outage.md) | After an outage, a radio gauge was slow to find a live node | fixed |
 | [G34](bug-g34-a-receipt-for-each-reading.md) | A receipt for each reading costs an interval's saving, and stalled on very slow disks | partly fixed |
 | [G35](bug-g35-retries-keep-a-valley-slow.md) | Radio gauges' retries keep a busy valley slow | partly fixed |
-| [G20](bug-g20-kill-in-the-middle-of-a-write.md) | A kill in the middle of a write has a row logged twice, or leaves a false gap | fixed |
-| [O18](bug-o18-spool-cut-short.md) | A spool's file that is cut short or removed loses its readings, with no gap and no word | fixed |
+| [G20](bug-g20-kill-in-the-middle-of-a-write.md) | A kill in the middle of a write has a row logged twice, or leaves a false gap | partly fixed |
+| [O18](bug-o18-spool-cut-short.md) | A spool's file that is cut short or removed loses its readings, with no gap and no word | partly fixed |
 | [O16](bug-o16-failed-read-doubles-messages.md) | A read that fails at a restart has MQTT messages logged twice | partly fixed |
-| [O14](bug-o14-rot-among-unnumbered-rows.md) | One rotten byte silently loses hundreds of a new gauge's rows | fixed |
+| [O14](bug-o14-rot-among-unnumbered-rows.md) | One rotten byte silently loses hundreds of a new gauge's rows | partly fixed |
 | [O13](bug-o13-lost-bookmark-signs-a-wrong-value.md) | After one failed write of its bookmark, a gauge signs half a row, under the wrong kind | fixed |
 | [O11](bug-o11-file-logged-twice.md) | A gauge logs a whole file twice, after a torn bookmark or a `chmod` | fixed |
 | [O7](bug-o7-c-example-signs-half-a-row.md) | The C example signs the rest of a row after a kill | fixed |
