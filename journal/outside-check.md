@@ -533,3 +533,11 @@ That fits [O11](bug-o11-file-logged-twice.md) in the earlier program's own bookm
 - Serial ports and really full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks at gauges and followers, and clocks that run fast or slow.
 - Hostile crowds (N5, N9 to N11), and a backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`, which was not repeated.
 - P22, P23 at its own size, P94 to P96, and any run above 49 nodes since the fixes began.
+
+## Four more runs, on idle cores
+
+These had the release build of `7465c70`, each on 10 to 12 cores of its own. The runs above that failed on full cores still stand as failed.
+`rest` on 7 nodes and `control` on 13 passed with seed 101, and `known` on 7 with seed 103. `audit/run -power` with seed 101 kept every promise of time, with a p99 of 66 ms, but **failed `tells-once`** in one case of 341.
+
+That was the audit's fault. It tells requests apart by their node and their start. Two began in the same microsecond at one node, with the same entry, and each rightly got its own receipt, so the audit saw one proof twice.
+Such requests now wait for a microsecond of their own. The check itself is unchanged, and the long audit has not been run since.

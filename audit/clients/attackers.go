@@ -34,7 +34,7 @@ func (c *Clients) stream(sent ...proof.Entry) {
 	sensor := rand.Uint32N(record.SpooledSensor)
 	next := c.get(c.anyNode(), fmt.Sprintf("/v1/sensors/%d", sensor)).Last + 1
 	sent = append(sent, c.sign(sensor, proof.Reading(sensor, next, record.Now()/1000, 4)))
-	event := record.Event{Kind: record.Streamer, Node: c.anyNode(), At: record.Now(), Path: submitPath, Sent: sent}
+	event := record.Event{Kind: record.Streamer, Node: c.anyNode(), At: record.UniqueNow(), Path: submitPath, Sent: sent}
 	c.record.Write(event) // It was sent, even if no line comes.
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewatch/audit/proof"
@@ -101,6 +102,17 @@ var began = time.Now()
 
 // Now is the wall clock at the program's start plus the monotonic clock since, so it never steps back.
 func Now() int64 { return began.UnixMicro() + time.Since(began).Microseconds() }
+
+var lastUnique atomic.Int64
+
+// UniqueNow is Now, but waits for a microsecond that no other call has had, so that it can name a request.
+func UniqueNow() int64 {
+	for {
+		if last, now := lastUnique.Load(), Now(); now > last && lastUnique.CompareAndSwap(last, now) {
+			return now
+		}
+	}
+}
 
 // Writer takes events from many goroutines. An error in writing comes out of Close.
 type Writer struct {
