@@ -2,6 +2,7 @@
 //!
 //! The first rules counted every reading in full, and a late one at the newest time. Some of their documents were false,
 //! and so were some of [the second rules'](super::second), and of the third, which had no [archive](super::archive).
+//! The fourth missed some rises that only late levels show, and so their later documents can differ.
 //! So each is set against what the present rules know.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,10 +18,11 @@ use super::{Alert, Gauge, High, Memory, Millionths, Moment, Rule, RuleMemory, Ru
 pub(crate) struct Earlier {
     rules: BTreeMap<usize, (EarlierRule, SecondRule, Unsure)>,
     third: Memory,
+    fourth: Memory,
 }
 
-/// For the first, second and third rules: the gauges that went high with a figure that the present ones do not give.
-type Unsure = [BTreeSet<SensorId>; 3];
+/// For each of the earlier rules: the gauges that went high with a figure that the present ones do not give.
+type Unsure = [BTreeSet<SensorId>; 4];
 
 #[derive(Default)]
 struct EarlierRule {
@@ -42,8 +44,9 @@ impl Earlier {
         entry: &Entry,
     ) -> Vec<(Alert, bool)> {
         let (sensor, payload) = (entry.sensor(), entry.payload());
-        self.third.is_third = true;
-        let thirds = rules.apply(&mut self.third, index, entry, 0);
+        (self.third.is_third, self.fourth.is_fourth) = (true, true);
+        let [thirds, fourths] =
+            [&mut self.third, &mut self.fourth].map(|it| rules.apply(it, index, entry, 0));
         let watching = (0..).zip(&rules.rules).filter(|(_, rule)| rule.gauges.contains_key(&sensor));
         let apply = |(place, rule): (usize, &Rule)| {
             let (first, second, unsure) = self.rules.entry(place).or_default();
@@ -64,8 +67,10 @@ impl Earlier {
                 first.read(place, rule, sensor, at, value).filter(is_kept),
                 second.read(place, rule, sensor, at, value).filter(is_kept),
                 thirds.iter().find(|alert| alert.rule == place).cloned(),
+                fourths.iter().find(|alert| alert.rule == place).cloned(),
             ];
-            let highs = [&first.high, &second.memory.high, &self.third.rules[&place].high];
+            let fourth = self.fourth.rules.get(&place).unwrap_or(present);
+            let highs = [&first.high, &second.memory.high, &self.third.rules[&place].high, &fourth.high];
             let judge =
                 |((alert, highs), unsure): ((Option<Alert>, &BTreeMap<_, High>), &mut BTreeSet<_>)| {
                     if let Some(high) =

@@ -37,6 +37,9 @@ pub(super) struct Tracks {
     /// While new readings come newest first.
     backward: Option<Box<Backward>>,
     lookalikes: Option<Box<Lookalikes>>,
+    /// Whether it follows the fourth rules, which took all the rises of a window for one. Only `verify` needs them.
+    #[borsh(skip)]
+    pub(super) is_fourth: bool,
 }
 
 /// What the third format of the bookmark has of [`Tracks`].
@@ -163,10 +166,10 @@ impl Tracks {
         for left in self.left.iter_mut().filter(|it| belongs(it)) {
             // At the window's start the level was on its way to this reading, and not to a later one.
             let is_in_place = rule.take == Take::Rise && Some(left.newest_ms()) == from_ms;
-            let from = is_in_place.then(|| left.window.retest_from(rule, at));
+            let risen = is_in_place.then(|| left.window.risen_after(rule, at));
             let late = left.window.add_late(rule, at, value, is_new);
-            let retest = |from| left.window.retest(rule, at, value, from);
-            figure = figure.or_higher(late.map(|it| from.map_or(it, retest)));
+            let retest = |risen: Vec<_>| left.window.retest(rule, at, value, &risen, !self.is_fourth);
+            figure = figure.or_higher(late.map(|it| risen.map_or(it, retest)));
         }
         let sure = if track.doubt.is_none() { figure.most } else { figure.least };
         figure.most.0 = figure.most.0.max(figure.least.0.saturating_add(unseen_rain));
