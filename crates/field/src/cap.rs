@@ -156,6 +156,14 @@ impl Received {
         write(roster, rules, rule, Particulars { at, references, description, receipts: &self.receipts })
     }
 
+    /// For an all-clear: the reading that is said to have raised its alert, with its time in whole seconds.
+    pub(crate) fn named(&self) -> Option<Moment> {
+        let mut parts = self.references.as_ref()?.rsplit(',');
+        let time = humantime::parse_rfc3339(&parts.next()?.replace("-00:00", "Z")).ok()?;
+        let time_ms = time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64;
+        Some(Moment { index: parts.next()?.split('-').nth(2)?.parse().ok()?, time_ms })
+    }
+
     /// The receipt of the reading that is said to have tipped the rule.
     pub fn tipping(&self) -> &Receipt {
         &self.receipts[0]

@@ -4,14 +4,14 @@
 //! other reading matters: two true receipts from different years would pass for two gauges that agree. So
 //! in general it takes the rules and the log to vouch for an alert.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{ReadError, Reader};
-use tidewatch_proof::{Entry, Payload, Roster};
+use tidewatch_proof::{Entry, Payload, Roster, SensorId};
 
 use crate::cap::{self, Received};
 use crate::pages::Pages;
-use crate::rules::{Alert, Earlier, Memory, Moment, Rules, Take};
+use crate::rules::{Alert, Earlier, Memory, Moment, Rules, Subject, Take};
 
 /// The most characters of a line that an error quotes.
 const QUOTED_MAX: usize = 200;
@@ -55,6 +55,12 @@ pub enum Support {
 pub struct Deriver {
     memory: Memory,
     earlier: Earlier,
+    /// The time of each gauge's last reading.
+    dated_ms: BTreeMap<SensorId, u64>,
+    /// The rules that watch a gauge whose times have stood still or gone back.
+    disordered: BTreeSet<usize>,
+    /// Each subject's last alert.
+    raised: BTreeMap<Subject, Moment>,
 }
 
 /// The documents of one index.
@@ -64,19 +70,43 @@ pub struct Derived {
     pub alerts: Vec<Alert>,
     /// Those that earlier followers gave, where readings that are out of order leave open whether they were right.
     pub unproved: Vec<Alert>,
+    /// Those that are true of this reading, though the rules gave them at another or had no need to. A follower whose
+    /// memory is not what the log gives can write them, if times have been out of order.
+    pub restated: Vec<Alert>,
+    /// The reading's own figure under each rule of agreement, if it is above the threshold.
+    votes: Vec<Alert>,
 }
 
 impl Deriver {
     /// Takes the log's next entry.
     pub fn apply(&mut self, rules: &Rules, index: u64, entry: &Entry) -> Derived {
         let mut derived =
-            Derived { alerts: rules.apply(&mut self.memory, index, entry, 0), unproved: Vec::new() };
+            Derived { alerts: rules.apply(&mut self.memory, index, entry, 0), ..Derived::default() };
+        derived.votes = self.memory.votes(index);
+        derived.restated = self.restate(rules, index, entry, &derived.alerts);
         for (alert, is_borne_out) in self.earlier.apply(rules, &self.memory, index, entry) {
             if !derived.alerts.contains(&alert) && !derived.unproved.contains(&alert) {
                 if is_borne_out { &mut derived.alerts } else { &mut derived.unproved }.push(alert);
             }
         }
         derived
+    }
+
+    fn restate(&mut self, rules: &Rules, index: u64, entry: &Entry, alerts: &[Alert]) -> Vec<Alert> {
+        if let Payload::Reading(it) = entry.payload()
+            && self.dated_ms.insert(it.sensor, it.time_ms) >= Some(it.time_ms)
+        {
+            let watching = (0..).zip(&rules.rules).filter(|(_, rule)| rule.gauges.contains_key(&it.sensor));
+            self.disordered.extend(watching.map(|(place, _)| place));
+        }
+        let raised = alerts.iter().filter(|it| it.clears.is_none());
+        self.raised.extend(raised.map(|it| ((it.rule, it.gauge), it.at)));
+        let mut restated = self.memory.restate(rules, index);
+        restated.retain(|it| self.disordered.contains(&it.rule));
+        for it in &mut restated {
+            it.clears = it.clears.map(|own| *self.raised.get(&(it.rule, it.gauge)).unwrap_or(&own));
+        }
+        restated
     }
 }
 
@@ -114,6 +144,37 @@ pub fn against_derived(
     };
     let verdicts = derived.iter().filter(|alert| alert.rule == place).map(against);
     verdicts.min_by_key(Result::is_err).unwrap_or(Err(Mismatch::NotRaised(received.tipping().index)))
+}
+
+/// The same for [`Derived::restated`], given what was derived at each index that the alert cites. An all-clear may name
+/// any earlier alert, and an agreement may rest on any high reading of gauges that are still high.
+pub fn against_restated(
+    roster: &Roster,
+    rules: &Rules,
+    received: &Received,
+    derived: &BTreeMap<u64, Derived>,
+) -> Result<(), Mismatch> {
+    let cited = Vec::from_iter(received.receipts.iter().map(|receipt| receipt.index));
+    against_derived(roster, rules, received, &restated_as(rules, &cited, received.named(), derived))
+}
+
+/// The restated documents of the first index that is `cited`, had they cited the others and `named` that alert.
+pub fn restated_as(
+    rules: &Rules,
+    cited: &[u64],
+    named: Option<Moment>,
+    derived: &BTreeMap<u64, Derived>,
+) -> Vec<Alert> {
+    let earlier = cited.iter().filter(|index| **index <= cited[0]).filter_map(|index| derived.get(index));
+    let fit = |it: &Alert| match (it.clears, it.gauge) {
+        (Some(_), _) => {
+            Some(Alert { clears: Some(named.filter(|named| named.index < cited[0])?), ..it.clone() })
+        }
+        (None, None) => it.resting_on(rules, earlier.clone().flat_map(|derived| &derived.votes)),
+        (None, Some(_)) => Some(it.clone()),
+    };
+    let own = cited.first().and_then(|index| derived.get(index));
+    own.into_iter().flat_map(|derived| &derived.restated).filter_map(fit).collect()
 }
 
 /// Runs the rules over the log as a follower that starts at `from` does, and gives the alerts at each of

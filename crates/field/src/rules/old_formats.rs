@@ -71,7 +71,7 @@ impl<G, H> OldMemory<G, H> {
             let high =
                 highs.into_iter().map(|(sensor, it)| (sensor, high(it, gauges.get(&sensor)))).collect();
             let low = low.into_iter().filter(|it| gauges.get(it).is_some_and(|it| it.tracks.present.is_low));
-            RuleMemory { low: low.collect(), high, gauges, raised, changes }
+            RuleMemory { low: low.collect(), high, gauges, raised, changes, shown: None }
         };
         let rules = self.rules.into_iter().map(|(place, it)| (place, rule(it))).collect();
         Memory { rules, unseen_ms: self.unseen_ms, ..Memory::default() }

@@ -59,6 +59,8 @@ enum Checked {
     Wording(String),
     /// An earlier follower wrote it, and it may have been wrong.
     Earlier,
+    /// It is true of its reading, but only a follower with another memory writes it there.
+    Restated,
     /// All of it follows from its one reading, and the log was not read.
     Alone,
     Whole,
@@ -98,7 +100,9 @@ impl Args {
         }
         block_on(async {
             let (reader, from) = (self.connect.reader(roster.clone(), None)?, self.from);
-            let indices = open.iter().map(|(_, alert, _)| alert.tipping().index);
+            let indices = open.iter().flat_map(|(_, alert, _)| {
+                alert.receipts.iter().map(|receipt| receipt.index.min(alert.tipping().index))
+            });
             let derived = recheck::derive(&reader, rules, from, indices).await;
             for (name, alert, checked) in open {
                 *checked = match &derived {
@@ -106,10 +110,12 @@ impl Args {
                     Ok(derived) => {
                         let why =
                             || format!("{name}: the alert does not follow from the log, read --from {from}");
+                        let restated = || recheck::against_restated(roster, rules, alert, derived);
                         let derived = &derived[&alert.tipping().index];
                         let against = |alerts| recheck::against_derived(roster, rules, alert, alerts);
                         match against(&derived.alerts) {
                             Err(_) if against(&derived.unproved).is_ok() => Checked::Earlier,
+                            Err(_) if restated().is_ok() => Checked::Restated,
                             verdict => verdict.map(|()| Checked::Whole).with_context(why)?,
                         }
                     }
@@ -170,6 +176,12 @@ impl Input {
             Checked::Earlier => format!(
                 "UNVERIFIED {name}: an earlier version gives this very document under the rule {}. But readings \
                  before it were repeated or out of order, and the log does not show that it was right.",
+                alert.rule
+            ),
+            Checked::Restated => format!(
+                "UNVERIFIED {name}: the log bears out what it says of the river under the rule {}, but does not give \
+                 this document. Readings before it were repeated or out of order, so a follower that was upgraded or \
+                 had lost its readings may have written it. Its references were not checked.",
                 alert.rule
             ),
             Checked::Alone => format!(

@@ -120,6 +120,38 @@ fn a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_ve
 }
 
 #[test]
+fn an_all_clear_from_before_the_log_has_been_read_again_is_not_called_false() {
+    let site = Site::start();
+    let rule = "[[rule]]\nname = 'held'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 3\nhold = '30m'";
+    site.write("held.toml", &format!("sender = 'a@b'\n{rule}"));
+    let follow = "follow --rules held.toml --alerts alerts --bookmark gate --json";
+    let log = |steps: std::ops::Range<u64>| {
+        let level = |step| if (95..100).contains(&step) { 4 } else { 1 };
+        let rows = steps.map(|step| format!("{},{}\n", 1_700_000_000 + 120 * step, level(step)));
+        site.run(&format!("{GAUGE} --columns time,level"), &String::from_iter(rows));
+    };
+    let mut follower = site.spawn(follow);
+    log(0..105);
+    follower.indices_up_to(104);
+    follower.wait_for("-95-held:");
+    follower.stop();
+    fs::remove_file(site.path("gate.readings")).unwrap();
+    let _nodes = Liars::start(&site, 4, Lie::HoldsTheStart);
+    log(0..150);
+    let mut follower = site.spawn(&format!("{follow} --roster lying.toml"));
+    let file = file_of(&follower.wait_for("-held:")).to_string();
+    let verify = |xml: &str| {
+        site.write("copy.xml", xml);
+        site.output("verify --rules held.toml copy.xml", "").status.code()
+    };
+    let xml = site.read(&file);
+    assert_eq!(verify(&xml), Some(3), "{xml}");
+    for (truth, lie) in [("(1 m)", "(2 m)"), ("-95-held,", "-999-held,")] {
+        assert_eq!(verify(&xml.replace(truth, lie)), Some(1), "{lie}");
+    }
+}
+
+#[test]
 fn a_flood_does_not_wait_for_a_follower_to_read_the_log_again() {
     let site = Site::start();
     let rule = "[[rule]]\nname = 'high'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 3";
