@@ -1,5 +1,6 @@
 //! Where a follower stopped, what its rules remembered there, and what had not gone out yet.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
@@ -10,12 +11,13 @@ use super::FollowError;
 use super::outbox::Outbox;
 use super::rereading::Rereading;
 use crate::durable::replace;
-use crate::rules::{FirstMemory, Memory, SecondMemory, ThirdMemory};
+use crate::rules::{FirstMemory, Memory, Moment, SecondMemory, Subject, ThirdMemory};
 use crate::state::wall_ms;
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
 /// What follows the checksum. The first format has no such mark, and begins with the network.
-const FORMAT: &[u8] = b"tidewatch bookmark 4";
+const FORMAT: &[u8] = b"tidewatch bookmark 5";
+const FOURTH_FORMAT: &[u8] = b"tidewatch bookmark 4";
 const THIRD_FORMAT: &[u8] = b"tidewatch bookmark 3";
 const SECOND_FORMAT: &[u8] = b"tidewatch bookmark 2";
 
@@ -39,7 +41,9 @@ pub(super) struct Bookmark {
     pub(super) start: Option<u64>,
     /// While a new memory has not yet caught up with that one.
     pub(super) rereading: Option<Rereading>,
-    /// Whether it was read from an earlier format.
+    /// Alerts that only an old memory raised, and that have had no all-clear.
+    pub(super) disowned: BTreeMap<Subject, Moment>,
+    /// Whether it was read from a format that had no archive.
     #[borsh(skip)]
     pub(super) is_upgraded: bool,
 }
@@ -62,6 +66,7 @@ impl Bookmark {
             unfiled: Outbox::default(),
             start: from,
             rereading: None,
+            disowned: BTreeMap::new(),
             is_upgraded: false,
         }
     }
@@ -93,6 +98,10 @@ impl Bookmark {
     }
 
     fn of_earlier_format(body: &[u8]) -> io::Result<Self> {
+        if let Some(body) = body.strip_prefix(FOURTH_FORMAT) {
+            // It lacks only the last field, and this is the length of an empty one.
+            return borsh::from_slice(&[body, &0u32.to_le_bytes()].concat());
+        }
         if let Some(body) = body.strip_prefix(SECOND_FORMAT) {
             return Self::of_later_format(body, SecondMemory::upgrade);
         }
@@ -211,5 +220,15 @@ mod tests {
         assert_eq!(read(51, NEWEST_MS - 900_000, "level=2.6 rain=9"), []);
         let expected = [(0, vec![52], Some(0)), (2, vec![52, 48, 49], None)];
         assert_eq!(read(52, NEWEST_MS + 1, "level=2 rain=6"), expected);
+    }
+
+    #[test]
+    fn a_bookmark_of_the_fourth_format_opens_and_needs_no_second_reading_of_the_log() {
+        let head = ([7u8; 32], Some([8u8; 32]), None::<u64>, Some(51u64), Memory::default());
+        let tail = (Outbox::default(), 2u64, Outbox::default(), Some(9u64), None::<Rereading>);
+        let kept =
+            Bookmark::of_earlier_format(&[FOURTH_FORMAT, &borsh::to_vec(&(head, tail)).unwrap()].concat())
+                .unwrap();
+        assert_eq!((kept.next, kept.unexported, kept.start, kept.is_upgraded), (Some(51), 2, Some(9), false));
     }
 }

@@ -2,7 +2,8 @@
 //! its archive. To go on with it for good would give documents that no other follower writes, and that `verify` refuses.
 //!
 //! That can take days, and no flood may wait for it. So the old memory serves the log's head until a new one has caught
-//! up. The only documents that then follow are those that put right which alerts stand.
+//! up. The only documents that then follow are those that put right which alerts stand. An alert that only the old memory
+//! raised gets its all-clear at the next reading that could give one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -112,7 +113,7 @@ impl Bookmark {
         }
     }
 
-    /// `notify` hears of each alert that stands, and that the new memory cannot end since it never raised it.
+    /// `notify` hears of each alert that stands, and that the new memory never raised.
     fn take_over(
         &mut self,
         rules: &Rules,
@@ -126,19 +127,38 @@ impl Bookmark {
             // An all-clear from before an alert says nothing of that one.
             let is_news = match (before.get(&subject), now.get(&subject)) {
                 (before, now @ Some(_)) => before != now,
-                (before, None) => before.is_some_and(|raised| *raised < alert.at.index),
+                (before, None) => before.is_some_and(|raised| raised.index < alert.at.index),
             };
             if is_news {
                 before.remove(&subject);
+                self.disowned.remove(&subject);
                 self.outbox.push(alert);
             }
         }
-        for ((rule, _), index) in before.into_iter().filter(|(subject, _)| !now.contains_key(subject)) {
-            let name = &rules.rules[rule].name;
+        for (subject, raised) in before.into_iter().filter(|(subject, _)| !now.contains_key(subject)) {
+            let (name, index) = (&rules.rules[subject.0].name, raised.index);
             notify(format!(
-                "the alert of {name} at index {index} gets no all-clear: these rules do not raise it"
+                "these rules do not raise the alert of {name} at index {index}, which has no all-clear until a reading \
+                 shows that the river is down"
             ));
+            self.disowned.insert(subject, raised);
         }
+    }
+
+    /// Gives the entry at the log's head to the rules. Returns whether it has given a document.
+    pub(super) fn apply(&mut self, rules: &Rules, index: u64, entry: &Entry, now_ms: u64) -> bool {
+        let mut alerts = rules.apply(&mut self.memory, index, entry, now_ms);
+        if !self.disowned.is_empty() {
+            // A new alert of the same subject takes the old one's place, and has an all-clear of its own.
+            alerts.iter().for_each(|it| _ = self.disowned.remove(&(it.rule, it.gauge)));
+            let all_clears = self.memory.restate(rules, index).into_iter().filter(|it| it.clears.is_some());
+            let end =
+                |it: Alert| Some(Alert { clears: Some(self.disowned.remove(&(it.rule, it.gauge))?), ..it });
+            alerts.extend(all_clears.filter_map(end));
+        }
+        let is_news = !alerts.is_empty();
+        alerts.into_iter().for_each(|alert| self.outbox.push(alert));
+        is_news
     }
 }
 
@@ -165,6 +185,12 @@ mod tests {
     /// The indices of the documents that follow, and the notices, if the old memory took the log for `believed`.
     /// The follower restarts after each entry, and loses its memory once more on the way.
     fn handover(believed: &[u32], log: &[u32]) -> (Vec<u64>, usize) {
+        let (documents, notices) = handover_and_then(believed, log, &[]);
+        (documents.iter().map(|it| it.at.index).collect(), notices)
+    }
+
+    /// The same with whole documents, if these minutes and levels follow.
+    fn handover_and_then(believed: &[u32], log: &[u32], then: &[(u64, u32)]) -> (Vec<Alert>, usize) {
         let file = "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 3";
         let rules = Rules::from_toml(file, &Valley::new([1; 32], 4, 1).unwrap().roster).unwrap();
         let mut bookmark = Bookmark::new([0; 32], None, Some(0));
@@ -183,8 +209,11 @@ mod tests {
             }
         }
         assert_eq!(bookmark.to_reread(), None);
+        for (index, (minute, level)) in (log.len() as u64..).zip(then) {
+            bookmark.apply(&rules, index, &entry(*minute, *level), 0);
+        }
         let send = || bookmark.outbox.start().inspect(|it| bookmark.outbox.sent(&it.alert));
-        (std::iter::from_fn(send).map(|it| it.alert.at.index).collect(), notices.get())
+        (std::iter::from_fn(send).map(|it| it.alert).collect(), notices.get())
     }
 
     #[test]
@@ -198,9 +227,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the alert stands for ever")]
-    fn known_issue_an_alert_that_only_the_old_memory_raised_gets_an_all_clear() {
-        assert!(!handover(&[4, 1, 1, 4], &[4, 1, 1, 1]).0.is_empty(), "the alert stands for ever");
+    fn an_alert_that_only_the_old_memory_raised_gets_an_all_clear() {
+        let documents = |then: &[(u64, u32)]| {
+            let (documents, _) = handover_and_then(&[4, 1, 1, 4], &[4, 1, 1, 1], then);
+            Vec::from_iter(documents.iter().map(|it| (it.at.index, it.clears.map(|raised| raised.index))))
+        };
+        assert_eq!(documents(&[(4, 1), (5, 1)]), [(4, Some(3))], "the alert stands for ever");
+        assert_eq!(documents(&[(1, 1), (4, 1)]), [(5, Some(3))], "a copy shows nothing");
+        assert_eq!(documents(&[(4, 4), (5, 1), (6, 1)]), [(4, None), (5, Some(4))], "a flood comes first");
     }
 
     /// A follower of one gauge that sees each reading come into the log. Times are minutes.
