@@ -56,14 +56,6 @@ mod tests {
         assert_eq!(lags(steps.into_iter().zip(0..)), [900, 900, 0, 0, 0, 0, 60]);
     }
 
-    /// A reading that the follower read while it caught up ages by the lag, and not by the steady clock.
-    #[test]
-    #[should_panic(expected = "a pause is hidden")]
-    fn known_issue_a_liar_who_has_always_sided_with_a_clock_that_is_ahead_hides_no_pause_from_the_lag() {
-        let lags = lags([[900, 900, 0, 0], [900, 900, 0, 0], [1_500, 0, 600, 600]].into_iter().zip(0..));
-        assert!(lags[2] >= lags[1] + 600, "a pause is hidden");
-    }
-
     #[test]
     #[should_panic(expected = "a wrong clock is hidden")]
     fn known_issue_a_node_that_is_behind_as_the_follower_is_does_not_help_a_liar_to_hide_that() {

@@ -295,6 +295,23 @@ mod tests {
     }
 
     #[test]
+    fn a_pause_that_the_lag_does_not_show_ages_a_reading_from_a_catch_up_or_from_a_bookmark() {
+        for is_restarted in [false, true] {
+            let mut witness = Witness::new("");
+            witness.bookmark.memory.behind_since_ms = Some(0);
+            witness.see(100, 100, 1);
+            if is_restarted {
+                witness.bookmark = borsh::from_slice(&borsh::to_vec(&witness.bookmark).unwrap()).unwrap();
+                witness.bookmark.memory.start_stopwatches(&witness.rules, 100 * MINUTE_MS);
+            }
+            witness.bookmark.memory.set_steady_time(Duration::from_secs(540));
+            assert_eq!(witness.answer(109), Answer::Clear);
+            witness.bookmark.memory.set_steady_time(Duration::from_secs(540 + 600));
+            assert_eq!(witness.answer(109), Answer::Unknown, "a pause is hidden");
+        }
+    }
+
+    #[test]
     fn a_flood_does_not_end_because_readings_that_were_dated_ahead_are_read_again_at_their_time() {
         let mut witness = Witness::new("");
         witness.see(100, 5_000, 4);
