@@ -210,12 +210,18 @@ A fifth reader found that to test every later level again raised a second alert 
 If a later level has risen already, only the newest and those that were logged after it are now tested again. That search gives the same counts.
 To leave out instead each level that had already risen was tried, and lost 132 true alerts. That reader only read the change to `fill_holes`, and found no fault.
 
-**A sixth reader confirmed that this mend loses an alert,** which is [left open](#what-is-left). That reader also gave four rules of rises 20,000 random logs, each once in order and once with up to four levels held back and sent newest first.
+**A sixth reader confirmed that this mend lost an alert:** that of a rise which only late levels show, if another rise of the same window had had one. That reader also gave four rules of rises 20,000 random logs, each once in order and once with up to four levels held back and sent newest first.
 From the last late level on, the gate never said `clear` where the log in order gave `alert`.
+
+That is mended. The later levels are parted into rises wherever the figure has been down for the hold, and only a rise in which a level had already risen is left out. `a_rise_that_only_late_levels_show_…` was the expected failure, and has its log and assertion.
+Four rules of rises were each given 20,000 random logs with two to four levels held back and sent newest first, beside the rules of `edfd33b8`. Logs with fewer alerts than they have in order went from 16,772 to 16,496. These logs have several short rises in a window, and late levels that show several raise one alert.
+Logs with more went from 6,942 to 6,947. The one that was read had its further alert for a true rise, after a ripple that the late levels had hidden. No state became `clear`, and none ceased to be `alert`.
+In 7,200 logs of the first model no document or state differed, and 5,600 of the second had the same counts of false and missing answers.
+`verify` runs the rules of `edfd33b8` too, for rises alone, and refused none of their documents in those 80,000 logs (`the_documents_of_rules_that_missed_a_rise_…`). That costs it a second archive for such rules.
 
 ## What it cost
 
-The bookmark has a fourth format, and a file beside it. The first three are still read, and an older program refuses the fourth. A full archive took 22 MB of memory for a rule on three gauges, and 115 MB with all else for one on 4,000.
+The bookmark had a fourth format ([now a fifth](bug-o17-true-alert-after-an-upgrade.md#what-it-cost)), and a file beside it. The first three are still read, and an older program refuses the fourth. A full archive took 22 MB of memory for a rule on three gauges, and 115 MB with all else for one on 4,000.
 The file has 26 bytes for each reading, and grows to twice what is needed. A reading takes up to 1 µs more, and up to 5 µs more from a stolen key.
 In the bookmark, a gauge in order takes 13 bytes more than before, and `memory_and_evidence_are_bounded` is unchanged. One whose times jump about takes up to 80 kB for each rule.
 
@@ -248,6 +254,3 @@ In the others the safe side would fail a sound gauge, and a test demands the ans
 
 **A rise out of a silence can depend on the order of its backlog.** The level at a window's start is read from a line between the two readings around the silence. If the backlog comes newest first, each reading moves that line, and an alert cannot be taken back (`known_issue_a_slow_rise_out_of_a_silence_…`).
 A reading that is over a window older than the backlog's newest does not join that window, so an alert that rests on its line is missed (`known_issue_a_rise_out_of_a_silence_…`). A line in the window that runs backward might mend that, and was not tried.
-
-**A rise that only late levels show lacks its alert, if another rise of the same window has had one** (`known_issue_a_rise_that_only_late_levels_show_…`). The newest level is always tested again, so the rise is one that is over, and the gate does not say `clear` at the late levels.
-This came with the mend of the second alert. Without that mend the alert is raised, but so is a second one for a rise that has had its all-clear. A mend of both may be possible: test an older level again if a low one lies between it and each that had already risen. That was not tried.
