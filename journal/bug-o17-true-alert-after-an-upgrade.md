@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-It is left for documents that are written while a long log is being read again, and for a follower that runs with `--from end` on a bookmark that an earlier version began. The service file in `deploy/` has that option.
+It is left only for a document of an old memory whose figure, or whose all-clear, the present rules do not give for that reading.
 
 ## How it showed
 
@@ -24,7 +24,17 @@ If 50,000 entries or fewer are left at a start, it reads those first, for 5 s at
 
 The entries that are read again give no documents, but for those that put right which alerts stand. For each subject, the new memory's last document goes out if it is an alert other than the one that stood, or an all-clear that is later than that one.
 So after the loss of the archive nothing goes out, since the rules are the same. If an earlier version gave an all-clear that these rules withhold, their alert goes out again, under its identifier, since the next flood would otherwise have none.
-An alert that stands and that these rules never raised gets a notice and no all-clear, since `verify` would refuse one.
+An alert that stands and that these rules never raised gets a notice. The bookmark keeps it, and it gets its all-clear at the next reading at which these rules could give one: a new reading that is down for the hold, with too few other gauges in doubt to agree.
+If they raise an alert of that subject first, that one's all-clear is the only one that follows. To cancel it at once was weighed and not built: these rules may say `unknown` just then, and a receiver would take that for an all-clear.
+
+**`verify` also asks whether a document is true of its reading,** if no version's rules give it and a gauge of its rule has had a time that stood still or went back. That covers the old memory's documents while the log is read again,
+those of a follower that runs with `--from end` on an earlier version's bookmark, and that late all-clear, with no mark in any of them. It then says `UNVERIFIED`, and exits with 3.
+
+- An all-clear must be one that the present rules could give at that reading, with their figure. It may name any earlier alert.
+- An alert must have the figure and the receipts that they give for that reading, and the figure must be above the threshold and no old flood's.
+- An agreement may rest on any such reading of each gauge, if they find the gauge still high.
+
+So an all-clear in a flood, an old flood that is raised again, and a changed figure are still called false. Nothing new is called verified.
 
 A mark in the document, of what its follower lacked, was weighed and not built. It would cost no time. But the memory would still be wrong, as the repeated flood shows, and a forger could add the mark to turn a refusal into `UNVERIFIED`.
 
@@ -35,6 +45,11 @@ A mark in the document, of what its follower lacked, was weighed and not built. 
 `a_flood_does_not_wait_for_a_follower_to_read_the_log_again` in `cli/alerts.rs` has nodes that never serve the log's start, and demands a new flood's document, `alert` and its export, and no second document afterwards.
 `the_new_memory_catches_up_with_a_log_that_grows_during_every_page` demands the very memory of a follower that never stopped.
 `restarts.py` passes with seeds 33 and 35.
+
+`the_all_clear_of_a_follower_that_was_upgraded_and_knows_no_start_…` in `field/tests/rules.rs` was an expected failure. It has the same log and assertion, and also looks in the new list of documents that `verify` does not refuse.
+`an_all_clear_from_before_the_log_has_been_read_again_is_not_called_false` in `cli/alerts.rs` has that log with a real follower whose nodes never serve the log's start. The real `verify` exits with 3, and with 1 if the figure is changed or a later alert is named.
+`only_what_is_true_of_a_reading_is_restated_…` and `a_restated_agreement_rests_on_…` have what must still be refused.
+`an_alert_that_only_the_old_memory_raised_gets_an_all_clear` was an expected failure too. It has the same two memories, but readings now follow, since an all-clear at the alert's own reading would have the alert's identifier. It demands the very document, and none for a copy or in a new flood.
 
 ## Attempts to break it
 
@@ -63,17 +78,23 @@ A last reader gave the handover 50,000 random logs, under rules of levels, rises
 `a_follower_that_lost_its_readings_…` needed its 105 entries to be read again within the head start of 5 s, which a stalled machine could miss. It now waits for the follower's word before the history is logged, with the same readings and assertions.
 A new last step keeps the head start under test: with new entries waiting, the follower must be through before it takes any, unless 5 s have passed. That step failed three times of three with no head start, and the test passed nine times, three side by side on three cores.
 
+The new check of `verify` had 5,400 logs of [the first model](bug-a3-a7-k3-history-sent-again.md#the-test), with a memory that lost its archive at every 61st reading and never read the log again. Of its 32,984 documents, 1,506 were not derived, and so had been refused.
+944 of those are now `UNVERIFIED`. 529 are alerts with no flood in the model, and are rightly still refused. The other 33 are [left](#what-is-left). No all-clear was borne out in a flood of the model, but where it excuses a wild timestamp or the rules gave that all-clear themselves.
+A first form, in which an agreement had to rest on the readings that the present rules cite, left 188.
+
 ## What it cost
 
 After an upgrade or the loss of the file, the follower fetches the log once more, and holds two memories until it is through. On a thin link it gives way to the log's head, so it may never be through. A start can take 5 s longer.
-The file of readings is the new memory's, so the old one may forget its readings at each restart meanwhile. When the new one takes over, the state's `changes` can step either way. The follower keeps its doubts about each gauge's times, but not its trust. So a gauge can be `unknown` until its next reading, and a flood that was dated ahead, and was over by the follower's clock, is `alert` again until that clock shows it anew. The bookmark's fourth format has the start, and the progress.
+The file of readings is the new memory's, so the old one may forget its readings at each restart meanwhile. When the new one takes over, the state's `changes` can step either way. The follower keeps its doubts about each gauge's times, but not its trust. So a gauge can be `unknown` until its next reading, and a flood that was dated ahead, and was over by the follower's clock, is `alert` again until that clock shows it anew. The bookmark's fourth format has the start, and the progress. The fifth adds the alerts that wait for an all-clear. The fourth is still read, and the program of `edfd33b8` refuses the fifth.
+
+Once a gauge's times have been out of order, a forger can get `UNVERIFIED` in place of a refusal for a document that no follower wrote, if it is true of its reading.
 
 ## What is left
 
-**Until the new memory has caught up, documents come from the old one,** and `verify` can refuse them as before. The expected failure below shows that too, since it runs the rules on a memory that has lost its archive. To hold those documents back was tried, and is the first form above.
+**An old memory can give a figure that the log does not,** and `verify` calls that document false, though the flood is real (`known_issue_an_alert_whose_figure_only_a_memory_with_no_archive_gives_…` in `field/tests/rules.rs`). That was 31 alerts in the search above, beside two all-clears.
+The lone gauges' alerts that were read counted the rain of a reading whole, where the present rules count only its share in the window: 11 mm for 10.7. The all-clear that was read followed a wild timestamp, and came before the present rules could give one.
+To pass any figure in a flood would end that for alerts. But an alert whose figure a forger has changed would then no longer be called false, which is a wrong answer of the same weight.
+To hold the old memory's documents back was tried, and is the first form above. A mark that says at which indices the follower lost its memory would let `verify` derive them exactly. That changes the document, and was not tried.
 
-**An earlier version did not note where `--from end` started,** so on such a bookmark the rules go on with the old memory, as before. `known_issue_the_all_clear_of_a_follower_that_was_upgraded_and_knows_no_start_…` in `field/tests/rules.rs` is the old expected failure, renamed.
-Two other starts were weighed, and not tried. Index 0 would bring back a flood that was dated ahead, which is what `--from end` is advised for. The oldest index in the windows would forget the earlier floods, which a history would then raise again.
-Remove such a bookmark at the upgrade.
-
-**An alert that the old memory raised, and the log does not give, gets no all-clear,** only a notice (`known_issue_an_alert_that_only_the_old_memory_raised_…`). No reading tips such an all-clear, so `verify` would refuse it, and no mend was tried. If the new memory has another alert of that subject, that one's all-clear is the only one that follows.
+It lasts until the new memory has caught up. An earlier version did not note where `--from end` started, so on such a bookmark the rules go on with the old memory for good, and the service file in `deploy/` has that option.
+Index 0 would bring back a flood that was dated ahead, which is what `--from end` is advised for. The oldest index in the windows would forget the earlier floods, which a history would then raise again. Neither was tried. Remove such a bookmark at the upgrade.
