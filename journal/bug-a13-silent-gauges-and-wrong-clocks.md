@@ -32,6 +32,7 @@ The rules are unchanged, and the difference still only adds to a reading's age. 
 That still let liars hide a pause of the follower's machine, if they had sided with that node from the start and stopped as the pause came, since the lag then did not grow.
 So a reading that the follower sees come into the log now also ages by a *steady clock* (`client/src/steady.rs`). That is the monotonic clock, plus what it has lost. Each witness's clock serves as a stopwatch, whatever time it shows,
 and when more of them have run ahead than could be liars, the steady clock follows. It never goes back. A stopwatch that is behind it is set anew, and so is one that jumps ahead when the next answers of a quorum do not bear that out. So liars can use one jump of a correct clock only as it happens.
+The readings of a catch-up age by it too, from when they are read, and those that a bookmark remembers from the follower's start. At first they did not, and liars could hide a pause for them.
 The date of an answer that a later one has overtaken is dropped, since it may be from before a pause, and made the other nodes' leads look like errors.
 
 A gate on another machine can now challenge its follower. With `--challenge` it publishes a nonce under the secret's MAC, and believes only a state that names it, for no longer than that state's life from the moment when it asked.
@@ -47,6 +48,7 @@ A further reader found the former expected failure weaker by itself, since it is
 
 `a_liar_who_has_always_sided_with_a_clock_that_is_ahead_hides_no_pause` in `cli/gates.rs` has a real follower and real headers, and fails without the steady clock. The test of that name in `steady.rs` has the leads of the former expected failure,
 which asked the same of the lag. `an_answer_from_before_a_pause_that_was_overtaken_hides_no_pause` moved to `http.rs`, where that answer is now dropped.
+`a_pause_that_the_lag_does_not_show_ages_a_reading_from_a_catch_up_…` in `rereading.rs` takes the place of an expected failure in `leads.rs`, which asked the lag to show such a pause. The lag still does not, and the steady clock does for those very leads, so the new test asks the gate's answer.
 `whatever_the_clocks_show_and_a_liar_says_each_pause_is_counted_once` has 200 random runs with wrong clocks, a silent node and a liar. No machine was really paused: the tests move the nodes' dates, which is all that a follower sees of it.
 
 The first case was run on four real nodes, with a follower whose system clock was put back an hour, and a gauge that had died an hour before. The programs of `01c2cc0` and `65501da` said `clear`, and the new one `unknown`.
@@ -103,6 +105,8 @@ Nothing on the wire. If more than a third of the nodes are ahead by over a minut
 Liars who side with one correct node that is ahead, before the follower has had a later challenge answered, hold a gate at `unknown` in the same way, until each gauge's next reading. The follower then sees just what it would
 if its own clock and one node's were behind, and a liar agreed with those. The first half of the test of the steady clock in `cli/gates.rs` shows that wait, and its end.
 
+If the follower's clock is ahead while it starts or catches up, and is then set right, a gauge that seemed silent by it stays in doubt until its next reading.
+
 With `--challenge` there is a new topic, a third connection of the follower's, and about 27 bytes in the state for each question of the last 5 s. Without it nothing changes.
 
 ## What is left
@@ -113,9 +117,7 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
   A follower that starts at 13:01 reads the same log, since seals bear no time. To refuse both would close every gate at each restart until its gauges report again, which is what `--from end` does. Times in seals were not tried.
 - **A gate without `--challenge` whose clock is behind** (`known_issue_a_gate_that_only_listens_…`). If its clock is an hour behind and all messages are held up for an hour, it sees just what it sees when all is well.
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
-- For a reading from before the follower's start, or one that it read while it caught up, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer
+- For the time before the follower read a reading, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer
   (`known_issue_a_node_that_is_behind_as_the_follower_is_…` in `leads.rs`). Those are the very leads of one node that is ahead and a liar who joins it, for which `a_liar_can_side_only_once_…` demands no lag.
-- For such a reading, liars who have always sided with a correct clock that is ahead can also still hide a pause of the follower's machine (`known_issue_a_liar_who_has_always_sided_…` in `leads.rs`).
-  The steady clock could age it from the moment when the follower caught up. That was not tried.
 - The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before (`known_issue_somebody_on_the_link_cannot_hide_…` in `cli/gates.rs`).
   The node could sign its time with its answer. That would be a new form of the answer, and was not tried.
