@@ -35,6 +35,9 @@ and when more of them have run ahead than could be liars, the steady clock follo
 The readings of a catch-up age by it too, from when they are read, and those that a bookmark remembers from the follower's start. At first they did not, and liars could hide a pause for them.
 The date of an answer that a later one has overtaken is dropped, since it may be from before a pause, and made the other nodes' leads look like errors.
 
+The `Date` is not signed, so an attacker on the link could still hide a wrong clock. A follower's nonce now begins with a mark that asks the node to sign its time with its answer, and a date counts only once the answer's signature holds.
+The attacker cannot take the mark out, since the nonce is signed, and a node that knows the mark never signs such a nonce without its time. An older node answers as before, and its header is used, so the attack lasts until the nodes are upgraded.
+
 A gate on another machine can now challenge its follower. With `--challenge` it publishes a nonce under the secret's MAC, and believes only a state that names it, for no longer than that state's life from the moment when it asked.
 The follower needs the option too. It answers a challenge only while that is dated within 5 s of its own clock, so a stranger can make its states no longer.
 
@@ -50,6 +53,9 @@ A further reader found the former expected failure weaker by itself, since it is
 which asked the same of the lag. `an_answer_from_before_a_pause_that_was_overtaken_hides_no_pause` moved to `http.rs`, where that answer is now dropped.
 `a_pause_that_the_lag_does_not_show_ages_a_reading_from_a_catch_up_…` in `rereading.rs` takes the place of an expected failure in `leads.rs`, which asked the lag to show such a pause. The lag still does not, and the steady clock does for those very leads, so the new test asks the gate's answer.
 `whatever_the_clocks_show_and_a_liar_says_each_pause_is_counted_once` has 200 random runs with wrong clocks, a silent node and a liar. No machine was really paused: the tests move the nodes' dates, which is all that a follower sees of it.
+
+`somebody_on_the_link_cannot_hide_…` in `cli/gates.rs` was an expected failure, and has the same setup and assertion. `a_node_signs_its_time_if_the_nonce_asks_…` in `node/tests/api` changes the time and takes it out.
+The nodes with wrong clocks in `cli/liar.rs` had changed only the header. Those with even numbers now sign their wrong time, and the others answer as older nodes do.
 
 The first case was run on four real nodes, with a follower whose system clock was put back an hour, and a gauge that had died an hour before. The programs of `01c2cc0` and `65501da` said `clear`, and the new one `unknown`.
 
@@ -100,7 +106,7 @@ A fourth reader asked a real node with `curl`, and got one `Date`, so the librar
 
 ## What it cost
 
-Nothing on the wire. If more than a third of the nodes are ahead by over a minute, a gauge counts as silent that much sooner, until the follower has seen it report.
+A follower's nonce has 24 random bytes and not 32, and each answer to it is 18 bytes longer. Other clients see no change. If more than a third of the nodes are ahead by over a minute, a gauge counts as silent that much sooner, until the follower has seen it report.
 
 Liars who side with one correct node that is ahead, before the follower has had a later challenge answered, hold a gate at `unknown` in the same way, until each gauge's next reading. The follower then sees just what it would
 if its own clock and one node's were behind, and a liar agreed with those. The first half of the test of the steady clock in `cli/gates.rs` shows that wait, and its end.
@@ -119,5 +125,3 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
 - For the time before the follower read a reading, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer
   (`known_issue_a_node_that_is_behind_as_the_follower_is_…` in `leads.rs`). Those are the very leads of one node that is ahead and a liar who joins it, for which `a_liar_can_side_only_once_…` demands no lag.
-- The `Date` is not signed. An attacker on the link can hide a follower's wrong clock, which is then as it was before (`known_issue_somebody_on_the_link_cannot_hide_…` in `cli/gates.rs`).
-  The node could sign its time with its answer. That would be a new form of the answer, and was not tried.

@@ -263,6 +263,18 @@ fn a_node_tells_of_the_seals_that_it_has_voted_for_or_waits_for_them() {
 }
 
 #[test]
+fn a_node_signs_its_time_if_the_nonce_asks_for_that_and_nobody_can_change_it_or_take_it_out() {
+    let rig = Rig::serving();
+    let ask = |nonce: &[u8]| decode::<Fresh>(rig.get(&format!("/v2/fresh?nonce={}", hex::encode(nonce)))).1;
+    assert_eq!(ask(&[5; 32]).time, None);
+    let nonce = b"dated:v1 and 24 random bytes ...";
+    let fresh = ask(nonce);
+    let time = fresh.time.expect("its time");
+    let holds = |time| Fresh { time, ..fresh.clone() }.answers(&rig.valley.roster, nonce);
+    assert_eq!([Some(time), Some(time - 3_600), None].map(holds), [true, false, false]);
+}
+
+#[test]
 fn rot_is_found_unasked_and_never_served() {
     let rig = Rig::serving();
     let entries = rig.fill(20_000);
