@@ -180,7 +180,7 @@ A second reader of the archive gave one rule 2,040 readings from each of 4,000 g
 | The disk has no room for a copy of the file | It was never shortened, and so grew without end | It is shortened in place (`the_file_is_shortened_with_no_room_for_a_copy_…`, which also tears that at random sectors) |
 | A rule for each of 4,000 gauges, as their own thresholds need | 22 MB each in the end, which is 88 GB by arithmetic | All rules share one bound (`a_rule_for_each_gauge_remembers_no_more_…`) |
 
-The first two were measured by hand in a debug build, and have no test of their own. Five real followers on four nodes then read 9,500 readings of one gauge, with floods and histories, which is five times its share.
+The first two were measured by hand in a debug build. Their tests came later: `a_long_file_is_recalled_and_shortened_in_little_memory` and `a_try_to_write_the_file_costs_the_loop_…`. Five real followers on four nodes then read 9,500 readings of one gauge, with floods and histories, which is five times its share.
 One was killed again and again within a second of its start, and one had its bookmark on a disk that filled, and was later given room. Both wrote the 99 documents of the one that started at index 0, and `verify` passed them.
 The one that was upgraded from `ad12451` and the one that had lost its file each wrote one all-clear late, which `verify` refused. That is [O17](bug-o17-true-alert-after-an-upgrade.md).
 That reader read `note_pace`, `carry_rain`, `go_backward` and `Tally::forget`, found no way to a false `clear` beyond those below, and ran no search of them.
@@ -200,7 +200,7 @@ A third reader of the archive ran both searches again, and read the shortest for
 With both mends, the logs that lack an `alert` are 1,173 and 255, those with a false one 2,131 and 125, and the other rows are as they were.
 `Tally::forget` held in 1,000 rounds of random stretches (`whatever_is_forgotten_stays_within_a_few_stretches`). `note_pace` had only those two searches and a reading, which found no way to `clear` but the one above.
 `fill_holes` and the shared bound were only read, and run in `restarts.py`. A sector that could not be read stopped every shortening until the file was removed.
-A fourth reader mended that: its chunk is now written over or cut off, like any that is not needed (`a_sector_that_cannot_be_read_…`, which fakes the error). If it held needed readings, the next start reads the log again, as it would have anyway.
+A fourth reader mended that: its chunk is now written over or cut off, like any that is not needed (`a_sector_that_cannot_be_read_…`, which fakes the error).
 
 That reader also gave a rule of rises 3,000 random backlogs of three to five levels after a silence, in order and newest first. In order, 1,799 had an alert. Newest first, 107 lacked it and 284 had a false one.
 **The mend of the false rise made that 150 and 123, so it lost true alerts.** A level that came later moved the line for those before it, which were not tested again. They now are, and it is 84 and 127 (`a_level_that_comes_newest_first_shows_the_rise_…`).
@@ -218,6 +218,16 @@ Four rules of rises were each given 20,000 random logs with two to four levels h
 Logs with more went from 6,942 to 6,947. The one that was read had its further alert for a true rise, after a ripple that the late levels had hidden. No state became `clear`, and none ceased to be `alert`.
 In 7,200 logs of the first model no document or state differed, and 5,600 of the second had the same counts of false and missing answers.
 `verify` runs the rules of `edfd33b8` too, for rises alone, and refused none of their documents in those 80,000 logs (`the_documents_of_rules_that_missed_a_rise_…`). That costs it a second archive for such rules.
+
+**A seventh reader attacked the shortening in place, and broke the mend for a bad sector.** 150 random files had stale records, twins, noise and any order. Each read and write of `fill_holes` failed in turn, sectors were torn at random, and the torn file was shortened again.
+Of 1,851 runs, 441 lost needed records, all of them where one read of the first pass had failed. The mend took that chunk for dead and destroyed it, though the next read would have succeeded. No other failure, and no tear, lost any.
+The follower still has those readings in memory. So if a shortened file has fewer, it now appends them all again with its next bookmark (`records_that_a_shortening_cannot_read_are_written_again`).
+If it ends before that, within 5 s or at its very last bookmark, the next start names the loss and reads the log again.
+
+Sixty real followers on four nodes then started on a file that was due to be shortened. Each of their 23 calls on it failed in turn, or was half done when the process was killed. Before this mend, five found the file damaged at their next start, each after one failed read.
+With it none did. Both times, all wrote documents for the same indices as a follower that was left alone.
+
+That reader also ran each test of the archive's file with its fix taken out, and each failed: with the file read whole at a start, shortened by way of a copy, encoded on the loop, bounded for each rule alone, or left as it is at a failed read. All but the copy are planted bugs in `mutants/gates.toml`.
 
 ## What it cost
 

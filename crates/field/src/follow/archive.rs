@@ -21,6 +21,8 @@ pub(super) struct Update {
     path: PathBuf,
     unwritten: Unwritten,
     needed: Needed,
+    /// What the file has of that, unless the disk has lost some.
+    remembered_bytes: u64,
 }
 
 /// Gives `memory` its readings back. Returns what the operator should know, if some are lost.
@@ -34,7 +36,8 @@ pub(super) fn recall(memory: &mut Memory, rules: &Rules, bookmark: &Path) -> Opt
 
 impl Update {
     pub(super) fn new(memory: &mut Memory, rules: &Rules, bookmark: &Path) -> Self {
-        Self { path: path_beside(bookmark), unwritten: memory.unwritten(), needed: memory.needed(rules) }
+        let (unwritten, needed) = (memory.unwritten(), memory.needed(rules));
+        Self { path: path_beside(bookmark), unwritten, needed, remembered_bytes: memory.remembered_bytes() }
     }
 
     /// Must succeed before the bookmark is written.
@@ -52,25 +55,28 @@ impl Update {
         self.unwritten.records().next().map_or(Ok(()), |_| append().map_err(FollowError::file(&self.path)))
     }
 
-    /// May follow once the bookmark is written. If it fails, the file is as good as it was.
-    pub(super) fn compact(&self) {
-        let compact = || -> io::Result<()> {
+    /// May follow once the bookmark is written. Returns whether the shortened file lacks records that are still in memory.
+    pub(super) fn compact(&self) -> bool {
+        let mut has_lost = false;
+        let mut compact = || -> io::Result<()> {
             let file = File::options().read(true).write(true).open(&self.path)?;
             if file.metadata()?.len() > 2 * self.needed.bytes() + SPARE_BYTES_MAX {
                 let end = fill_holes(&file, record_count(&file)?, &self.needed)?;
                 file.sync_data()?;
                 file.set_len(end)?;
+                has_lost = end < self.remembered_bytes;
                 file.sync_data()?;
             }
             Ok(())
         };
         _ = compact();
+        has_lost
     }
 }
 
 /// Copies needed records from the end over those that are not needed, and returns where the file can then be cut.
 /// That takes no room on the disk. No needed byte changes, so a power cut leaves each such record, once or twice.
-/// A chunk that cannot be read would be lost to the next start too, so it is written over like any other hole.
+/// A chunk that cannot be read is written over like any other hole, and its records must then be appended again.
 fn fill_holes(file: &impl FileExt, count: usize, needed: &Needed) -> io::Result<u64> {
     let (mut sieve, mut is_needed) = (needed.sieve(), vec![false; count]);
     for (chunk, places) in is_needed.chunks_mut(CHUNK_RECORDS).enumerate().rev() {
@@ -257,6 +263,69 @@ mod tests {
             assert_eq!((end, recall(&mut memory, &rules, &path)), (update.needed.bytes(), None));
             assert!(file.1.get().is_none_or(|bad| bad >= end));
         }
+    }
+
+    /// The read may have failed just once, so the records would have been there at the next start.
+    #[test]
+    fn records_that_a_shortening_cannot_read_are_written_again() {
+        let (rules, folder, mut memory) = (rules(), tempfile::tempdir().unwrap(), Memory::default());
+        let path = folder.path().join("bookmark");
+        let update = fill(&mut memory, &rules, &path, 1);
+        let mut before = fs::read(&update.path).unwrap();
+        assert!(!update.compact(), "a sound file would be written again");
+        // To the shortening, a chunk that it cannot read is like one with no sound record.
+        before[offset(2 * CHUNK_RECORDS) as usize..].fill(0);
+        fs::write(&update.path, before).unwrap();
+        assert!(update.compact(), "the loss is not noticed");
+        memory.note_lost();
+        Update::new(&mut memory, &rules, &path).append().unwrap();
+        assert_eq!(recall(&mut memory, &rules, &path), None);
+    }
+
+    /// In bytes.
+    fn peak_memory() -> u64 {
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+    }
+
+    #[test]
+    fn a_long_file_is_recalled_and_shortened_in_little_memory() {
+        const ALONE: &str = "TIDEWATCH_TEST_IS_ALONE";
+        const LONG: usize = 1 << 21;
+        // The peak is the whole process's, so no other test may share it.
+        if std::env::var_os(ALONE).is_none() {
+            let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+            let output = alone.arg("shortened_in_little_memory").env(ALONE, "").output().unwrap();
+            let said = String::from_utf8_lossy(&output.stdout);
+            return assert!(said.contains(" 1 passed"), "{said}");
+        }
+        let (rules, folder, mut memory) = (rules(), tempfile::tempdir().unwrap(), Memory::default());
+        let path = folder.path().join("bookmark");
+        File::create(path_beside(&path)).unwrap().set_len(offset(LONG)).unwrap();
+        let update = fill(&mut memory, &rules, &path, 1);
+        let bound = peak_memory() + offset(LONG) / 3;
+        assert_eq!(recall(&mut memory, &rules, &path), None);
+        assert!(peak_memory() < bound, "a start holds the file in memory");
+        update.compact();
+        assert!(peak_memory() < bound, "its shortening holds the file in memory");
+        assert_eq!(fs::metadata(&update.path).unwrap().len(), update.needed.bytes());
+    }
+
+    /// While the disk refuses records, each try has them all to write, and is prepared on the loop that issues the state.
+    #[test]
+    fn a_try_to_write_the_file_costs_the_loop_far_less_than_its_records_do() {
+        let file = "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 3";
+        let rules = Rules::from_toml(file, &Valley::new([1; 32], 4, 1).unwrap().roster).unwrap();
+        let (mut memory, path) = (Memory::default(), Path::new("bookmark"));
+        (0..50_000).for_each(|at| _ = rules.apply(&mut memory, at, &entry(0, at, 1), 0));
+        let now = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        let start = now();
+        (0..20)
+            .for_each(|_| assert_eq!(memory.unwritten().records().map(std::hint::black_box).count(), 50_000));
+        let middle = now();
+        (0..200).for_each(|_| _ = std::hint::black_box(Update::new(&mut memory, &rules, path)));
+        assert!(now() - middle < middle - start, "the loop copies or encodes the records");
     }
 
     #[test]

@@ -84,6 +84,17 @@ impl Memory {
         self.archive.0.values_mut().for_each(|seen| seen.written = seen.writing);
     }
 
+    /// Has all records given again.
+    pub(crate) fn note_lost(&mut self) {
+        self.archive.0.values_mut().for_each(|seen| seen.written = 0);
+    }
+
+    /// The room that the records of all remembered readings take in the file.
+    pub(crate) fn remembered_bytes(&self) -> u64 {
+        let blocks = self.archive.0.values().flat_map(|seen| &seen.blocks);
+        blocks.map(|(_, block)| (block.len() * RECORD_BYTES) as u64).sum()
+    }
+
     pub(crate) fn needed(&self, rules: &Rules) -> Needed {
         Needed(self.tallies(rules).map(|(owner, rule, tally)| (owner, tally.serials(rule))).collect())
     }
