@@ -13,7 +13,7 @@ A slot that cannot be read is taken not to hold its message, so the broker's rep
 
 ## The fix
 
-A start now reads its marks and their slots again if the disk fails, up to ten times in all, 100 ms apart. That cures a failure that passes within a second.
+A start now reads its bookmarks, its marks and their slots again if the disk fails, 100 ms apart: up to ten times for each of those files, and ten in all for the slots. That cures a failure that passes within a second.
 
 ## The test
 
@@ -24,9 +24,13 @@ All eight doubled rows before, and none afterwards.
 
 A second reader only read it, and found no way for it to lose or double a stored row. The tries are counted and not timed, so a disk that takes long to fail holds up the start, and the reading of a port, for ten more such reads.
 
+A third reader killed 48 real gauges between storing four rows and taking them from their pipe. At the next start one to eight reads of one file failed, for each of eight files of the spool.
+The marks and the slots held. **But one failed read of the bookmark had it removed,** and five of those six gauges logged three rows twice. It is now read again too, and all 48 logged each row once.
+`a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_bookmark` fails without that. The same trial on the reserve lost rows, which is [G36](bug-g36-unread-reserve.md).
+
 ## What it cost
 
-A start on a dead sector takes a second and ten failed reads longer.
+A start on a dead sector takes a second and ten failed reads longer, for each of those files that it hits.
 
 ## What is left
 

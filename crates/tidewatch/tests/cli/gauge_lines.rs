@@ -251,6 +251,83 @@ fn a_gauge_syncs_its_reserve_before_it_ends() {
     assert_eq!(logged(&site, 3), counted(3));
 }
 
+/// The first `FAILURES` reads of the file `WATCHED` fail.
+const FAILING_READ: &str = r#"
+#include <errno.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int fails(int file) {
+    static _Atomic int count;
+    struct stat own, watched;
+    if (fstat(file, &own) || stat(WATCHED, &watched) || own.st_ino != watched.st_ino) return 0;
+    return own.st_dev == watched.st_dev && count++ < FAILURES && (errno = EIO);
+}
+ssize_t read(int file, void *to, size_t size) { return fails(file) ? -1 : syscall(SYS_read, file, to, size); }
+ssize_t pread64(int file, void *to, size_t size, off_t at) {
+    return fails(file) ? -1 : syscall(SYS_pread64, file, to, size, at);
+}
+"#;
+
+fn gauge_with_failing_reads(site: &Site, watched: &str, failures: u32) -> Command {
+    gauge_with(site, &format!("#define WATCHED {watched:?}\n#define FAILURES {failures}\n{FAILING_READ}"))
+}
+
+#[test]
+fn a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_bookmark() {
+    let (site, (pipe, mut logger)) = (Site::start(), io::pipe().unwrap());
+    let gauge = gauge_on(&site, &pipe);
+    feed(&mut logger, "1\n0");
+    drop(gauge);
+    logger.write_all(b"2\n").unwrap();
+    drop(logger);
+    let mut gauge = Program::spawn_on(&mut gauge_with_failing_reads(&site, "spool/input", 3), pipe);
+    assert_eq!(gauge.exit_code(), Some(0), "{:#?}", gauge.lines());
+    assert_eq!(logged(&site, 2), counted(2));
+}
+
+/// Row 1 is logged, and row 2 is left in the reserve. Returns the exit code of a start at which so many reads of that fail.
+fn fail_to_read_the_reserve(site: &Site, failures: u32) -> Option<i32> {
+    let (pipe, mut logger) = io::pipe().expect("a pipe");
+    let mut gauge = gauge_on(site, &pipe);
+    feed(&mut logger, "1\n");
+    gauge.wait_for("saved number 1 ");
+    fs::rename(site.path("spool/messages"), site.path("messages")).expect("it has marks");
+    symlink("/dev/full", site.path("spool/messages")).expect("the name is free");
+    logger.write_all(b"2\n").expect("the pipe is open");
+    assert_eq!(gauge.exit_code(), Some(1));
+    fs::rename(site.path("messages"), site.path("spool/messages")).expect("they were moved");
+    let ended = io::pipe().expect("a pipe").0;
+    Program::spawn_on(&mut gauge_with_failing_reads(site, "spool/reserve", failures), ended).exit_code()
+}
+
+#[test]
+fn a_read_that_fails_for_a_moment_at_a_start_costs_no_row_of_the_reserve() {
+    let site = Site::start();
+    assert_eq!(fail_to_read_the_reserve(&site, 3), Some(0));
+    assert_eq!(logged(&site, 2), counted(2));
+}
+
+#[test]
+fn a_reserve_that_cannot_be_read_is_kept_and_gives_its_rows_once_it_is_put_back() {
+    let site = Site::start();
+    assert_eq!(fail_to_read_the_reserve(&site, u32::MAX), Some(1));
+    let mut paths = fs::read_dir(site.path("spool")).unwrap().map(|file| file.unwrap().path());
+    let kept = paths.find(|path| path.to_string_lossy().contains("reserve-unread-"));
+    fs::rename(kept.expect("the unread rows are wiped"), site.path("spool/reserve")).unwrap();
+    site.run(GAUGE, "3\n");
+    assert_eq!(logged(&site, 3), counted(3));
+}
+
+#[test]
+#[should_panic(expected = "the kept reserve is not tried again")]
+fn known_issue_a_reserve_that_could_not_be_read_is_not_tried_again() {
+    let site = Site::start();
+    fail_to_read_the_reserve(&site, u32::MAX);
+    site.run(GAUGE, "3\n");
+    assert_eq!(last_reading(&site, 2).number, 3, "the kept reserve is not tried again");
+}
+
 /// Ends the gauge at its first sync, with 7 if that is the bookmark's.
 const ENDING_SYNC: &str = r#"
 #include <sys/stat.h>

@@ -6,22 +6,19 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::Entry;
 
 use super::is_unreadable;
-use super::records;
+use super::records::{self, REREADS, insist};
 use super::segments::{Segments, checksum};
 use crate::durable;
 use crate::gauge::source::{Key, Origin};
 
 /// How far the file may outgrow twice its useful size, before it is written anew.
 const SLACK_BYTES: u64 = 64 << 10;
-/// How often in all a start reads again what the disk has failed to read, and the pause before each try.
-const REREADS: (u32, Duration) = (10, Duration::from_millis(100));
 
 pub(super) struct Marks {
     path: PathBuf,
@@ -50,9 +47,7 @@ struct Slot(usize, u64, u64);
 impl Marks {
     pub(super) fn open(path: PathBuf, segments: &Segments, settled: u64) -> io::Result<Self> {
         let mut rereads = REREADS.0;
-        let newest =
-            insist(&mut rereads, || records::read(&path)).or_else(|_| records::read_or_forget(&path))?;
-        let newest = BTreeMap::<Key, Option<Mark>>::from_iter(newest);
+        let newest = BTreeMap::<Key, Option<Mark>>::from_iter(records::read_or_forget(&path)?);
         let mut marks = BTreeMap::from_iter(newest.into_iter().filter_map(|(key, mark)| Some((key, mark?))));
         for mark in marks.values_mut() {
             for slot in std::mem::take(&mut mark.doubtful) {
@@ -153,31 +148,5 @@ impl Slot {
             Err(error) if is_unreadable(&error) => Ok(false),
             Err(error) => Err(error),
         }
-    }
-}
-
-/// A message whose mark or slot cannot be read is stored again, so a failure that passes must not count.
-fn insist<T>(rereads: &mut u32, mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    loop {
-        match read() {
-            Err(error) if is_unreadable(&error) && *rereads > 0 => *rereads -= 1,
-            result => return result,
-        }
-        thread::sleep(REREADS.1);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rustix::io::Errno;
-
-    use super::*;
-
-    #[test]
-    fn a_read_that_fails_at_a_start_is_tried_again_but_not_for_ever() {
-        let (mut rereads, mut reads) = (2, [false, true, false, false, true].into_iter());
-        let mut read = || reads.next().unwrap().then_some(()).ok_or(Errno::IO.into());
-        assert!(insist(&mut rereads, &mut read).is_ok());
-        assert!(insist(&mut rereads, &mut read).is_err());
     }
 }

@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
+use std::time::Duration;
 
 use jiff::Timestamp;
 use serde::Serialize;
@@ -16,6 +18,8 @@ use crate::gauge::source::{INPUT_BYTES_MAX, Rows};
 const CHECKSUM_DIGITS: usize = 16;
 /// The unit in which a read fails, and in which a file takes room.
 pub(super) const PAGE_BYTES: usize = 4096;
+/// How often a start reads again what the disk has failed to read, and the pause before each try.
+pub(super) const REREADS: (u32, Duration) = (10, Duration::from_millis(100));
 
 /// A record begins with a newline too, in case the one before it was torn.
 pub(in crate::gauge) fn encode(records: impl IntoIterator<Item = impl Serialize>) -> io::Result<Vec<u8>> {
@@ -84,7 +88,8 @@ pub(super) fn salvage(path: &Path) -> io::Result<(Vec<u8>, bool)> {
 
 /// Like [`read`], for a file that holds no readings, and whose bad sector must not keep the gauge from starting.
 pub(in crate::gauge) fn read_or_forget<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
-    read(path).or_else(|error| {
+    let mut rereads = REREADS.0;
+    insist(&mut rereads, || read(path)).or_else(|error| {
         if is_unreadable(&error) { fs::remove_file(path).map(|()| Vec::new()) } else { Err(error) }
     })
 }
@@ -103,4 +108,30 @@ pub(super) fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 fn checksum(json: &[u8]) -> String {
     blake3::hash(json).to_hex()[..CHECKSUM_DIGITS].into()
+}
+
+/// What a start cannot read has rows stored again or left out, so a failure that passes must not count.
+pub(super) fn insist<T>(rereads: &mut u32, mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match read() {
+            Err(error) if is_unreadable(&error) && *rereads > 0 => *rereads -= 1,
+            result => return result,
+        }
+        thread::sleep(REREADS.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn a_read_that_fails_at_a_start_is_tried_again_but_not_for_ever() {
+        let (mut rereads, mut reads) = (2, [false, true, false, false, true].into_iter());
+        let mut read = || reads.next().unwrap().then_some(()).ok_or(Errno::IO.into());
+        assert!(insist(&mut rereads, &mut read).is_ok());
+        assert!(insist(&mut rereads, &mut read).is_err());
+    }
 }

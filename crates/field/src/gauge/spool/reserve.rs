@@ -15,10 +15,12 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
 
 use super::annex::Annex;
-use super::records::{self, PAGE_BYTES};
+use super::records::{self, PAGE_BYTES, REREADS, insist};
 use crate::gauge::source::{Key, Origin, Rows};
 
 const FILE: &str = "reserve";
+/// What a reserve is renamed to, with a random ending, in place of a wipe that would take unread records along.
+const UNREAD_PREFIX: &str = "reserve-unread-";
 /// How many bytes of records the reserve had when it was last synced.
 const LENGTH_FILE: &str = "reserve-length";
 /// What is taken in advance: about 20,000 rows that come one by one, which is 11 hours at one every 2 s.
@@ -38,6 +40,8 @@ pub(in crate::gauge) struct Reserve {
     annex: Option<Annex>,
     /// Whether the annex may have records. They come after the file's, so the file takes no others before them.
     is_annex_used: bool,
+    /// Whether it may have records in a sector that could not be read.
+    has_unread: bool,
 }
 
 /// A note of where the records end, so that a reserve that is cut short or removed is seen to be. It never claims more
@@ -101,7 +105,7 @@ impl Length {
 impl Reserve {
     /// With the messages that it holds. They may be stored already, which their marks will show.
     pub(in crate::gauge) fn open(folder: &Path) -> io::Result<(Self, Vec<(Origin, Rows)>)> {
-        let (path, [own, annexed]) = (folder.join(FILE), read(folder)?);
+        let (path, ([own, annexed], is_read)) = (folder.join(FILE), read(folder)?);
         let (used_bytes, is_annex_used) = (own.len() as u64, !annexed.is_empty());
         // What the disk has taken of the annex may end within a record, which is whole there.
         let whole =
@@ -109,6 +113,7 @@ impl Reserve {
         let whole = whole.max(Length::read(folder).min(own.len()));
         let whole = if Length::is_wiping(folder) { 0 } else { whole };
         let damage = Some(records::damage(&own[..whole], FILE)).filter(|rows| !rows.is_empty());
+        let has_unread = !is_read && damage.is_some();
         let origin = Origin { key: Key::Lines(rand::random()), digest: 0, is_repeat: false };
         let messages = decode([own, annexed]).into_iter().chain(damage.map(|rows| (origin, rows)));
         let messages = messages.map(|(origin, rows)| (Origin { is_repeat: true, ..origin }, rows)).collect();
@@ -121,19 +126,17 @@ impl Reserve {
         take_room(&path, BYTES_MAX, PARTS).ok();
         let ((sync, requests), theirs) = (sync_channel(1), (path.clone(), length.clone()));
         thread::spawn(move || tend(&theirs.0, &theirs.1, &requests));
-        Ok((
-            Self { path, sync, used_bytes, length, annex: Annex::of(folder, FILE).ok(), is_annex_used },
-            messages,
-        ))
+        let annex = Annex::of(folder, FILE).ok();
+        Ok((Self { path, sync, used_bytes, length, annex, is_annex_used, has_unread }, messages))
     }
 
     pub(in crate::gauge) fn count(folder: &Path) -> io::Result<u64> {
-        Ok(decode(read(folder)?).iter().map(|(_, rows)| rows.samples.len() as u64).sum())
+        Ok(decode(read(folder)?.0).iter().map(|(_, rows)| rows.samples.len() as u64).sum())
     }
 
     /// Whether it has records, or damage in their place.
     pub(in crate::gauge) fn is_used(folder: &Path) -> bool {
-        read(folder).is_ok_and(|parts| parts.iter().any(|part| !part.is_empty()))
+        read(folder).is_ok_and(|(parts, _)| parts.iter().any(|part| !part.is_empty()))
     }
 
     pub(in crate::gauge) fn is_empty(&self) -> bool {
@@ -198,6 +201,9 @@ impl Reserve {
     /// Once all that it holds is stored.
     pub(in crate::gauge) fn clear(&mut self) -> io::Result<()> {
         if self.used_bytes > 0 {
+            if self.has_unread {
+                self.keep_unread()?;
+            }
             self.length.clear(None)?;
             let file = open(&self.path)?;
             // If zeros cannot be written, the room goes with the rows, and is taken again.
@@ -216,15 +222,25 @@ impl Reserve {
         }
         Ok(())
     }
+
+    /// Puts an empty file in its place, since the sector may yet be read.
+    fn keep_unread(&mut self) -> io::Result<()> {
+        let kept = self.path.with_file_name(format!("{UNREAD_PREFIX}{:08x}", rand::random::<u32>()));
+        fs::rename(&self.path, kept)?;
+        self.has_unread = false;
+        open(&self.path).and_then(|_| File::open(self.path.with_file_name("."))?.sync_all())
+    }
 }
 
-/// What the file holds, and what its annex does.
-fn read(folder: &Path) -> io::Result<[Vec<u8>; 2]> {
-    let (mut own, _) = records::salvage(&folder.join(FILE))?;
+/// What the file holds and what its annex does, and whether all of the file could be read.
+fn read(folder: &Path) -> io::Result<([Vec<u8>; 2], bool)> {
+    let (path, mut rereads) = (folder.join(FILE), REREADS.0);
+    let whole = insist(&mut rereads, || fs::read(&path)).map(|bytes| (bytes, true));
+    let (mut own, is_read) = whole.or_else(|_| records::salvage(&path))?;
     own.truncate(own.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
     // Zeros stand for the records that are gone, and are named as any damage is.
     own.resize(own.len().max(Length::read(folder)), 0);
-    Ok([own, Annex::of(folder, FILE).and_then(|annex| annex.read()).unwrap_or_default()])
+    Ok(([own, Annex::of(folder, FILE).and_then(|annex| annex.read()).unwrap_or_default()], is_read))
 }
 
 /// Each message once, as its last record has it. A later copy of what a pipe holds may be longer.

@@ -1,0 +1,36 @@
+# G36. A read that fails at a start has the rows of the reserve wiped
+
+Status: partly fixed.
+
+## How it showed
+
+Four rows had left their pipe for the reserve, since the disk was full, and the gauge had ended. At its next start two reads of the file `reserve` failed with `EIO`. The gauge named the damage and exited with 1.
+The rows were never logged, though the disk could read them a moment later. That was so in four of six real gauges, and in the other two the first read succeeded.
+
+## The cause
+
+A page that could not be read counted as zeros, and so as a damaged record. Once the rest was stored, the reserve was wiped, and that page with it.
+
+## The fix
+
+A start reads the reserve again, up to ten times, 100 ms apart. If records are unread even then, the file is not wiped. It is renamed to `reserve-unread-…`, and a new one takes its place.
+
+## The test
+
+`a_read_that_fails_for_a_moment_at_a_start_costs_no_row_of_the_reserve` and `a_reserve_that_cannot_be_read_is_kept_and_gives_its_rows_once_it_is_put_back` run real gauges, and both fail without the fix.
+The first case was run again, with up to eight failed reads of `reserve` or of `reserve-length`, and all twelve gauges logged each row once.
+
+## Attempts to break it
+
+Nobody else has attacked the fix.
+
+## What it cost
+
+A start on a reserve with a dead sector takes a second longer, and so does `tidewatch backlog`. The file that is kept holds its 4 MiB until it is deleted, so on a full disk the new reserve has no room meanwhile.
+
+## What is left
+
+The gauge does not try the kept file again by itself (`known_issue_a_reserve_that_could_not_be_read_is_not_tried_again`). It would need a list of the records that it has stored, since their marks are forgotten by then. That was not built.
+An operator can stop the gauge, see that `tidewatch backlog` has nothing `reserved`, and rename the file to `reserve`. The next start then logs all of its rows, and so doubles those that could be read before. Each record is a line of JSON, and those lines can be deleted first.
+
+By reading, unread records are noticed only if a later one can be read, or `reserve-length` says where they end. If that file is unreadable too, the last ones can be written over with no word.
