@@ -57,6 +57,9 @@ A third reader went through that mend by reading alone, and found no fault. A pe
 That reader also checked the former expected failure. Its old input was a plain answer, which is just what the honest test gives and demands the opposite of, so no program could pass both. The new one keeps the history and the assertion,
 and repeats it five times. With the two tests that a real node abstains, it is as strict.
 
+A later reader attacked the renewed question with 1,000 roll calls of one node, 0 to 6 s apart. Its peers changed at random between answering, abstaining and being dead, and old answers were replayed. None was counted that had not been free to vote for 3.1 s.
+After a pause of 2.5 s or more, none that answered and had never been dead was left out, unless a peer that always answered was too. The longest roll call took 2.05 s, and 2.3 s when that peer could fail as well.
+
 ## What it cost
 
 A status can take a round trip longer in a quiet valley, and a second longer once after a death. A node that is watched probes up to all its peers every 2 s, 64 at a time, and a peer that does not answer five times a second while it would be listed.

@@ -54,6 +54,8 @@ A liar could burn a gauge's time, though: 191 acknowledgements of one request, e
 A request's challenge is still always tagged, since a second one makes the gauge leave. Also by reading, a stranger can make a node multiply only once for each sensor, and an overheard tag holds only from the gauge's own address and port, as an Echo value does.
 The existing tests' bench now takes tags, as a real node does. None of their assertions changed.
 
+A later reader sent 9,000 floods of 100 answers, each with a new key: challenges and acknowledgements, with the request's identifier or with those that the gauge would use next. No flood cost more than two multiplications.
+
 ## What it cost
 
 The node keeps an address and three numbers for each sensor. A rogue that brought every sensor's entries first could cause nine times their work.

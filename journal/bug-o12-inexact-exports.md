@@ -26,6 +26,8 @@ A second reader read the mend of the rounding, and ran nothing. Every `i32` with
 
 A third reader searched for what reads an exported `time`. The Python package does not, and the outside check accepts the digits. CAP's dates are held to the year 9999 before they are written.
 
+A later reader exported 50,000 random readings, with any value and exponent, and with times around the end of 9999 and up to 2⁶⁴. Python's exact fractions and its calendar agreed with every value in JSON, CSV and SenML, and with every time in text, JSON and CSV.
+
 ## What it cost
 
 A program that reads `time` can meet a string of digits there, from a gauge whose clock is some 8,000 years ahead.

@@ -56,6 +56,9 @@ A second reader killed 100 gauges at a random sync up to six times each, with an
 No noted number got a second reading, no row was doubled, and there was a gap at least as long as what was missing. None of the other 84 lost a row or said that any was gone, and the 36 with no power cut had no gap.
 With a second seed all that held but for one gauge, whose file was removed after a part of its pending read was logged. That part was doubled, which is [O16](bug-o16-failed-read-doubles-messages.md#what-is-left).
 
+A later reader attacked the sync of the old bookmark with 200 real gauges on a file. `ad12451` was killed just before or after each of ten syncs in a row, and the new program at one of ten such moments of its start. A power cut then dropped what was not synced, and zeroed such a bookmark.
+Four doubled rows, and all four were killed before the new program's first sync, which is left below. No other lost or doubled a row.
+
 ## What it cost
 
 Each batch of readings, and each reading that is signed again, takes two more syncs before it is sent. A batch that waits for a first number takes one more, and so does each sync of the reserve. The spool has two more small files. `progress` has two more fields, which earlier versions ignore. A start takes up to three more syncs.

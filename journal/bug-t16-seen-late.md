@@ -50,6 +50,8 @@ The test is `a_replayed_hush_keeps_no_node_out_of_the_rounds`. In 15 seeds each 
 A fifth reader **broke it with a whole series.** Each request of a long hush is newer than the one before. So a peer that had missed them, or had restarted since, honoured them all if they were replayed in order, for 0.7 s each and however old they were.
 A request now counts only if its seal is at most 4 s of rounds behind the receiver's. The test is `an_old_hush_that_is_replayed_in_order_keeps_no_node_out_of_the_rounds`.
 
+A later reader sent one node series of 15 requests, with seals from 1,000 rounds ahead to 50 behind. Those up to 40 rounds behind, which is 4 s, were honoured, and the older ones were not. One that named the last round of all wore off, and another peer was served no less for any.
+
 ## What it cost
 
 Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs a hushed node waits up to 0.5 s for it, and for its fetch.

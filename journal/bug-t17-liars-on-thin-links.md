@@ -81,6 +81,9 @@ The scenarios whose worst seeds had grown were run again, with all the later cha
 In the worst seed of `deadly-squall`, one lane lost its new author too, while the round trip was still growing, and the log then waited for an anchor. Which rule ended that term was not traced. Under `small-lurk` a node now sends 205 kB/s, where it sent 140.
 The expected failures of `in-turn` and `false-base` may try more seeds than before. They keep their limits and their first seeds, and stop at the first miss, which is seed 5 and seed 30. That of `lean-padding` is seed 41.
 
+A later reader tried each base for a certified vertex one to six rounds past a round that lacked only votes, on a node under `trust_lost_journal`. It stopped only for a vertex three or more rounds on whose base was at or past that round, and no correct node echoes that without the seal.
+That reader also sent a resting node 300 floods of 100 calls, for old, present and far rounds. With entries that were logged or out of turn it passed on none, and with two new ones it sent at most 16 datagrams of calls. A reading of its own then brought a timeout vote within 0.6 s each time.
+
 ## What it cost
 
 After a dismissal, a waiting reading may be carried by every lane. Where the quorum needs far nodes, a node sent a fifth more, as authors changed more often. A liar that fills its vertices with new readings keeps its excuse for being late.
