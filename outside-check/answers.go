@@ -278,7 +278,7 @@ func (j *Judge) coapAnswer(e *Event, crowded func(int) bool) {
 	}
 	doubts, limit := path == "l" && j.mayBeOld(e), map[bool]float64{true: 1500}[path == "r" || path == "w"]
 	if path == "l" {
-		if limit = j.pollMs(e); request.kind == 0 {
+		if limit = j.pollLimit(e); request.kind == 0 {
 			j.inTime(e, min(at[0], e.At), 1500, "coap-in-time", "acknowledged")
 		}
 	}

@@ -123,6 +123,42 @@ func (j *Judge) pollMs(e *Event) float64 {
 	return pause + map[bool]float64{false: 2 * trip, true: 5000 + 4*trip}[j.mayBeOld(e)]
 }
 
+// resendsMs is what lost hellos may add to a poll. A silent peer is asked again every 100 ms, and one poll in a million may need longer.
+// It is never more than the 3 s that docs/api.md gives a poll.
+func (j *Judge) resendsMs(e *Event) float64 {
+	percent := 0
+	for i, w := range j.weathers {
+		if loss := 0; w.At <= e.At && (i+1 == len(j.weathers) || j.weathers[i+1].At > e.From) {
+			fmt.Sscanf(w.Text, "{Loss:%d", &loss)
+			percent = max(percent, loss)
+		}
+	}
+	if percent == 0 {
+		return 0
+	}
+	fails := 1 - math.Pow(1-float64(percent)/100, 2) // the hello, or its answer
+	return min(3000, 100*math.Ceil(math.Log(1e-6/float64(quorum-1))/math.Log(fails)))
+}
+
+// pollLimit is the limit for one request to /l. One that is given time for lost hellos also counts in mostPollsAreQuick.
+func (j *Judge) pollLimit(e *Event) float64 {
+	limit, resends := j.pollMs(e), j.resendsMs(e)
+	if resends == 0 || j.mayBeOld(e) || !j.undisturbed(e, limit+resends+slack) {
+		return limit
+	}
+	j.slowPolls = append(j.slowPolls, e.At-e.From > limit+slack)
+	return limit + resends
+}
+
+// mostPollsAreQuick holds all but one in twenty of those to the limit without loss. One slow poll may have kept three of them waiting.
+func (j *Judge) mostPollsAreQuick() {
+	slow := len(slices.DeleteFunc(slices.Clone(j.slowPolls), func(isSlow bool) bool { return !isSlow }))
+	if len(j.slowPolls) > 0 {
+		j.note(fmt.Sprintf("%d of %d requests to /l under loss took longer than with none", slow, len(j.slowPolls)))
+		j.need(slow <= max(3, len(j.slowPolls)/20), "coap-in-time", theEnd, "%d of %d requests to /l needed time for lost hellos", slow, len(j.slowPolls))
+	}
+}
+
 // calm says whether nothing was amiss in the valley from 10 s before a request to its end. A round is then quick, even after a rest.
 func (j *Judge) calm(e *Event) bool {
 	during := func(all []*Event, amiss func(*Event) bool) bool {

@@ -153,3 +153,26 @@ func TestAConnectedNodeMustGetLevel(t *testing.T) {
 		}
 	}
 }
+
+// Node 0 has kept level, and is asked for a last entry at 20 s. The weather has been the same for 10 s.
+func TestLossExcusesOnlyAFewSlowPolls(t *testing.T) {
+	n, quorum = 4, 3
+	for _, h := range []struct {
+		loss, slow int // of 100 requests
+		tookMs     float64
+		isBroken   bool
+	}{{0, 1, 676, true}, {20, 1, 676, false}, {20, 5, 2100, false}, {20, 1, 2200, true}, {20, 6, 676, true}, {60, 1, 3700, true}} {
+		start := &Event{Kind: "start", At: 400}
+		j := &Judge{history: map[int][]*Event{0: {start}}, served: map[*Event]float64{start: 2000}, machine: []*Event{{Text: "0"}},
+			rounds:   map[int][]Shown{0: {{16500, 1}, {17500, 2}, {18500, 3}, {19500, 4}}},
+			weathers: []*Event{{At: 10000, Text: fmt.Sprintf("%+v", Weather{Loss: h.loss})}},
+			cases:    map[string]int{}, notes: map[string]int{}, broken: map[string][]string{}}
+		for i := range 100 {
+			e := &Event{From: 20000, At: 20000 + map[bool]float64{true: h.tookMs, false: 100}[i < h.slow]}
+			j.inTime(e, e.At, j.pollLimit(e), "coap-in-time", "answered")
+		}
+		if j.mostPollsAreQuick(); (j.broken["coap-in-time"] != nil) != h.isBroken {
+			t.Errorf("%+v: the breaches are %v", h, j.broken)
+		}
+	}
+}

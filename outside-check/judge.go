@@ -40,6 +40,7 @@ type Judge struct {
 	weathers  []*Event
 	machine   []*Event
 	stageList []*Event
+	slowPolls []bool  // of each request to /l under loss, whether it took longer than with no loss
 	newGates  float64 // from when the follower's words are this program's own
 }
 
@@ -186,6 +187,7 @@ func judge(record []Event, out io.Writer) *Judge {
 	})
 	j.growth()
 	j.answers()
+	j.mostPollsAreQuick()
 	j.addresses()
 	j.health()
 	j.getsLevel()
