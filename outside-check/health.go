@@ -117,6 +117,19 @@ func ailsBeyondF(stage *Event) bool {
 	return hung > f || hung > 0 && !strings.HasSuffix(stage.Text, "sound")
 }
 
+// owedFrom is when the clock of a gauge that wants old receipts starts: at once, unless it asks while reads hang and more than f disks ail.
+// There is then no quorum that can read, so the clock starts at the first seal that any node shows of a new round once the hang has ended.
+func (j *Judge) owedFrom(e *Event) float64 {
+	for i, s := range j.stageList[:len(j.stageList)-1] {
+		if end := j.stageList[i+1].At; hanging && ailsBeyondF(s) && strings.Contains(s.Text, "reads") && s.At <= e.From && e.From < end {
+			if first := slices.IndexFunc(j.rounds[-1], func(r Shown) bool { return r.at >= end }); first >= 0 {
+				return j.rounds[-1][first].at
+			}
+		}
+	}
+	return e.From
+}
+
 // pollMs is how long a request may wait for its poll: the pause between two polls and two round trips, or 5 s more if the node may doubt.
 func (j *Judge) pollMs(e *Event) float64 {
 	pause, trip := min(2000, 50*float64(n-1)), 2*j.delayed(e.From)

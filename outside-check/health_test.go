@@ -176,3 +176,20 @@ func TestLossExcusesOnlyAFewSlowPolls(t *testing.T) {
 		}
 	}
 }
+
+// Old receipts are asked for at 11 s. The stage ends at 17 s, and the next new seal comes at 19 s.
+func TestOldReceiptsWaitOnlyForAQuorumThatCanRead(t *testing.T) {
+	n, f, hanging = 4, 1, true
+	defer func() { hanging = false }()
+	for name, from := range map[string]float64{
+		"2 hang in [reads writes], f rot": 19000,
+		"2 hang in [writes], f rot":       11000,
+		"1 hang in [reads], f sound":      11000,
+		"all ask for old receipts":        11000,
+	} {
+		j := &Judge{stageList: []*Event{{At: 10000, Text: name}, {At: 17000}}, rounds: map[int][]Shown{-1: {{12000, 5}, {19000, 6}}}}
+		if got := j.owedFrom(&Event{From: 11000}); got != from {
+			t.Errorf("%s: the clock starts at %.0f ms", name, got)
+		}
+	}
+}

@@ -483,7 +483,7 @@ func (j *Judge) stages(out io.Writer) {
 	var waits []float64
 	for _, e := range wanted {
 		for _, entry := range e.Sent {
-			waits = append(waits, when(again, entry)-e.From)
+			waits = append(waits, max(0, when(again, entry)-j.owedFrom(e)))
 		}
 	}
 	if slices.Sort(waits); len(waits) > 0 {
