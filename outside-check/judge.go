@@ -382,7 +382,7 @@ func (j *Judge) field() {
 			finished = finished || e.Text == "gauge" && e.Code == 0
 			j.need(e.Text == "gauge" && e.Code == 0, "stays-up", e, "it ended with %s", e.Failure)
 		case "checked", "doubted":
-			j.need(e.Code == map[string]int{"checked": 0, "doubted": 1}[e.Kind], "true-tools", e, "exit code %d: %s", e.Code, e.Failure)
+			j.need(has(j.exitCodes(e), e.Code), "true-tools", e, "exit code %d: %s", e.Code, e.Failure)
 		case "gate", "far gate", "steady gate":
 			if e.From < j.newGates {
 				continue

@@ -4,7 +4,9 @@ package main
 // The earlier program is held to the log's promises only. Its other bugs are not this one's.
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 )
@@ -77,4 +79,33 @@ func (j *Judge) upgraded(tool string) float64 {
 		return j.events[at].At
 	}
 	return 0
+}
+
+// exitCodes are those that a tool may end with. An earlier follower that raised an alert on a dry rule was misled by history
+// that was sent again. `verify` must not pass such an alert, and may leave that follower's other documents on the loggers open.
+func (j *Judge) exitCodes(e *Event) []int {
+	var misled bool
+	var own *Event
+	var isDry bool
+	for i := range j.events {
+		d := &j.events[i]
+		if d.Kind != "alert" && d.Kind != "all-clear" || !upgrading || int64(d.Code) >= j.shownBy(-1, j.newGates) {
+			continue
+		}
+		if at := slices.IndexFunc(loggers, func(l Logger) bool { return l.name == d.Text }); at >= 0 {
+			misled = misled || loggers[at].dry
+			if strings.HasSuffix(e.Text, fmt.Sprintf("-%d-%s.xml", d.Code, d.Text)) {
+				own, isDry = d, loggers[at].dry
+			}
+		}
+	}
+	switch {
+	case e.Kind == "doubted":
+		return []int{1}
+	case own == nil || !misled:
+		return []int{0}
+	case isDry && own.Kind == "alert":
+		return []int{1, 3}
+	}
+	return []int{0, 3}
 }
