@@ -43,7 +43,31 @@ A third reader moved a fade of 1.1 s over the copies, in 60 seeds with 20% loss.
 A fourth reader had f liars in a row change their lies every 0.7 s, among 4, 7 and 16 scripted nodes with 10% loss. Runs with restarts, with numbers that jump after a lost spool, and with five readings a second were added.
 In 600 runs no reading was out of the log for over 3.5 s, against 29 runs at `ad12451`. In a valley whose log lags, 22 runs of 120 had such a reading, as they had then. That is listed below.
 
+### A gauge that choked its own link
+
+**At 2,400 bytes a second, readings waited 15 s with no liar.** At the interval's end the gauge asked for eight old receipts at once, which take that link 2.3 s. After 0.55 s it asked for each again, twice, and so on, and the node answered every copy.
+The gauge asks for fewer at a time once answers come late, but a repeated request gives no such sign, and nearly all were repeated. After 6 s, answers for 21 s had queued. The gauge then heard no node in time, and took that for an outage, in which it sends no new readings.
+
+With an interval, and under 8,000 bytes a second, it now asks for only as many as the link carries in an answer's wait, and for one at least. If that is under eight, each repeat is sent once.
+A node that says that it is searching its disk is asked for more, as before, so a slow disk does not get them one by one.
+`with_a_receipt_a_minute_a_very_thin_link_holds_no_reading_back` was an expected failure. It and `an_intervals_receipts_do_not_choke_a_thin_link` fail without the fix.
+
+These are the readings, of 360 in six seeds, that were out of the log for over 3 s, before the fix and with it. There were four scripted nodes, a reading every 3 s and an interval of a minute. None of this was run on real nodes.
+
+| Bytes a second, `answer_wait` | No loss | 20% loss | That and a liar | 10% loss, and a disk that takes 1 s |
+|---|--:|--:|--:|--:|
+| 1,200, 0.9 s | 110, 0 | 93, 0 | 117, 0 | 129, 9 |
+| 1,200, 1.7 s | 0, 0 | 33, 7 | 21, 7 | 13, 1 |
+| 2,400, 0.55 s | 21, 0 | 7, 0 | 7, 0 | 7, 3 |
+| 2,400, 0.95 s | 0, 0 | 0, 1 | 4, 1 | 0, 0 |
+| 4,800, 0.3 s | 4, 0 | 0, 0 | 0, 0 | 0, 0 |
+
+Up to two readings a second, backlogs, and a liar that gives each receipt at the last repeat were run too, and were better or about the same. To limit the requests and still send each repeat twice did less well.
+The same limit was tried for gauges with no interval. Their receipts were about as late as before, and with too short an `answer_wait` one backlog fared worse. So they are left as they were.
+
 ## What it cost
+
+On a thin link, an interval's receipts can take longer to collect, since fewer are under way.
 
 With 16 simulated nodes, a quarter of them dead, and 20% loss, a reading takes 2,550 bytes. It took 1,155 with no copies, and 2,260 with four. A valley of 46 nodes or more takes 15 copies, and dead nodes in the list are asked five times for each reading.
 
@@ -53,8 +77,7 @@ A gauge that checks no seal must hand a reading to f + 1 nodes. Any f of them co
 A copy takes about 130 bytes, and f is 333 in the largest valley, which no radio link carries. So the gauge stops at 15 copies, or at one for each 1,000 bytes a second, but makes four on any link.
 If a third lie and the list is random, one gauge in 43 million has 16 liars in a row, and one in 243 has five.
 `known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_on_a_thin_link` shows it. On a link of under 8,000 bytes a second, one liar can also hold new readings while the gauge collects old receipts: `known_issue_one_liar_holds_no_reading_back_while_old_receipts_are_collected`.
-At 2,400 bytes a second, with a reading each 2 to 3 s and four correct scripted nodes, five readings in a row were not logged within 3 s, and the first waited over 15 s. That began 76 s into the run.
-The cause was not traced, and no mend was tried. `known_issue_with_a_receipt_a_minute_a_very_thin_link_holds_no_reading_back` shows it.
+Under 3,000 bytes a second, loss or a slow disk can also keep a new reading out of the log for over 3 s while old receipts are collected, as the table shows. That has no test of its own. [G32](bug-g32-slow-radio-links.md#what-is-left) has the limits of such links.
 
 While the log lags by over 0.9 s, correct nodes refuse the copies beyond four, so five liars in a row are enough on any link. `known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_while_the_log_lags` shows it.
 If they took those copies, up to 16 nodes would work on each reading just when a valley is overloaded, as in [G35](bug-g35-retries-keep-a-valley-slow.md). That was not tried.

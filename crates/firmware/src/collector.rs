@@ -13,12 +13,16 @@ const ASKS_MAX: usize = 8;
 const ARREARS_MAX: u32 = 64;
 /// How often the time for a disk may double. It is then over the 5 s after which a node gives its disk up.
 const STALLS_MAX: u32 = 3;
+/// What a receipt takes on the link, in a valley of 1,000 nodes.
+const RECEIPT_BYTES: u64 = 680;
 
 #[derive(Default)]
 pub(crate) struct Collector {
     asks: [Option<Ask>; ASKS_MAX],
     /// How many fewer than the most may be under way, since answers have queued on the link.
     cut: usize,
+    /// What the link alone calls for. The cut goes below it only while the node's disk holds answers up.
+    link_cut: u8,
     arrears: u32,
     /// A repeat that is to be sent once more. Readings are settled in order, so all later ones wait for this receipt.
     double: Option<Ask>,
@@ -56,6 +60,13 @@ pub(crate) struct Ask {
 pub(crate) struct Overdue;
 
 impl Collector {
+    /// For a thin link, which carries so many `bytes` in an answer's wait. Receipts that it cannot bring in that time would
+    /// be asked for again and again, and every other answer would queue behind their copies.
+    pub(crate) fn within(bytes: u64) -> Self {
+        let cut = ASKS_MAX - (bytes / RECEIPT_BYTES).clamp(1, ASKS_MAX as u64) as usize;
+        Self { cut, link_cut: cut as u8, ..Self::default() }
+    }
+
     /// The next node's, after one that had proved this number. If that one was asked in vain, the link may be too full.
     ///
     /// If it had time for its disk in vain, here or `elsewhere`, all disks may be slower than that.
@@ -65,7 +76,8 @@ impl Collector {
         let has_stalled = elsewhere
             || self.is_searching && self.asks.iter().flatten().any(|ask| self.is_overdue(ask.number));
         let stalls = STALLS_MAX.min(self.stalls + u32::from(has_stalled));
-        Self { overdue: self.overdue.max(proved), cut, stalls, ..Self::default() }
+        let (cut, link_cut) = (cut.max(self.link_cut.into()), self.link_cut);
+        Self { overdue: self.overdue.max(proved), cut, link_cut, stalls, ..Self::default() }
     }
 
     /// Whether a node's usual 1.5 s for its disk may be too short.
@@ -142,7 +154,10 @@ impl Collector {
         self.arrears = self.arrears.saturating_sub(1);
         match done.due {
             Some(due) if now > due => self.cut = (self.cut + 1).min(ASKS_MAX - 1),
-            Some(_) => (self.cut, self.stalls) = (self.cut.saturating_sub(1), self.stalls.saturating_sub(1)),
+            Some(_) => {
+                self.cut = self.cut.saturating_sub(1).max(self.link_cut.into());
+                self.stalls = self.stalls.saturating_sub(1);
+            }
             None => {}
         }
         if self.has_slow_disk() {

@@ -114,13 +114,18 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     pub fn new(settings: Settings, keys: K, spool: S) -> Self {
         let queue = Queue::new(spool);
         let (released, inherited) = (queue.released(), queue.last());
+        let Settings { answer_wait, bytes_per_s, receipt_interval, .. } = settings;
+        let collector = match bytes_per_s < THIN_BYTES_PER_S && !receipt_interval.is_zero() {
+            true => Collector::within(answer_wait.saturating_mul(bytes_per_s).as_secs()),
+            false => Collector::default(),
+        };
         Self {
             settings,
             keys,
             queue,
             verifier: Verifier::default(),
             retry: Retry::new(settings.addresses, settings.answer_wait),
-            session: Session { handed: released, proved: released, ..Session::default() },
+            session: Session { handed: released, proved: released, collector, ..Session::default() },
             others: Others::default(),
             hedge: Hedge::default(),
             spread: Spread::default(),
