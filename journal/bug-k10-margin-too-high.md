@@ -67,8 +67,21 @@ The count of voters in a node's own log has no roll call behind it, and can be t
 
 An abstention is a further message in version 1 of the wire. Only a marked probe brings one, so an older program gets none, and counts as it did. A peer that abstains is asked as often as one that is silent, and while it does, a status takes a second longer unless another was asked for in the last second.
 
+## A disk that hangs while the valley rests
+
+That showed only with the next round, since no node wrote before it. A node that has ended no sync for a second now *tries its disk* before it answers a roll call: it syncs a record that changes nothing, and answers when that has ended.
+A peer that asks again meanwhile gets an abstention. The node that calls the roll tries its own disk too, and leaves itself out once the trial has taken a second.
+To abstain at once, and answer only the next question, would need two exchanges of five to get through. By calculation that leaves out 6% of sound peers at 20% loss, where one exchange leaves out 0.6%, so it was not built.
+
+`a_node_whose_disk_hangs_while_the_valley_rests_abstains` was the expected failure, and keeps its history and assertion. Its helper now repeats a question that got no answer, as a real caller does.
+The two tests `a_resting_node_…` cover a single question, a disk that is only slow, the limit on trials, and the node's own count.
+
+It costs a sync a second at most, whoever asks, and none in a valley that is busy, stalled or unwatched. A status of a quiet valley waits for one sync more. A node whose syncs take about a second can be left out, which errs low.
+
 ## What is left
 
-A disk that hangs while the valley rests shows only with the next round, since no node writes before that. `known_issue_a_node_whose_disk_hangs_while_the_valley_rests_abstains` shows it.
-A liar can count without voting, as it could by voting only now and then.
-A dead node counts for 3 s, which cannot be avoided, since a silent node may only be slow.
+A liar that answers the roll call counts until four rounds have passed without its vote, as `known_issue_the_margin_leaves_out_a_liar_that_answers_the_roll_call_and_does_not_vote` shows.
+Its messages are just those of the correct peer in `a_peer_that_was_too_slow_for_the_last_round_counts_once_…`. And no proof of a vote could end that: a liar may vote in every round until the operator stops a node, and in none after.
+So a margin speaks of correct nodes only, and an operator must take off the liars that there may be.
+
+A dead node counts for 3 s, and one whose disk hangs for up to 4 s. That cannot be avoided, since a silent node may only be slow.

@@ -10,6 +10,7 @@
 
 use tidewatch_proof::{NodeId, Params, Round, Signers, VoteSignature};
 
+use super::disk_trial::DiskTrial;
 use super::roll_call::RollCall;
 use crate::Time;
 use crate::context::Context;
@@ -23,6 +24,7 @@ pub(crate) struct Turnout {
     last: Vec<[LastVote; 2]>,
     verify_at: Time,
     pub(crate) roll_call: RollCall,
+    pub(super) disk_trial: DiskTrial,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,6 +41,7 @@ impl Turnout {
             last: vec![Default::default(); params.nodes],
             verify_at: Time::ZERO,
             roll_call: RollCall::new(params.nodes),
+            disk_trial: DiskTrial::default(),
         }
     }
 
