@@ -34,4 +34,5 @@ A second reader found that [a change of target](bug-o10-far-node-stuck-behind.md
 
 ## The test
 
-[`far-regroup`](../scenarios/known-issues/far-regroup.toml) is an expected failure. It shows the late resumption, and not the slow drain.
+[`far-regroup`](../scenarios/known-issues/far-regroup.toml) is an expected failure. It shows the late resumption.
+[`slow-regroup`](../scenarios/known-issues/slow-regroup.toml) is another, for the slow drain. Its seven nodes have processors 32 times as slow as usual, and took 21 to 26 s over the backlog in three seeds of three. With processors twice as fast, none missed.

@@ -59,6 +59,8 @@ Version 1 of the wire has one more message, `Hush`. A quorum that suddenly needs
 ## What is left
 
 [`flapping`](../scenarios/known-issues/flapping.toml) still misses in about one seed of thirty, and in every seed at half that bandwidth, which is [its expected failure](expected-misses.md). Valleys of over 128 nodes have neither part of the fix, since a node there hears from few peers, and would have to ask a thousand.
+[`large-and-thin`](../scenarios/known-issues/large-and-thin.toml) is the expected failure for that. Among 129 nodes, one that had 0.5 Mbit/s for 11 s served readings 9.3 and 10.0 s late, in two seeds.
+Among 128 it took 9.6 s in both, so the hush is no cure at that size either, which was not traced. At 1 Mbit/s and twice the load, both seeds missed among 129, at 7.8 s, and one among 128, at 5.8 s.
 Requests that a peer has missed, or has forgotten in a restart, can still be replayed to it once each, until the valley has sealed 4 s of rounds more.
 At 0.5 Mbit/s a trace showed the uplink still full for 1.3 s after the node had hushed, since it believed in 740 kB/s. In a trial it learned its rate anew on hushing, and asked its panel before it began to fetch.
 That took the median p99 of ten seeds from 5.1 to 4.3 s, and all still missed. It was part of [a set that was not kept](bug-t8-backlogs-on-thin-links.md#what-else-was-tried).

@@ -1,6 +1,6 @@
 # U3. Waits that a storm had doubled took 40 s to come down
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -67,4 +67,8 @@ Such an author is now hailed too, and if it answers nothing it gets the undouble
 The test is `an_author_that_dies_in_the_middle_of_a_vertex_does_not_get_the_doubled_waits`, which fails without the fix. No whole valley has shown the case.
 A third reader found no fault by reading, nor in 24 further seeds of `end-of-a-storm` (1.7 s at worst) and 318 seeds of the swarm with `--lasting` from 900000 on. None of those aims at the middle of a vertex.
 
+## What is left
+
 The waits stay doubled, for up to 40 s after a storm, wherever probes cannot show that they are needless: for an author that answers and sends no vertex, for echoes that split in the middle of a term, and in valleys of over 128 nodes, which hail nobody.
+[`large-storm`](../scenarios/known-issues/large-storm.toml) is the expected failure for the last of those. Among 129 nodes, five seeds of six missed, at 3.5 to 4.1 s. Among 128 none did, and the worst took 1.9 s.
+No fix was tried. A thousand nodes that all hailed one author would fill its link.

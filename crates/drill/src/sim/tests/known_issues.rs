@@ -238,6 +238,18 @@ fn known_issue_a_node_that_loses_its_bandwidth_serves_readings_in_time() {
 }
 
 #[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_node_of_a_large_valley_that_loses_its_bandwidth_serves_readings_in_time() {
+    assert_timely("large-and-thin", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_an_author_of_a_large_valley_that_dies_as_a_storm_ends_is_replaced_in_time() {
+    assert_timely("large-storm", OFTEN);
+}
+
+#[test]
 fn an_author_that_dies_as_a_storm_ends_is_replaced_in_time() {
     assert_timely_with(&shipped("end-of-a-storm"), &Options::default(), SOMETIMES);
 }
@@ -262,6 +274,13 @@ fn radio_gauges_are_timely_soon_after_an_outage() {
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_bare_quorum_with_laggards_resumes_in_time() {
     assert_timely("far-regroup", OFTEN);
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_bare_quorum_on_slow_processors_saves_its_backlog_in_time() {
+    let options = Options { cpu_factor: 32.0, ..Options::default() };
+    assert_timely_with(&shipped("known-issues/slow-regroup"), &options, OFTEN);
 }
 
 #[test]
