@@ -36,6 +36,12 @@ Every probe was 200. On a bare quorum they took up to 0.94 s, where `ad12451` to
 With one more node killed, the last 200 came within 0.8 s, where it had come after 3.3 and 4.9 s. A 503 took up to 4.1 s on 7 and 22 nodes. `audit/run -quiet -sensors 400` passed, with 4,173 cases of `says-unwell`.
 No file in `deploy/` probes `/readyz`.
 
+A trial build had the status and the metrics wait for a poll too, as `/readyz` does, and say `stale` if none was answered. With it the expected failure for `healthy` passed. It was run on four real nodes, two of which were then frozen, and **was not kept**:
+
+- A status that followed twenty others still said `healthy` at once, since those had used up the pace of the polls. So it only shortens the wrong answer, from 5 s to 2 s at most.
+- The next four took 3.15 s each, where they had taken 0.05 s at most. So the status came slowly just when an operator needs it, and the drills, which wait 0.5 s for one, would have got none.
+- By reading, anyone who asks for the status every second would use up the pace for good in a valley of over 21 nodes. That makes the wrong answer of `/readyz`, on which machines act, the usual case after a pause, and last numbers wait up to 2 s.
+
 A clock that counts a machine's suspend was not built. It would do nothing for a paused virtual machine.
 
 ## What it cost
@@ -48,3 +54,6 @@ A probe takes a round trip or a few, and up to 3 s for a bare quorum of 1,000 no
 A node that is paused between two polls believes the last one until the pace allows the next. That is 50 ms for each peer, and 2 s at most, where it was 5 s. It takes clients that had used up the pace just before the pause.
 `known_issue_a_node_that_was_paused_between_two_polls_is_not_ready_in_an_outage` shows it. `healthy` in the status and the metrics still goes by the age of the last seal,
 as `known_issue_a_node_that_was_paused_with_its_clocks_is_not_healthy_in_an_outage` shows.
+
+No node can answer at once and be right here. Take a node that has just heard a quorum. In one history a request comes a moment later. In the other, the node and its clocks are stopped for a minute first, and the valley dies.
+It has seen the same in both, so it must ask again and wait. That takes polls with no pace, or answers that strangers can delay, and both were judged worse above.

@@ -36,6 +36,7 @@ A slow disk that the quorum needs does a few percent fewer syncs. While rounds d
 ## What is left
 
 Three syncs and the wait for a round are still just about 3 s, and a slower disk misses the promise by more. At the moment when the disk turns slow it takes four. The three rounds in flight begin within the first sync, and close after the second.
-A reading that comes just after them needs a third for its echo and a fourth for its seal, which is 3.2 s. Only more rounds in flight would change that.
+A reading that comes just after them needs a third for its echo and a fourth for its seal, which is 3.2 s. More rounds in flight might change that, so a trial build had six in place of three.
+It failed. With 400 sensors for 15 s, all of 12 seeds still missed, and the median p99 rose from 3.2 to 3.7 s. The worst was 3.8 s, against 3.9 s. That was not traced, and the trial was not kept. It would also have changed the rule that orders the log.
 
 A vote that left before its sync could be forgotten in a power cut, which [would risk promises 1 and 2](syncs-before-votes.md). So no protocol is timely with a needed disk whose one sync takes over 3 s.

@@ -90,10 +90,27 @@ A liar gains nothing, since 4 s without a seal had already cleared the samples. 
 That reader also ran honest valleys with a fifth lost, in which one author paused and two died, beside `ad12451`: six seeds of 100 nodes, two of 300 and one of 1,000, for 6 s each. Neither program dismissed more than those three authors, and the p99 was the same, at 0.45 to 0.63 s.
 At `56bc283`, `far-ouster` missed in 5 of 48 seeds and `late` liars in 32 of 48, which is no more often than before the third fix. `flood-at-once` missed in 4 of 16 with the first vertices' extra parity and in 2 without, with worst cases of 4.0 and 3.8 s. That is too few seeds to tell them apart.
 With the quick answer to a rival and the sign of a split both switched off, 16 seeds each of `equivocate`, `twin` and `small-sniper` missed 1, 3 and 0 times, against 1, 4 and 0.
-`poor-ticket-shown-too-late` and `ticket-shown-early` were planted by hand, and their tests failed. No liar was written that shows a poor ticket early to find the winner.
+`poor-ticket-shown-too-late` and `ticket-shown-early` were planted by hand, and their tests failed.
 
 A third reader ran the change about seals on a large backlog, beside `ad12451`: 64 simulated nodes and 4,000 gauges at 15% loss, with an outage of 30 s that left 60,000 readings waiting. In two seeds every datagram was lost, and in one half the valley was cut off.
 Both programs saved every reading, had cleared the backlog 6 s after the outage, and were back under 0.7 s at p99 after 8 s. On the way the new one was up to 4,600 readings behind, which is about a third of a second. Other changes lie between the two programs too.
+
+### Liars against the early answer and the sign of a split
+
+A fourth reader wrote trial liars for those two rules. Each votes to dismiss every correct author, as `oust` does. It also shows its ticket as soon as it learns of a term, however poor, and sends every correct node an echo of a vertex that does not exist, in every round.
+An author was paused for 1.5 s every 3 s, six times, to bring elections about, and a fifth was lost. Four valleys ran in 16 seeds each: seven nodes with one liar or two, and 13 with three, on round trips of 60 to 140 ms, and seven with one liar on 200 to 260 ms.
+
+| Liars, in 64 runs | Dismissals; runs that missed, with both rules | The same with neither |
+|---|--:|--:|
+| `oust` alone | 374; 0 | not run |
+| With the ticket for all, and the false echoes | 339; 0 | 337; 0 |
+| The same, but voting too, so that slow correct nodes are in few certificates | 338; 0 | 338; 0 |
+| With the ticket for one node alone, and the false echoes | 343; 1 | 342; 2 |
+
+So **neither rule let them dismiss a correct author, or stall the valley.** The dismissals are about the six of each run that the pauses explain.
+The ticket for one node alone does some harm on the long round trips, with or without the rules. In 96 seeds with no false echoes, 2 missed either way, where none did with `oust` alone. The worst took 3.4 s with the rules and 5.9 s without,
+and with the false echoes 5.2 and 7.0 s. Those seeds were not traced, and the trial liars were not kept. It is a rarer form of [the miss with pauses beside a liar](bug-t5-long-round-trips.md#the-second-fix).
+No trial liar aimed at the winner that an early ticket draws out. By reading, `is_split` can be brought about by liars only at a node that also takes a correct peer for inactive, and a dismissal needs a quorum's timeout votes, or nearly.
 
 ## What is left
 

@@ -78,6 +78,7 @@ A trace at 320 ms counts, from the dead author's round to the seal of the readin
 The last row is the cost: a run of pauses now brings two needless changes of author, where it brought one. `authors_that_die_soon_after_a_pause_are_replaced_in_time` was an expected failure.
 
 A second reader measured that cost again, with only this rule switched: 13 of 48 seeds missed, against 6. With the old rule `pause-then-death` missed in 12 of 16, and that needs no liar and only one pause. So the old bug was worse, and the rule stays.
+The rule came with `6e10240`, and is the second pause that `Contact::received` asks for. After one pause, a node cannot know whether the next silence is another pause or a death, so either choice misses in one of these two files.
 [`pauses-beside-an-ouster`](../scenarios/known-issues/pauses-beside-an-ouster.toml) is an expected failure.
 
 With no patience at all, those last two missed in 9 and 17 of 24. To halve the new author's wait before its own echo, and to count the others' wait from their nil, gained 0.1 s each. They were not kept, since those waits guard against splits, which cost seconds.
