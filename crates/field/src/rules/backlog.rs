@@ -41,6 +41,20 @@ impl Backward {
         let value = if rule.take == Take::Rise { value.saturating_neg() } else { value };
         self.window.add(rule, Moment { time_ms: u64::MAX - at.time_ms, ..at }, Millionths(value))
     }
+
+    /// The highest rise out of the silence before them, if the oldest is too old for the window that they went back from.
+    /// That rests on the line to the oldest, and so is known only once no older one can follow.
+    pub(super) fn rise_out_of_silence(&self, rule: &Rule, left: &Window) -> Option<Figure> {
+        let forward = |(at, Millionths(value)): (Moment, Millionths)| {
+            (Moment { time_ms: u64::MAX - at.time_ms, ..at }, Millionths(value.saturating_neg()))
+        };
+        let ((before, level), (oldest, _)) = (left.before()?, forward(self.window.newest()?));
+        (before.time_ms < oldest.time_ms && self.from_ms - oldest.time_ms > rule.window_ms).then_some(())?;
+        let mut window = Window::default();
+        window.add(rule, before, level);
+        let figures = self.window.newest_first().map(forward).map(|(at, level)| window.add(rule, at, level));
+        figures.reduce(|most, figure| most.or_higher(Some(figure)))
+    }
 }
 
 impl Lookalikes {

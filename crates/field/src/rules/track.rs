@@ -37,7 +37,7 @@ pub(super) struct Tracks {
     /// While new readings come newest first.
     backward: Option<Box<Backward>>,
     lookalikes: Option<Box<Lookalikes>>,
-    /// Whether it follows the fourth rules, which took all the rises of a window for one. Only `verify` needs them.
+    /// Whether it follows the fourth rules, which missed some rises that only late levels show. Only `verify` needs them.
     #[borsh(skip)]
     pub(super) is_fourth: bool,
 }
@@ -134,6 +134,7 @@ impl Tracks {
         // What is dated among forgotten readings may be fresh, and no track can keep a history from ageing it.
         let is_lost = is_new && self.passes_lost_readings(rule, seen.as_deref(), at.time_ms)
             || novelty == Novelty::Unsure && seen.is_some();
+        let ended = self.end_backlog(rule, at).filter(|_| is_new);
         let (backward, unseen_rain) = if seen.is_some() {
             (self.go_backward(rule, at, value, is_new), self.weigh_lookalikes(rule, print, value, novelty))
         } else {
@@ -151,7 +152,7 @@ impl Tracks {
         let track = &mut self.present;
         track.is_all_copies &= novelty.is_copy();
         track.replayed = self.past.flood_at(print, at.time_ms < newest_ms).or(track.replayed);
-        let mut figure = track.add(rule, at, value).or_higher(backward);
+        let mut figure = track.add(rule, at, value).or_higher(backward).or_higher(ended);
 
         // A reading that is a little late belongs in each window that was left, since any may be the true one.
         let is_near = |left: &Track| left.is_just_after(rule, at.time_ms);
@@ -222,6 +223,17 @@ impl Tracks {
         let backward = self.backward.insert(kept.unwrap_or_else(|| Box::new(Backward::new(rule, last))));
         backward.is_sure |= is_second;
         Some(backward.add(rule, at, value)).filter(|_| backward.is_sure)
+    }
+
+    /// If this reading is later than all of a backlog that came newest first, the rise that its oldest levels show.
+    fn end_backlog(&self, rule: &Rule, at: Moment) -> Option<Figure> {
+        let backward = self.backward.as_ref().filter(|it| it.is_sure && it.from_ms < at.time_ms)?;
+        (rule.take == Take::Rise && !self.is_fourth).then_some(())?;
+        let left = self.left.iter().find(|it| it.newest_ms() == backward.from_ms)?;
+        let mut figure =
+            backward.rise_out_of_silence(rule, &left.window).filter(|it| it.least > rule.above)?;
+        figure.evidence.insert(0, at.index);
+        Some(figure)
     }
 
     /// For a new reading: the most rain that was taken for a copy, and may have fallen within its window.
