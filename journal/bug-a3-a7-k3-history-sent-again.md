@@ -219,6 +219,11 @@ Logs with more went from 6,942 to 6,947. The one that was read had its further a
 In 7,200 logs of the first model no document or state differed, and 5,600 of the second had the same counts of false and missing answers.
 `verify` runs the rules of `edfd33b8` too, for rises alone, and refused none of their documents in those 80,000 logs (`the_documents_of_rules_that_missed_a_rise_…`). That costs it a second archive for such rules.
 
+**A rise out of a silence lacked its alert if more than a window of its backlog came newest first.** The oldest levels joined no window that had the reading from before the silence, and so the line between them was never drawn.
+To draw it at each late level was tried on 80,000 random backlogs of 3 to 29 levels. It took the logs that lacked an alert from 4,751 to 354, but those with a false one from 1,926 to 2,403, since the next level can move that line. So it was not taken.
+The line is now drawn once, at the first new reading that is later than the whole backlog (`a_rise_out_of_a_silence_that_a_long_backlog_shows_…`). With such a reading added to each of those logs, 20,054 had an alert in order.
+Newest first, 4,738 lacked it under the rules of `edfd33b8`, and 424 do now. The logs with a false alert are 1,929 under both. The 424 were not read. The two models and the search above gave the same counts again.
+
 **A seventh reader attacked the shortening in place, and broke the mend for a bad sector.** 150 random files had stale records, twins, noise and any order. Each read and write of `fill_holes` failed in turn, sectors were torn at random, and the torn file was shortened again.
 Of 1,851 runs, 441 lost needed records, all of them where one read of the first pass had failed. The mend took that chunk for dead and destroyed it, though the next read would have succeeded. No other failure, and no tear, lost any.
 The follower still has those readings in memory. So if a shortened file has fewer, it now appends them all again with its next bookmark (`records_that_a_shortening_cannot_read_are_written_again`).
@@ -262,5 +267,7 @@ In the others the safe side would fail a sound gauge, and a test demands the ans
   Both are the log of a plain history, and `a_logger_that_sends_all_its_history_each_time_…` demands `clear` of one that has two such readings.
   To count just one from anywhere would pass that test, but such a logger would never be `clear` again after a cloudburst.
 
-**A rise out of a silence can depend on the order of its backlog.** The level at a window's start is read from a line between the two readings around the silence. If the backlog comes newest first, each reading moves that line, and an alert cannot be taken back (`known_issue_a_slow_rise_out_of_a_silence_…`).
-A reading that is over a window older than the backlog's newest does not join that window, so an alert that rests on its line is missed (`known_issue_a_rise_out_of_a_silence_…`). A line in the window that runs backward might mend that, and was not tried.
+**A rise out of a silence can depend on the order of its backlog.** The level at a window's start is read from a line between the two readings around the silence. If the backlog comes newest first, each reading moves that line, and an alert cannot be taken back.
+In one history the backlog ends at some level and the gauge then drowns, so an alert that rests on the line to that level is due at once. In the other an older level follows, and shows that the river rose slowly. Up to that level the log is the same, so no rule is right in both.
+Within the window of the backlog's newest level the rules raise the alert, which can be false (`known_issue_a_slow_rise_out_of_a_silence_…`). Further back they wait for the gauge's next reading, and the gate says `unknown` meanwhile (`known_issue_a_rise_out_of_a_silence_…`).
+Each of the two has the other's fault if it is changed, as the try above shows. In the search, 2 in 100 of the true alerts were still missing after that next reading. Their cause was not traced, and no further mend was tried.
