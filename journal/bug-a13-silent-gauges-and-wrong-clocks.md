@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-A follower whose clock is behind no longer believes a dead gauge, and a gate that runs with `--challenge` believes no old state. For a gauge that falls silent, and for a dead one whose own clock was ahead, no fix is possible.
+A follower whose clock is behind no longer believes a dead gauge, and a gate that runs with `--challenge` believes no old state. For a gauge that falls silent no fix is possible, nor for a dead one whose own clock was ahead, while seals bear no time.
 
 ## How it showed
 
@@ -120,7 +120,8 @@ With `--challenge` there is a new topic, a third connection of the follower's, a
 - **A gauge that falls silent** (`known_issue_a_flood_that_silences_its_gauge_is_not_clear`). In one history a sound gauge reports a low river at noon, and will again at 12:15. In the other it reports the same, and drowns at 12:01.
   Until 12:15 every node and follower has seen the very same in both. So a rule that never says `clear` in the second never says it in the first. Set `silent_after` just above the time between readings.
 - **A dead gauge whose clock was ahead** (`known_issue_a_follower_that_starts_late_believes_no_dead_gauge_whose_clock_was_ahead`). In one history a reading dated 13:00 is made and logged at noon, and in the other at 13:00.
-  A follower that starts at 13:01 reads the same log, since seals bear no time. To refuse both would close every gate at each restart until its gauges report again, which is what `--from end` does. Times in seals were not tried.
+  A follower that starts at 13:01 reads the same log, since seals bear no time. To refuse both would close every gate at each restart until its gauges report again, which is what `--from end` does. That proof holds for what the log has today.
+  If seals bore a time that the nodes agree on, the two would differ. That changes the protocol and the format of every seal and receipt, and was not tried.
 - **A gate without `--challenge` whose clock is behind** (`known_issue_a_gate_that_only_listens_…`). If its clock is an hour behind and all messages are held up for an hour, it sees just what it sees when all is well.
   So a gate that only listens cannot be mended. The option is not the default, since it would close every gate that may only read at its broker, or is behind a bridge that goes one way.
 - For the time before the follower read a reading, there is only the lag. Errors are kept until the follower restarts. So a link or a sample that once makes correct nodes seem to be ahead of the rest can hide a wrong clock for that long. So can nodes that are behind just as the follower is, if they are most of the first to answer

@@ -88,7 +88,7 @@ Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear
   of which `the_window_that_was_the_lower_…` demands that it raise nothing. The gate says `unknown`.
 - **A history from before the archive, of more than 16 floods,** raises the oldest again (`a_history_of_seventeen_floods_that_have_left_the_archive_…`), and so can one that leaves out a flood's first reading.
   A flood that is not remembered must have its alert, so this is the safe side. It takes a history of over 960 readings under a rule on 1,024 gauges or more, and of over 300,000 under one on three, or one from before an upgrade.
-  A new flood that is dated within one of those 16, and is no higher, has no alert until it is past its end, and the gate says `unknown` (`a_flood_has_its_alert_though_the_clock_was_set_back_into_one_that_…`). Only a memory with no bound could tell these apart.
+  A new flood that is dated within one of those 16, and is no higher, has no alert until it is past its end, and the gate says `unknown` (`a_flood_has_its_alert_though_the_clock_was_set_back_into_one_that_…`). Only a memory with no bound could tell these apart. That was [weighed](bug-a3-a7-k3-history-sent-again.md#the-archive), and not tried.
 - **A clock that is set back during a pause** hides the pause, so rain from both sides of it counts together, and can raise a false alert (`rain_from_before_a_pause_in_which_…`). It came with the sum across a jump.
   With no pause the log is the same, and the rain must have its alert. So this is the safe side.
 
