@@ -82,6 +82,9 @@ The new check of `verify` had 5,400 logs of [the first model](bug-a3-a7-k3-histo
 944 of those are now `UNVERIFIED`. 529 are alerts with no flood in the model, and are rightly still refused. The other 33 are [left](#what-is-left). No all-clear was borne out in a flood of the model, but where it excuses a wild timestamp or the rules gave that all-clear themselves.
 A first form, in which an agreement had to rest on the readings that the present rules cite, left 188.
 
+`restarts.py` then passed with an upgrade from `edfd33b8` (seed 33) and from `ad12451` (seed 35). From `65501da` (seed 33) it failed, since `verify` refuses an alert that the old program wrote long before the upgrade. The `verify` of `edfd33b8` refuses it too, and it was not traced.
+That follower gave notice of three alerts that the present rules do not raise. It wrote two all-clears that no other follower has, for the rules of two of them, and `verify` called both `UNVERIFIED`. The third was not traced.
+
 ## What it cost
 
 After an upgrade or the loss of the file, the follower fetches the log once more, and holds two memories until it is through. On a thin link it gives way to the log's head, so it may never be through. A start can take 5 s longer.
