@@ -107,9 +107,13 @@ A fourth reader copied the spool of a running gauge that had 50 rows of a pseudo
 All 50 were logged twice when both went on and the key had also been used elsewhere, so that each signed them again. With no link, and both killed, the original's next start logged none, and the copy's all 50.
 That reader only read the mend for a named pipe, and found nothing.
 
+A start now copies the last lock's annex, and leaves it in place. The reserve knows its records by their keys, and the file that names that lock is removed before any is used, so a kill in between doubles nothing. It is moved only if shared memory has no room for the copy.
+`a_copy_of_a_spool_leaves_the_original_its_rows_in_shared_memory` was an expected failure, and has the same assertion. `a_spool_that_is_moved_gets_its_annex_once_though_a_kill_cut_that_short` covers the kill.
+The test of a moved spool demanded that the original lose its annex, which was this bug. It now demands that the original keep it, and is otherwise the same.
+
 ## What it cost
 
-Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
+Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
 A pipe's logger is held back after about 20,000 rows that cannot be stored, where it was after 65,536.
 
 ## What is left
@@ -119,9 +123,8 @@ A serial port cannot hold its logger back. Once the disk and the reserve are bot
 By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way. A named pipe that was emptied, and is filled with the very same bytes before the next start, looks like one that lasted, so the new rows are lost: `known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy`.
 If a gauge on another input uses the copy while the pipe still lasts, a later one on that pipe logs those rows again: `known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_runs_in_between`.
 The spool has one bookmark. A mend would keep the pipe's beside it, with the copy's length, and take those bytes out of the pipe unread. It was not built.
-A start takes a copy of a spool for one that was moved, and takes the original's annex. Those rows are lost if the copy is deleted before it has saved them, and the original has ended or ends before it has room:
-`known_issue_a_copy_of_a_spool_takes_the_originals_rows_out_of_shared_memory`. To leave the annex to an original that still runs would lose the rows of an operator who starts the copy first, and then deletes the original.
-To copy the annex would serve both, but must happen just once through kills and failed writes, which a rename gives for nothing. It was not built.
+A spool and its copy that both go on each log the rows that had no number yet, whether those are in the annex or on the disk: `known_issue_rows_without_numbers_are_logged_once_though_a_spool_and_its_copy_both_go_on`.
+The original's files are the same whether its copy saved those rows or was deleted, so it keeps them. The log could tell only if it were searched for equal readings, and two equal tips of a rain bucket in one read have the same time too.
 The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.
 
 The reserve and the spare need some room at some time, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,

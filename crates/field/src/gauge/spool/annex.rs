@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{CWD, OFlags, RenameFlags, renameat_with};
+use rustix::fs::OFlags;
 use rustix::process::geteuid;
 use tidewatch_proof::{Hash, SensorId};
 
@@ -31,14 +31,20 @@ impl Annex {
 
     /// Fetches what a spool left behind when it was moved to another disk, which gave it another lock. An empty file
     /// in it is named after the last lock, since a full disk still takes that.
+    ///
+    /// A copy of a spool looks the same, so the last lock's annex is left in place. The empty file is removed before
+    /// anything is used, so a kill can only have the same bytes fetched again.
     pub(super) fn follow(spool: &Path, network: Hash, sensor: SensorId) -> io::Result<()> {
-        let own = name(&fs::metadata(spool.join(super::LOCK))?)?;
+        let lock = fs::metadata(spool.join(super::LOCK))?;
+        let own = name(&lock)?;
         let prefix = format!("annex-{}-{sensor}-", hex::encode(&network[..8]));
         for label in fs::read_dir(spool)?.collect::<io::Result<Vec<_>>>()? {
             let name = label.file_name().to_string_lossy().into_owned();
             if let Some(last) = name.strip_prefix(&prefix).filter(|last| *last != own) {
                 for file in FILES {
-                    renameat_with(CWD, path(last, file), CWD, path(&own, file), RenameFlags::NOREPLACE).ok();
+                    let [to, from] =
+                        [&own, last].map(|name| Self { path: path(name, file), owner: lock.uid() });
+                    to.fetch(&from, file).ok();
                 }
                 fs::remove_file(label.path())?;
             }
@@ -63,6 +69,16 @@ impl Annex {
     pub(in crate::gauge) fn remove(&self) -> io::Result<()> {
         match fs::remove_file(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn fetch(&self, from: &Self, file: &str) -> io::Result<()> {
+        let (bytes, own) = (from.read()?, self.read().unwrap_or_default());
+        // A reserve knows its records by their keys, so one that it has twice counts once.
+        match if file == "reserve" { self.append(&bytes) } else { self.overwrite(&bytes) } {
+            // Shared memory has no room for a second copy.
+            Err(_) if bytes.starts_with(&own) => fs::rename(&from.path, &self.path),
             result => result,
         }
     }

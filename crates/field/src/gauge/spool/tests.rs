@@ -301,8 +301,7 @@ fn known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the rows would be lost with the copy")]
-fn known_issue_a_copy_of_a_spool_takes_the_originals_rows_out_of_shared_memory() {
+fn a_copy_of_a_spool_leaves_the_original_its_rows_in_shared_memory() {
     let (folder, copy) = (tempdir().unwrap(), tempdir().unwrap());
     let _running = open(&folder);
     Annex::of(folder.path(), "reserve").unwrap().append(b"rows").unwrap();
@@ -329,7 +328,53 @@ fn a_spool_that_is_moved_takes_its_annex_along_but_not_to_another_sensor() {
     drop(open(&moved));
     let found = [&folder, &other, &moved].map(|folder| annex(folder).read().is_ok());
     [&folder, &other, &moved].into_iter().for_each(|folder| annex(folder).remove().unwrap());
-    assert_eq!(found, [false, false, true], "its rows are left behind");
+    assert_eq!(found, [true, false, true], "its rows are left behind");
+}
+
+/// A spool with two messages in its annex, and a copy of it that has not been started.
+fn spool_and_copy() -> [TempDir; 2] {
+    let (folder, copy) = (tempdir().unwrap(), tempdir().unwrap());
+    drop(open(&folder));
+    let mut reserve = Reserve::open(folder.path()).unwrap().0;
+    for key in [Key::Lines(1), Key::Lines(2)] {
+        reserve.put_in_annex(Origin { key, digest: 0, is_repeat: false }, &Default::default()).unwrap();
+    }
+    for file in fs::read_dir(&folder).unwrap().flatten() {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    [folder, copy]
+}
+
+/// The keys of the messages in the reserve that a start delivers, and then counts as stored.
+fn start_and_store(folder: &TempDir) -> Vec<Key> {
+    drop(open(folder));
+    let (mut reserve, messages) = Reserve::open(folder.path()).unwrap();
+    reserve.clear().unwrap();
+    messages.into_iter().map(|(origin, _)| origin.key).collect()
+}
+
+#[test]
+fn a_spool_that_is_moved_gets_its_annex_once_though_a_kill_cut_that_short() {
+    for quarters in 0..=4 {
+        let [folder, moved] = spool_and_copy();
+        let [last, own] = [&folder, &moved].map(|folder| Annex::of(folder.path(), "reserve").unwrap());
+        let bytes = last.read().unwrap();
+        own.append(&bytes[..bytes.len() * quarters / 4]).unwrap();
+        let starts = [start_and_store(&moved), start_and_store(&moved)];
+        last.remove().unwrap();
+        assert_eq!(starts, [vec![Key::Lines(1), Key::Lines(2)], vec![]]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "both spools would log them")]
+fn known_issue_rows_without_numbers_are_logged_once_though_a_spool_and_its_copy_both_go_on() {
+    let [folder, copy] = spool_and_copy();
+    assert_eq!(
+        start_and_store(&copy).len() + start_and_store(&folder).len(),
+        2,
+        "both spools would log them"
+    );
 }
 
 #[test]
