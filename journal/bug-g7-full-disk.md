@@ -111,16 +111,22 @@ A start now copies the last lock's annex, and leaves it in place. The reserve kn
 `a_copy_of_a_spool_leaves_the_original_its_rows_in_shared_memory` was an expected failure, and has the same assertion. `a_spool_that_is_moved_gets_its_annex_once_though_a_kill_cut_that_short` covers the kill.
 The test of a moved spool demanded that the original lose its annex, which was this bug. It now demands that the original keep it, and is otherwise the same.
 
+A named pipe that all had closed, and that got the very same bytes again, still lost them. So did a single row that looked like the pending one, after a kill on any disk. Linux forgets a pipe's size along with its contents, so the gauge now enlarges a named pipe to 128 KiB and notes that with each read.
+A start that finds it smaller takes all that is in it for new. `new_rows_in_a_named_pipe_that_all_had_closed_are_stored_though_they_equal_the_old` stored 2 rows of 4 after a stop and 2 of 3 after a kill without that. It also shows that a pipe that lasts has nothing doubled.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
-A pipe's logger is held back after about 20,000 rows that cannot be stored, where it was after 65,536.
+A named pipe holds twice as much, and a logger that makes it smaller again has the pending read doubled at a restart. A pipe's logger is held back after about 20,000 rows that cannot be stored, where it was after 65,536.
 
 ## What is left
 
 A serial port cannot hold its logger back. Once the disk and the reserve are both full, its rows have no place but memory, and are lost if the machine or the container is restarted before there is room:
 `known_issue_a_serial_ports_rows_are_lost_with_the_machine_once_the_disk_and_the_reserve_are_full`. So it is with what a pipe held at a stop, if the pipe has ended too.
-By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way. A named pipe that was emptied, and is filled with the very same bytes before the next start, looks like one that lasted, so the new rows are lost: `known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy`.
+By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way.
+A named pipe that stays open, is emptied by another reader, and is filled with the very same bytes before the next start, looks like one that lasted, so the new rows are lost: `known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy`.
+So it is with a pipe whose size shows nothing, since its logger makes it large at each opening, or since the gauge may not enlarge it. A pipe that held `1` and got a second has the same bytes, size and time of change as one that was emptied and then got two.
+Only its time of access can differ, which many mounts do not keep. To take every named pipe for an emptied one would double the pending read after each kill, on a pipe that is used just as it should be.
 If a gauge on another input uses the copy while the pipe still lasts, a later one on that pipe logs those rows again: `known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_runs_in_between`.
 The spool has one bookmark. A mend would keep the pipe's beside it, with the copy's length, and take those bytes out of the pipe unread. It was not built.
 A spool and its copy that both go on each log the rows that had no number yet, whether those are in the annex or on the disk: `known_issue_rows_without_numbers_are_logged_once_though_a_spool_and_its_copy_both_go_on`.

@@ -42,6 +42,9 @@ pub(super) struct Pending {
     /// When it was first looked at, in milliseconds since 1970.
     #[serde(default)]
     pub(super) time_ms: Option<i64>,
+    /// What [`Stream::mark_pipe`] gave then.
+    #[serde(default)]
+    pub(super) pipe_bytes: usize,
     pub(super) after: Place,
 }
 
@@ -137,6 +140,7 @@ impl Bookmark {
     fn settle_pending(&mut self, stream: &mut Stream) -> io::Result<()> {
         let Some(mut pending) = self.pending.take() else { return Ok(()) };
         let next = match stream.is_device() {
+            false if stream.pipe_bytes() < pending.pipe_bytes => None,
             false => stream.peek(Duration::ZERO)?,
             true if stream.held.is_empty() || self.has_orphan => None,
             true => {

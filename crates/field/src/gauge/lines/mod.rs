@@ -257,8 +257,9 @@ impl Lines {
         }
         let has_header = !after.columns.are_like(&self.bookmark.place.columns);
         self.stream.begin_read();
-        let time_ms = Some(now.as_millisecond());
-        self.bookmark.pending = Some(Pending { origin, length: bytes.len(), time_ms, after: after.clone() });
+        let (time_ms, pipe_bytes) = (Some(now.as_millisecond()), self.stream.mark_pipe());
+        self.bookmark.pending =
+            Some(Pending { origin, length: bytes.len(), time_ms, pipe_bytes, after: after.clone() });
         // A file gives this read again after a power cut, and it must then be known for a repeat.
         if self.stream.is_file() {
             self.shelf.write_copy(&self.bookmark, true);

@@ -17,6 +17,8 @@ use super::page::Page;
 
 /// The most that is looked at at once. Any pipe has room for it.
 pub(super) const PEEK_BYTES_MAX: usize = 4096;
+/// Twice the size that Linux gives a new pipe.
+const MARKED_PIPE_BYTES: usize = 128 << 10;
 /// The file in the spool that a pipe's bytes are moved into when they are taken. The kernel does that in one step,
 /// so after a kill its length shows whether they were, even if the next bytes in the pipe look alike.
 const TAKEN_FILE: &str = "input-taken";
@@ -137,6 +139,21 @@ impl Stream {
     /// The bytes that have come, and might be lost if they were left.
     pub(super) fn queued_bytes(&self) -> usize {
         if self.is_file() { 0 } else { self.held.len() + ioctl_fionread(&self.input).unwrap_or(0) as usize }
+    }
+
+    /// The size of a named pipe. For any other input it is 0.
+    pub(super) fn pipe_bytes(&self) -> usize {
+        let is_named = matches!(self.kind, Kind::Pipe(..)) && !self.is_unbroken;
+        if is_named { fcntl_getpipe_size(&self.input).unwrap_or(0) } else { 0 }
+    }
+
+    /// Enlarges a named pipe, and gives its size. Once nobody has it open, it loses that size along with its contents,
+    /// which shows the next start that rows which look alike are new.
+    pub(super) fn mark_pipe(&self) -> usize {
+        if (1..MARKED_PIPE_BYTES).contains(&self.pipe_bytes()) {
+            fcntl_setpipe_size(&self.input, MARKED_PIPE_BYTES).ok();
+        }
+        self.pipe_bytes()
     }
 
     /// How long those bytes took on a serial port's wire, at the most bits that a character can have.

@@ -118,6 +118,64 @@ fn the_copy_of_a_named_pipe_is_used_though_the_next_row_looks_like_the_pending_o
     assert_eq!([stored_from_a_named_pipe(Some(b"1\n")), stored_from_a_named_pipe(None)], [4, 3]);
 }
 
+/// The rows that are stored from a named pipe, if the first gauge ends with `1` pending and `1` behind it. Unless the
+/// pipe `lasts`, all close it then, and it gets the same two rows again. With `is_stopped` they are copied, and
+/// otherwise that gauge is killed once it has stored the first.
+fn stored_around_a_restart_on_a_named_pipe(is_stopped: bool, lasts: bool) -> usize {
+    let spool = tempfile::tempdir().unwrap();
+    let path = spool.path().join("pipe");
+    File::create(spool.path().join("lock")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let start = || {
+        let ((gauge, deliveries), (stop, stopped)) = (mpsc::channel(64), watch::channel(false));
+        spawn(File::open(&path).unwrap(), Columns::default(), spool.path(), gauge, stopped).unwrap();
+        (deliveries, stop)
+    };
+    let open = || File::options().read(true).write(true).open(&path).unwrap();
+    let (mut logger, mut reads) = (open(), BTreeMap::new());
+    logger.write_all(b"1\n").unwrap();
+    let (mut deliveries, stop) = start();
+    while reads.is_empty() {
+        if let Delivery::Message(message) = deliveries.blocking_recv().unwrap() {
+            reads.insert(message.origin.unwrap().key, message.rows.samples.len());
+        }
+    }
+    logger.write_all(b"1\n").unwrap();
+    if is_stopped {
+        stop.send_replace(true);
+        while deliveries.blocking_recv().is_some() {}
+    }
+    drop(deliveries);
+    if !lasts {
+        drop(logger);
+        // This fails once the pipe has no reader left.
+        let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::CLOEXEC;
+        while rustix::fs::open(&path, flags, rustix::fs::Mode::empty()).is_ok() {
+            thread::sleep(POLL_PERIOD);
+        }
+        logger = open();
+        logger.write_all(b"1\n1\n").unwrap();
+    }
+    let (mut deliveries, _stop) = start();
+    drop(logger);
+    while let Some(delivery) = deliveries.blocking_recv() {
+        let Delivery::Message(Message { origin, rows, stored }) = delivery else { continue };
+        reads.insert(origin.unwrap().key, rows.samples.len());
+        stored();
+    }
+    reads.values().sum()
+}
+
+/// The row behind the pending one ends with the pipe after a kill.
+#[test]
+fn new_rows_in_a_named_pipe_that_all_had_closed_are_stored_though_they_equal_the_old() {
+    let cases = [(true, false), (false, false), (true, true), (false, true)];
+    let stored = cases.map(|(is_stopped, lasts)| stored_around_a_restart_on_a_named_pipe(is_stopped, lasts));
+    assert_eq!(stored, [4, 3, 2, 2]);
+}
+
+/// Here the pipe stays open, and another reader takes its rows.
 #[test]
 #[should_panic(expected = "new rows were taken for the copied ones")]
 fn known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy() {
