@@ -114,6 +114,9 @@ The test of a moved spool demanded that the original lose its annex, which was t
 A named pipe that all had closed, and that got the very same bytes again, still lost them. So did a single row that looked like the pending one, after a kill on any disk. Linux forgets a pipe's size along with its contents, so the gauge now enlarges a named pipe to 128 KiB and notes that with each read.
 A start that finds it smaller takes all that is in it for new. `new_rows_in_a_named_pipe_that_all_had_closed_are_stored_though_they_equal_the_old` stored 2 rows of 4 after a stop and 2 of 3 after a kill without that. It also shows that a pipe that lasts has nothing doubled.
 
+An old spool whose spare made no room ended the gauge, so that a port was no longer read. The gauge now says that the disk is full and tries again each second, while its input goes on into the reserve and the annex.
+`a_reading_that_must_be_signed_again_waits_for_room_if_the_spare_makes_none` fails without that.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
@@ -134,4 +137,4 @@ The original's files are the same whether its copy saved those rows or was delet
 The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.
 
 The reserve and the spare need some room at some time, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,
-a pipe keeps its rows, and an old copy stops the gauge with nothing lost, as before.
+a pipe keeps its rows, and the readings of an old copy wait for room, as new ones do. An entry must be on disk before a node sees it.

@@ -157,6 +157,26 @@ fn readings_that_must_be_signed_again_are_handed_in_on_a_full_disk() {
     assert!(site.output(GAUGE, "").status.success(), "the backlog was not handed in");
 }
 
+/// To stop would lose what a serial port prints until the gauge is started again.
+#[test]
+fn a_reading_that_must_be_signed_again_waits_for_room_if_the_spare_makes_none() {
+    let mut site = Site::start();
+    site.run(GAUGE, "1\n");
+    site.run("gauge --key sensors/0.key --spool elsewhere", "2\n");
+    site.nodes.fill_with(|| None);
+    let mut gauge = site.spawn(GAUGE);
+    gauge.type_line("3");
+    eventually(|| "a line to be stored".into(), || (waiting(&site) == 1).then_some(()));
+    fs::rename(site.path("spool/messages"), site.path("messages")).unwrap();
+    symlink("/dev/full", site.path("spool/messages")).unwrap();
+    restart_nodes(&mut site);
+    gauge.wait_for("make room");
+    gauge.type_line("4");
+    fs::rename(site.path("messages"), site.path("spool/messages")).unwrap();
+    gauge.wait_for("saved number 4 ");
+    assert_eq!(logged(&site, 4), counted(4));
+}
+
 #[test]
 fn a_file_of_entries_that_is_cut_short_costs_a_gap_for_what_the_log_lacks() {
     let mut site = Site::start();
