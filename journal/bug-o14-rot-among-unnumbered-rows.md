@@ -1,6 +1,6 @@
 # O14. One rotten byte silently loses hundreds of a new gauge's rows
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 
@@ -18,6 +18,8 @@ All rows of one read share a checksum. A record that fails it is passed over as 
 Each record of `unnumbered` is written twice, and so is one in the reserve that has several rows. A record that fails its checksum is named, makes the gauge exit with 1, and is kept as a comment in `skipped`, where its values can still be read.
 An append that fails is cut off again, so that it does not pass for damage.
 
+A write that a crash tore is no damage, since its input has not let go of it. An empty file such as `unsynced-0-310` is named after each stretch while that is written, and is removed before the rows are acknowledged. Only such a file excuses a record.
+
 ## The test
 
 `a_rotten_byte_among_the_rows_that_wait_for_a_first_number_costs_none_and_is_named`, and for the reserve `a_damaged_record_is_named_and_kept` and `a_rotten_byte_costs_no_row_of_a_read_that_has_several`.
@@ -30,12 +32,16 @@ In a second reader's run of that seed, one zeroed sector cost 34 rows, which was
 and `a_damaged_sector_costs_no_long_read_that_waits_for_a_first_number` shows that.
 That reader ran `spools.py` with over 1,000 gauges. Two had a record torn by a power cut, named it and exited with 1, though every row came again from their files and was logged once. That breaks the script's check `stays-up`.
 
-A third reader mended that. The file `awaited` now also says which stretches of `unnumbered` were synced. An unsound record outside them was torn before its input let go of it, so it is kept in `skipped` and not named.
+A third reader mended that. The file `awaited` then also said which stretches of `unnumbered` were synced. An unsound record outside them was torn before its input let go of it, so it was kept in `skipped` and not named.
 Of 60 new gauges with no link and up to six power cuts each, two exited with 1 before, and none afterwards. `a_write_that_a_power_cut_tore_among_the_rows_that_wait_for_a_first_number_is_no_damage` also has rot before and behind such a tear, and in an earlier version's rows.
 By reading, a power cut while the reserve was wiped gave the same false alarm. `reserve-length` now says that a wipe is under way (`a_wipe_that_a_power_cut_tore_is_no_damage`).
 
 A fourth reader broke the first of those mends. If the same batch was zeroed in both `unnumbered` and `awaited`, its rows passed for a torn write and were lost without a word, where they had been named before.
-A list that has damage of its own now excuses nothing. `rot_that_also_hits_the_list_of_the_rows_that_wait_for_a_first_number_is_named` fails without that. That reader only read the mend of the wipe, and found nothing.
+A list that had damage of its own was made to excuse nothing. `rot_that_also_hits_the_list_of_the_rows_that_wait_for_a_first_number_is_named` fails without that. That reader only read the mend of the wipe, and found nothing.
+
+Rot still went unnamed if the disk had refused a write of `awaited`, or if that was cut short between two records, since whatever the list lacked was excused. The empty files replace its stretches, so a file that is lost or refused can only have too much named.
+`rot_among_waiting_rows_that_their_list_lacks_is_named` was an expected failure, and has the same input and assertion. The test of a torn write lays its tear out by hand, and now also lays the empty file that a crash leaves. Its assertions are the same.
+`rot.py` and `spools.py` pass with seed 62.
 
 Two tests in `gauge_disks.rs` ran `backlog` as soon as `unnumbered` existed, and one failed before the file's first write. They now wait until `backlog` succeeds. A fourth reader found them as strict.
 Its refusal in that instant is true, since nothing has been kept. The same count is awaited under the same limit, a refusal that lasts still fails the test, and no assertion has changed.
@@ -43,9 +49,5 @@ Its refusal in that instant is true, since nothing has been kept. The same count
 ## What it cost
 
 Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore in the reserve, whose rows had left their input, or while a file is set aside for a bad sector.
-A torn record is also named if a power cut has torn `awaited` too.
-A first batch, and each wipe of the reserve, take one more sync.
-
-## What is left
-
-If the disk refuses a write of `awaited`, or that file is cut short just between two records, rot in that batch is kept but not named. `known_issue_rot_among_waiting_rows_that_their_list_lacks_is_named` shows it.
+A torn record is also named if the disk refused the empty file, or if an earlier version left it.
+A batch that waits for a first number takes two more syncs, and each wipe of the reserve one.

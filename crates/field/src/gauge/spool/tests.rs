@@ -238,6 +238,8 @@ fn a_write_that_a_power_cut_tore_among_the_rows_that_wait_for_a_first_number_is_
     put();
     let (length, listed) = (fs::metadata(&path).unwrap().len(), fs::read(&list).unwrap());
     put();
+    let end = fs::metadata(&path).unwrap().len();
+    File::create(folder.path().join(format!("unsynced-{length}-{end}"))).unwrap();
     File::options().write(true).open(&path).unwrap().set_len(length + 40).unwrap();
     fs::write(&list, listed).unwrap();
     assert_eq!(named(), 0, "a torn write is named as damage");
@@ -269,8 +271,7 @@ fn rot_that_also_hits_the_list_of_the_rows_that_wait_for_a_first_number_is_named
 
 /// The list lacks the second batch, as it does if the disk refused that write, or if it was cut short there.
 #[test]
-#[should_panic(expected = "rot has gone unnamed")]
-fn known_issue_rot_among_waiting_rows_that_their_list_lacks_is_named() {
+fn rot_among_waiting_rows_that_their_list_lacks_is_named() {
     let folder = tempdir().unwrap();
     let [path, list] = ["unnumbered", "awaited"].map(|name| folder.path().join(name));
     let samples = vec![Sample { time_ms: 0, measurements: Vec::new() }];

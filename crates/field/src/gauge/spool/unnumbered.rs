@@ -4,7 +4,9 @@
 //! rest is tried again at each start. A read's rows share one checksum, so each record is written twice.
 //!
 //! A file that is cut short or removed leaves no trace of its own, so another file lists the messages that were synced.
-//! It also says which bytes those were. Any others that are not sound were torn by a crash, before their input let go of them.
+//!
+//! An empty file is named after each stretch while that is being written. What is not sound there was torn by a crash,
+//! before its input let go of it. Anywhere else it is damage, so no file that is lost can excuse any.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -22,8 +24,9 @@ const FILE: &str = "unnumbered";
 const ASIDE_PREFIX: &str = "unnumbered-";
 /// The keys of the messages that are stored, of those in the files that are set aside.
 const NUMBERED_FILE: &str = "numbered";
-/// The key of each message that was put aside, and its count of rows. Also each stretch of the file that was synced.
+/// The key of each message that was put aside, and its count of rows.
 const LIST_FILE: &str = "awaited";
+const LABEL_PREFIX: &str = "unsynced-";
 
 /// All that can be read and is not known to be stored, oldest first.
 pub(in crate::gauge) struct Unnumbered {
@@ -51,19 +54,13 @@ pub(in crate::gauge) fn append<'a>(
     }
     let bytes = messages.iter().map(records::encode_twice).collect::<io::Result<Vec<_>>>()?.concat();
     let list = records::encode(messages.iter().map(|(origin, samples)| (origin.key, samples.len())))?;
-    let length = |name| fs::metadata(folder.join(name)).map_or(0, |file| file.len() as usize);
-    if length(LIST_FILE) == 0 {
-        // All that an earlier version wrote is before this, and counts as synced.
-        records::append(&folder.join(LIST_FILE), &records::encode(Some(length(FILE)..length(FILE)))?).ok();
-    }
-    let append = || records::append(&folder.join(FILE), &bytes);
+    let append = || append_labelled(folder, &bytes);
     match append() {
         Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append())?,
         result => result?,
     }
     // They are kept by now, and an error would have them put aside twice.
-    let synced = records::encode(Some(length(FILE).saturating_sub(bytes.len())..length(FILE)))?;
-    records::append(&folder.join(LIST_FILE), &[synced, list].concat()).ok();
+    records::append(&folder.join(LIST_FILE), &list).ok();
     Ok(())
 }
 
@@ -75,14 +72,13 @@ impl Unnumbered {
         let mut all =
             Self { messages: Vec::new(), unread: Vec::new(), damage: Vec::new(), whole: Vec::new() };
         let (aside, list) = (files_aside(folder)?, records::salvage(&folder.join(LIST_FILE))?.0);
-        // The list does not say of which file a stretch is, and a damaged one may lack some.
-        let is_sure = aside.is_empty() && records::damage(&list, LIST_FILE).is_empty();
-        let synced = if is_sure { records::decode(&list) } else { Vec::new() };
+        // A label does not say of which file its stretch is.
+        let torn = if aside.is_empty() { labelled(folder)? } else { Vec::new() };
         for path in aside.into_iter().chain([folder.join(FILE)]) {
             let (bytes, is_whole) = records::salvage(&path)?;
             let messages = records::decode::<(Origin, _)>(&bytes).into_iter();
             all.messages.extend(messages.filter(|(origin, _)| seen.insert(origin.key)));
-            all.damage.extend(is_whole.then(|| damage(&bytes, &synced)).flatten());
+            all.damage.extend(is_whole.then(|| damage(&bytes, &torn)).flatten());
             if is_whole { all.whole.push(path) } else { all.unread.push(path) }
         }
         // What is in a bad sector is not given up.
@@ -120,18 +116,49 @@ impl Unnumbered {
             remove(&folder.join(LIST_FILE))?;
         }
         self.whole.iter().try_for_each(|path| remove(path))?;
+        labelled(folder)?.iter().try_for_each(|stretch| remove(&label(folder, stretch)))?;
         if self.unread.is_empty() { remove(&folder.join(NUMBERED_FILE)) } else { Ok(()) }
     }
 }
 
+/// Adds to the file. A label stands until these bytes are synced, and is gone before their input lets go of them.
+fn append_labelled(folder: &Path, bytes: &[u8]) -> io::Result<()> {
+    let (path, sync) = (folder.join(FILE), || File::open(folder)?.sync_all());
+    let start = fs::metadata(&path).map_or(0, |file| file.len() as usize);
+    // A write that was cut short must not excuse what comes behind it.
+    for stretch in labelled(folder)?.iter().filter(|stretch| stretch.end > start) {
+        let (old, shorter) = (label(folder, stretch), label(folder, &(stretch.start..start)));
+        if stretch.start >= start || fs::rename(&old, shorter).is_err() {
+            fs::remove_file(old)?;
+        }
+    }
+    // Without a label, a tear is merely named as damage.
+    let own = label(folder, &(start..start + bytes.len()));
+    let is_labelled = File::create(&own).is_ok();
+    sync().ok();
+    records::append(&path, bytes)?;
+    if is_labelled { fs::remove_file(own).and_then(|()| sync()) } else { Ok(()) }
+}
+
+fn label(folder: &Path, stretch: &Range<usize>) -> PathBuf {
+    folder.join(format!("{LABEL_PREFIX}{}-{}", stretch.start, stretch.end))
+}
+
+/// The stretches of the file whose writing never ended.
+fn labelled(folder: &Path) -> io::Result<Vec<Range<usize>>> {
+    let stretch = |file: &fs::DirEntry| {
+        let name = file.file_name();
+        let (start, end) = name.to_str()?.strip_prefix(LABEL_PREFIX)?.split_once('-')?;
+        Some(start.parse().ok()?..end.parse().ok()?)
+    };
+    Ok(fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?.iter().filter_map(stretch).collect())
+}
+
 /// What is left of a file's unsound records. All of it is to be kept, and what was not merely torn is named too.
-fn damage(bytes: &[u8], synced: &[Range<usize>]) -> Option<Rows> {
-    let mut acknowledged = vec![b'\n'; bytes.len()];
-    let earlier = 0..synced.first().map_or(bytes.len(), |first| first.start);
-    for stretch in synced.iter().chain([&earlier]) {
-        let end = stretch.end.min(bytes.len());
-        let start = stretch.start.min(end);
-        acknowledged[start..end].copy_from_slice(&bytes[start..end]);
+fn damage(bytes: &[u8], torn: &[Range<usize>]) -> Option<Rows> {
+    let mut acknowledged = bytes.to_vec();
+    for stretch in torn {
+        acknowledged.iter_mut().take(stretch.end).skip(stretch.start).for_each(|byte| *byte = b'\n');
     }
     let rows = Rows { kept: records::damage(bytes, FILE).kept, ..records::damage(&acknowledged, FILE) };
     Some(rows).filter(|rows| !rows.is_empty() || !rows.kept.is_empty())
