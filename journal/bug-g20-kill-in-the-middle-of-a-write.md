@@ -20,11 +20,13 @@ Cut after 64, the slot was lost and got a gap, though its message came again and
 
 A short slot is read as if it were padded, so a later write cannot change what it holds.
 
-Slots that cross a page's end are first written to the file `slots.part`, which is removed after the write. A start that finds it finishes the torn slot from it, if the checksum at the slot's beginning shows the very same entry. No number is used again.
+Slots are first written to the file `slots.part` and synced there, and that file is emptied once they are synced in their segment. A start finishes from it each slot that is unsound and above the highest number that was noted as synced.
+No number is used again, and the draft of a write that is undone is removed first. At first only slots that crossed a page's end had a draft, which was not synced, so a power cut still left a gap.
 
 ## The test
 
 `a_message_whose_slot_lacks_only_padding_is_not_stored_again` shows the first case. `a_kill_in_the_middle_of_a_write_leaves_no_gap` has a limit on file sizes end a real gauge's write at a page's end, and logs `gap 22-22` without the fix.
+`a_power_cut_in_the_middle_of_a_write_leaves_no_gap_and_costs_no_row` ends a real gauge at the sync of its segment, and leaves only what was synced. It logs `gap 2-3` with the unsynced draft. `an_old_draft_brings_back_no_reading_that_was_signed_again` guards the other side.
 The test that first showed it is unchanged.
 
 ## Attempts to break it
@@ -36,8 +38,10 @@ Eighteen spools that `01c2cc0` left at a kill or a stop, with up to 5,000 readin
 
 ## What it cost
 
-About one write in 21 of single rows, and most larger ones, make and remove a small file.
+Each batch is written twice, and takes one more sync before it is sent.
 
 ## What is left
 
-The small file that a write makes is never synced, so a power cut can still cost a gap, as the guide says. So can a kill when the disk has no room for that file. `known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap` shows it. It lays out the torn segment by hand, with no `slots.part`, so a fix that syncs that file must add it to the test.
+If the disk has no room for the draft, the slots are written without one, and a crash within that write still costs a gap. `known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap` lays that out by hand.
+To refuse such a write would keep rows off a disk that has room for them, and a port's rows would then be in memory alone. To cut the torn slot off would use its number again, and hide a true loss, since a port does not give its row again.
+A lost row is worse than a needless gap. Room that is taken in advance for the draft would make the case rarer, and was not built.

@@ -348,6 +348,38 @@ fn a_start_syncs_the_old_bookmark_before_anything_else() {
     assert_eq!(Program::spawn(&mut gauge_with(&site, ENDING_SYNC)).exit_code(), Some(7));
 }
 
+/// Ends the gauge when it syncs a segment. The file `synced` has the draft as it was last synced.
+const SYNC_OF_A_SEGMENT_ENDS: &str = r#"
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".entries")) _exit(7);
+    return strstr(path, "slots.part") ? system("cat spool/slots.part > synced") : 0;
+}
+"#;
+
+/// The segment has its new length, and zeros for what was never synced.
+#[test]
+fn a_power_cut_in_the_middle_of_a_write_leaves_no_gap_and_costs_no_row() {
+    let site = Site::start();
+    site.run(GAUGE, "1\n");
+    let segment = site.path("spool/00000000000000000001.entries");
+    let mut slots = fs::read(&segment).unwrap();
+    let mut gauge = Program::spawn(&mut gauge_with(&site, SYNC_OF_A_SEGMENT_ENDS));
+    gauge.type_line("2\n3");
+    assert_eq!(gauge.exit_code(), Some(7));
+    slots.resize(3 * slots.len(), 0);
+    fs::write(segment, slots).unwrap();
+    fs::write(site.path("spool/slots.part"), fs::read(site.path("synced")).unwrap_or_default()).unwrap();
+    site.run(GAUGE, "4\n");
+    assert_eq!(logged(&site, 3)[1], "2", "a torn write has left a gap");
+    assert_eq!(logged(&site, 4), counted(4));
+}
+
 #[test]
 fn a_power_cut_does_not_have_a_file_logged_again() {
     let mut site = Site::start();

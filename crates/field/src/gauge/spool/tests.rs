@@ -287,7 +287,21 @@ fn rot_among_waiting_rows_that_their_list_lacks_is_named() {
     assert!(waiting.damage.iter().any(|rows| !rows.skipped.is_empty()), "rot has gone unnamed");
 }
 
-/// The disk has only the first page of a write that never returned, so its row will come again.
+/// A draft can outlast its write, since it is emptied without a sync.
+#[test]
+fn an_old_draft_brings_back_no_reading_that_was_signed_again() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append_marked(&entries(1..=1), Changes::default()).unwrap();
+    let draft = fs::read(spool.segments.path(1)).unwrap();
+    spool.learn(1).and_then(|()| spool.append(&entries(2..=2))).and_then(|()| spool.end_move(1)).unwrap();
+    drop(spool);
+    fs::write(folder.path().join("slots.part"), draft).unwrap();
+    assert_eq!(backlog(&open(&folder)), "2-2");
+}
+
+/// The disk has only the first page of a write that never returned, so its row will come again. It had no room for
+/// a draft of that write.
 #[test]
 #[should_panic(expected = "a gap stands for no missing reading")]
 fn known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap() {
