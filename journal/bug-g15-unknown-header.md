@@ -22,6 +22,7 @@ One word between rows is a header if it names only another quantity, as `precipi
 
 That file may have a quarter of the free room. Rows past that share used to be given up, even if the disk was nearly full for only a moment, and so were those past 64 MiB on any disk. The 64 MiB are gone. Up to 4 MiB past the share now wait in memory, and move to the file once its share has grown.
 A copy of them in `skipped-overflow` outlasts a kill. It only borrows its room: it is deleted as soon as a reading finds none, written again when there is room or the gauge ends, and leaves half of the free room to other programs.
+While it lacks any of them, all are in [an annex in shared memory](bug-g7-full-disk.md), so a kill loses none. `rows_that_gave_their_room_back_outlast_a_kill_in_shared_memory` fails without that.
 
 ## The test
 
@@ -79,12 +80,12 @@ The old test of noise demanded the very loss that the expected failure beside it
 
 ## What it cost
 
-Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to a quarter of the free room and 4 MiB more, with as much memory. A crash just as the overflow is moved has its rows kept twice.
+Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to a quarter of the free room and 4 MiB more, with as much memory and shared memory. A crash just as the overflow is moved has its rows kept twice.
 On a full disk a refused row can end the gauge, as [a good one can](bug-g7-full-disk.md).
 
 ## What is left
 
-Refused rows past the share and the overflow are only named: `known_issue_refused_rows_past_their_share_and_the_overflow_are_not_kept`. Those that have given their room to readings are lost if the gauge ends before there is room again: `known_issue_rows_that_gave_their_room_back_outlive_the_gauge`.
+Refused rows past the share and the overflow are only named: `known_issue_refused_rows_past_their_share_and_the_overflow_are_not_kept`. Those that have given their room to readings are lost if the machine is restarted before there is room again, or if the gauge ends and has no shared memory: `known_issue_rows_that_gave_their_room_back_outlive_the_gauge`.
 Nothing deletes refused rows, so enough of them fill any disk, and then either they or the readings behind them must go. To write them all was tried, and cost 320 of 500 good readings.
 To hold the input back gives up the same readings at the logger or at the broker's limit, and silences the gauge until an operator comes. A regular file still has its refused rows, so it gains nothing by waiting.
 

@@ -15,7 +15,7 @@ use tidewatch_proof::{Hash, SensorId};
 
 const FOLDER: &str = "/dev/shm";
 /// The files of the spool that can have one.
-const FILES: [&str; 2] = ["reserve", "input"];
+const FILES: [&str; 3] = ["reserve", "input", super::skipped::OVERFLOW_FILE];
 
 pub(in crate::gauge) struct Annex {
     path: PathBuf,
@@ -55,6 +55,10 @@ impl Annex {
     pub(in crate::gauge) fn read(&self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.open(File::options().read(true))?.read_to_end(&mut bytes).map(|_| bytes)
+    }
+
+    pub(super) fn length(&self) -> usize {
+        fs::symlink_metadata(&self.path).map_or(0, |file| file.len() as usize)
     }
 
     pub(in crate::gauge) fn append(&self, bytes: &[u8]) -> io::Result<()> {

@@ -3,13 +3,14 @@
 //!
 //! Nothing deletes them, so noise on a line could take the room of good readings for ever. The file therefore has a
 //! share of the free room. Rows past that wait in memory until it has grown, with a copy in a second file. That copy
-//! only borrows its room, and is deleted as soon as anything else finds none.
+//! only borrows its room, and is deleted as soon as anything else finds none. While it is short, an annex has them all.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use super::annex::Annex;
 use super::records::{self, PAGE_BYTES};
 
 pub(in crate::gauge) const FILE: &str = "skipped";
@@ -36,6 +37,11 @@ pub(in crate::gauge) struct Skipped {
 impl Skipped {
     pub(in crate::gauge) fn open(folder: &Path) -> io::Result<Self> {
         let mut overflow = records::salvage(&folder.join(OVERFLOW_FILE))?.0;
+        let annexed = Annex::of(folder, OVERFLOW_FILE).and_then(|annex| annex.read()).unwrap_or_default();
+        // Each holds a beginning of the same lines.
+        if annexed.len() > overflow.len() {
+            overflow = annexed;
+        }
         if overflow.last().is_some_and(|&last| last != b'\n') {
             overflow.extend(CUT_SHORT);
         }
@@ -56,6 +62,7 @@ impl Skipped {
 
     /// Gives back the borrowed room. False if there was none.
     pub(in crate::gauge) fn give_room(&mut self) -> bool {
+        self.copy_to_annex().ok();
         let has_given = self.length(OVERFLOW_FILE) > 0 && self.remove_overflow().is_ok();
         self.is_short |= has_given;
         has_given
@@ -63,7 +70,11 @@ impl Skipped {
 
     /// Returns once the lines past the share would survive a power cut, or as many as the disk takes.
     pub(in crate::gauge) fn flush(&self) -> io::Result<()> {
-        if self.overflow.is_empty() { Ok(()) } else { self.flush_with_room(self.free_bytes()?) }
+        if !self.overflow.is_empty() {
+            self.flush_with_room(self.free_bytes()?)?;
+            self.remove_annex();
+        }
+        Ok(())
     }
 
     /// It leaves half of the room, since other programs cannot ask for it back, and one may be the logger.
@@ -96,6 +107,9 @@ impl Skipped {
         let (taken, left) = split_lines(lines, OVERFLOW_BYTES_MAX.saturating_sub(self.overflow.len()));
         self.overflow.extend(taken);
         self.is_short = self.is_short || self.flush_with_room(free).is_err();
+        if self.is_short {
+            self.copy_to_annex().ok();
+        }
         match left {
             [] => Ok(OVERFLOW_FILE),
             _ => Err(io::Error::other("it has had its share of the free room, so move it away")),
@@ -108,6 +122,7 @@ impl Skipped {
             // A crash just here has these lines kept twice, which is better than not at all.
             (self.overflow, self.is_short) = (Vec::new(), false);
             self.remove_overflow().ok();
+            self.remove_annex();
         } else if self.is_short && free >= 2 * length + BYTES_MIN {
             // With less to spare, the room would be borrowed and given back without end.
             self.is_short = self.flush_with_room(free).is_err();
@@ -125,6 +140,19 @@ impl Skipped {
         let written = file.write_all(&[end, lines].concat()).and_then(|()| file.sync_data());
         written.inspect_err(|_| _ = file.set_len(length))?;
         if length == 0 { File::open(&self.folder)?.sync_all() } else { Ok(()) }
+    }
+
+    fn remove_annex(&self) {
+        Annex::of(&self.folder, OVERFLOW_FILE).and_then(|annex| annex.remove()).ok();
+    }
+
+    /// Adds what the annex lacks of the lines past the share.
+    fn copy_to_annex(&self) -> io::Result<()> {
+        let annex = Annex::of(&self.folder, OVERFLOW_FILE)?;
+        match self.overflow.get(annex.length()..) {
+            Some(rest @ [_, ..]) => annex.append(rest),
+            _ => Ok(()),
+        }
     }
 
     fn open_file(&self) -> io::Result<File> {
@@ -248,7 +276,26 @@ mod tests {
         assert!(result.err().is_none_or(|error| is_full(&error)), "a refused row was given up");
     }
 
-    /// Readings have taken the row's room, and the gauge is killed before there is room again.
+    #[test]
+    fn rows_that_gave_their_room_back_outlast_a_kill_in_shared_memory() {
+        let (folder, mut skipped, lines) = filled();
+        File::create(folder.path().join(super::super::LOCK)).unwrap();
+        skipped.append_with_room(b"2\n", 0).unwrap();
+        skipped.give_room();
+        skipped.append_with_room(b"3\n", 0).unwrap();
+        for row in ["4\n", "5\n"] {
+            skipped = Skipped::open(folder.path()).unwrap();
+            skipped.append_with_room(row.as_bytes(), 0).unwrap();
+        }
+        assert_eq!(read(&folder, OVERFLOW_FILE), "2\n3\n4\n5\n", "a refused row was lost with the gauge");
+        for _ in 0..2 {
+            Skipped::open(folder.path()).unwrap().tend_with_room(1 << 30);
+        }
+        assert!(read(&folder, FILE) == lines + "2\n3\n4\n5\n");
+    }
+
+    /// Readings have taken the row's room, and the gauge is killed before there is room again. A spool with no lock
+    /// has no annex, so this stands for a restart of the machine.
     #[test]
     #[should_panic(expected = "a refused row was lost with the gauge")]
     fn known_issue_rows_that_gave_their_room_back_outlive_the_gauge() {
