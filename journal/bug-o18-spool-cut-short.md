@@ -65,6 +65,8 @@ Each batch of readings, and each reading that is signed again, takes two more sy
 
 ## What is left
 
-A power cut can still tear an earlier version's unsynced bookmark, until the first sync of the new program's first start has ended. Nothing can come before that sync. To be sure, run `sync` after the earlier version has ended. That has no test.
+A power cut can still tear an earlier version's unsynced bookmark, until the first sync of the new program's first start has ended. Nothing can come before that sync. To be sure, run `sync` after the earlier version has ended.
+No fix is possible, since the bookmark can be torn before this program has run at all. What is left of it may be the same whether the earlier version had read this file or another, so the gauge reads the file from its beginning and loses no row.
+`known_issue_a_power_cut_that_tears_an_earlier_versions_only_bookmark_does_not_have_a_file_logged_again` shows it.
 
 If a file is lost together with the one that speaks for it, that much is a [lost spool](bug-g17-lost-spool.md). A note that the disk refuses does not hold up the readings, so it can lag behind them while that lasts.

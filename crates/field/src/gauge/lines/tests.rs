@@ -281,6 +281,19 @@ fn a_power_cut_that_tears_the_bookmark_does_not_have_a_file_logged_again() {
     assert_eq!(bench.read(), "3");
 }
 
+/// An earlier version kept no copy of its bookmark, and did not sync it.
+#[test]
+#[should_panic(expected = "the file was logged again")]
+fn known_issue_a_power_cut_that_tears_an_earlier_versions_only_bookmark_does_not_have_a_file_logged_again() {
+    let mut bench = Bench::new(&format!("1\n#{0}\n2\n#{0}\n3\n", "-".repeat(5000)));
+    assert_eq!(bench.read_until(Some("2")), ["1", "2"]);
+    fs::remove_file(bench.path("input-copy")).unwrap();
+    File::options().write(true).open(bench.path(FILE)).unwrap().write_all_at(b"torn", 512).unwrap();
+    let rest = bench.read();
+    assert!(rest.ends_with('3'), "a row was lost");
+    assert_eq!(rest, "3", "the file was logged again");
+}
+
 #[test]
 fn a_last_row_that_gets_its_newline_just_after_a_kill_is_logged_once() {
     let mut bench = Bench::new("time,level\n1,1\n2,2");
