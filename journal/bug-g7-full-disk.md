@@ -117,6 +117,10 @@ A start that finds it smaller takes all that is in it for new. `new_rows_in_a_na
 An old spool whose spare made no room ended the gauge, so that a port was no longer read. The gauge now says that the disk is full and tries again each second, while its input goes on into the reserve and the annex.
 `a_reading_that_must_be_signed_again_waits_for_room_if_the_spare_makes_none` fails without that.
 
+A gauge on another input used the copy while the pipe lasted, and a later one on the pipe logged those rows again. A note of the copy's length and digest now follows it in the annex. The other gauge moves that to the file `input-stored` once the copy is stored,
+and the next gauge on that pipe passes over those rows if the pipe begins with those very bytes. `the_copy_of_a_pipe_is_stored_once_if_a_gauge_on_another_input_runs_in_between` was an expected failure, and has the same assertion.
+`the_copy_of_a_named_pipe_is_stored_once_around_other_inputs_and_costs_no_twin` has a broker in between too, a lost annex, a pipe that was opened anew, and half a row.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
@@ -130,8 +134,9 @@ By reading, systemd's `RemoveIPC` empties a user's shared memory in the same way
 A named pipe that stays open, is emptied by another reader, and is filled with the very same bytes before the next start, looks like one that lasted, so the new rows are lost: `known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy`.
 So it is with a pipe whose size shows nothing, since its logger makes it large at each opening, or since the gauge may not enlarge it. A pipe that held `1` and got a second has the same bytes, size and time of change as one that was emptied and then got two.
 Only its time of access can differ, which many mounts do not keep. To take every named pipe for an emptied one would double the pending read after each kill, on a pipe that is used just as it should be.
-If a gauge on another input uses the copy while the pipe still lasts, a later one on that pipe logs those rows again: `known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_runs_in_between`.
-The spool has one bookmark. A mend would keep the pipe's beside it, with the copy's length, and take those bytes out of the pipe unread. It was not built.
+If the gauge on another input ends before it has stored the copy, a later one on the pipe logs both: `known_issue_the_copy_of_a_pipe_is_stored_once_though_the_gauge_in_between_had_no_room_for_it`.
+A first form of the note passed over the pipe's rows then too, and that case passed. It was undone, since the rows then left the pipe while their copy was in shared memory alone, and would have ended with a container.
+A bookmark and marks for each input would mend it, and were not built. By reading, rows are also doubled if two pipes are copied before either is stored, or if the gauge is killed just as it passes over them.
 A spool and its copy that both go on each log the rows that had no number yet, whether those are in the annex or on the disk: `known_issue_rows_without_numbers_are_logged_once_though_a_spool_and_its_copy_both_go_on`.
 The original's files are the same whether its copy saved those rows or was deleted, so it keeps them. The log could tell only if it were searched for equal readings, and two equal tips of a rain bucket in one read have the same time too.
 The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.

@@ -23,7 +23,7 @@ pub(super) struct Bookmark {
     #[serde(default)]
     boot: Option<String>,
     /// The columns that the gauge was started with.
-    given: Columns,
+    pub(super) given: Columns,
     pub(super) place: Place,
     /// The read that is being stored.
     pub(super) pending: Option<Pending>,
@@ -66,6 +66,9 @@ pub(super) struct Place {
     /// A hash of the bytes so far, which does not depend on how they were split into reads.
     #[serde(default)]
     hash: u64,
+    /// How many of the next bytes have had their rows stored from a copy.
+    #[serde(default)]
+    pub(super) stored_bytes: usize,
 }
 
 impl Bookmark {
@@ -100,6 +103,10 @@ impl Bookmark {
         if stream.position()? != last.place.position {
             stream.seek(position)?;
             return Ok(fresh);
+        }
+        // A named pipe may have been emptied, unless it still has the pending read.
+        if !stream.is_unbroken && last.pending.is_none() {
+            last.place.stored_bytes = 0;
         }
         if last.given != fresh.given {
             (last.place.columns, last.given) = (fresh.given.clone(), fresh.given);
@@ -216,6 +223,9 @@ impl Place {
             self.is_after_return = byte == b'\r';
             // FNV-1a. Nobody gains by making a gauge's own input collide.
             self.hash = (self.hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+            if self.stored_bytes > 0 {
+                (self.stored_bytes, rows) = (self.stored_bytes - 1, Rows::default());
+            }
         }
         rows
     }

@@ -11,6 +11,7 @@
 //! other. The copy is used unless the next start finds the pending read still in its input.
 
 mod bookmark;
+mod copied;
 mod page;
 mod shelf;
 mod stream;
@@ -20,7 +21,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -30,6 +31,7 @@ use jiff::Timestamp;
 use tokio::sync::{mpsc, watch};
 
 use self::bookmark::{Bookmark, Pending};
+use self::copied::Copied;
 use self::shelf::Shelf;
 use self::stream::{PEEK_BYTES_MAX, Stream};
 use super::source::{AHEAD_MAX, Delivery, Key, Message, Origin, Rows, digest};
@@ -54,6 +56,8 @@ struct Lines {
     shelf: Shelf,
     bookmark: Bookmark,
     reserve: Reserve,
+    /// What the reserve holds of another input, and the spool in which to note that it is stored.
+    copied: Option<(Copied, PathBuf)>,
     gauge: mpsc::Sender<Delivery>,
     /// The weight of the messages that are not stored yet, and where the gauge reports those that are.
     ahead: usize,
@@ -86,7 +90,10 @@ pub(super) fn spawn(
         |pending: &mut Pending| !stream.is_unbroken && lacks_copies(&mut stream, pending, &reserved);
     if let Some(pending) = bookmark.pending.take_if(is_gone) {
         bookmark.place = pending.after;
+        bookmark.place.stored_bytes = 0;
     }
+    let noted = Copied::in_reserve(spool, &reserved);
+    let copied = Copied::settle(spool, noted, &mut bookmark, &mut stream, &mut reserve)?;
     if let Some(pending) = &bookmark.pending {
         let copies = BTreeSet::from_iter(keys_behind(pending.origin));
         if reserved.extract_if(.., |(origin, _)| copies.contains(&origin.key)).count() > 0 {
@@ -100,6 +107,7 @@ pub(super) fn spawn(
         shelf,
         bookmark,
         reserve,
+        copied: copied.map(|copied| (copied, spool.into())),
         gauge,
         ahead: 0,
         stored: std::sync::mpsc::channel(),
@@ -131,8 +139,13 @@ pub(super) fn hand_over_reserve(spool: &Path, gauge: &mpsc::Sender<Delivery>) {
     let Some(Ok((mut reserve, reserved))) = held else { return };
     let message =
         |origin, rows, stored| gauge.try_send(Delivery::Message(Message { origin, rows, stored })).is_ok();
+    let (copied, spool) = (Copied::in_reserve(spool, &reserved), spool.to_owned());
     if reserved.into_iter().all(|(origin, rows)| message(Some(origin), rows, Box::new(|| ()))) {
-        message(None, Rows::default(), Box::new(move || _ = reserve.clear()));
+        let clear = move || {
+            copied.iter().for_each(|copied| copied.keep(&spool));
+            reserve.clear().ok();
+        };
+        message(None, Rows::default(), Box::new(clear));
     }
 }
 
@@ -333,7 +346,11 @@ impl Lines {
             let rows = place.read(read, Timestamp::now());
             self.reserve.put_in_annex(Origin { key, ..new_origin(read) }, &rows)?;
         }
-        Ok(())
+        if !(1..=bytes.len()).contains(&pending.length) {
+            return Ok(());
+        }
+        let length = bytes.len().min(pending.length + COPIES_MAX as usize * PEEK_BYTES_MAX);
+        Copied::note(&bytes[..length], &self.bookmark, &self.stream, &mut self.reserve)
     }
 
     fn is_stalled(&self) -> bool {
@@ -354,6 +371,7 @@ impl Lines {
         }
         if self.ahead == 0 {
             self.has_let_go.store(false, Ordering::Relaxed);
+            self.copied.take().iter().for_each(|(copied, spool)| copied.keep(spool));
             self.reserve.clear().ok();
         }
         Ok(())

@@ -118,6 +118,14 @@ fn the_copy_of_a_named_pipe_is_used_though_the_next_row_looks_like_the_pending_o
     assert_eq!([stored_from_a_named_pipe(Some(b"1\n")), stored_from_a_named_pipe(None)], [4, 3]);
 }
 
+/// To open a named pipe in this way fails once it has no reader left.
+fn wait_until_closed(path: &Path) {
+    let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::CLOEXEC;
+    while rustix::fs::open(path, flags, rustix::fs::Mode::empty()).is_ok() {
+        thread::sleep(POLL_PERIOD);
+    }
+}
+
 /// The rows that are stored from a named pipe, if the first gauge ends with `1` pending and `1` behind it. Unless the
 /// pipe `lasts`, all close it then, and it gets the same two rows again. With `is_stopped` they are copied, and
 /// otherwise that gauge is killed once it has stored the first.
@@ -149,11 +157,7 @@ fn stored_around_a_restart_on_a_named_pipe(is_stopped: bool, lasts: bool) -> usi
     drop(deliveries);
     if !lasts {
         drop(logger);
-        // This fails once the pipe has no reader left.
-        let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::CLOEXEC;
-        while rustix::fs::open(&path, flags, rustix::fs::Mode::empty()).is_ok() {
-            thread::sleep(POLL_PERIOD);
-        }
+        wait_until_closed(&path);
         logger = open();
         logger.write_all(b"1\n1\n").unwrap();
     }
@@ -183,8 +187,7 @@ fn known_issue_new_rows_in_a_named_pipe_are_stored_though_they_equal_its_copy() 
 }
 
 #[test]
-#[should_panic(expected = "the copy and the pipe were both stored")]
-fn known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_runs_in_between() {
+fn the_copy_of_a_pipe_is_stored_once_if_a_gauge_on_another_input_runs_in_between() {
     let (spool, (pipe, mut logger)) = (tempfile::tempdir().unwrap(), io::pipe().unwrap());
     File::create(spool.path().join("lock")).unwrap();
     std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
@@ -206,6 +209,81 @@ fn known_issue_the_copy_of_a_pipe_is_stored_twice_if_a_gauge_on_another_input_ru
     let count = reads.values().sum::<usize>();
     assert!(count >= 2, "rows were lost");
     assert_eq!(count, 2, "the copy and the pipe were both stored");
+}
+
+/// What is stored if these steps follow a stop with no room, on a named pipe that held `rows`. Each step is a start on
+/// the pipe or on another input, or else it changes the pipe or the annex. A last gauge reads the pipe to its end.
+fn stored_after_steps(rows: &str, steps: &str) -> String {
+    let spool = tempfile::tempdir().unwrap();
+    let path = spool.path().join("pipe");
+    File::create(spool.path().join("lock")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", spool.path().join("reserve")).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let open = || File::options().read(true).write(true).open(&path).ok();
+    let (mut logger, mut marks, mut values) = (open(), BTreeSet::new(), Vec::new());
+    for step in format!("write no-room {steps} last").split_whitespace() {
+        let ((gauge, mut deliveries), (_stop, stopped)) = (mpsc::channel(64), watch::channel(step != "last"));
+        let start =
+            |input| _ = spawn(input, Columns::default(), spool.path(), gauge.clone(), stopped).unwrap();
+        match step {
+            "write" => logger.as_ref().unwrap().write_all(rows.as_bytes()).unwrap(),
+            "reopen" => {
+                drop(logger.take());
+                wait_until_closed(&path);
+                logger = open();
+            }
+            "lose-annex" => Annex::of(spool.path(), "reserve").unwrap().remove().unwrap(),
+            "broker" => hand_over_reserve(spool.path(), &gauge),
+            "other" | "other-no-room" => start(OwnedFd::from(io::pipe().unwrap().0).into()),
+            _ => start(File::open(&path).unwrap()),
+        }
+        drop((gauge, logger.take_if(|_| step == "last")));
+        while let Some(delivery) = deliveries.blocking_recv() {
+            let Delivery::Message(Message { origin, rows, stored }) = delivery else { continue };
+            if step.ends_with("no-room") {
+                continue;
+            }
+            if origin.is_some_and(|origin| marks.insert(origin.key)) {
+                values.extend(rows.samples.iter().map(|sample| sample.measurements[0].to_string()));
+            }
+            stored();
+        }
+    }
+    values.join(" ")
+}
+
+#[test]
+fn the_copy_of_a_named_pipe_is_stored_once_around_other_inputs_and_costs_no_twin() {
+    let long = format!("flow\n1\n#{}\n2\n", "-".repeat(9000));
+    let cases = [
+        ("other", 1),
+        ("broker", 1),
+        ("no-room other", 1),
+        ("other-no-room no-room lose-annex", 1),
+        ("write no-room broker write", 3),
+        ("other write pipe write other", 3),
+        ("lose-annex other", 1),
+        ("other reopen write", 2),
+        ("reopen write no-room other", 2),
+    ];
+    thread::scope(|scope| {
+        for (steps, count) in cases {
+            let long = &long;
+            scope.spawn(move || {
+                let all = vec!["flow=1 flow=2"; count].join(" ");
+                assert_eq!(stored_after_steps(long, steps), all, "{steps}");
+            });
+        }
+    });
+    assert_eq!(stored_after_steps("5\nflow\n1.", "other write"), "level=5 flow=1.5");
+}
+
+#[test]
+#[should_panic(expected = "the copy and the pipe were both stored")]
+fn known_issue_the_copy_of_a_pipe_is_stored_once_though_the_gauge_in_between_had_no_room_for_it() {
+    let stored = stored_after_steps("1\n", "other-no-room");
+    assert!(!stored.is_empty(), "the row was lost");
+    assert_eq!(stored, "level=1", "the copy and the pipe were both stored");
 }
 
 /// A folder that is missing stands for a disk that is full.

@@ -13,6 +13,8 @@ use std::{io, thread};
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::annex::Annex;
 use super::records::{self, PAGE_BYTES, REREADS, insist};
@@ -134,6 +136,10 @@ impl Reserve {
         Ok(decode(read(folder)?.0).iter().map(|(_, rows)| rows.samples.len() as u64).sum())
     }
 
+    pub(in crate::gauge) fn last_note<T: DeserializeOwned>(folder: &Path) -> Option<T> {
+        records::decode(&read(folder).ok()?.0.concat()).pop()
+    }
+
     /// Whether it has records, or damage in their place.
     pub(in crate::gauge) fn is_used(folder: &Path) -> bool {
         read(folder).is_ok_and(|(parts, _)| parts.iter().any(|part| !part.is_empty()))
@@ -177,8 +183,13 @@ impl Reserve {
 
     /// For a message that [`Reserve::put`] has refused, and that its input may not keep. It survives only a kill.
     pub(in crate::gauge) fn put_in_annex(&mut self, origin: Origin, rows: &Rows) -> io::Result<()> {
+        self.put_note(&(origin, rows))
+    }
+
+    /// Adds a record of any kind to the annex. One that is no message is passed over, and cleared with them.
+    pub(in crate::gauge) fn put_note(&mut self, note: &impl Serialize) -> io::Result<()> {
         let annex = self.annex.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        annex.append(&records::encode([(origin, rows)])?)?;
+        annex.append(&records::encode([note])?)?;
         self.is_annex_used = true;
         Ok(())
     }
