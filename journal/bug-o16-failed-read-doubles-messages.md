@@ -28,6 +28,9 @@ A third reader killed 48 real gauges between storing four rows and taking them f
 The marks and the slots held. **But one failed read of the bookmark had it removed,** and five of those six gauges logged three rows twice. It is now read again too, and all 48 logged each row once.
 `a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_bookmark` fails without that. The same trial on the reserve lost rows, which is [G36](bug-g36-unread-reserve.md).
 
+For what is left, the repeat was dropped on trial if its slot could not be read, or was gone and its number settled. Both expected failures then passed, but a message was lost whose gauge had been killed between its mark and its entry,
+so that its number went to another reading. The marks and the note are the same in both stories. That was undone, and `a_message_whose_number_went_to_another_reading_is_stored_though_that_slot_is_gone_or_cannot_be_read` guards it.
+
 ## What it cost
 
 A start on a dead sector takes a second and ten failed reads longer, for each of those files that it hits.

@@ -514,6 +514,28 @@ fn known_issue_a_logged_message_whose_slot_is_gone_at_a_start_is_stored_again() 
     assert!(missing.is_empty(), "its repeat would be logged too");
 }
 
+/// The marks and the note are those of the two cases above, but the message was never stored.
+#[test]
+fn a_message_whose_number_went_to_another_reading_is_stored_though_that_slot_is_gone_or_cannot_be_read() {
+    for is_unreadable in [false, true] {
+        let folder = tempdir().unwrap();
+        let (mut spool, mut marked) = (open(&folder), Changes::default());
+        let origin = Origin { key: Key::Packet(1), digest: 0, is_repeat: true };
+        marked.mark(origin, &[0], &entries(1..=1));
+        spool.marks.write(&marked).unwrap();
+        let other = Entry::new(&entries(1..=1)[0].payload(), [8; 64]).unwrap();
+        spool.append_marked(&[other], Changes::default()).unwrap();
+        spool.settle(1);
+        spool.note_progress().and_then(|()| fs::remove_file(spool.segments.path(1))).unwrap();
+        if is_unreadable {
+            fs::write(spool.segments.path(2), []).unwrap();
+            symlink(BAD_SECTOR, spool.segments.path(1)).unwrap();
+        }
+        drop(spool);
+        assert_eq!(open(&folder).missing(&Changes::default(), Some(origin), 1), [0], "the message is lost");
+    }
+}
+
 #[test]
 fn a_note_in_a_bad_sector_counts_as_none() {
     let folder = tempdir().unwrap();
