@@ -121,6 +121,12 @@ A gauge on another input used the copy while the pipe lasted, and a later one on
 and the next gauge on that pipe passes over those rows if the pipe begins with those very bytes. `the_copy_of_a_pipe_is_stored_once_if_a_gauge_on_another_input_runs_in_between` was an expected failure, and has the same assertion.
 `the_copy_of_a_named_pipe_is_stored_once_around_other_inputs_and_costs_no_twin` has a broker in between too, a lost annex, a pipe that was opened anew, and half a row.
 
+A random search through 400 series of stops, other inputs and reopenings of a named pipe found one more fault. A pipe that was emptied went on from the end of the pending read, and not from that of its copy. So its next row was set aside as torn, and a header within the copy was forgotten.
+The bookmark now has that place too, and `a_named_pipe_that_was_emptied_goes_on_from_the_end_of_its_copy` fails without it. In 1,500 series the search then lost no row, and doubled some only where a gauge on another input had no room for the copy.
+
+Real gauges were also run on a full tmpfs of 2 MiB. A spool with 200 rows of a pseudo-terminal in its annex logged each once after a copy of it had been started and killed, where `edfd33b8` logged none. So did one that was moved.
+An old spool with no spare waited, and logged its 300 readings and 100 new rows once when there was room, where `edfd33b8` ended with the error. Equal rows in a named pipe that lasted were each logged once through 60 kills.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.

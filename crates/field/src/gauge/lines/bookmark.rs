@@ -46,6 +46,9 @@ pub(super) struct Pending {
     #[serde(default)]
     pub(super) pipe_bytes: usize,
     pub(super) after: Place,
+    /// The place after all that was copied of the input at a stop.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) after_copy: Option<Place>,
 }
 
 /// What the input so far means for what follows.
@@ -172,7 +175,7 @@ impl Bookmark {
             if taken > 0 && taken < pending.length && stream.is_unbroken {
                 stream.consume(pending.length - taken)?;
             }
-            self.place = pending.after;
+            self.place = pending.after_copy.unwrap_or(pending.after);
         }
         Ok(())
     }

@@ -89,7 +89,7 @@ pub(super) fn spawn(
     let is_gone =
         |pending: &mut Pending| !stream.is_unbroken && lacks_copies(&mut stream, pending, &reserved);
     if let Some(pending) = bookmark.pending.take_if(is_gone) {
-        bookmark.place = pending.after;
+        bookmark.place = pending.after_copy.unwrap_or(pending.after);
         bookmark.place.stored_bytes = 0;
     }
     let noted = Copied::in_reserve(spool, &reserved);
@@ -271,8 +271,14 @@ impl Lines {
         let has_header = !after.columns.are_like(&self.bookmark.place.columns);
         self.stream.begin_read();
         let (time_ms, pipe_bytes) = (Some(now.as_millisecond()), self.stream.mark_pipe());
-        self.bookmark.pending =
-            Some(Pending { origin, length: bytes.len(), time_ms, pipe_bytes, after: after.clone() });
+        self.bookmark.pending = Some(Pending {
+            origin,
+            length: bytes.len(),
+            time_ms,
+            pipe_bytes,
+            after: after.clone(),
+            after_copy: None,
+        });
         // A file gives this read again after a power cut, and it must then be known for a repeat.
         if self.stream.is_file() {
             self.shelf.write_copy(&self.bookmark, true);
@@ -350,6 +356,11 @@ impl Lines {
             return Ok(());
         }
         let length = bytes.len().min(pending.length + COPIES_MAX as usize * PEEK_BYTES_MAX);
+        // The logger of a named pipe that is emptied goes on from here.
+        if let Some(pending) = self.bookmark.pending.as_mut().filter(|_| !self.stream.is_unbroken) {
+            pending.after_copy = Some(place);
+            self.write_bookmark(false);
+        }
         Copied::note(&bytes[..length], &self.bookmark, &self.stream, &mut self.reserve)
     }
 

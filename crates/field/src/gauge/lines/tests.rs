@@ -278,6 +278,13 @@ fn the_copy_of_a_named_pipe_is_stored_once_around_other_inputs_and_costs_no_twin
     assert_eq!(stored_after_steps("5\nflow\n1.", "other write"), "level=5 flow=1.5");
 }
 
+/// The pending read ends within the comment, and the header comes behind it.
+#[test]
+fn a_named_pipe_that_was_emptied_goes_on_from_the_end_of_its_copy() {
+    let rows = format!("1\n#{}\nflow\n2\n", "-".repeat(5000));
+    assert_eq!(stored_after_steps(&rows, "reopen write"), "level=1 flow=2 flow=1 flow=2");
+}
+
 #[test]
 #[should_panic(expected = "the copy and the pipe were both stored")]
 fn known_issue_the_copy_of_a_pipe_is_stored_once_though_the_gauge_in_between_had_no_room_for_it() {
