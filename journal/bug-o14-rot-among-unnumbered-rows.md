@@ -43,11 +43,15 @@ Rot still went unnamed if the disk had refused a write of `awaited`, or if that 
 `rot_among_waiting_rows_that_their_list_lacks_is_named` was an expected failure, and has the same input and assertion. The test of a torn write lays its tear out by hand, and now also lays the empty file that a crash leaves. Its assertions are the same.
 `rot.py` and `spools.py` pass with seed 62.
 
+A random search by another reader cut `unnumbered` at a record's end and garbled the end of `awaited`, and rows were lost without a word in 37 of 717 trials. The empty file now stands until the list is synced too, and damage to the list is named unless there is one.
+`rows_that_are_cut_off_are_named_though_rot_has_hit_their_list_unless_a_write_was_under_way` fails without that. Both files cut at a record's end, or removed, leave what an earlier moment left, which is [a lost spool](bug-o18-spool-cut-short.md#what-is-left).
+So it is with both harms in a spool that still has the empty file of a crash.
+
 Two tests in `gauge_disks.rs` ran `backlog` as soon as `unnumbered` existed, and one failed before the file's first write. They now wait until `backlog` succeeds. A fourth reader found them as strict.
 Its refusal in that instant is true, since nothing has been kept. The same count is awaited under the same limit, a refusal that lasts still fails the test, and no assertion has changed.
 
 ## What it cost
 
 Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore in the reserve, whose rows had left their input, or while a file is set aside for a bad sector.
-A torn record is also named if the disk refused the empty file, or if an earlier version left it.
+Damage to `awaited` is named though no row may be missing. A torn record is also named if the disk refused the empty file, or if an earlier version left it.
 A batch that waits for a first number takes two more syncs, and each wipe of the reserve one.

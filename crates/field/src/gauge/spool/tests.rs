@@ -269,6 +269,26 @@ fn rot_that_also_hits_the_list_of_the_rows_that_wait_for_a_first_number_is_named
     assert!(waiting.damage.iter().any(|rows| !rows.skipped.is_empty()), "a row is lost in silence");
 }
 
+#[test]
+fn rows_that_are_cut_off_are_named_though_rot_has_hit_their_list_unless_a_write_was_under_way() {
+    let folder = tempdir().unwrap();
+    let [path, list] = ["unnumbered", "awaited"].map(|name| folder.path().join(name));
+    let samples = vec![Sample { time_ms: 0, measurements: Vec::new() }];
+    let put = || unnumbered::append(folder.path(), [(None, &samples)].into_iter()).unwrap();
+    let damage = || unnumbered::Unnumbered::open(folder.path()).unwrap().damage;
+    put();
+    let (bytes, mut listed) = (fs::read(&path).unwrap(), fs::read(&list).unwrap());
+    put();
+    listed.resize(fs::metadata(&list).unwrap().len() as usize, 0);
+    fs::write(&list, listed).unwrap();
+    let label =
+        folder.path().join(format!("unsynced-{}-{}", bytes.len(), fs::metadata(&path).unwrap().len()));
+    File::create(&label).unwrap();
+    assert!(damage().is_empty(), "a torn write is named as damage");
+    fs::remove_file(label).and_then(|()| fs::write(&path, bytes)).unwrap();
+    assert!(damage().iter().any(|rows| !rows.skipped.is_empty()), "a row is lost in silence");
+}
+
 /// The list lacks the second batch, as it does if the disk refused that write, or if it was cut short there.
 #[test]
 fn rot_among_waiting_rows_that_their_list_lacks_is_named() {

@@ -54,14 +54,11 @@ pub(in crate::gauge) fn append<'a>(
     }
     let bytes = messages.iter().map(records::encode_twice).collect::<io::Result<Vec<_>>>()?.concat();
     let list = records::encode(messages.iter().map(|(origin, samples)| (origin.key, samples.len())))?;
-    let append = || append_labelled(folder, &bytes);
+    let append = || append_labelled(folder, &bytes, &list);
     match append() {
-        Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append())?,
-        result => result?,
+        Err(error) if is_unreadable(&error) => set_aside(folder).and_then(|_| append()),
+        result => result,
     }
-    // They are kept by now, and an error would have them put aside twice.
-    records::append(&folder.join(LIST_FILE), &list).ok();
-    Ok(())
 }
 
 impl Unnumbered {
@@ -84,6 +81,9 @@ impl Unnumbered {
         // What is in a bad sector is not given up.
         if all.unread.is_empty() {
             all.damage.extend(missing(&list, seen));
+            // It may have listed rows that are gone.
+            let rot = records::damage(&list, LIST_FILE);
+            all.damage.extend((torn.is_empty() && !rot.is_empty()).then_some(rot));
         }
         Ok(all)
     }
@@ -121,8 +121,8 @@ impl Unnumbered {
     }
 }
 
-/// Adds to the file. A label stands until these bytes are synced, and is gone before their input lets go of them.
-fn append_labelled(folder: &Path, bytes: &[u8]) -> io::Result<()> {
+/// Adds to the file and its list. A label stands until both are synced, and is gone before their input lets go of them.
+fn append_labelled(folder: &Path, bytes: &[u8], list: &[u8]) -> io::Result<()> {
     let (path, sync) = (folder.join(FILE), || File::open(folder)?.sync_all());
     let start = fs::metadata(&path).map_or(0, |file| file.len() as usize);
     // A write that was cut short must not excuse what comes behind it.
@@ -137,6 +137,8 @@ fn append_labelled(folder: &Path, bytes: &[u8]) -> io::Result<()> {
     let is_labelled = File::create(&own).is_ok();
     sync().ok();
     records::append(&path, bytes)?;
+    // They are kept by now, so a list that is refused need not hold them up.
+    records::append(&folder.join(LIST_FILE), list).ok();
     if is_labelled { fs::remove_file(own).and_then(|()| sync()) } else { Ok(()) }
 }
 
