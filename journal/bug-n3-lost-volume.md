@@ -30,7 +30,7 @@ The turns are that reader's own addition. Their first form gave up any piece aft
 
 ## What it cost
 
-One more read of a piece, on the protocol's thread, for each that is mended.
+One more read of a piece, on the thread that mends, for each that is mended.
 
 ## What is left
 
