@@ -127,6 +127,9 @@ The bookmark now has that place too, and `a_named_pipe_that_was_emptied_goes_on_
 Real gauges were also run on a full tmpfs of 2 MiB. A spool with 200 rows of a pseudo-terminal in its annex logged each once after a copy of it had been started and killed, where `edfd33b8` logged none. So did one that was moved.
 An old spool with no spare waited, and logged its 300 readings and 100 new rows once when there was room, where `edfd33b8` ended with the error. Equal rows in a named pipe that lasted were each logged once through 60 kills.
 
+Another reader ran 240 random stories of a named pipe with no room: up to three stops, after each of which the pipe was kept or emptied, with up to 2,000 rows at a time that were alike or all different.
+Before the bookmark had the end of the copy, some with an emptied pipe lacked one row. With it, none lacks a row where the rows differ. Ten do where all are alike and another reader emptied the open pipe, which is left below. No story had more rows stored than written.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.

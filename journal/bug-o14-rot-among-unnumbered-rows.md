@@ -46,6 +46,8 @@ Rot still went unnamed if the disk had refused a write of `awaited`, or if that 
 A random search by another reader cut `unnumbered` at a record's end and garbled the end of `awaited`, and rows were lost without a word in 37 of 717 trials. The empty file now stands until the list is synced too, and damage to the list is named unless there is one.
 `rows_that_are_cut_off_are_named_though_rot_has_hit_their_list_unless_a_write_was_under_way` fails without that. Both files cut at a record's end, or removed, leave what an earlier moment left, which is [a lost spool](bug-o18-spool-cut-short.md#what-is-left).
 So it is with both harms in a spool that still has the empty file of a crash.
+That search had 6,000 pairs of faults in the two files: zeros, noise, a flipped bit, a cut, or none. The fourth reader's mend held in it, since with both files zeroed or garbled every loss was named. In all 70 losses were not, each with a file cut short.
+Run again on the present code, it had one, with both files cut.
 
 Two tests in `gauge_disks.rs` ran `backlog` as soon as `unnumbered` existed, and one failed before the file's first write. They now wait until `backlog` succeeds. A fourth reader found them as strict.
 Its refusal in that instant is true, since nothing has been kept. The same count is awaited under the same limit, a refusal that lasts still fails the test, and no assertion has changed.
