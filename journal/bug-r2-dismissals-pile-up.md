@@ -141,8 +141,6 @@ A longer wait for backing would make it rarer, and every cut link dearer. A cap 
 
 It also makes a bare quorum with a cut link wait out those 10 s: `known_issue_a_cut_link_in_a_bare_quorum_does_not_delay_a_deep_pile` takes 11 s.
 
-A node that was frozen through the outage catches up slowly with the pile, and we have not traced why. `known_issue_a_node_that_was_frozen_while_rounds_piled_up_catches_up_in_time` takes 7.9 s in its first seed, where `ad12451` took 15.2 s.
-
 Valleys of over 128 nodes do without backing, since each node would have to hear from a quorum. There a liar that keeps appealing still has a dismissal in each lane every 10 s. A signed backing, added up like any vote, would do for them, and was not built.
 Each liar also has nine rounds for a lost journal, once. So 333 liars that a quorum needs can still add thousands of rounds, which slow down as before. That was not run.
 
