@@ -78,7 +78,8 @@ impl Appeals {
     }
 
     /// Whether a node that is no accuser is to vote against a lane's author. It entered its last round at `entered_at`.
-    /// Should the argument above miss a case, it grants an appeal of its own in the end.
+    /// Should the argument above miss a case, or the appeals be lost, it grants one of its own. That wait does not grow, since
+    /// a storm would then leave it as long as the storm was.
     pub(crate) fn grant(
         &mut self,
         cx: &mut Context,
@@ -104,7 +105,7 @@ impl Appeals {
             return true;
         }
         let peers = appellants.filter(|&peer| !is_deep && peer != cx.me).map(|peer| (due_at(peer), peer));
-        let (at, node) = peers.fold((entered_at + doubled(HEARTBEAT, count(cx.me)), cx.me), Ord::min);
+        let (at, node) = peers.fold((entered_at + HEARTBEAT, cx.me), Ord::min);
         if !cx.is_due(at) {
             return false;
         }
