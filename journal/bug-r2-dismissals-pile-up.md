@@ -2,8 +2,8 @@
 
 Status: partly fixed.
 
-In a valley of up to 128, liars now bring the pile to about 100 rounds, and then add three each time that the outage doubles. After 25 minutes it had 122, and the valley resumed in 2.1 s, where it had 638 and took 6.8 s.
-In larger valleys each liar still adds about 25 rounds a minute. An attacker on the correct nodes' own links can still pile them up in any.
+A liar now adds about 25 rounds in each minute of an outage, where it added about 150. After five minutes the pile has 190 rounds and not 745. It still has no bound, and the valley can still take over 5 s to resume.
+A further rule, backing, did bound it in valleys of up to 128. It brought stalls that need no liar, and [was undone](#backing-was-tried-and-undone).
 
 ## How it showed
 
@@ -27,17 +27,21 @@ Our own attacks on that found four more things, which are mended too:
 - **The returning node found the pile's last certificates only by chance,** which once took 3 s. In a long pile it now asks for them as quickly as for the rest.
 - **The pile multiplied a period that the outage had lengthened,** to 1.5 s a round. It now adds to the period.
 
-That left a liar one appeal in each lane every 10 s. Its appeal looks just like that of a correct node which has echoed a losing candidate, so we had argued that a longer wait for the one is a longer stall for the other.
-But that holds only while a node can get into such a split with nobody else knowing. So **over 30 rounds past the limit, a node first backs an author, and echoes only once a quorum has.** Any split then has more than f correct witnesses,
-who have backed the loser or have restarted. Only they appeal, and it takes the appeals of more than f nodes. The liars' own are worth nothing there. Shallower piles are handled as before.
+Later attacks found two more:
+
+- **A node's own vote after 20 s doubled with each use.** That vote is the last resort when no appeal counts. After a storm of 900 s in which no appeal arrived, the valley was still stalled after 120 s. The wait no longer doubles,
+  and in seven seeds the valley resumed in 0.6 to 17.6 s. A liar gains nothing, since its appeal is granted sooner.
+- **A node that was frozen through the outage took 5 to 15 s to catch up.** A node probes quickly only while it holds a certificate of a round that it has not entered. A restarted node gets the highest in the answers to its greeting.
+  A frozen one greets nobody, so it entered the few rounds of each reply, took itself to be level, and went back to slow probes of random rounds. In a pile of 32 rounds or more, the reply to a probe now has a certificate of the highest round too.
+  With a trial of this, in nine seeds with about 126 rounds, the valley resumed in 2.0 to 2.8 s. Those runs still had backing, and the test's eight seeds pass without it.
 
 ## The test
 
 `a_liar_that_keeps_having_authors_dismissed_piles_up_no_rounds` was the expected failure, and has the same liar and assertion. Two more in `plots.rs` have a liar that also appeals, stands for every lane and claims a lost journal,
 and they time the resumption. Three in `piles.rs` cover single rules, and three planted bugs named `pile-…` take parts out.
 
-`a_liar_that_keeps_appealing_piles_up_no_rounds` was the second expected failure, and has kept its liar, seed and limit. In `liars_that_keep_appealing_add_no_rounds_to_a_deep_pile` the liars also play along with the backing.
-Four executions named `deep_in_a_pile_…` cover its single rules, with three planted bugs named `deep-pile-…`.
+`a_long_storm_in_which_no_appeal_arrives_leaves_no_long_stall` fails with the planted bug `pile-own-vote-doubles`. `a_node_that_was_frozen_while_rounds_piled_up_catches_up_in_time` was an expected failure, and has kept its seeds and limit.
+So have `a_long_storm_that_hides_an_election_for_long_stalls_no_deep_pile` and `a_cut_link_in_a_bare_quorum_does_not_delay_a_deep_pile`, which backing had broken.
 
 ## Attempts to break it
 
@@ -73,76 +77,50 @@ Without the cap that was 139 rounds, 2.4 MB and 3.5 s. So the cap brings this bu
 On three real processes of four, a firewall dropped one node's datagrams of over 400 bytes both ways for seven minutes, under load. A reading was saved 0.2 s after that ended.
 But rounds went on being sealed meanwhile, and the pile was only 27 rounds at the end, so that run says nothing of appeals at the limit.
 
-With backing, against liars that appeal, stand, back and claim lost journals, one seed each:
+## Backing was tried, and undone
 
-| Nodes, liars, loss | The outage | Rounds after two minutes | At the end | Resumes in |
-|---|--:|--:|--:|--:|
-| 4, 1, none | 25 minutes | 104 | 122 | 2.1 s |
-| 4, 1, 20% | 25 minutes | 103 | 121 | 2.2 s |
-| 7, 2, 20% | 7 minutes | 107 | 113 | 2.0 s |
-| 10, 3, 20% | 7 minutes | 110 | 116 | 2.6 s |
+A liar's appeal looks just like that of a correct node which has echoed a losing candidate. But that holds only while a node can get into such a split with nobody else knowing. So in `edfd33b8`, over 30 rounds past the limit, a node first told its peers
+that it *backed* an author, and echoed only once a quorum had. Any split then had more than f correct witnesses, and it took the appeals of more than f nodes. After 25 minutes the pile had 122 rounds. On four real processes it stood at 108 after 210 s.
 
-The storm of 900 s that broke the first version now leaves 117 rounds, and the valley resumes in 0.7 s.
+Backings are not signed or passed on, so one cut link stalled a bare quorum for good. Backing therefore became only a delay of 10 s. But a node that missed an election's tickets for that long split the echoes as the only witness,
+and the others waited for their own vote, which had doubled. With no liar, the stall could last as long as the outage had.
 
-`a_bare_quorum_resumes_after_a_storm_deep_in_a_pile` keeps tickets, vertices and backings from random nodes, cuts links and power, and then leaves just a quorum. Of 48 seeds on four to ten nodes, none stalled. One took 8.7 s to resume, which was not traced, and the rest 3.6 s at most.
+That stall and the liar's rounds cannot both be bounded by a rule on when to vote, for the other nodes see the same in both: one peer appeals, and no certificate comes. If they give way within some time, a liar has three rounds in each such time.
+So once the doubling was gone, backing only slowed the pile, to about 11 rounds a minute. We then ran both side by side, each with no doubling, as real machines on a network in memory:
 
-On four real processes, one was dead for 210 s, and a trial liar held back its votes as above, appealed and backed. The pile reached 87 rounds within 35 s, and stood at 108 for the last minute. Readings were saved again within 3 s of the dead node's start.
+| The case | Runs | With backing: rounds, and seconds to resume | Without |
+|---|--:|--:|--:|
+| One liar of four, 25 minutes | 3 | 347 to 352; 2.0 to 2.1 | 636 to 639; 2.0 to 2.1 |
+| Two liars of seven, 7 minutes, 20% loss | 1 | 155; 2.0 | 419; 2.0 |
+| Three liars of ten, 7 minutes, 20% loss | 4 | 157 to 159; 2.1 to 2.7 | 479 to 482; **2.1, 6.4, 10.2 and 12.9** |
+| A deep pile, then a bare quorum with one cut link | 6 | **10.7 to 25.8** | 1.5 to 1.8 |
+| The same after power cuts, and half the nodes hear no backing | 6 | **3.0 to 12.4**, over 5 in five | 0.5 to 7.9, over 5 in one |
+| A storm of gusts in a deep pile, then a bare quorum | 30 | 0.2 to 8.3, over 5 in one | 0.2 to 2.2 |
+| A storm of 900 s that hides an election | 6 | 1.2 to 2.1 | 0.9 to 1.8 |
 
-A second reader of the backing stalled a bare quorum of three in two ways, with real machines on a network in memory. Both are mended, and each has a planted bug.
+In the last row the pile had about reached the 30 rounds in every 90 that needed no backing. Elsewhere such a split waits for the vote after 20 s.
 
-- **An author gave one node a vertex that it could not justify, and the others a sound one.** That node backed nothing and asked for nothing, and no echo showed the difference. The liar kept its lane until the vote after 20 s, which doubles.
-  An accuser now shows the header that it holds. The liar then went after 6.6 s, where one that sends nothing goes after 7.1 s. The test is `an_author_that_gives_one_node_another_vertex_does_not_stall_a_deep_pile`.
-- **One link between two of the three was cut.** Votes find a way round that, and with no pile readings were saved at once. Backings do not, and the valley was still stalled after 300 s. The first mend let more than f backers do from 3 s before the vote after 20 s,
-  and it resumed in 18 s. The rule below has replaced that. The test is `a_cut_link_in_a_bare_quorum_does_not_stall_a_deep_pile_for_ever`.
+**We judged that the old bug is not the worse one.** Both only lengthen an outage of minutes by seconds, and neither touches safety. The old one takes liars that play this very attack for minutes, while too few correct nodes are up.
+The new one was at least as long, and takes no liar: a storm that lets votes through and no vertices, and then one cut link, or a peer with an older program. Backing also did nothing for valleys of over 128 nodes, and no longer gave a bound.
+To begin it deeper, where resuming is late anyway, would have kept both bugs and all its rules for the sake of a slower growth. So it is gone, and appeals are as in `ad12451`, but for the doubling.
 
-That reader found the changed tests as strict as before, and saw the first three planted bugs named `deep-pile-…` caught. No liar of the swarms appeals, so only the tests named here are known to reach a deep pile. The seed that took 8.7 s is still not traced.
-
-That mend left a stall for good, where a needed node heard no more than f backers. So a third reader made **backing only a delay**. A node that lacks nothing else echoes after 10 s, with any number of backers. And after 60 deep rounds come 30 that need no backing, in turn.
-
-The argument has two cases. If dismissals stop, each node's wait ends and it echoes what `ad12451` would. A dismissal that is still needed then comes by the vote after 20 s, which asks for nobody's appeal.
-If dismissals go on, each adds rounds, so the pile comes again and again to 30 rounds that are handled just as in `ad12451`. This assumes that a needed node hears some peer, and runs for the length of those waits without a restart.
-
-- `a_deep_pile_is_sealed_though_backings_stay_lost` is a random search. Its storms cut links, hide tickets, cut power to some nodes or all, and wipe a disk. Afterwards a link may stay cut, half the nodes hear no backing, and any liars appeal, stand, write two vertices and sign nothing.
-  In the seeds with a wiped disk all nodes stay, and in the others just a quorum. All 43 runs on four and seven nodes resumed, from piles of 104 to 218 rounds: 6 within 5 s, 28 in 10 to 15 s, and 9 in 21 to 33 s.
-  No run stalled, so none was compared with `ad12451`. Its program was not run in a mixed valley: lost backings stood in for it.
-- With the wait never ending, `nodes_that_hear_no_backing_do_not_stall_a_deep_pile` and the test of the cut link were still stalled after 600 s.
-- **A plain wait of 10 s was tried first.** A node that is cut off during an election takes itself for the winner of every lane, and so echoed its own vertices. After a storm of 900 s the valley then stalled for over 120 s.
-  The second half of the wait now begins only when a peer is heard. The valley resumes in 0.7 s, in `a_node_that_is_cut_off_in_an_election_does_not_split_a_deep_pile`.
-
-That reader planted by hand the bugs `deep-pile-accuser-shows-no-header`, `deep-pile-needs-every-link` in its new form, `deep-pile-always-needs-backing` and `deep-pile-waived-while-cut-off`. Each test failed as it should.
-
-A further reader set **liars alone** against the wait of 10 s, with real machines on a network in memory that lost nothing. While f correct nodes were away, the liars deepened the pile and appealed. They showed tickets up to 16 s late and to only some nodes,
-backed for only some, and wrote no vertex, one or two. Then they fell silent, and the absent nodes came back. Each correct node's echoes and readies were compared with its earlier ones. In no run was there a double vote, a fork or a long stall.
-
-| The absent nodes | Runs, on four or seven nodes | The outage | Rounds | Resumes in |
-|---|--:|--:|--:|--:|
-| start again | 34 | 3 to 43 minutes | 109 to 120 | 2.2 to 5.7 s |
-| start again, and the others lose power about every 25 s | 12, all on four | 4 to 6 minutes | 135 to 201 | 2.2 to 2.8 s |
-| were frozen and cut off, and go on | 20 | 4 to 6 minutes | 110 to 114 | 4.7 to 15.1 s |
-
-- Liars alone did not reach the rounds that need no backing. With restarts they did, and the pile grew by 10 to 20 rounds a minute.
-- **A node that goes on without a restart can take over 5 s to catch up with a pile.** In the slowest run it went through 108 rounds in about 14 s, and the seal followed at once. Why it is slower than a node that starts again was not traced. It is [left open](#what-is-left).
-- In six more runs only votes and certificates passed between the correct nodes for 45 s of an election, beside a liar. They resumed in 2.2 to 14.8 s, so these did not bring the long stall either.
+The tests of its single rules and their planted bugs went with it. The two tests of a bound against appealing liars are expected failures, with their assertions, liars and seeds, though those liars have nothing left to back.
 
 ## What it cost
 
-Backing is a further message within version 1. Deep in a pile, each echo waits for it, by up to 0.4 s and any loss. A node that does not know the message backs nobody, and nothing warns of that. A quorum that needs one, or that has a cut link,
-waits there for 10 s, once or a few times. No mixed valley was run.
+Backing's message is still read, and ignored. A node of `edfd33b8` gets none from later ones, so deep in a pile a quorum that needs it waits 10 s, once or a few times. No mixed valley was run.
+In a pile of 32 rounds or more, a reply to a probe can have one more certificate.
 
 The wire has a new message, within version 1. A node of `65501da` drops a datagram that holds one and sends none, so in a mixed valley a dismissal at the limit can take 20 s.
 If links are so bad that a correct node has to appeal again and again with no seal between, its appeals too are granted later, by up to 10 s. Any other accuser's appeal will do meanwhile.
 
 ## What is left
 
-**Backing has brought a stall of its own, which ends but can be long.** A node that hears its peers and none of an election's tickets for 10 s echoes its own vertices. If a bare quorum needs it, its appeal is the only one, and the others wait for their vote after 20 s.
-That has doubled with each such vote, so it can be about as far off as the outage was long. After a storm of 900 s the valley was still stalled after 120 s, where it resumed in 1.4 s with backing switched off.
-`known_issue_a_long_storm_that_hides_an_election_for_long_stalls_no_deep_pile` shows it. By the rules, one more node or a restart of the nodes ends it, which was not run.
-A longer wait for backing would make it rarer, and every cut link dearer. A cap on the doubling would bound it, and give liars a steady rate of rounds again. Neither was tried.
+A liar that keeps appealing has a dismissal in each lane every 10 s, in a valley of any size, since no rule here depends on the size. `known_issue_a_liar_that_keeps_appealing_piles_up_no_rounds` and
+`known_issue_liars_that_keep_appealing_add_no_rounds_to_a_deep_pile` show it. Each liar also has nine rounds for a lost journal, once. So 333 liars that a quorum needs can add thousands of rounds, which slow down as they pile up. That was not run.
+A backing that is signed and added up like any vote would need neither every link nor a time limit. It would be a third stage of voting, and was not built.
 
-It also makes a bare quorum with a cut link wait out those 10 s: `known_issue_a_cut_link_in_a_bare_quorum_does_not_delay_a_deep_pile` takes 11 s.
-
-Valleys of over 128 nodes do without backing, since each node would have to hear from a quorum. There a liar that keeps appealing still has a dismissal in each lane every 10 s. A signed backing, added up like any vote, would do for them, and was not built.
-Each liar also has nine rounds for a lost journal, once. So 333 liars that a quorum needs can still add thousands of rounds, which slow down as before. That was not run.
+After a long storm with no liar, a bare quorum can wait for timers that the storm has doubled, for its one accuser's next appeal, or with no appeal for 20 s. The tests of such storms took up to 7.8 s, and 17.6 s with all appeals lost.
 
 A liar that wins an election can fail that term, as any author can. It wins one in three, and a correct author then stays.
 

@@ -7,7 +7,6 @@
 //!
 //! So only an accuser votes by itself. It *appeals* to all, and they vote too. Liars can appeal without cause, so a peer's
 //! appeals are granted ever more seldom, down to a least rate, until a seal covers the rounds that they brought.
-//! That would still let a pile grow for ever, so [deep in one](super::backing) it takes the appeals of more than f nodes.
 
 use std::collections::BTreeMap;
 
@@ -59,35 +58,21 @@ impl Appeals {
         Ok(())
     }
 
-    /// This node's appeal against a lane's author. It counts here as it does at the peers.
-    pub(crate) fn appeal(&mut self, cx: &Context, dag: &Dag, lane: Lane) -> Message {
-        let term = dag.office(lane).term;
-        self.0.entry(lane).or_default().heard.insert(cx.me, term);
-        Message::Appeal(lane, term)
-    }
-
-    /// Tells the next few peers what this node has to say of a lane, if anything.
-    pub(crate) fn tell(&mut self, cx: &mut Context, lane: Lane, messages: &[Message]) {
+    /// Tells the next few peers that this node accuses a lane's author.
+    pub(crate) fn appeal(&mut self, cx: &mut Context, dag: &Dag, lane: Lane) {
         let (docket, nodes) = (self.0.entry(lane).or_default(), cx.params.nodes);
-        if !messages.is_empty() && cx.is_due(docket.appeal_at) {
+        if cx.is_due(docket.appeal_at) {
             let places = docket.cursor..docket.cursor + APPEAL_PEERS.min(nodes);
             (docket.cursor, docket.appeal_at) = (places.end % nodes, cx.after(APPEAL_PAUSE));
             let peers = places.map(|at| NodeId(((cx.me.index() + at) % nodes) as u16));
-            messages.iter().for_each(|message| cx.outbox.send_all(peers.clone(), message));
+            cx.outbox.send_all(peers, &Message::Appeal(lane, dag.office(lane).term));
         }
     }
 
     /// Whether a node that is no accuser is to vote against a lane's author. It entered its last round at `entered_at`.
     /// Should the argument above miss a case, or the appeals be lost, it grants one of its own. That wait does not grow, since
     /// a storm would then leave it as long as the storm was.
-    pub(crate) fn grant(
-        &mut self,
-        cx: &mut Context,
-        dag: &Dag,
-        lane: Lane,
-        is_deep: bool,
-        entered_at: Time,
-    ) -> bool {
+    pub(crate) fn grant(&mut self, cx: &mut Context, dag: &Dag, lane: Lane, entered_at: Time) -> bool {
         let (docket, term) = (self.0.entry(lane).or_default(), dag.office(lane).term);
         if docket.granted == Some(term) {
             return true;
@@ -100,11 +85,8 @@ impl Appeals {
                 .get(&peer)
                 .map_or(Time::ZERO, |it| it.at + doubled(APPEAL_SPACING, it.count).min(APPEAL_SPACING_MAX))
         };
-        let appellants = docket.heard.iter().filter(|&(_, &heard)| heard == term).map(|(&peer, _)| peer);
-        if is_deep && appellants.clone().count() > cx.params.faults() {
-            return true;
-        }
-        let peers = appellants.filter(|&peer| !is_deep && peer != cx.me).map(|peer| (due_at(peer), peer));
+        let peers =
+            docket.heard.iter().filter(|&(_, &heard)| heard == term).map(|(&peer, _)| (due_at(peer), peer));
         let (at, node) = peers.fold((entered_at + HEARTBEAT, cx.me), Ord::min);
         if !cx.is_due(at) {
             return false;

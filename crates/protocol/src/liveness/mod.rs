@@ -2,7 +2,6 @@
 //! time and nothing else, since every vote still has to pass [`crate::safety`].
 
 pub(crate) mod appeals;
-pub(crate) mod backing;
 pub(crate) mod ballot;
 pub(crate) mod blame;
 pub(crate) mod demand;
