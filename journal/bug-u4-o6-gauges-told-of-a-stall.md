@@ -73,7 +73,7 @@ A third reader looked for a livelock there, and found none while the processor h
 In the first four rows the nodes reached a limit and closed hundreds or thousands of honest connections. All readings were saved, and the p99 then fell to under 0.2 s. A node keeps the entries of a connection that it closes.
 The last two shared three full cores with their gauges and with other work, and failed with or without the limits, which points to a lack of processor, as in [T12](bug-t12-too-few-cores.md).
 With a reading every 20 s, the rate of the 1,600, they had not drained within 48 s either, and each node still closed about 450 connections a second. So the load that lasts is the gauges' retries. All gauges ran on one thread, which may itself have been the limit.
-Closing also slows the recovery, since gauges connect again at once. Whether 4,000 such gauges recover promptly on enough cores is still not measured, and no test shows this case.
+Closing also slows the recovery, since gauges connect again at once. [T18](bug-t18-retries-after-a-stall.md) has later runs on idle cores, and the test.
 
 **A third reader tried stalls that outlast the panel's 10 s,** with 300 betrayed gauges for each of 13 lengths from 1.8 to 60 s. After stalls of 11 s and more none was late, since by then the wider hedges have given a correct node the reading.
 After 2.2, 2.5 and 3.2 s one gauge was late each time, and after 10.2 s three were, with 3.6 s at worst.

@@ -314,6 +314,16 @@ fn known_issue_a_surge_on_slow_processors_is_timely() {
     assert_timely_with(&shipped("known-issues/surge"), &options, OFTEN);
 }
 
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_nodes_that_carry_a_load_recover_from_a_stall_under_it() {
+    let (stalled, options) =
+        (shipped("known-issues/slow-recovery"), Options { cpu_factor: 44.0, ..Options::default() });
+    let calm = simulate(&Scenario { events: Vec::new(), ..stalled.clone() }, &options).report;
+    assert!(calm.passed, "the load alone is too much: {calm}");
+    assert_timely_with(&stalled, &options, OFTEN);
+}
+
 /// The cheapest seeds come first. The first misses narrowly, and the others by far.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
