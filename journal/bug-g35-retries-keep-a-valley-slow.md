@@ -115,7 +115,12 @@ That reader also checked the firmware's tests against `ad12451`. The five that w
 
 A further reader put the liars at other places in the list, in a row and scattered, among 4, 7 and 16 nodes. Each of 96 runs had 200 readings with seals of 1 s, and half began with a slow spell. Every reading was saved.
 Liars that creep, leave the receipt to a correct node or only make excuses made at most 5 late. Five that take turns among 16 made 18 late in their worst run, 16 of them in its second half, and a reading waited 8.8 s at worst.
-That is more than the two for each liar that the test allows at the head of the list. It was not traced, so it is not known whether they can keep it up.
+That is more than the two for each liar that the test allows at the head of the list.
+
+**They can keep it up.** Over 600 readings of that run they made 33 late. The gauge forgot no suspect, but it took 575 s to suspect all five, since a liar is not blamed for a reading that a suspect had first. The waits of over 4 s all came by then.
+After that no liar was excused, and 14 of the last 360 readings were still late, with up to 3.9 s. By reading, seals take longer than the 0.6 s that a node is given, so the gauge goes round its list and comes to the five in a row. Correct nodes refuse the hedges that would pass them.
+
+Two mends were tried on that run. With no excuses at all, 6 readings were late, with 3.6 s at worst. With hedges that are not marked as spare, none was. But each takes out a part of this fix, and gives a slow valley more work.
 
 ## What it cost
 
@@ -123,6 +128,9 @@ The gauge takes 4,904 bytes, where it took 4,504, so C code must be built again 
 Where seals take over 1.5 s, a reading takes a third to a half more bytes on its link, for the hedges that are refused. If a gauge's node begins to censor in such a valley, one reading waits about two and a half times as long as the others.
 
 ## What is left
+
+**What follows came with this fix, which is kept because the old bug was worse.** That needed no liar: a pause of 3 s left all 1,000 radio gauges of a busy valley with a p99 of 10 s or more, for as long as the run lasted.
+This needs both liars and a log that lags by over 0.9 s. It makes some of a gauge's readings late, and ends when the log is quick again. Neither loses a reading.
 
 Where correct nodes take 1.4 to 1.7 s for a seal, they make readings late now and then too. The gauge then forgets its suspects, and liars are excused again.
 One liar among four made 11 readings of 60 late there, with 7.7 s at worst, and five among 16 made 31. With no excuses at all that was none and 12, but then every node works on each reading of a slow valley.
