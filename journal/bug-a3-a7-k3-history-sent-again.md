@@ -231,8 +231,9 @@ If it ends before that, within 5 s or at its very last bookmark, the next start 
 
 Sixty real followers on four nodes then started on a file that was due to be shortened. Each of their 23 calls on it failed in turn, or was half done when the process was killed. Before this mend, five found the file damaged at their next start, each after one failed read.
 With it none did. Both times, all wrote documents for the same indices as a follower that was left alone.
+A second reader of that mend added a test of a real follower whose file is zeroed while it runs, `a_follower_writes_again_the_readings_that_a_shortening_…`. It fails if the follower's loop ignores the loss.
 
-That reader also ran each test of the archive's file with its fix taken out, and each failed: with the file read whole at a start, shortened by way of a copy, encoded on the loop, bounded for each rule alone, or left as it is at a failed read. All but the copy are planted bugs in `mutants/gates.toml`.
+The seventh reader also ran each test of the archive's file with its fix taken out, and each failed: with the file read whole at a start, shortened by way of a copy, encoded on the loop, bounded for each rule alone, or left as it is at a failed read. All but the copy are planted bugs in `mutants/gates.toml`.
 
 ## What it cost
 

@@ -84,6 +84,32 @@ fn a_restarted_follower_still_knows_each_reading_and_says_so_if_it_does_not() {
     site.spawn(follow).wait_for("gate.readings is missing or damaged");
 }
 
+/// To a shortening, zeros are like a chunk that it cannot read.
+#[test]
+fn a_follower_writes_again_the_readings_that_a_shortening_of_their_file_has_lost() {
+    let site = Site::start();
+    site.write("high.toml", "sender = 'a@b'\n[[rule]]\nname = 'high'\nkind = 'level'\nabove = 3");
+    let follow = "follow --rules high.toml --alerts alerts --bookmark gate --json --from 0";
+    let log = |rows| site.run(&format!("{GAUGE} --columns time,level"), rows);
+    let length = || fs::metadata(site.path("gate.readings")).map_or(0, |file| file.len());
+    log("1700000000,1\n");
+    let mut follower = site.spawn(follow);
+    follower.indices_up_to(0);
+    follower.stop();
+
+    let mut follower = site.spawn(follow);
+    follower.wait_for("fresh:");
+    fs::write(site.path("gate.readings"), vec![0; 1 << 17]).unwrap();
+    log("1700000060,1\n");
+    follower.indices_up_to(1);
+    eventually(|| "the file to be shortened".into(), || (length() < 1 << 17).then_some(()));
+    follower.stop();
+
+    let mut follower = site.spawn(follow);
+    follower.wait_for("fresh:");
+    assert!(!follower.has_said("damaged"), "{:#?}", follower.lines());
+}
+
 #[test]
 fn a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_verified() {
     let site = Site::start();
