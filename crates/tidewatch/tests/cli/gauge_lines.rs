@@ -286,8 +286,8 @@ fn a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_bookmark() {
     assert_eq!(logged(&site, 2), counted(2));
 }
 
-/// Row 1 is logged, and row 2 is left in the reserve. Returns the exit code of a start at which so many reads of that fail.
-fn fail_to_read_the_reserve(site: &Site, failures: u32) -> Option<i32> {
+/// Row 1 is logged, and row 2 is left in the reserve.
+fn leave_a_row_in_the_reserve(site: &Site) {
     let (pipe, mut logger) = io::pipe().expect("a pipe");
     let mut gauge = gauge_on(site, &pipe);
     feed(&mut logger, "1\n");
@@ -297,6 +297,11 @@ fn fail_to_read_the_reserve(site: &Site, failures: u32) -> Option<i32> {
     logger.write_all(b"2\n").expect("the pipe is open");
     assert_eq!(gauge.exit_code(), Some(1));
     fs::rename(site.path("messages"), site.path("spool/messages")).expect("they were moved");
+}
+
+/// The same. Returns the exit code of a start at which so many reads of the reserve fail.
+fn fail_to_read_the_reserve(site: &Site, failures: u32) -> Option<i32> {
+    leave_a_row_in_the_reserve(site);
     let ended = io::pipe().expect("a pipe").0;
     Program::spawn_on(&mut gauge_with_failing_reads(site, "spool/reserve", failures), ended).exit_code()
 }
@@ -312,11 +317,27 @@ fn a_read_that_fails_for_a_moment_at_a_start_costs_no_row_of_the_reserve() {
 fn a_reserve_that_cannot_be_read_is_kept_and_gives_its_rows_once_it_is_put_back() {
     let site = Site::start();
     assert_eq!(fail_to_read_the_reserve(&site, u32::MAX), Some(1));
-    let mut paths = fs::read_dir(site.path("spool")).unwrap().map(|file| file.unwrap().path());
+    put_the_reserve_back(&site);
+}
+
+fn put_the_reserve_back(site: &Site) {
+    let mut paths = fs::read_dir(site.path("spool")).expect("a spool").flatten().map(|file| file.path());
     let kept = paths.find(|path| path.to_string_lossy().contains("reserve-unread-"));
-    fs::rename(kept.expect("the unread rows are wiped"), site.path("spool/reserve")).unwrap();
+    fs::rename(kept.expect("the unread rows are wiped"), site.path("spool/reserve")).expect("it is there");
     site.run(GAUGE, "3\n");
-    assert_eq!(logged(&site, 3), counted(3));
+    assert_eq!(logged(site, 3), counted(3));
+}
+
+/// That note may be unreadable too, lag behind, or be missing from an earlier version's spool.
+#[test]
+fn a_reserve_that_cannot_be_read_is_named_and_kept_though_no_note_has_its_length() {
+    let site = Site::start();
+    leave_a_row_in_the_reserve(&site);
+    fs::remove_file(site.path("spool/reserve-length")).unwrap();
+    let mut failing = gauge_with_failing_reads(&site, "spool/reserve", u32::MAX);
+    let mut gauge = Program::spawn_on(&mut failing, io::pipe().unwrap().0);
+    assert_eq!(gauge.exit_code(), Some(1), "rows are passed over in silence");
+    put_the_reserve_back(&site);
 }
 
 #[test]

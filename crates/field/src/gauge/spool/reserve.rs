@@ -112,7 +112,7 @@ impl Reserve {
         // What the disk has taken of the annex may end within a record, which is whole there.
         let whole =
             own.iter().rposition(|&byte| byte == b'\n').filter(|_| is_annex_used).unwrap_or(own.len());
-        let whole = whole.max(Length::read(folder).min(own.len()));
+        let whole = if is_read { whole.max(Length::read(folder).min(own.len())) } else { own.len() };
         let whole = if Length::is_wiping(folder) { 0 } else { whole };
         let damage = Some(records::damage(&own[..whole], FILE)).filter(|rows| !rows.is_empty());
         let has_unread = !is_read && damage.is_some();
@@ -217,8 +217,9 @@ impl Reserve {
             }
             self.length.clear(None)?;
             let file = open(&self.path)?;
+            let zeros = vec![0; self.used_bytes.min(file.metadata()?.len()) as usize];
             // If zeros cannot be written, the room goes with the rows, and is taken again.
-            file.write_all_at(&vec![0; self.used_bytes as usize], 0).or_else(|_| file.set_len(0))?;
+            file.write_all_at(&zeros, 0).or_else(|_| file.set_len(0))?;
             // What it has taken beyond that is needed by readings.
             if file.metadata()?.len() > BYTES_MAX {
                 file.set_len(BYTES_MAX)?;
@@ -251,7 +252,19 @@ fn read(folder: &Path) -> io::Result<([Vec<u8>; 2], bool)> {
     own.truncate(own.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
     // Zeros stand for the records that are gone, and are named as any damage is.
     own.resize(own.len().max(Length::read(folder)), 0);
+    if !is_read {
+        own.resize(latest_end(&File::open(&path)?, own.len())?, 0);
+    }
     Ok(([own, Annex::of(folder, FILE).and_then(|annex| annex.read()).unwrap_or_default()], is_read))
+}
+
+/// How far records that reach `end` may go on unread. Their note may lag or be lost, so it takes a zero to show their end.
+fn latest_end(file: &File, mut end: usize) -> io::Result<usize> {
+    let (length, mut byte) = (file.metadata()?.len() as usize, [0]);
+    while end < length && (file.read_exact_at(&mut byte, end as u64).is_err() || byte != [0]) {
+        end = (end + 1).next_multiple_of(PAGE_BYTES).min(length);
+    }
+    Ok(end)
 }
 
 /// Each message once, as its last record has it. A later copy of what a pipe holds may be longer.
