@@ -1,6 +1,6 @@
 # U2, O5. A slow spell outlived itself in the timers and the sending rate
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -36,3 +36,7 @@ So no valley was found that still needs it. It stays, since such a spell can sti
 ## What it cost
 
 Up to two more surveys a second, while replies keep turning quicker.
+
+## What is left
+
+A spell that nodes see for less than 4 s can still leave their rates low. That is [O19](bug-o19-short-slow-spell.md).

@@ -250,6 +250,13 @@ fn known_issue_an_author_of_a_large_valley_that_dies_as_a_storm_ends_is_replaced
 }
 
 #[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links() {
+    // About one seed in 25 misses.
+    assert_timely("thaw", 511);
+}
+
+#[test]
 fn an_author_that_dies_as_a_storm_ends_is_replaced_in_time() {
     assert_timely_with(&shipped("end-of-a-storm"), &Options::default(), SOMETIMES);
 }
