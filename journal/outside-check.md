@@ -527,17 +527,94 @@ They point to T12, since the new program is no slower than the old when both are
 That fits [O11](bug-o11-file-logged-twice.md) in the earlier program's own bookmark, though the trial does not keep the bookmark as the cut left it. As a control, the same seed passed with the new program at every start.
 [The known issues](../README.md#known-issues) have that case, and advise a `sync` once the earlier version has ended.
 
-## What it still lacks
-
-- Liars among the nodes' votes, other than twins: so no pile of rounds (K5, R2), and no forgery or false history that is offered to a peer.
-- Serial ports and really full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks at gauges and followers, and clocks that run fast or slow.
-- Hostile crowds (N5, N9 to N11), and a backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`, which was not repeated.
-- P22, P23 at its own size, P94 to P96, and any run above 49 nodes since the fixes began.
-
 ## Four more runs, on idle cores
 
 These had the release build of `7465c70`, each on 10 to 12 cores of its own. The runs above that failed on full cores still stand as failed.
 `rest` on 7 nodes and `control` on 13 passed with seed 101, and `known` on 7 with seed 103. `audit/run -power` with seed 101 kept every promise of time, with a p99 of 66 ms, but **failed `tells-once`** in one case of 341.
 
 That was the audit's fault. It tells requests apart by their node and their start. Two began in the same microsecond at one node, with the same entry, and each rightly got its own receipt, so the audit saw one proof twice.
-Such requests now wait for a microsecond of their own. The check itself is unchanged, and the long audit has not been run since.
+Such requests now wait for a microsecond of their own. The check itself is unchanged. That mend is `edfd33b8`. A second reader, who had not written it, checked it against the record, and found the audit wrong and the change as strict.
+`TestNoTwoStreamedRequestsShareAStart`, in `audit/clients`, tests it, and CI now runs all of the audit's tests. With the mend undone it failed in eight runs of eight, with 63 to 149 shared starts in 8,000. On a single core it would show nothing.
+
+One real run of `survivors` on 100 nodes at that code passed, with a p99 of 519 ms.
+
+## At `edfd33b8` and after
+
+A seventh person, who wrote none of the node, repeated the whole check on a release build of `edfd33b8`, with seed 111 and the checks as they then were. Each run was made once.
+**22 of 25 runs of plans passed. None lost a saved reading, forked a log, logged a forgery or gave a wrong answer.** `beyond` failed as it is meant to, one failure was the check's own, and one is a new miss of time.
+Four valleys and a trial at a time shared eight cores with the tracing of earlier failures, and those cores were mostly under 15% idle.
+
+| | `-plan` | Nodes | Verdict | Cause |
+|--:|---|--:|---|---|
+| 256 | `ailing -gauges 150` | 4 | passed |  |
+| 257 | `liars -gauges 40` | 4 | passed |  |
+| 258 | `upgrade -gauges 40 -earlier edfd33b8` | 4 | passed |  |
+| 259 | `known -gauges 200` | 7 | passed |  |
+| 260 | `field -gauges 40` | 4 | passed |  |
+| 261 | `upgrade -gauges 40 -earlier 01c2cc0` | 4 | passed |  |
+| 262 | `chaos -gauges 100 -wire` | 7 | broke resumes, timely | **[O19](bug-o19-short-slow-spell.md),** which is new. After a spell of slow links, a bare quorum took 7.1 s to resume. The cores were 1% idle, but the simulator shows such a miss with cores to spare |
+| 263 | `lull -slow` | 7 | passed |  |
+| 264 | `twins -gauges 150` | 13 | broke coap-in-time | The check's fault, as in runs 225, 232 and 238. One `/l` took 1,130 ms of 1,100 under 20% loss. The check that is mended below passes this record |
+| 265 | `wayout -gauges 60` | 7 | passed |  |
+| 266 | `upgrade -gauges 40 -earlier ad12451` | 4 | passed |  |
+| 267 | `behind` | 4 | passed |  |
+| 268 | `disks -gauges 100 -slow` | 7 | passed |  |
+| 269 | `dry -wire` | 4 | passed |  |
+| 270 | `upgrade -gauges 40 -earlier 65501da` | 4 | passed |  |
+| 271 | `far -gauges 100` | 7 | passed |  |
+| 272 | `handover -gauges 100` | 13 | passed |  |
+| 273 | `mistakes` | 4 | passed |  |
+| 274 | `relapse` | 4 | passed |  |
+| 275 | `jitter` | 4 | passed |  |
+| 276 | `hung -gauges 150` | 4 | passed |  |
+| 277 | `control` | 13 | passed | The twins forked the log, and were caught |
+| 278 | `beyond -gauges 100` | 4 | broke drains, gauge-keeps, reaches-all, stays-up, true-tools | As it always does, and nothing else |
+| 279 | `rest` | 7 | passed | Alone on the cores |
+| 280 | `known` | 49 | passed | Alone on the cores |
+
+**`audit/run -power -seed 111` passed 27 of 27,** alone on the eight cores, with 523,874 entries in the log and a p99 of 106 ms. It resumed within 2.6 s each time, and its largest backlog, of 46,387 readings, took 5.5 s.
+So the misses of run 242 and of the audit at `d8c898a` did not come back with cores to spare. **All ten trials passed,** with seed 111 and `EARLIER` = `edfd33b8`.
+
+### The rows that `spools.py` doubled
+
+**The cause is `ad12451`'s own bookmark, which is [O18](bug-o18-spool-cut-short.md#what-is-left).** One of the two stories of seed 102 was run on 60 gauges in each of four ways, with the bookmark read before and after the power cut.
+In it, the first program is killed as it notes the last row of a file, the power is cut, and the second program goes on. The doubled gauges' bookmarks that were read had a new first sector and an old second one.
+
+| First program | Then | Second program | Gauges with a doubled row |
+|---|---|---|--:|
+| `ad12451` | a power cut | `edfd33b8` | 6 |
+| `ad12451` | a power cut | `ad12451` | 6 |
+| `ad12451` | `sync`, and a power cut | `edfd33b8` | 0 |
+| `edfd33b8`, killed a little later in each gauge | a power cut | `edfd33b8` | 0 |
+
+### Three checks that were wrong
+
+Each has planted breaches in `health_test.go` or `upgrade_test.go`. The runs that they failed still stand as failed in the tables.
+
+| Check | Why it was wrong | It is |
+|---|---|---|
+| `coap-in-time` at `/l` | It gave a poll no time for lost hellos. At 20% loss, 36% of round trips fail, and a silent peer is asked again every 100 ms. In run 232's stage with loss and a bare quorum, 211, 94, 29, 11, 6 and 2 of 293 polled requests took over 100, 200 and so on to 600 ms, which is about that ratio. So a sound node had to fail now and then. [The API](../docs/api.md#where-the-log-ends) allows 3 s | With no loss, as before. Under loss, one request in twenty, or three in all, may take as long as one poll in a million needs: 1.5 to 1.7 s more at 20%, and never over the API's 3 s. The rest keep the old limit. The records of runs 225, 232, 238 and 264 pass, each with one such request among 73 to 462 |
+| `old-receipts` in `ailing` | It timed receipts while no quorum could read. In run 248 two disks of four hung in reads, and a third had rotted. Every request that took a second had gone to one of two nodes, and the sound node answered all 77 of its own at once. The clients draw nodes blindly, so no node could have made their p99 | Where reads hang and more than f disks ail, the 3 s start at the first new seal after that stage, as they do in the audit's `recovers`. Everywhere else, as before. Run 248's record passes |
+| `true-tools` in `upgrade` | It wanted `verify` to pass any document, also a false alert of the earlier follower, which P80 forbids | An earlier follower's alert on a rule that never held must now get 1 or 3, and 0 is a breach. Only if that follower raised such an alert may its other documents on the loggers get 3, as [the documents](../docs/alerts.md#checking-an-alert) say. All others need 0, as before. Run 216's record passes |
+
+For the last, a scratch copy ran `upgrade` from `01c2cc0` with seed 66, and gave `verify` every document. The five false alerts on rules that never held got 1 or 3. Seven others of the earlier follower, all on loggers that had sent history again, got 3, and the rest 0.
+
+### The four promises that had no verdict
+
+These are of `edfd33b8`, but for the demo. The drills and the simulator are the project's own tools, so they are weaker evidence than the checks above.
+
+- **P22.** `valley` ran on 130 real nodes with 400 gauges, on eight cores: 15% loss, and a quarter killed. It passed, with a p99 of 613 ms, no stall over 0.8 s, and 36 MB a node at most.
+  `churn` at that size saved all 34,800 readings with no stall over 1.2 s, but **failed its own limit of 1 s, with a p99 of 1,244 ms.** That is within the promised 3 s, and the limit was set for 1,000 nodes. `01c2cc0` took 3,266 ms in the same drill.
+  In the simulator, `valley` ran on 1,000 nodes with 4,000 gauges, cut to 24 s with the kill at 6 s. It passed, with a p99 of 512 ms, no stall over 0.4 s, and 430 kB/s a node.
+- **P94.** The plans kill, pause and cut off whichever nodes are authors, and the valley goes on. Among 1,000 simulated nodes each sent 90 votes a second, so votes go to samples and not to all. That each node orders the DAG alone cannot be seen from outside.
+  By [the protocol](../docs/protocol.md), readies are not sent while all goes well, and the samples come from a public shuffle.
+- **P95.** The quorum's arithmetic was checked for every n up to 1,000. The two calculated columns of [the odds](../docs/protocol.md#the-odds-of-sampling) were worked out anew from the page's own sample sizes, for 40 nodes and more, and agree.
+  The command in [`experiments/`](../experiments/README.md#the-odds-of-tidewatchs-own-samples) printed every figure of that table again. [The research](research.md) is written down, and its sources were not read again.
+- **P96.** The figures in the README's two tables of waits, and its 417 kB and 57 ms, match the stored reports of the drills on 1,000 nodes. Those are of older code, and one machine cannot repeat them. The shim ran under 130 real processes above, and at `d8c11eed` the README's `demo` started its valley and saved readings.
+
+## What it still lacks
+
+- Liars among the nodes' votes, other than twins: so no pile of rounds (K5, R2), and no forgery or false history that is offered to a peer.
+- Serial ports and really full disks at the gauge; a follower on a thin link or with a full disk; wrong clocks at gauges and followers, and clocks that run fast or slow.
+- Hostile crowds (N5, N9 to N11), and a backlog on thin links (T8). T4 shows only if `behind` is given `-gauges 1300`, which was not repeated.
+- P22 on 1,000 real nodes, P23 at its own size, and any plan above 49 nodes since the fixes began.
