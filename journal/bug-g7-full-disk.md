@@ -130,6 +130,10 @@ An old spool with no spare waited, and logged its 300 readings and 100 new rows 
 Another reader ran 240 random stories of a named pipe with no room: up to three stops, after each of which the pipe was kept or emptied, with up to 2,000 rows at a time that were alike or all different.
 Before the bookmark had the end of the copy, some with an emptied pipe lacked one row. With it, none lacks a row where the rows differ. Ten do where all are alike and another reader emptied the open pipe, which is left below. No story had more rows stored than written.
 
+A second reader broke the annex that is left in place. A real gauge's spool, with three rows in its annex, was copied to another folder, logged them there, and was copied back over the original, which keeps the lock's inode. It then logged them again, where `edfd33b8` did not.
+A spool now has an empty file `fetched-…`, named after each annex that it has copied and that annex's bytes. If its own annex is that very one, unchanged, a start removes it. One that has changed is kept, so nothing is removed that the spool never had.
+`a_spool_that_is_copied_back_over_its_original_has_the_rows_of_its_annex_once` fails without that, and the real gauges then logged each row once.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.

@@ -13,6 +13,8 @@ use rustix::fs::OFlags;
 use rustix::process::geteuid;
 use tidewatch_proof::{Hash, SensorId};
 
+use crate::gauge::source::digest;
+
 const FOLDER: &str = "/dev/shm";
 /// The files of the spool that can have one.
 const FILES: [&str; 3] = ["reserve", "input", super::skipped::OVERFLOW_FILE];
@@ -34,22 +36,32 @@ impl Annex {
     ///
     /// A copy of a spool looks the same, so the last lock's annex is left in place. The empty file is removed before
     /// anything is used, so a kill can only have the same bytes fetched again.
+    ///
+    /// The spool may be copied back over the last one, and have that lock again. So another empty file is named after
+    /// the bytes that were fetched, and an annex that still has those very bytes is then removed.
     pub(super) fn follow(spool: &Path, network: Hash, sensor: SensorId) -> io::Result<()> {
         let lock = fs::metadata(spool.join(super::LOCK))?;
         let own = name(&lock)?;
         let prefix = format!("annex-{}-{sensor}-", hex::encode(&network[..8]));
+        let (annex, mut fetched) =
+            (|name: &str, file| Self { path: path(name, file), owner: lock.uid() }, Vec::new());
+        for old in FILES.map(|file| annex(&own, file)) {
+            old.read()
+                .and_then(|bytes| fs::remove_file(spool.join(old.fetched_name(&bytes))))
+                .and_then(|()| old.remove())
+                .ok();
+        }
         for label in fs::read_dir(spool)?.collect::<io::Result<Vec<_>>>()? {
             let name = label.file_name().to_string_lossy().into_owned();
             if let Some(last) = name.strip_prefix(&prefix).filter(|last| *last != own) {
-                for file in FILES {
-                    let [to, from] =
-                        [&own, last].map(|name| Self { path: path(name, file), owner: lock.uid() });
-                    to.fetch(&from, file).ok();
-                }
+                fetched
+                    .extend(FILES.iter().flat_map(|file| annex(&own, file).fetch(&annex(last, file), file)));
                 fs::remove_file(label.path())?;
             }
         }
-        File::create(spool.join(prefix + &own)).map(drop)
+        // First, since the rows can afterwards be found by that name alone.
+        File::create(spool.join(prefix + &own))?;
+        fetched.iter().try_for_each(|name| File::create(spool.join(name)).map(drop))
     }
 
     pub(in crate::gauge) fn read(&self) -> io::Result<Vec<u8>> {
@@ -77,14 +89,20 @@ impl Annex {
         }
     }
 
-    fn fetch(&self, from: &Self, file: &str) -> io::Result<()> {
+    /// Gives the name of the file that is to tell of it.
+    fn fetch(&self, from: &Self, file: &str) -> io::Result<String> {
         let (bytes, own) = (from.read()?, self.read().unwrap_or_default());
         // A reserve knows its records by their keys, so one that it has twice counts once.
         match if file == "reserve" { self.append(&bytes) } else { self.overwrite(&bytes) } {
             // Shared memory has no room for a second copy.
-            Err(_) if bytes.starts_with(&own) => fs::rename(&from.path, &self.path),
-            result => result,
+            Err(_) if bytes.starts_with(&own) => fs::rename(&from.path, &self.path)?,
+            result => result?,
         }
+        Ok(from.fetched_name(&bytes))
+    }
+
+    fn fetched_name(&self, bytes: &[u8]) -> String {
+        format!("fetched-{:016x}", digest(&[self.path.as_os_str().as_encoded_bytes(), bytes]))
     }
 
     fn open(&self, options: &mut fs::OpenOptions) -> io::Result<File> {

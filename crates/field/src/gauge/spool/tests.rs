@@ -402,6 +402,25 @@ fn a_spool_that_is_moved_gets_its_annex_once_though_a_kill_cut_that_short() {
 }
 
 #[test]
+fn a_spool_that_is_copied_back_over_its_original_has_the_rows_of_its_annex_once() {
+    for (is_stored, has_gone_on) in [(true, false), (false, false), (false, true)] {
+        let [folder, moved] = spool_and_copy();
+        drop(open(&moved));
+        let mut keys = if is_stored { start_and_store(&moved) } else { Vec::new() };
+        if has_gone_on {
+            let origin = Origin { key: Key::Lines(3), digest: 0, is_repeat: false };
+            Reserve::open(folder.path()).unwrap().0.put_in_annex(origin, &Default::default()).unwrap();
+        }
+        for file in fs::read_dir(&moved).unwrap().flatten() {
+            fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+        }
+        keys.extend([start_and_store(&folder), start_and_store(&folder)].concat());
+        Annex::of(moved.path(), "reserve").unwrap().remove().unwrap();
+        assert_eq!(keys, Vec::from_iter((1..=2 + u64::from(has_gone_on)).map(Key::Lines)));
+    }
+}
+
+#[test]
 #[should_panic(expected = "both spools would log them")]
 fn known_issue_rows_without_numbers_are_logged_once_though_a_spool_and_its_copy_both_go_on() {
     let [folder, copy] = spool_and_copy();
