@@ -25,6 +25,7 @@ If 50,000 entries or fewer are left at a start, it reads those first, for 5 s at
 The entries that are read again give no documents, but for those that put right which alerts stand. For each subject, the new memory's last document goes out if it is an alert other than the one that stood, or an all-clear that is later than that one.
 So after the loss of the archive nothing goes out, since the rules are the same. If an earlier version gave an all-clear that these rules withhold, their alert goes out again, under its identifier, since the next flood would otherwise have none.
 An alert that stands and that these rules never raised gets a notice. The bookmark keeps it, and it gets its all-clear at the next reading at which these rules could give one: a new reading that is down for the hold, with too few other gauges in doubt to agree.
+A gauge counts as down for that only while the gate trusts its times, so one whose clock stays wrong keeps the alert standing.
 If they raise an alert of that subject first, that one's all-clear is the only one that follows. To cancel it at once was weighed and not built: these rules may say `unknown` just then, and a receiver would take that for an all-clear.
 
 **`verify` also asks whether a document is true of its reading,** if no version's rules give it and a gauge of its rule has had a time that stood still or went back. That covers the old memory's documents while the log is read again,
@@ -84,6 +85,10 @@ A first form, in which an agreement had to rest on the readings that the present
 
 `restarts.py` then passed with an upgrade from `edfd33b8` (seed 33) and from `ad12451` (seed 35). From `65501da` (seed 33) it failed, since `verify` refuses an alert that the old program wrote long before the upgrade. The `verify` of `edfd33b8` refuses it too, and it was not traced.
 That follower gave notice of three alerts that the present rules do not raise. It wrote two all-clears that no other follower has, for the rules of two of them, and `verify` called both `UNVERIFIED`. The third was not traced.
+
+**A second reader broke that late all-clear: it could come in a flood.** The present rules raise no alert for two tips that look alike, and so know of no flood that a reading could be from before. Dry readings that had been held back then ended the old memory's true alert.
+It now takes gauges whose times the gate trusts. `dry_readings_from_before_a_flood_do_not_end_…` fails without that. `an_alert_that_only_the_old_memory_raised_…` now gives the follower the time of each later reading, where it gave 0, and has the same assertions.
+In 4,000 random logs of eight rules, with 40 minutes of wrong clocks and then 120 of right ones, no such alert was left standing. Real followers of `01c2cc0`, `65501da`, `ad12451` and `edfd33b8` were upgraded in a flood, and each wrote its one alert and its one all-clear.
 
 ## What it cost
 

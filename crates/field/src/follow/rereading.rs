@@ -151,7 +151,9 @@ impl Bookmark {
         if !self.disowned.is_empty() {
             // A new alert of the same subject takes the old one's place, and has an all-clear of its own.
             alerts.iter().for_each(|it| _ = self.disowned.remove(&(it.rule, it.gauge)));
-            let all_clears = self.memory.restate(rules, index).into_iter().filter(|it| it.clears.is_some());
+            // These rules know of no flood that a reading could be from before, so its time must be borne out.
+            let is_down = |it: &Alert| it.clears.is_some() && self.memory.is_low_in_time(rules, it);
+            let all_clears = self.memory.restate(rules, index).into_iter().filter(is_down);
             let end =
                 |it: Alert| Some(Alert { clears: Some(self.disowned.remove(&(it.rule, it.gauge))?), ..it });
             alerts.extend(all_clears.filter_map(end));
@@ -210,7 +212,7 @@ mod tests {
         }
         assert_eq!(bookmark.to_reread(), None);
         for (index, (minute, level)) in (log.len() as u64..).zip(then) {
-            bookmark.apply(&rules, index, &entry(*minute, *level), 0);
+            bookmark.apply(&rules, index, &entry(*minute, *level), minute * MINUTE_MS);
         }
         let send = || bookmark.outbox.start().inspect(|it| bookmark.outbox.sent(&it.alert));
         (std::iter::from_fn(send).map(|it| it.alert).collect(), notices.get())
@@ -270,6 +272,25 @@ mod tests {
 
         fn answer(&self, now: u64) -> Answer {
             self.rules.states(&self.bookmark.memory, now * MINUTE_MS)["r"].answer
+        }
+    }
+
+    #[test]
+    fn dry_readings_from_before_a_flood_do_not_end_an_alert_that_only_the_old_memory_raised() {
+        for agree in ["", "agree = 1"] {
+            let mut witness = Witness::new(&format!("take = 'sum'\nwindow = '10m'\n{agree}"));
+            // Two tips that look alike raise no alert now, but an earlier version counted both.
+            witness.see(100, 100, 2);
+            witness.see(100, 100, 3);
+            witness.log[1] = entry(100, 2);
+            witness.reread(|| 100);
+            let mut gives_document = |now: u64, dated| {
+                witness.log.push(entry(dated, 0));
+                let index = witness.log.len() - 1;
+                witness.bookmark.apply(&witness.rules, index as u64, &witness.log[index], now * MINUTE_MS)
+            };
+            assert!(!(50..70).any(|held_back| gives_document(100, held_back)), "an all-clear in a flood");
+            assert!((101..130).any(|now| gives_document(now, now)), "the alert stands for ever");
         }
     }
 
