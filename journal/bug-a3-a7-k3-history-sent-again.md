@@ -224,6 +224,11 @@ To draw it at each late level was tried on 80,000 random backlogs of 3 to 29 lev
 The line is now drawn once, at the first new reading that is later than the whole backlog (`a_rise_out_of_a_silence_that_a_long_backlog_shows_…`). With such a reading added to each of those logs, 20,054 had an alert in order.
 Newest first, 4,738 lacked it under the rules of `edfd33b8`, and 424 do now. The logs with a false alert are 1,929 under both. The 424 were not read. The two models and the search above gave the same counts again.
 
+**A second reader broke that under `agree`.** The gauge went high at the end of its backlog, and so agreed with a rise that was hours apart from its own. In 4,000 random logs of two gauges, it gave 51 more of the 85 true agreements their alert, but took the false ones from 36 to 169.
+So the line is no longer drawn where two or more must agree, and the counts are those of `edfd33b8` again (`rises_out_of_silences_that_were_hours_apart_do_not_agree`). For one gauge, 15 of 969 true alerts were missing where 489 had been, with 71 false ones under both.
+But if a current reading came after every sixth or third of the backlog, 489 and 603 were missing, for 552 and 639 before, and there was one more false alert.
+In all 24,000 logs, a restart after every reading changed no document, no state became `clear` or left `alert` before that of `edfd33b8`, and `verify`'s rules refused none of that program's documents.
+
 **A seventh reader attacked the shortening in place, and broke the mend for a bad sector.** 150 random files had stale records, twins, noise and any order. Each read and write of `fill_holes` failed in turn, sectors were torn at random, and the torn file was shortened again.
 Of 1,851 runs, 441 lost needed records, all of them where one read of the first pass had failed. The mend took that chunk for dead and destroyed it, though the next read would have succeeded. No other failure, and no tear, lost any.
 The follower still has those readings in memory. So if a shortened file has fewer, it now appends them all again with its next bookmark (`records_that_a_shortening_cannot_read_are_written_again`).
@@ -272,3 +277,4 @@ In the others the safe side would fail a sound gauge, and a test demands the ans
 In one history the backlog ends at some level and the gauge then drowns, so an alert that rests on the line to that level is due at once. In the other an older level follows, and shows that the river rose slowly. Up to that level the log is the same, so no rule is right in both.
 Within the window of the backlog's newest level the rules raise the alert, which can be false (`known_issue_a_slow_rise_out_of_a_silence_…`). Further back they wait for the gauge's next reading, and the gate says `unknown` meanwhile (`known_issue_a_rise_out_of_a_silence_…`).
 Each of the two has the other's fault if it is changed, as the try above shows. In the search, 2 in 100 of the true alerts were still missing after that next reading. Their cause was not traced, and no further mend was tried.
+Half or more are missing if current readings come between those of the backlog. Where two or more gauges must agree, such a rise is no vote, since an agreement goes by the log's order and not by the gauges' times (`known_issue_rises_out_of_one_silence_agree_…`). To count it was tried, and gave more false alerts than true ones.

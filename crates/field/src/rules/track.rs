@@ -226,9 +226,10 @@ impl Tracks {
     }
 
     /// If this reading is later than all of a backlog that came newest first, the rise that its oldest levels show.
+    /// That may be hours old, and so is no vote: it would agree with a rise of any other time.
     fn end_backlog(&self, rule: &Rule, at: Moment) -> Option<Figure> {
         let backward = self.backward.as_ref().filter(|it| it.is_sure && it.from_ms < at.time_ms)?;
-        (rule.take == Take::Rise && !self.is_fourth).then_some(())?;
+        (rule.take == Take::Rise && rule.agree.unwrap_or(1) == 1 && !self.is_fourth).then_some(())?;
         let left = self.left.iter().find(|it| it.newest_ms() == backward.from_ms)?;
         let mut figure =
             backward.rise_out_of_silence(rule, &left.window).filter(|it| it.least > rule.above)?;
