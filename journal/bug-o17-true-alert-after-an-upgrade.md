@@ -83,12 +83,16 @@ The new check of `verify` had 5,400 logs of [the first model](bug-a3-a7-k3-histo
 944 of those are now `UNVERIFIED`. 529 are alerts with no flood in the model, and are rightly still refused. The other 33 are [left](#what-is-left). No all-clear was borne out in a flood of the model, but where it excuses a wild timestamp or the rules gave that all-clear themselves.
 A first form, in which an agreement had to rest on the readings that the present rules cite, left 188.
 
-`restarts.py` then passed with an upgrade from `edfd33b8` (seed 33) and from `ad12451` (seed 35). From `65501da` (seed 33) it failed, since `verify` refuses an alert that the old program wrote long before the upgrade. The `verify` of `edfd33b8` refuses it too, and it was not traced.
+`restarts.py` then passed with an upgrade from `edfd33b8` (seed 33) and from `ad12451` (seed 35). From `65501da` (seed 33) it failed, since `verify` refuses an alert that the old program wrote long before the upgrade. The `verify` of `edfd33b8` refuses it too.
 That follower gave notice of three alerts that the present rules do not raise. It wrote two all-clears that no other follower has, for the rules of two of them, and `verify` called both `UNVERIFIED`. The third was not traced.
 
 **A second reader broke that late all-clear: it could come in a flood.** The present rules raise no alert for two tips that look alike, and so know of no flood that a reading could be from before. Dry readings that had been held back then ended the old memory's true alert.
 It now takes gauges whose times the gate trusts. `dry_readings_from_before_a_flood_do_not_end_…` fails without that. `an_alert_that_only_the_old_memory_raised_…` now gives the follower the time of each later reading, where it gave 0, and has the same assertions.
 In 4,000 random logs of eight rules, with 40 minutes of wrong clocks and then 120 of right ones, no such alert was left standing. Real followers of `01c2cc0`, `65501da`, `ad12451` and `edfd33b8` were upgraded in a flood, and each wrote its one alert and its one all-clear.
+
+That reader traced the alert of `65501da` with seed 33. **It was true:** 92 mm had fallen in the hour, but three readings first came within a history, and the old rules reached that sum only at a copy. `verify` refused every older document that a copy had tipped.
+It now leaves such an alert `UNVERIFIED` if the present rules find its gauges still high (`an_older_followers_alert_that_a_copy_tipped_in_a_real_flood_…`). That was 6 of the 24 that it had refused in that run.
+The other 18 are alerts and all-clears that a copy tipped with no such flood, as when an old flood is raised again. They are rightly not passed, so `restarts.py` still fails with an upgrade from `65501da`.
 
 ## What it cost
 

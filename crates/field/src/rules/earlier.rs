@@ -35,7 +35,7 @@ struct EarlierRule {
 
 impl Earlier {
     /// Takes the entry that `present` has just taken. Returns the alerts that they gave for it, unless it is a
-    /// copy, and whether the present rules bear each out.
+    /// copy in no flood, and whether the present rules bear each out.
     pub(crate) fn apply(
         &mut self,
         rules: &Rules,
@@ -62,7 +62,11 @@ impl Earlier {
             let present = present.rules.get(&place)?;
             let tracks = &present.gauges[&sensor].tracks;
             // The third rules were tipped by a copy only if they had forgotten it, and it may be a fresh reading.
-            let is_kept = |_: &Alert| !tracks.present.is_doubted || !tracks.past.has_just_copied();
+            let is_copy = tracks.present.is_doubted && tracks.past.has_just_copied();
+            // The others could need a history's copies to see a flood that is real, and has not ended.
+            let is_kept = |it: &Alert| {
+                !is_copy || it.clears.is_none() && it.gauges.iter().all(|(it, _)| present.is_high(it))
+            };
             let alerts = [
                 first.read(place, rule, sensor, at, value).filter(is_kept),
                 second.read(place, rule, sensor, at, value).filter(is_kept),
@@ -142,14 +146,17 @@ impl RuleMemory {
     /// An all-clear must be one that could be given now. An alert may rest on tips that look alike, but on no history.
     fn bears_out(&self, rule: &Rule, sensor: SensorId, alert: &Alert) -> bool {
         let is_down = |sensor| self.low.contains(sensor) && !self.high.contains_key(sensor);
-        // A gauge that is only kept high for safety says nothing of a later alert.
-        let is_high = |sensor| self.high.get(sensor).is_some_and(|high| !high.has_fallen);
-        let may_be_high = |sensor| is_high(sensor) || self.gauges[sensor].may_be_high;
+        let may_be_high = |sensor| self.is_high(sensor) || self.gauges[sensor].may_be_high;
         match (alert.clears, rule.agree) {
             (Some(_), None) => is_down(&sensor),
             (Some(_), Some(agree)) => rule.gauges.keys().filter(|it| !is_down(it)).count() < agree,
             (None, _) => alert.gauges.iter().all(|(sensor, _)| may_be_high(sensor)),
         }
+    }
+
+    /// A gauge that is only kept high for safety says nothing of a later alert.
+    fn is_high(&self, sensor: &SensorId) -> bool {
+        self.high.get(sensor).is_some_and(|high| !high.has_fallen)
     }
 
     /// Whether the gauge's last reading is no copy, and has this figure.
