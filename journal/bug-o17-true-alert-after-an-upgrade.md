@@ -31,7 +31,7 @@ If they raise an alert of that subject first, that one's all-clear is the only o
 **`verify` also asks whether a document is true of its reading,** if no version's rules give it and a gauge of its rule has had a time that stood still or went back. That covers the old memory's documents while the log is read again,
 those of a follower that runs with `--from end` on an earlier version's bookmark, and that late all-clear, with no mark in any of them. It then says `UNVERIFIED`, and exits with 3.
 
-- An all-clear must be one that the present rules could give at that reading, with their figure. It may name any earlier alert.
+- An all-clear must be one that the present rules could give at that reading, with their figure. It may name any earlier alert, but for that of another gauge.
 - An alert must have the figure and the receipts that they give for that reading, and the figure must be above the threshold and no old flood's.
 - An agreement may rest on any such reading of each gauge, if they find the gauge still high.
 
@@ -93,6 +93,11 @@ In 4,000 random logs of eight rules, with 40 minutes of wrong clocks and then 12
 That reader traced the alert of `65501da` with seed 33. **It was true:** 92 mm had fallen in the hour, but three readings first came within a history, and the old rules reached that sum only at a copy. `verify` refused every older document that a copy had tipped.
 It now leaves such an alert `UNVERIFIED` if the present rules find its gauges still high (`an_older_followers_alert_that_a_copy_tipped_in_a_real_flood_…`). That was 6 of the 24 that it had refused in that run.
 The other 18 are alerts and all-clears that a copy tipped with no such flood, as when an old flood is raised again. They are rightly not passed, so `restarts.py` still fails with an upgrade from `65501da`.
+
+**That reader also broke the new check:** a forged all-clear of a low gauge could name the standing alert of another, and was `UNVERIFIED` and not refused. It must now name a reading of its own gauge (`a_restated_all_clear_cannot_name_…`).
+Each digit before the receipts of a real all-clear was changed in turn, on real nodes, after times had been out of order. None of the 87 passed. Ten were `UNVERIFIED`, all in the references, which that message says were not checked.
+That is judged a lesser fault than to call a true document false, since exit code 3 vouches for nothing, and the document must still be true of its reading.
+The two former expected failures were checked. The first has the same log and demands the very same document, and the test in `cli/alerts.rs` shows that the new list is not refused. The second demands more than it did. Both are as strict.
 
 ## What it cost
 

@@ -157,7 +157,7 @@ impl Received {
     }
 
     /// For an all-clear: the reading that is said to have raised its alert, with its time in whole seconds.
-    pub(crate) fn named(&self) -> Option<Moment> {
+    pub fn named(&self) -> Option<Moment> {
         let mut parts = self.references.as_ref()?.rsplit(',');
         let time = humantime::parse_rfc3339(&parts.next()?.replace("-00:00", "Z")).ok()?;
         let time_ms = time.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64;

@@ -75,6 +75,8 @@ pub struct Derived {
     pub restated: Vec<Alert>,
     /// The reading's own figure under each rule of agreement, if it is above the threshold.
     votes: Vec<Alert>,
+    /// Whose entry it is.
+    sensor: Option<SensorId>,
 }
 
 impl Deriver {
@@ -82,7 +84,7 @@ impl Deriver {
     pub fn apply(&mut self, rules: &Rules, index: u64, entry: &Entry) -> Derived {
         let mut derived =
             Derived { alerts: rules.apply(&mut self.memory, index, entry, 0), ..Derived::default() };
-        derived.votes = self.memory.votes(index);
+        (derived.votes, derived.sensor) = (self.memory.votes(index), Some(entry.sensor()));
         derived.restated = self.restate(rules, index, entry, &derived.alerts);
         for (alert, is_borne_out) in self.earlier.apply(rules, &self.memory, index, entry) {
             if !derived.alerts.contains(&alert) && !derived.unproved.contains(&alert) {
@@ -146,8 +148,8 @@ pub fn against_derived(
     verdicts.min_by_key(Result::is_err).unwrap_or(Err(Mismatch::NotRaised(received.tipping().index)))
 }
 
-/// The same for [`Derived::restated`], given what was derived at each index that the alert cites. An all-clear may name
-/// any earlier alert, and an agreement may rest on any high reading of gauges that are still high.
+/// The same for [`Derived::restated`], given what was derived at each index that the alert cites or names. An all-clear may
+/// name any earlier alert but another gauge's, and an agreement may rest on any high reading of gauges that are still high.
 pub fn against_restated(
     roster: &Roster,
     rules: &Rules,
@@ -167,8 +169,10 @@ pub fn restated_as(
 ) -> Vec<Alert> {
     let earlier = cited.iter().filter(|index| **index <= cited[0]).filter_map(|index| derived.get(index));
     let fit = |it: &Alert| match (it.clears, it.gauge) {
-        (Some(_), _) => {
-            Some(Alert { clears: Some(named.filter(|named| named.index < cited[0])?), ..it.clone() })
+        (Some(_), gauge) => {
+            let named = named.filter(|named| named.index < cited[0])?;
+            let is_own = gauge.is_none() || gauge == derived.get(&named.index)?.sensor;
+            is_own.then(|| Alert { clears: Some(named), ..it.clone() })
         }
         (None, None) => it.resting_on(rules, earlier.clone().flat_map(|derived| &derived.votes)),
         (None, Some(_)) => Some(it.clone()),

@@ -101,7 +101,8 @@ impl Args {
         block_on(async {
             let (reader, from) = (self.connect.reader(roster.clone(), None)?, self.from);
             let indices = open.iter().flat_map(|(_, alert, _)| {
-                alert.receipts.iter().map(|receipt| receipt.index.min(alert.tipping().index))
+                let cited = alert.receipts.iter().map(|receipt| receipt.index);
+                cited.chain(alert.named().map(|it| it.index)).map(|index| index.min(alert.tipping().index))
             });
             let derived = recheck::derive(&reader, rules, from, indices).await;
             for (name, alert, checked) in open {
