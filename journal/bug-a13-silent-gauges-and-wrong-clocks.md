@@ -104,6 +104,11 @@ A node's HTTP library caches the `Date` until the next second, so one whose cloc
 `a_node_whose_clock_is_set_back_does_not_repeat_its_last_date` in `cli/gates.rs` sets a real node's clock back by an hour.
 A fourth reader asked a real node with `curl`, and got one `Date`, so the library adds no second.
 
+A second reader tried the signed time. Its tag is used for no other message, and tags are signed with their length. Followers of `01c2cc0`, `65501da`, `ad12451` and `edfd33b8`, and the Python client, worked with four new nodes, and a new follower with four of `edfd33b8`.
+300 challenges that asked for the time took no longer than 300 that did not. The wrong clocks in `cli/liar.rs` show the same times as before, and the tests' assertions are unchanged, so they are as strict.
+That reader also gave the stopwatches 4,000 random runs of honest gauges, with stops, restarts and catch-ups, and they changed no answer. By reading, a reading that is read after a pause, but before the witnesses have shown that, ages by it too, and the gauge is then in doubt until its next one.
+The test that replaced the expected failure in `leads.rs` is handed the steady time. With the test in `steady.rs`, which has those very leads, it is as strict.
+
 ## What it cost
 
 A follower's nonce has 24 random bytes and not 32, and each answer to it is 18 bytes longer. Other clients see no change. If more than a third of the nodes are ahead by over a minute, a gauge counts as silent that much sooner, until the follower has seen it report.
