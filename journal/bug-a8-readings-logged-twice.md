@@ -93,3 +93,6 @@ Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear
   With no pause the log is the same, and the rain must have its alert. So this is the safe side.
 
 That `verify` refuses documents of an upgraded follower is [O17](bug-o17-true-alert-after-an-upgrade.md).
+
+**A copy that follows a new reading of its own timestamp is counted again** (`known_issue_a_copy_of_rain_that_follows_a_new_reading_…`). A second reader met that in a history which also brought a reading that had been missing, and the alert said 95 mm for 92.
+A gauge can tip many times within one timestamp, so the log is the same as if that copy were a fresh tip, and to leave it out would miss that rain. No mend was tried.
