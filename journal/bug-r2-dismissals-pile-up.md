@@ -91,7 +91,9 @@ So once the doubling was gone, backing only slowed the pile, to about 11 rounds 
 | The case | Runs | With backing: rounds, and seconds to resume | Without |
 |---|--:|--:|--:|
 | One liar of four, 25 minutes | 3 | 347 to 352; 2.0 to 2.1 | 636 to 639; 2.0 to 2.1 |
+| One liar of four, an hour | 1 | 693; 2.1 | not run to its end |
 | Two liars of seven, 7 minutes, 20% loss | 1 | 155; 2.0 | 419; 2.0 |
+| Two liars of seven, 25 minutes | 1 | 389; 2.0 | 871; 2.0 |
 | Three liars of ten, 7 minutes, 20% loss | 4 | 157 to 159; 2.1 to 2.7 | 479 to 482; **2.1, 6.4, 10.2 and 12.9** |
 | A deep pile, then a bare quorum with one cut link | 6 | **10.7 to 25.8** | 1.5 to 1.8 |
 | The same after power cuts, and half the nodes hear no backing | 6 | **3.0 to 12.4**, over 5 in five | 0.5 to 7.9, over 5 in one |
@@ -99,6 +101,7 @@ So once the doubling was gone, backing only slowed the pile, to about 11 rounds 
 | A storm of 900 s that hides an election | 6 | 1.2 to 2.1 | 0.9 to 1.8 |
 
 In the last row the pile had about reached the 30 rounds in every 90 that needed no backing. Elsewhere such a split waits for the vote after 20 s.
+These liars did not time their last dismissal to the absent node's return, so a worse case may lie between the runs. Nothing in this comparison, or in the two later fixes, was run on real processes.
 
 **We judged that the old bug is not the worse one.** Both only lengthen an outage of minutes by seconds, and neither touches safety. The old one takes liars that play this very attack for minutes, while too few correct nodes are up.
 The new one was at least as long, and takes no liar: a storm that lets votes through and no vertices, and then one cut link, or a peer with an older program. Backing also did nothing for valleys of over 128 nodes, and no longer gave a bound.
