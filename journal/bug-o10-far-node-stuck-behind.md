@@ -66,28 +66,28 @@ A second reader **broke the second fix in three ways,** with the fetch alone. Ea
 That reader also planted `a-peer-that-served-once-is-preferred-for-good` by hand, and its test failed.
 
 A third reader found no lasting stall, but **liars can use the wait for a short backoff.** The fetch alone had four correct peers in the longest backoff, of 49 s, and two liars who held each piece for a random time and then declined it or let it expire.
-In the worst of 2,000 runs a correct peer was asked after 23 s, and without that wait after 15 s. Each refusal doubles a liar's backoff, which ends the trick. By reading, more liars could keep it up until a correct peer's backoff ends. No whole valley has shown this.
+In the worst of 2,000 runs a correct peer was asked after 23 s, and without that wait after 15 s. Each refusal doubles a liar's backoff, which ends the trick. By reading, more liars could keep it up until a correct peer's backoff ends. No whole valley has shown this, and the code was left as it is.
 
 The real run's logs do not say whom the node asked, so which of the three causes it had cannot be known. No whole valley, simulated or real, has stood still for 20 s again. The first case was run once more with these fixes, and passed.
 The dismissals that followed each other in such valleys are [mended under T2](bug-t2-far-nodes.md#the-third-fix).
 
-## The third fix
+## A third fix, which was undone
 
-A busy peer declines within a round trip, and a liar gains only by holding the piece. So each piece now keeps how long each peer has held it in vain, and a peer is waited for only until that is 2 s in all.
-Nothing else changes: such a peer is still asked when it is free, in turn with those in a long backoff. `liars_that_take_turns_do_not_put_off_a_fetch` was the expected failure, with 24 s, and keeps its history and limit.
+Each piece kept how long each peer had held it in vain, and a peer's short backoff was waited out only until that was 2 s in all. In the third reader's search, written anew, the worst wait for a correct peer fell from 27 s to 14 s.
 
-The third reader's search was written anew, with 2,000 runs for each figure. These are the median and the worst time until a correct peer was asked.
+A fourth reader found that **it gave the piece back to known liars,** which the second fix had ended, once each correct peer had been slow. The fetch alone had four correct peers, and two liars.
+These are the median and the p99 of the seconds until a correct peer served the piece, in 500 runs on a round trip of 600 ms. A further rule, that a peer which has itself held the piece in vain gets no early turn, mended too little.
 
-| Liars hold the piece for up to | No wait for a short backoff | That wait | Now |
-|---|--:|--:|--:|
-| 1.5 s | 3.0 s; 5.7 s | 9.1 s; 13.1 s | 5.9 s; 10.0 s |
-| 3 s | 6.0 s; 15.0 s | 14.2 s; 27.1 s | 6.5 s; 13.2 s |
-| 4 s | 6.3 s; 18.4 s | 12.8 s; 27.4 s | 6.6 s; 14.1 s |
+| Who is in the longest backoff | What happens | Without that fix | With it | With the further rule |
+|---|---|--:|--:|--:|
+| The correct peers | The liars hold the piece for up to 4 s | 13; 21 | 7; 12 | 7; 12 |
+| The liars, who never answer | Each correct peer times out once, and is then busy three times in ten | 19; 30 | 38; 40 | 38; 40 |
+| The same | Each declines once after 1.5 to 4 s, and is then busy seven times in ten | 12; 27 | 22; 75 | 21; 62 |
 
-So the worst case is now below what it was before the wait. Liars that decline quickly still gain from it, since correct peers that are busy do just the same.
-The cost is that peers in a long backoff get a turn at a piece sooner, once every other peer has spent 2 s on it in vain.
+On round trips of 20 and 150 ms the second row was the same either way. So the fix traded one delay for another as long, and was undone. `a_piece_waits_for_peers_that_were_slow_once_and_does_not_go_back_to_liars` fails with it.
+The two cases look alike to the node: some peers have failed it often before, and the others are failing it now. Either group may be the liars.
 
 ## What is left
 
-While every correct peer is in a long backoff, each liar gets a turn or two at a piece before a correct peer does. Two of them put off the fetch by up to 14 s, as `known_issue_liars_that_time_their_turns_do_not_put_off_a_fetch` shows with just over 10 s.
-The first turn cannot be refused them: a node whose silent peers are the liars, and whose untried ones are correct, has seen just the same.
+While every correct peer is in a long backoff, liars can put off the fetch, as the third reader found: two of them by up to 23 s.
+In `known_issue_liars_that_take_turns_do_not_put_off_a_fetch`, each holds the piece for 3 s and then declines it, and a correct peer is asked after 24 s.
