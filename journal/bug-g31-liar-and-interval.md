@@ -65,6 +65,13 @@ These are the readings, of 360 in six seeds, that were out of the log for over 3
 Up to two readings a second, backlogs, and a liar that gives each receipt at the last repeat were run too, and were better or about the same. To limit the requests and still send each repeat twice did less well.
 The same limit was tried for gauges with no interval. Their receipts were about as late as before, and with too short an `answer_wait` one backlog fared worse. So they are left as they were.
 
+A second reader ran 108 mixes of six links, three rates of readings, loss, slow disks and a liar that trickles, on scripted nodes, for 150 s in two seeds, with the fix and without it.
+On links that carried just what the gauge was told, far fewer readings were late: at 2,400 bytes a second, a reading a second and 20% loss, none of 300 against 110. The liar gained no late reading. With a disk that takes 2 s, some mixes were better and some worse, by up to 96 late readings of 600 against 15.
+But **where the link brings more than the gauge was told, the fix slows the receipts,** as when only the way up is thin. One request at a time on a round trip of 440 ms with 20% loss does not keep up with two readings a second.
+After 900 readings, 369 were not settled, against 100 without the fix. All but the newest two were in the log.
+Two mends were tried, in which timely answers widen the window beyond the link's, and a repeat narrows it again, at once or by one. Both cured that case, but at 1,200 bytes a second and 20% loss, 164 readings of 300 were late in place of 35.
+The fix is kept, since the old bug was worse: it kept readings out of the log, and filled the spool at one reading a second.
+
 ## What it cost
 
 On a thin link, an interval's receipts can take longer to collect, since fewer are under way.
@@ -77,7 +84,8 @@ A gauge that checks no seal must hand a reading to f + 1 nodes. Any f of them co
 A copy takes about 130 bytes, and f is 333 in the largest valley, which no radio link carries. So the gauge stops at 15 copies, or at one for each 1,000 bytes a second, but makes four on any link.
 If a third lie and the list is random, one gauge in 43 million has 16 liars in a row, and one in 243 has five.
 `known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_on_a_thin_link` shows it. On a link of under 8,000 bytes a second, one liar can also hold new readings while the gauge collects old receipts: `known_issue_one_liar_holds_no_reading_back_while_old_receipts_are_collected`.
-Under 3,000 bytes a second, loss or a slow disk can also keep a new reading out of the log for over 3 s while old receipts are collected, as the table shows. That has no test of its own. [G32](bug-g32-slow-radio-links.md#what-is-left) has the limits of such links.
+Under 3,000 bytes a second, loss or a slow disk can also keep a new reading out of the log for over 3 s while old receipts are collected, as the table shows. `known_issue_with_a_receipt_a_minute_a_very_thin_link_and_a_slow_disk_hold_no_reading_back` shows it. [G32](bug-g32-slow-radio-links.md#what-is-left) has the limits of such links.
+At two readings a second such a gauge can also collect receipts more slowly than it makes readings, so that its spool fills. Since the fix, that holds even if the way down is wide: `known_issue_an_intervals_receipts_keep_up_where_only_the_way_up_is_thin`.
 
 While the log lags by over 0.9 s, correct nodes refuse the copies beyond four, so five liars in a row are enough on any link. `known_issue_with_a_receipt_a_minute_five_liars_hold_no_reading_back_while_the_log_lags` shows it.
 If they took those copies, up to 16 nodes would work on each reading just when a valley is overloaded, as in [G35](bug-g35-retries-keep-a-valley-slow.md). That was not tried.
