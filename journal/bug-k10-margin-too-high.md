@@ -78,6 +78,20 @@ The two tests `a_resting_node_…` cover a single question, a disk that is only 
 
 It costs a sync a second at most, whoever asks, and none in a valley that is busy, stalled or unwatched. A status of a quiet valley waits for one sync more. A node whose syncs take about a second can be left out, which errs low.
 
+A second reader ran four real nodes at rest, beside four of `edfd33b8`, and did not break it.
+
+| Trial | `edfd33b8` | With the disk's trial |
+|---|--:|--:|
+| A node's syncs in a minute in which nobody asks | 10 | 10 |
+| The same while each node is asked for its status up to 20 times a second | 80 | 120 |
+| Statuses of 30 that count a node which the quorum needs, for syncs of 0.3, 0.6, 0.8 and 1.2 s | all | all |
+| The median and the longest wait of 24 readings, while that node's syncs take 0.8 s and it is asked ten times a second | 2.0 s; 2.5 s | 2.2 s; 2.5 s |
+| When a node whose disk has filled stops, while it is asked | after 2.7 s | after 2.7 s |
+
+So a vote can wait behind a trial's sync, as it could behind a round that a status had called. A slow node that no quorum needs was left out of nearly every status by both programs. By reading, the polls for reads do not wait for a trial.
+Also by reading, the abstention to a second question uses up the nonce that the held answer bears. So after a sync of over 200 ms it takes one more question to count the node.
+The changed helper still demands an answer or an abstention, and not both, and a new test covers the single question. So the tests are as strict.
+
 ## What is left
 
 A liar that answers the roll call counts until four rounds have passed without its vote, as `known_issue_the_margin_leaves_out_a_liar_that_answers_the_roll_call_and_does_not_vote` shows.
