@@ -112,16 +112,19 @@ func (j *Judge) mayBeOld(e *Event) bool {
 
 // ailsBeyondF says whether more than f disks may be hung or spoilt in a stage. Only `ailing` has such stages, and their names tell.
 func ailsBeyondF(stage *Event) bool {
-	var hung int
-	fmt.Sscanf(stage.Text, "%d hang", &hung)
-	return hung > f || hung > 0 && !strings.HasSuffix(stage.Text, "sound")
+	return hungIn(stage) > f || hungIn(stage) > 0 && !strings.HasSuffix(stage.Text, "sound")
 }
 
-// owedFrom is when the clock of a gauge that wants old receipts starts: at once, unless it asks while reads hang and more than f disks ail.
+func hungIn(stage *Event) (disks int) {
+	fmt.Sscanf(stage.Text, "%d hang", &disks)
+	return
+}
+
+// owedFrom is when the clock of a gauge that wants old receipts starts: at once, unless it asks while the reads of more than f disks hang.
 // There is then no quorum that can read, so the clock starts at the first seal that any node shows of a new round once the hang has ended.
 func (j *Judge) owedFrom(e *Event) float64 {
 	for i, s := range j.stageList[:len(j.stageList)-1] {
-		if end := j.stageList[i+1].At; hanging && ailsBeyondF(s) && strings.Contains(s.Text, "reads") && s.At <= e.From && e.From < end {
+		if end := j.stageList[i+1].At; hanging && hungIn(s) > f && strings.Contains(s.Text, "reads") && s.At <= e.From && e.From < end {
 			if first := slices.IndexFunc(j.rounds[-1], func(r Shown) bool { return r.at >= end }); first >= 0 {
 				return j.rounds[-1][first].at
 			}

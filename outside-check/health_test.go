@@ -185,6 +185,7 @@ func TestOldReceiptsWaitOnlyForAQuorumThatCanRead(t *testing.T) {
 		"2 hang in [reads writes], f rot": 19000,
 		"2 hang in [writes], f rot":       11000,
 		"1 hang in [reads], f sound":      11000,
+		"1 hang in [reads], f rot":        11000,
 		"all ask for old receipts":        11000,
 	} {
 		j := &Judge{stageList: []*Event{{At: 10000, Text: name}, {At: 17000}}, rounds: map[int][]Shown{-1: {{12000, 5}, {19000, 6}}}}
