@@ -83,10 +83,11 @@ func (j *Judge) upgraded(tool string) float64 {
 
 // exitCodes are those that a tool may end with. An earlier follower that raised an alert on a dry rule was misled by history
 // that was sent again. `verify` must not pass such an alert, and may leave that follower's other documents on the loggers open.
+// But an alert on a latest value is checked whole by its receipt, whatever the follower remembered.
 func (j *Judge) exitCodes(e *Event) []int {
 	var misled bool
 	var own *Event
-	var isDry bool
+	var logger Logger
 	for i := range j.events {
 		d := &j.events[i]
 		if d.Kind != "alert" && d.Kind != "all-clear" || !upgrading || int64(d.Code) >= j.shownBy(-1, j.newGates) {
@@ -95,16 +96,16 @@ func (j *Judge) exitCodes(e *Event) []int {
 		if at := slices.IndexFunc(loggers, func(l Logger) bool { return l.name == d.Text }); at >= 0 {
 			misled = misled || loggers[at].dry
 			if strings.HasSuffix(e.Text, fmt.Sprintf("-%d-%s.xml", d.Code, d.Text)) {
-				own, isDry = d, loggers[at].dry
+				own, logger = d, loggers[at]
 			}
 		}
 	}
 	switch {
 	case e.Kind == "doubted":
 		return []int{1}
-	case own == nil || !misled:
+	case own == nil || !misled || logger.take == "latest" && own.Kind == "alert":
 		return []int{0}
-	case isDry && own.Kind == "alert":
+	case logger.dry && own.Kind == "alert":
 		return []int{1, 3}
 	}
 	return []int{0, 3}
