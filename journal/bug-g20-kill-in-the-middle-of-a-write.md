@@ -36,6 +36,12 @@ In `rot.py`, a segment that was cut off within a slot's padding now lost its lat
 A third reader started crowds of gauges on one spool and one pipe, and killed them at random, and ran two gauges with one key on two spools. In six runs of each, every row was logged once.
 Eighteen spools that `01c2cc0` left at a kill or a stop, with up to 5,000 readings, were logged in order and with no word of damage. No kill was aimed at a write.
 
+Another reader found three ways past the synced draft. Each is mended, and has a test that fails without that.
+
+- A slot that lacked only its padding could be read, and so was not finished. A plain kill then had the spool called cut short (`a_write_that_is_finished_from_its_draft_leaves_no_sign_of_a_cut`).
+- After a kill, a start removed the draft before it had synced the slots, which looked whole (`a_start_keeps_the_draft_until_its_slots_are_synced`).
+- One failed read of the draft had it removed, and left a gap. It is now read again for a second (`a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_draft`).
+
 ## What it cost
 
 Each batch is written twice, and takes one more sync before it is sent.

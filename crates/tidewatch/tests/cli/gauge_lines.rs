@@ -401,6 +401,53 @@ fn a_power_cut_in_the_middle_of_a_write_leaves_no_gap_and_costs_no_row() {
     assert_eq!(logged(&site, 4), counted(4));
 }
 
+/// Ends the gauge if it removes the draft before it has synced a segment.
+const EARLY_REMOVAL_ENDS: &str = r#"
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+static int is_synced;
+int fsync(int file) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".entries")) is_synced = 1;
+    return 0;
+}
+int fdatasync(int file) { return fsync(file); }
+int unlink(const char *path) {
+    if (strstr(path, "slots.part") && !is_synced) _exit(7);
+    return unlinkat(AT_FDCWD, path, 0);
+}
+"#;
+
+/// A kill leaves slots that look whole, but that a power cut can still tear.
+#[test]
+fn a_start_keeps_the_draft_until_its_slots_are_synced() {
+    let site = Site::start();
+    site.run(GAUGE, "1\n");
+    let mut gauge = Program::spawn(&mut gauge_with(&site, SYNC_OF_A_SEGMENT_ENDS));
+    gauge.type_line("2");
+    assert_eq!(gauge.exit_code(), Some(7));
+    let mut gauge =
+        Program::spawn_on(&mut gauge_with(&site, EARLY_REMOVAL_ENDS), File::open("/dev/null").unwrap());
+    assert_eq!(gauge.exit_code(), Some(0));
+    assert_eq!(logged(&site, 2), counted(2));
+}
+
+#[test]
+fn a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_draft() {
+    let site = Site::start();
+    site.run(GAUGE, "1\n");
+    let mut gauge = Program::spawn(&mut gauge_with(&site, SYNC_OF_A_SEGMENT_ENDS));
+    gauge.type_line("2");
+    assert_eq!(gauge.exit_code(), Some(7));
+    let segment = site.path("spool/00000000000000000001.entries");
+    fs::write(&segment, &fs::read(&segment).unwrap()[..256]).unwrap();
+    let _gauge = Program::spawn(&mut gauge_with_failing_reads(&site, "spool/slots.part", 3));
+    assert_eq!(logged(&site, 2), counted(2));
+}
+
 #[test]
 fn a_power_cut_does_not_have_a_file_logged_again() {
     let mut site = Site::start();

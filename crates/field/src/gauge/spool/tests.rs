@@ -307,6 +307,22 @@ fn rot_among_waiting_rows_that_their_list_lacks_is_named() {
     assert!(waiting.damage.iter().any(|rows| !rows.skipped.is_empty()), "rot has gone unnamed");
 }
 
+#[test]
+fn a_write_that_is_finished_from_its_draft_leaves_no_sign_of_a_cut() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=2)).unwrap();
+    let path = spool.segments.path(1);
+    let whole = fs::read(&path).unwrap();
+    drop(spool);
+    for length in (SLOT_BYTES + 1..2 * SLOT_BYTES).step_by(21) {
+        fs::write(&path, &whole[..length]).unwrap();
+        fs::write(folder.path().join("slots.part"), &whole).unwrap();
+        let spool = open(&folder);
+        assert_eq!((backlog(&spool).as_str(), spool.cut_at()), ("1-2", None), "torn at {length}");
+    }
+}
+
 /// A draft can outlast its write, since it is emptied without a sync.
 #[test]
 fn an_old_draft_brings_back_no_reading_that_was_signed_again() {
