@@ -134,6 +134,11 @@ A second reader broke the annex that is left in place. A real gauge's spool, wit
 A spool now has an empty file `fetched-…`, named after each annex that it has copied and that annex's bytes. If its own annex is that very one, unchanged, a start removes it. One that has changed is kept, so nothing is removed that the spool never had.
 `a_spool_that_is_copied_back_over_its_original_has_the_rows_of_its_annex_once` fails without that, and the real gauges then logged each row once.
 
+That reader also ran real gauges on pipes and named pipes that lasted, on a tmpfs of 4 MiB that filled, with kills, stops, old spools, lost links and other inputs in between. None of 108 stories lost a row or logged a gap.
+One doubled rows after two stops on a full disk. The first had written part of an annex's record to the reserve, and the second noted that length. That part was then named as damage, so the note of the copy was not believed.
+The beginning of a record that is whole in the annex is now no damage (`two_stops_on_a_full_disk_leave_no_damage`), and that story logs each row once. Five others doubled rows whose copy `edfd33b8` had made, which is left below.
+The test of a moved spool is as strict as before in all but the loss that it demanded. On a tmpfs of 1 MiB, gauges stayed full with nothing waiting and waited for room, since the last segment, of up to 768 KiB, is never deleted.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.

@@ -53,8 +53,14 @@ pub(in crate::gauge) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
 
 /// What is left of the other records of the file with this name, as rows to be named and kept for an operator.
 pub(super) fn damage(bytes: &[u8], name: &str) -> Rows {
+    damage_beside(bytes, name, &[])
+}
+
+/// The same, but for the beginnings of records that are whole in `other`.
+pub(super) fn damage_beside(bytes: &[u8], name: &str, other: &[u8]) -> Rows {
+    let is_whole = |line: &[u8]| lines(other).any(|it| it.starts_with(line) && sound_json(it).is_some());
     let (mut rows, place) = (Rows::default(), format!("a record of the spool's file {name}"));
-    for line in lines(bytes).filter(|line| sound_json(line).is_none()) {
+    for line in lines(bytes).filter(|line| sound_json(line).is_none() && !is_whole(line)) {
         for part in line.chunks(INPUT_BYTES_MAX) {
             rows.skip(&place, BadInput::Damaged, part, Timestamp::now());
         }

@@ -114,7 +114,8 @@ impl Reserve {
             own.iter().rposition(|&byte| byte == b'\n').filter(|_| is_annex_used).unwrap_or(own.len());
         let whole = if is_read { whole.max(Length::read(folder).min(own.len())) } else { own.len() };
         let whole = if Length::is_wiping(folder) { 0 } else { whole };
-        let damage = Some(records::damage(&own[..whole], FILE)).filter(|rows| !rows.is_empty());
+        let damage =
+            Some(records::damage_beside(&own[..whole], FILE, &annexed)).filter(|rows| !rows.is_empty());
         let has_unread = !is_read && damage.is_some();
         let origin = Origin { key: Key::Lines(rand::random()), digest: 0, is_repeat: false };
         let messages = decode([own, annexed]).into_iter().chain(damage.map(|rows| (origin, rows)));
@@ -417,6 +418,22 @@ mod tests {
         assert_eq!(Reserve::count(folder.path()).unwrap(), 2);
         open(&folder.path().join(FILE)).unwrap().write_all_at(b"?", 1).unwrap();
         assert_eq!(Reserve::count(folder.path()).unwrap(), 2);
+    }
+
+    /// The second stop notes the file's length, with the part of a record that the first had room for.
+    #[test]
+    fn two_stops_on_a_full_disk_leave_no_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        File::create(folder.path().join(super::super::LOCK)).unwrap();
+        Reserve::open(folder.path()).unwrap().0.put_in_annex(origin(1), &Rows::default()).unwrap();
+        let (annex, file) =
+            (Annex::of(folder.path(), FILE).unwrap(), open(&folder.path().join(FILE)).unwrap());
+        file.write_all_at(&annex.read().unwrap()[..30], 0).unwrap();
+        Reserve::open(folder.path()).unwrap().0.length.sync(&file).unwrap();
+        let found = keys(folder.path());
+        annex.remove().unwrap();
+        assert_eq!(found, [Key::Lines(1)], "a record that is whole in the annex is named as damaged");
+        assert_eq!(keys(folder.path()).len(), 1, "its loss is not named");
     }
 
     #[test]
