@@ -1,6 +1,6 @@
 # O14. One rotten byte silently loses hundreds of a new gauge's rows
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -18,7 +18,8 @@ All rows of one read share a checksum. A record that fails it is passed over as 
 Each record of `unnumbered` is written twice, and so is one in the reserve that has several rows. A record that fails its checksum is named, makes the gauge exit with 1, and is kept as a comment in `skipped`, where its values can still be read.
 An append that fails is cut off again, so that it does not pass for damage.
 
-A write that a crash tore is no damage, since its input has not let go of it. An empty file such as `unsynced-0-310` is named after each stretch while that is written, and is removed before the rows are acknowledged. Only such a file excuses a record.
+A write that a crash tore is no damage, since its input has not let go of it. An empty file such as `unsynced-0-310` is named after each stretch while that is written, and one such as `unlisted-0-52` after its part of the list `awaited`.
+Both are removed before the rows are acknowledged. Only such a file excuses a record.
 
 ## The test
 
@@ -43,11 +44,17 @@ Rot still went unnamed if the disk had refused a write of `awaited`, or if that 
 `rot_among_waiting_rows_that_their_list_lacks_is_named` was an expected failure, and has the same input and assertion. The test of a torn write lays its tear out by hand, and now also lays the empty file that a crash leaves. Its assertions are the same.
 `rot.py` and `spools.py` pass with seed 62.
 
-A random search by another reader cut `unnumbered` at a record's end and garbled the end of `awaited`, and rows were lost without a word in 37 of 717 trials. The empty file now stands until the list is synced too, and damage to the list is named unless there is one.
-`rows_that_are_cut_off_are_named_though_rot_has_hit_their_list_unless_a_write_was_under_way` fails without that. Both files cut at a record's end, or removed, leave what an earlier moment left, which is [a lost spool](bug-o18-spool-cut-short.md#what-is-left).
-So it is with both harms in a spool that still has the empty file of a crash.
+A random search by another reader cut `unnumbered` at a record's end and garbled the end of `awaited`, and rows were lost without a word in 37 of 717 trials. The empty file now stands until the list is synced too, and damage to the list is named unless it is in a write that was under way.
+`rows_that_are_cut_off_are_named_though_rot_has_hit_their_list_unless_a_write_was_under_way` fails without that.
 That search had 6,000 pairs of faults in the two files: zeros, noise, a flipped bit, a cut, or none. The fourth reader's mend held in it, since with both files zeroed or garbled every loss was named. In all 70 losses were not, each with a file cut short.
-Run again on the present code, it had one, with both files cut.
+Run again after that mend, it had one, with both files cut.
+
+A later reader found that the empty file of any earlier crash excused all damage to the list, so that those two harms went unnamed again. The list now has empty files of its own, which take no further sync.
+`waiting_rows_that_are_cut_off_are_named_though_their_list_is_damaged_too_after_a_crash` fails without them. The test of a write that was under way now lays the list's empty file, and has the same assertions.
+The same search, on spools that began with a torn write, had 2,373 losses. All were named but 13, in which both files were cut.
+In `spools.py`, made to fail on any gap or word of damage, 150 new gauges with no link had 157 power cuts with such a file standing. Each logged every row once, and named nothing.
+So did 80 gauges that began as `edfd33b8`, and 100 whose syncs, writes or removals failed with a full or failing disk.
+That reader found the changed test of a torn write as strict. The file that it lays is the one that a crash leaves, and it spans the write as it was meant, so the test still shows that rot behind the tear is named.
 
 Two tests in `gauge_disks.rs` ran `backlog` as soon as `unnumbered` existed, and one failed before the file's first write. They now wait until `backlog` succeeds. A fourth reader found them as strict.
 Its refusal in that instant is true, since nothing has been kept. The same count is awaited under the same limit, a refusal that lasts still fails the test, and no assertion has changed.
@@ -57,3 +64,9 @@ Its refusal in that instant is true, since nothing has been kept. The same count
 Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore in the reserve, whose rows had left their input, or while a file is set aside for a bad sector.
 Damage to `awaited` is named though no row may be missing. A torn record is also named if the disk refused the empty file, or if an earlier version left it.
 A batch that waits for a first number takes two more syncs, and each wipe of the reserve one.
+
+## What is left
+
+If `unnumbered` is cut at a record's end or removed, and `awaited` loses its records of the same rows in that way, those rows are lost without a word.
+The spool then has the very bytes that it had before they came, so no gauge can tell it from one that never got them. Any further file that spoke for them could be lost with them.
+`known_issue_waiting_rows_that_are_cut_off_together_with_their_list_are_named` shows it.

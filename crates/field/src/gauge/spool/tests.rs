@@ -279,14 +279,48 @@ fn rows_that_are_cut_off_are_named_though_rot_has_hit_their_list_unless_a_write_
     put();
     let (bytes, mut listed) = (fs::read(&path).unwrap(), fs::read(&list).unwrap());
     put();
-    listed.resize(fs::metadata(&list).unwrap().len() as usize, 0);
+    let end = fs::metadata(&list).unwrap().len() as usize;
+    let label = folder.path().join(format!("unlisted-{}-{end}", listed.len()));
+    listed.resize(end, 0);
     fs::write(&list, listed).unwrap();
-    let label =
-        folder.path().join(format!("unsynced-{}-{}", bytes.len(), fs::metadata(&path).unwrap().len()));
     File::create(&label).unwrap();
     assert!(damage().is_empty(), "a torn write is named as damage");
     fs::remove_file(label).and_then(|()| fs::write(&path, bytes)).unwrap();
     assert!(damage().iter().any(|rows| !rows.skipped.is_empty()), "a row is lost in silence");
+}
+
+/// The labels are of an earlier crash, and the second batch was acknowledged after it.
+#[test]
+fn waiting_rows_that_are_cut_off_are_named_though_their_list_is_damaged_too_after_a_crash() {
+    let folder = tempdir().unwrap();
+    let [path, list] = ["unnumbered", "awaited"].map(|name| folder.path().join(name));
+    let samples = vec![Sample { time_ms: 0, measurements: Vec::new() }];
+    let put = || unnumbered::append(folder.path(), [(None, &samples)].into_iter()).unwrap();
+    put();
+    let (bytes, mut listed) = (fs::read(&path).unwrap(), fs::read(&list).unwrap());
+    File::create(folder.path().join(format!("unsynced-0-{}", bytes.len()))).unwrap();
+    File::create(folder.path().join(format!("unlisted-0-{}", listed.len()))).unwrap();
+    put();
+    listed.resize(fs::metadata(&list).unwrap().len() as usize, 0);
+    fs::write(&list, listed).and_then(|()| fs::write(&path, bytes)).unwrap();
+    let damage = unnumbered::Unnumbered::open(folder.path()).unwrap().damage;
+    assert!(damage.iter().any(|rows| !rows.skipped.is_empty()), "a row is lost in silence");
+}
+
+/// The spool is then just as it was before the second batch came.
+#[test]
+#[should_panic(expected = "a row is lost in silence")]
+fn known_issue_waiting_rows_that_are_cut_off_together_with_their_list_are_named() {
+    let folder = tempdir().unwrap();
+    let [path, list] = ["unnumbered", "awaited"].map(|name| folder.path().join(name));
+    let samples = vec![Sample { time_ms: 0, measurements: Vec::new() }];
+    let put = || unnumbered::append(folder.path(), [(None, &samples)].into_iter()).unwrap();
+    put();
+    let (bytes, listed) = (fs::read(&path).unwrap(), fs::read(&list).unwrap());
+    put();
+    fs::write(&list, listed).and_then(|()| fs::write(&path, bytes)).unwrap();
+    let damage = unnumbered::Unnumbered::open(folder.path()).unwrap().damage;
+    assert!(damage.iter().any(|rows| !rows.skipped.is_empty()), "a row is lost in silence");
 }
 
 /// The list lacks the second batch, as it does if the disk refused that write, or if it was cut short there.

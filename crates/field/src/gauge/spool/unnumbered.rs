@@ -5,7 +5,7 @@
 //!
 //! A file that is cut short or removed leaves no trace of its own, so another file lists the messages that were synced.
 //!
-//! An empty file is named after each stretch while that is being written. What is not sound there was torn by a crash,
+//! An empty file is named after each stretch of either while that is written. What is not sound there was torn by a crash,
 //! before its input let go of it. Anywhere else it is damage, so no file that is lost can excuse any.
 
 use std::collections::BTreeSet;
@@ -27,6 +27,7 @@ const NUMBERED_FILE: &str = "numbered";
 /// The key of each message that was put aside, and its count of rows.
 const LIST_FILE: &str = "awaited";
 const LABEL_PREFIX: &str = "unsynced-";
+const LIST_LABEL_PREFIX: &str = "unlisted-";
 
 /// All that can be read and is not known to be stored, oldest first.
 pub(in crate::gauge) struct Unnumbered {
@@ -70,7 +71,7 @@ impl Unnumbered {
             Self { messages: Vec::new(), unread: Vec::new(), damage: Vec::new(), whole: Vec::new() };
         let (aside, list) = (files_aside(folder)?, records::salvage(&folder.join(LIST_FILE))?.0);
         // A label does not say of which file its stretch is.
-        let torn = if aside.is_empty() { labelled(folder)? } else { Vec::new() };
+        let torn = if aside.is_empty() { labelled(folder, LABEL_PREFIX)? } else { Vec::new() };
         for path in aside.into_iter().chain([folder.join(FILE)]) {
             let (bytes, is_whole) = records::salvage(&path)?;
             let messages = records::decode::<(Origin, _)>(&bytes).into_iter();
@@ -82,8 +83,8 @@ impl Unnumbered {
         if all.unread.is_empty() {
             all.damage.extend(missing(&list, seen));
             // It may have listed rows that are gone.
-            let rot = records::damage(&list, LIST_FILE);
-            all.damage.extend((torn.is_empty() && !rot.is_empty()).then_some(rot));
+            let rot = records::damage(&acknowledged(&list, &labelled(folder, LIST_LABEL_PREFIX)?), LIST_FILE);
+            all.damage.extend((!rot.is_empty()).then_some(rot));
         }
         Ok(all)
     }
@@ -111,46 +112,56 @@ impl Unnumbered {
             let keys = records::encode(self.messages.iter().map(|(origin, _)| origin.key))?;
             records::append(&folder.join(NUMBERED_FILE), &keys)?;
         }
+        let remove_labels = |prefix| {
+            labelled(folder, prefix)?.iter().try_for_each(|stretch| remove(&label(folder, prefix, stretch)))
+        };
         // The list goes first, or a crash would leave it to name rows that are stored.
         if self.unread.is_empty() {
             remove(&folder.join(LIST_FILE))?;
+            remove_labels(LIST_LABEL_PREFIX)?;
         }
         self.whole.iter().try_for_each(|path| remove(path))?;
-        labelled(folder)?.iter().try_for_each(|stretch| remove(&label(folder, stretch)))?;
+        remove_labels(LABEL_PREFIX)?;
         if self.unread.is_empty() { remove(&folder.join(NUMBERED_FILE)) } else { Ok(()) }
     }
 }
 
-/// Adds to the file and its list. A label stands until both are synced, and is gone before their input lets go of them.
+/// Adds to the file and its list. Labels stand until both are synced, and are gone before their input lets go of them.
 fn append_labelled(folder: &Path, bytes: &[u8], list: &[u8]) -> io::Result<()> {
-    let (path, sync) = (folder.join(FILE), || File::open(folder)?.sync_all());
-    let start = fs::metadata(&path).map_or(0, |file| file.len() as usize);
+    let sync = || File::open(folder)?.sync_all();
+    let mut own = Vec::from_iter(label_ahead(folder, FILE, LABEL_PREFIX, bytes.len())?);
+    own.extend(label_ahead(folder, LIST_FILE, LIST_LABEL_PREFIX, list.len())?);
+    sync().ok();
+    records::append(&folder.join(FILE), bytes)?;
+    // They are kept by now, so a list that is refused need not hold them up.
+    records::append(&folder.join(LIST_FILE), list).ok();
+    own.iter().try_for_each(fs::remove_file)?;
+    if own.is_empty() { Ok(()) } else { sync() }
+}
+
+/// Labels the next `length` bytes of a file. If the disk refuses that, a tear is merely named as damage.
+fn label_ahead(folder: &Path, name: &str, prefix: &str, length: usize) -> io::Result<Option<PathBuf>> {
+    let start = fs::metadata(folder.join(name)).map_or(0, |file| file.len() as usize);
     // A write that was cut short must not excuse what comes behind it.
-    for stretch in labelled(folder)?.iter().filter(|stretch| stretch.end > start) {
-        let (old, shorter) = (label(folder, stretch), label(folder, &(stretch.start..start)));
+    for stretch in labelled(folder, prefix)?.iter().filter(|stretch| stretch.end > start) {
+        let (old, shorter) = (label(folder, prefix, stretch), label(folder, prefix, &(stretch.start..start)));
         if stretch.start >= start || fs::rename(&old, shorter).is_err() {
             fs::remove_file(old)?;
         }
     }
-    // Without a label, a tear is merely named as damage.
-    let own = label(folder, &(start..start + bytes.len()));
-    let is_labelled = File::create(&own).is_ok();
-    sync().ok();
-    records::append(&path, bytes)?;
-    // They are kept by now, so a list that is refused need not hold them up.
-    records::append(&folder.join(LIST_FILE), list).ok();
-    if is_labelled { fs::remove_file(own).and_then(|()| sync()) } else { Ok(()) }
+    let own = label(folder, prefix, &(start..start + length));
+    Ok(File::create(&own).is_ok().then_some(own))
 }
 
-fn label(folder: &Path, stretch: &Range<usize>) -> PathBuf {
-    folder.join(format!("{LABEL_PREFIX}{}-{}", stretch.start, stretch.end))
+fn label(folder: &Path, prefix: &str, stretch: &Range<usize>) -> PathBuf {
+    folder.join(format!("{prefix}{}-{}", stretch.start, stretch.end))
 }
 
-/// The stretches of the file whose writing never ended.
-fn labelled(folder: &Path) -> io::Result<Vec<Range<usize>>> {
+/// The stretches of a file whose writing never ended.
+fn labelled(folder: &Path, prefix: &str) -> io::Result<Vec<Range<usize>>> {
     let stretch = |file: &fs::DirEntry| {
         let name = file.file_name();
-        let (start, end) = name.to_str()?.strip_prefix(LABEL_PREFIX)?.split_once('-')?;
+        let (start, end) = name.to_str()?.strip_prefix(prefix)?.split_once('-')?;
         Some(start.parse().ok()?..end.parse().ok()?)
     };
     Ok(fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?.iter().filter_map(stretch).collect())
@@ -158,12 +169,18 @@ fn labelled(folder: &Path) -> io::Result<Vec<Range<usize>>> {
 
 /// What is left of a file's unsound records. All of it is to be kept, and what was not merely torn is named too.
 fn damage(bytes: &[u8], torn: &[Range<usize>]) -> Option<Rows> {
-    let mut acknowledged = bytes.to_vec();
-    for stretch in torn {
-        acknowledged.iter_mut().take(stretch.end).skip(stretch.start).for_each(|byte| *byte = b'\n');
-    }
-    let rows = Rows { kept: records::damage(bytes, FILE).kept, ..records::damage(&acknowledged, FILE) };
+    let named = records::damage(&acknowledged(bytes, torn), FILE);
+    let rows = Rows { kept: records::damage(bytes, FILE).kept, ..named };
     Some(rows).filter(|rows| !rows.is_empty() || !rows.kept.is_empty())
+}
+
+/// A file's bytes, with empty lines for the stretches that are torn.
+fn acknowledged(bytes: &[u8], torn: &[Range<usize>]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for stretch in torn {
+        bytes.iter_mut().take(stretch.end).skip(stretch.start).for_each(|byte| *byte = b'\n');
+    }
+    bytes
 }
 
 /// Word of the listed messages that are not among those `seen`, if there are any.
