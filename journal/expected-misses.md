@@ -61,3 +61,9 @@ The two hamlets now fill their links, so they show [T8](bug-t8-backlogs-on-thin-
 
 `thin-backlog` now misses in 3 of 18 seeds, so its test has 127 and not 31. In `deadly-squall`, 5 of 18 seeds have a p99 over 3 s, so its median of eleven will fail about once in twenty times that the seeds are dealt anew.
 The README's figures were compared with 9 or 18 seeds of 20 files and of the harsher cases, and corrected where they differed. Those of T11, T12, T13, T15 and U4, and the rates of the rare misses, were not measured again.
+
+## A reading of the last four
+
+A second reader ran the tests of `large-and-thin`, `large-storm`, `slow-regroup` and `slow-recovery`. Each misses in its first seed, on the limit that its file names, and the simulator is deterministic.
+On busy cores they took 26, 22, 11 and 8 s of one processor, and 443 MB at most. `large-storm` passed eight seeds of eight among 127 nodes, and `slow-regroup` did with processors twice as fast, so their causes are as stated.
+`slow-recovery` runs its own control. `large-and-thin` missed all eight among 127 nodes too, as [T16](bug-t16-seen-late.md#what-is-left) says. So it would not go red if large valleys only got the hush.

@@ -594,10 +594,21 @@ Each has planted breaches in `health_test.go` or `upgrade_test.go`. The runs tha
 | Check | Why it was wrong | It is |
 |---|---|---|
 | `coap-in-time` at `/l` | It gave a poll no time for lost hellos. At 20% loss, 36% of round trips fail, and a silent peer is asked again every 100 ms. In run 232's stage with loss and a bare quorum, 211, 94, 29, 11, 6 and 2 of 293 polled requests took over 100, 200 and so on to 600 ms, which is about that ratio. So a sound node had to fail now and then. [The API](../docs/api.md#where-the-log-ends) allows 3 s | With no loss, as before. Under loss, one request in twenty, or three in all, may take as long as one poll in a million needs: 1.5 to 1.7 s more at 20%, and never over the API's 3 s. The rest keep the old limit. The records of runs 225, 232, 238 and 264 pass, each with one such request among 73 to 462 |
-| `old-receipts` in `ailing` | It timed receipts while no quorum could read. In run 248 two disks of four hung in reads, and a third had rotted. Every request that took a second had gone to one of two nodes, and the sound node answered all 77 of its own at once. The clients draw nodes blindly, so no node could have made their p99 | Where reads hang and more than f disks ail, the 3 s start at the first new seal after that stage, as they do in the audit's `recovers`. Everywhere else, as before. Run 248's record passes |
-| `true-tools` in `upgrade` | It wanted `verify` to pass any document, also a false alert of the earlier follower, which P80 forbids | An earlier follower's alert on a rule that never held must now get 1 or 3, and 0 is a breach. Only if that follower raised such an alert may its other documents on the loggers get 3, as [the documents](../docs/alerts.md#checking-an-alert) say. All others need 0, as before. Run 216's record passes |
+| `old-receipts` in `ailing` | It timed receipts while no quorum could read. In run 248 two disks of four hung in reads, and a third had rotted. Every request that took a second had gone to one of two nodes, and the sound node answered all 77 of its own at once. The clients draw nodes blindly, so no node could have made their p99 | Where the reads of more than f disks hang, the 3 s start at the first new seal after that stage, as they do in the audit's `recovers`. Everywhere else, as before. Run 248's record passes |
+| `true-tools` in `upgrade` | It wanted `verify` to pass any document, also a false alert of the earlier follower, which P80 forbids | An earlier follower's alert on a rule that never held must now get 1 or 3, and 0 is a breach. Only if that follower raised such an alert may its other documents on the loggers get 3, but for alerts on a latest value, as [the documents](../docs/alerts.md#checking-an-alert) say. All others need 0, as before. Run 216's record passes |
 
 For the last, a scratch copy ran `upgrade` from `01c2cc0` with seed 66, and gave `verify` every document. The five false alerts on rules that never held got 1 or 3. Seven others of the earlier follower, all on loggers that had sent history again, got 3, and the rest 0.
+
+**A second reader, who had written none of these, found each old check wrong, and two of the new ones too wide.** Those two were narrowed, and the table has them as they are now.
+
+- **`/l`: accepted.** That path is newer than `01c2cc0`, and its documents have always given a poll 3 s or more, so the old limit was the checker's own. The new one excuses single requests that the old did not.
+  But it is still within the documents' limit, and a node that is slow at more than one in twenty fails. Run 232's record, judged again, passes with one such request of 179.
+- **`old-receipts`: narrowed.** The promise needs a quorum, and with two disks of four hung there is none. But the excuse also covered f hung disks beside f with a few rotten bytes, which may even be the same disks.
+  A quorum can read then, and run 256 had a p99 of 333 ms in just that case. It is timed from the start again. Run 248's record still passes.
+- **`true-tools`: narrowed.** To demand 0 for a false alert was against P80 at `01c2cc0` too, and the new check is stricter there. It cannot demand 0 for a misled follower's sums and rises, since it does not know whether their figures are true.
+  Where one is true and gets 3, P80 is broken, and that stays on record as [O17](bug-o17-true-alert-after-an-upgrade.md). But an alert on a latest value is checked whole by its receipt, and must get 0 again.
+  A scratch copy ran `upgrade` from `01c2cc0` with seed 66 on a debug build, and gave `verify` every document on the loggers. It passed, and all eight documents on the latest value got 0.
+- **The audit's new test: accepted.** It changes no check. All the audit's tests take under 2 s, and the new one passed 18 runs of 18, six at a time on two cores.
 
 ### The four promises that had no verdict
 
