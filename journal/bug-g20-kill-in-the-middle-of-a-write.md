@@ -35,6 +35,8 @@ The same kills, 300 times, tore 16 writes of the mended gauge. Its log had each 
 In `rot.py`, a segment that was cut off within a slot's padding now lost its later readings without a word, where that slot's gap had hinted at it. A start now names any cut within a slot (`a_spool_that_is_cut_short_behind_a_whole_entry_is_named`).
 A third reader started crowds of gauges on one spool and one pipe, and killed them at random, and ran two gauges with one key on two spools. In six runs of each, every row was logged once.
 Eighteen spools that `01c2cc0` left at a kill or a stop, with up to 5,000 readings, were logged in order and with no word of damage. No kill was aimed at a write.
+A second reader of the synced draft ran `spools.py`, `brokers.py` and `errors.py`, and `spools.py` again with a first start of `edfd33b8`. All passed. With a first start of `01c2cc0` no row was lost.
+Some files were then logged twice, since that version kept no bookmark, and about as many when `edfd33b8` followed it.
 
 Another reader found three ways past the synced draft. Each is mended, and has a test that fails without that.
 

@@ -155,6 +155,7 @@ Only its time of access can differ, which many mounts do not keep. To take every
 If the gauge on another input ends before it has stored the copy, a later one on the pipe logs both: `known_issue_the_copy_of_a_pipe_is_stored_once_though_the_gauge_in_between_had_no_room_for_it`.
 A first form of the note passed over the pipe's rows then too, and that case passed. It was undone, since the rows then left the pipe while their copy was in shared memory alone, and would have ended with a container.
 A bookmark and marks for each input would mend it, and were not built. By reading, rows are also doubled if two pipes are copied before either is stored, or if the gauge is killed just as it passes over them.
+A copy that an earlier version made has no note, so the pipe's rows are logged again after a gauge on another input has stored it, as they were before: `known_issue_an_earlier_versions_copy_of_a_pipe_is_stored_once_around_another_input`.
 A spool and its copy that both go on each log the rows that had no number yet, whether those are in the annex or on the disk: `known_issue_rows_without_numbers_are_logged_once_though_a_spool_and_its_copy_both_go_on`.
 The original's files are the same whether its copy saved those rows or was deleted, so it keeps them. The log could tell only if it were searched for equal readings, and two equal tips of a rain bucket in one read have the same time too.
 The annex needs `/dev/shm`, and a file system that tells when the spool's lock was made. Without them those rows end with the gauge.

@@ -59,6 +59,9 @@ That reader found the changed test of a torn write as strict. The file that it l
 Two tests in `gauge_disks.rs` ran `backlog` as soon as `unnumbered` existed, and one failed before the file's first write. They now wait until `backlog` succeeds. A fourth reader found them as strict.
 Its refusal in that instant is true, since nothing has been kept. The same count is awaited under the same limit, a refusal that lasts still fails the test, and no assertion has changed.
 
+A second reader of the empty files checked the test of a torn write, which now lays the one that a crash leaves. Its assertions are the same, and that file is synced before the write begins, so it is as strict.
+That reader ran `rot.py` on 120 spools and `spools.py` on 100, and on 100 more that `edfd33b8` had begun. All passed.
+
 ## What it cost
 
 Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore in the reserve, whose rows had left their input, or while a file is set aside for a bad sector.

@@ -233,6 +233,11 @@ fn stored_after_steps(rows: &str, steps: &str) -> String {
                 logger = open();
             }
             "lose-annex" => Annex::of(spool.path(), "reserve").unwrap().remove().unwrap(),
+            "lose-note" => {
+                let annex = Annex::of(spool.path(), "reserve").unwrap();
+                let messages = records::decode::<(Origin, Rows)>(&annex.read().unwrap());
+                annex.remove().and_then(|()| annex.append(&records::encode(messages)?)).unwrap();
+            }
             "broker" => hand_over_reserve(spool.path(), &gauge),
             "other" | "other-no-room" => start(OwnedFd::from(io::pipe().unwrap().0).into()),
             _ => start(File::open(&path).unwrap()),
@@ -289,6 +294,15 @@ fn a_named_pipe_that_was_emptied_goes_on_from_the_end_of_its_copy() {
 #[should_panic(expected = "the copy and the pipe were both stored")]
 fn known_issue_the_copy_of_a_pipe_is_stored_once_though_the_gauge_in_between_had_no_room_for_it() {
     let stored = stored_after_steps("1\n", "other-no-room");
+    assert!(!stored.is_empty(), "the row was lost");
+    assert_eq!(stored, "level=1", "the copy and the pipe were both stored");
+}
+
+/// That version wrote no note of its copy.
+#[test]
+#[should_panic(expected = "the copy and the pipe were both stored")]
+fn known_issue_an_earlier_versions_copy_of_a_pipe_is_stored_once_around_another_input() {
+    let stored = stored_after_steps("1\n", "lose-note other");
     assert!(!stored.is_empty(), "the row was lost");
     assert_eq!(stored, "level=1", "the copy and the pipe were both stored");
 }
