@@ -25,7 +25,7 @@ If 50,000 entries or fewer are left at a start, it reads those first, for 5 s at
 The entries that are read again give no documents, but for those that put right which alerts stand. For each subject, the new memory's last document goes out if it is an alert other than the one that stood, or an all-clear that is later than that one.
 So after the loss of the archive nothing goes out, since the rules are the same. If an earlier version gave an all-clear that these rules withhold, their alert goes out again, under its identifier, since the next flood would otherwise have none.
 An alert that stands and that these rules never raised gets a notice. The bookmark keeps it, and it gets its all-clear at the next reading at which these rules could give one: a new reading that is down for the hold, with too few other gauges in doubt to agree.
-A gauge counts as down for that only while the gate trusts its times, so one whose clock stays wrong keeps the alert standing.
+A gauge counts as down for that only while the gate trusts its times, and its last reading is dated no earlier than the alert. So one whose clock stays wrong keeps the alert standing, and an alert that was dated ahead stands until that date, like any other.
 If they raise an alert of that subject first, that one's all-clear is the only one that follows. To cancel it at once was weighed and not built: these rules may say `unknown` just then, and a receiver would take that for an all-clear.
 
 **`verify` also asks whether a document is true of its reading,** if no version's rules give it and a gauge of its rule has had a time that stood still or went back. That covers the old memory's documents while the log is read again,
@@ -98,6 +98,9 @@ The other 18 are alerts and all-clears that a copy tipped with no such flood, as
 Each digit before the receipts of a real all-clear was changed in turn, on real nodes, after times had been out of order. None of the 87 passed. Ten were `UNVERIFIED`, all in the references, which that message says were not checked.
 That is judged a lesser fault than to call a true document false, since exit code 3 vouches for nothing, and the document must still be true of its reading.
 The two former expected failures were checked. The first has the same log and demands the very same document, and the test in `cli/alerts.rs` shows that the new list is not refused. The second demands more than it did. Both are as strict.
+
+**A third reader broke the mend of the late all-clear.** If the like tips were dated two minutes ahead, or more, the follower took the dry readings that had been held back for the gauge's present, and the all-clear came in the flood.
+A gauge's last reading must now also be dated no earlier than the alert, as for any other all-clear. `nor_do_they_end_such_an_alert_if_…` has that log. The gate can [still say `clear`](bug-a8-readings-logged-twice.md#what-is-left) there.
 
 ## What it cost
 

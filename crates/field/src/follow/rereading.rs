@@ -152,11 +152,14 @@ impl Bookmark {
             // A new alert of the same subject takes the old one's place, and has an all-clear of its own.
             alerts.iter().for_each(|it| _ = self.disowned.remove(&(it.rule, it.gauge)));
             // These rules know of no flood that a reading could be from before, so its time must be borne out.
-            let is_down = |it: &Alert| it.clears.is_some() && self.memory.is_low_in_time(rules, it);
-            let all_clears = self.memory.restate(rules, index).into_iter().filter(is_down);
+            let is_down = |it: &Alert| {
+                let raised = self.disowned.get(&(it.rule, it.gauge)).filter(|_| it.clears.is_some());
+                raised.is_some_and(|raised| self.memory.is_low_in_time(rules, it, raised.time_ms))
+            };
+            let all_clears = Vec::from_iter(self.memory.restate(rules, index).into_iter().filter(is_down));
             let end =
                 |it: Alert| Some(Alert { clears: Some(self.disowned.remove(&(it.rule, it.gauge))?), ..it });
-            alerts.extend(all_clears.filter_map(end));
+            alerts.extend(all_clears.into_iter().filter_map(end));
         }
         let is_news = !alerts.is_empty();
         alerts.into_iter().for_each(|alert| self.outbox.push(alert));
@@ -291,6 +294,25 @@ mod tests {
             };
             assert!(!(50..70).any(|held_back| gives_document(100, held_back)), "an all-clear in a flood");
             assert!((101..130).any(|now| gives_document(now, now)), "the alert stands for ever");
+        }
+    }
+
+    #[test]
+    fn nor_do_they_end_such_an_alert_if_its_flood_was_dated_a_little_ahead() {
+        for agree in ["", "agree = 1"] {
+            let mut witness = Witness::new(&format!("take = 'sum'\nwindow = '10m'\n{agree}"));
+            witness.see(100, 102, 2);
+            witness.see(100, 102, 3);
+            witness.log[1] = entry(102, 2);
+            witness.reread(|| 100);
+            let mut gives_document = |now: u64, dated| {
+                witness.log.push(entry(dated, 0));
+                let index = witness.log.len() - 1;
+                witness.bookmark.apply(&witness.rules, index as u64, &witness.log[index], now * MINUTE_MS)
+            };
+            assert!(!(50..100).any(|held_back| gives_document(100, held_back)), "an all-clear in a flood");
+            assert!(!(101..112).any(|now| gives_document(now, now)), "the rain has not drained");
+            assert!((112..130).any(|now| gives_document(now, now)), "the alert stands for ever");
         }
     }
 
