@@ -78,6 +78,9 @@ A second reader ran the author's runs with kills, stops and noise again, with th
 The old test of noise demanded the very loss that the expected failure beside it called a bug. The new one still demands that `skipped` does not grow and that noise holds up no reading, and allows only room that is given back.
 `one_lot_of_rows_cannot_take_it_past_its_limit` still refuses one byte over 64 MiB, which is now a quarter of the room that it names, and then takes a small lot. Both are as strict in all that is still promised.
 
+A second reader of the rows in shared memory gave 36 real gauges two refused rows for each good one, on a tmpfs of 4 MiB with 20 to 300 kB free, and killed and stopped them.
+Every good row was logged once, and every refused one was kept. Some gauges kept some of them twice, which was not traced.
+
 ## What it cost
 
 Some banners and messages are taken for headers, as told below. Skipped rows take a sync, and up to a quarter of the free room and 4 MiB more, with as much memory and shared memory. A crash just as the overflow is moved has its rows kept twice.

@@ -133,3 +133,7 @@ No rule is right for both histories of any pair.
   The test is `known_issue_a_row_whose_beginning_never_reached_the_gauge_is_signed`.
 - A file held `1` and `2`, and now holds `1`, `2` and `3`. It was added to, or it was overwritten with three new readings. Both leave the same inode, times, blocks and bytes. Nor does a long beginning tell,
   since a counter of rain that starts anew each day repeats one. The gauge reads it all, since a doubled reading is better than a lost one: `known_issue_a_file_that_is_added_to_between_two_starts_is_logged_once`.
+
+One more case could be told apart, and is not. A spool has one bookmark, so a gauge on another input replaces that of a pipe that was left unfinished. A real gauge took `25` from a pipe and was stopped, another ran on a second input,
+and a third then logged the pipe's `7` as a level, and exited with 0. So did `edfd33b8`. After kills on a full disk, 4 of 36 random stories with such a change of input also logged rows twice, and none lost a row.
+The test is `known_issue_half_a_row_is_not_signed_though_a_gauge_on_another_input_ran_in_between`. A bookmark and marks for each input would mend it. No mend was tried.

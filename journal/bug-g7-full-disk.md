@@ -137,6 +137,7 @@ A spool now has an empty file `fetched-…`, named after each annex that it has 
 That reader also ran real gauges on pipes and named pipes that lasted, on a tmpfs of 4 MiB that filled, with kills, stops, old spools, lost links and other inputs in between. None of 108 stories lost a row or logged a gap.
 One doubled rows after two stops on a full disk. The first had written part of an annex's record to the reserve, and the second noted that length. That part was then named as damage, so the note of the copy was not believed.
 The beginning of a record that is whole in the annex is now no damage (`two_stops_on_a_full_disk_leave_no_damage`), and that story logs each row once. Five others doubled rows whose copy `edfd33b8` had made, which is left below.
+In 36 more stories, with another input after most starts, four [doubled rows after a kill](bug-g5-half-a-line.md#what-is-left), and none lost one.
 The test of a moved spool is as strict as before in all but the loss that it demanded. On a tmpfs of 1 MiB, gauges stayed full with nothing waiting and waited for room, since the last segment, of up to 768 KiB, is never deleted.
 
 ## What it cost

@@ -298,6 +298,15 @@ fn known_issue_the_copy_of_a_pipe_is_stored_once_though_the_gauge_in_between_had
     assert_eq!(stored, "level=1", "the copy and the pipe were both stored");
 }
 
+/// The pipe gives `7`, `257` and the beginning of another row. The other input's bookmark has replaced its own.
+#[test]
+#[should_panic(expected = "the end of a row was signed")]
+fn known_issue_half_a_row_is_not_signed_though_a_gauge_on_another_input_ran_in_between() {
+    let stored = stored_after_steps("7\n25", "room other write");
+    assert!(stored.starts_with("level=7"), "the row was lost");
+    assert_ne!(stored, "level=7 level=7", "the end of a row was signed");
+}
+
 /// That version wrote no note of its copy.
 #[test]
 #[should_panic(expected = "the copy and the pipe were both stored")]
