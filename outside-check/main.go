@@ -130,6 +130,10 @@ func drive(plan Plan) {
 		}
 	})
 	stopField()
+	if len(twins()) > 0 && !plan.control { // a liar may hand in a cheat's entry at any time, and the logs must be still as they are read
+		kill(twins()...)
+		sleep(5000)
+	}
 	each(n, func(p int) { // the final logs; a node whose files were damaged gets 10 s for each page, to mend it
 		for from, tries := 0, 0; tries < map[bool]int{false: 30, true: 100}[damaged[p]] && !twinned[p].Load(); {
 			a, code := ask(watcher, p, "final", fmt.Sprintf("/v1/log?from=%d&limit=2048", from))
