@@ -23,11 +23,13 @@ A short slot is read as if it were padded, so a later write cannot change what i
 Slots are first written to the file `slots.part` and synced there, and that file is emptied once they are synced in their segment. A start finishes from it each slot that is unsound and above the highest number that was noted as synced.
 No number is used again, and the draft of a write that is undone is removed first. At first only slots that crossed a page's end had a draft, which was not synced, so a power cut still left a gap.
 
+No slot is written without a draft. If the disk has no room for both, the write is cut off again and made in halves, down to a page. If even that fails, the disk counts as full, and the rows wait as they do on any full disk.
+
 ## The test
 
 `a_message_whose_slot_lacks_only_padding_is_not_stored_again` shows the first case. `a_kill_in_the_middle_of_a_write_leaves_no_gap` has a limit on file sizes end a real gauge's write at a page's end, and logs `gap 22-22` without the fix.
 `a_power_cut_in_the_middle_of_a_write_leaves_no_gap_and_costs_no_row` ends a real gauge at the sync of its segment, and leaves only what was synced. It logs `gap 2-3` with the unsynced draft. `an_old_draft_brings_back_no_reading_that_was_signed_again` guards the other side.
-The test that first showed it is unchanged.
+`a_write_with_no_room_for_its_draft_is_made_in_halves_or_not_at_all` covers the full disk. The test that first showed it is unchanged.
 
 ## Attempts to break it
 
@@ -44,12 +46,20 @@ Another reader found three ways past the synced draft. Each is mended, and has a
 - After a kill, a start removed the draft before it had synced the slots, which looked whole (`a_start_keeps_the_draft_until_its_slots_are_synced`).
 - One failed read of the draft had it removed, and left a gap. It is now read again for a second (`a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_draft`).
 
+That reader also did away with the write that had no draft. Simply to refuse it stopped a real gauge with 1,500 rows on a tmpfs that had 400 KiB free, where they take 282. In halves, all were logged.
+With 60 KiB free, 300 rows no longer fitted, and with 64 they did.
+`spools.py` was made to fail on any gap or word of damage. It passed with 100 gauges, and with 120 whose long writes ended with a full disk after a page, so that the power cuts fell among the halves.
+Of 100 gauges on pipes whose syncs, writes or removals failed, none lost or doubled a row, or left a gap. One named damage to its reserve after a write had failed, though nothing was missing.
+
 ## What it cost
 
-Each batch is written twice, and takes one more sync before it is sent.
+Each batch is written twice, and takes one more sync before it is sent. A real gauge made 220 syncs for 40 single readings, its start included, where `edfd33b8` made 185. For a file of 3,000 rows it made 69, against 66.
+The draft has 192 bytes for each reading, and the median of its sync was 0.8 ms on a virtual disk. No flash card was measured.
+
+A disk counts as full about a page earlier, which is 21 readings, and takes more syncs just before that. A disk that fails the draft twice stops the gauge, as one that fails a slot does.
 
 ## What is left
 
-If the disk has no room for the draft, the slots are written without one, and a crash within that write still costs a gap. `known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap` lays that out by hand.
-To refuse such a write would keep rows off a disk that has room for them, and a port's rows would then be in memory alone. To cut the torn slot off would use its number again, and hide a true loss, since a port does not give its row again.
-A lost row is worse than a needless gap. Room that is taken in advance for the draft would make the case rarer, and was not built.
+An earlier version has no synced draft. If a power cut tears its last write, the new program finds that slot lost, and signs a gap. `known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap` lays that out by hand.
+So it is if, after a torn write, the disk has lost the draft too, or fails it for over a second at the next start.
+What is then on the disk is what damage to a slot leaves. To cut that slot off would use its number again, and hide a true loss, since a port does not give its row again. A lost row is worse than a needless gap.

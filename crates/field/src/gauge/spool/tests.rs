@@ -357,6 +357,19 @@ fn a_write_that_is_finished_from_its_draft_leaves_no_sign_of_a_cut() {
     }
 }
 
+#[test]
+fn a_write_with_no_room_for_its_draft_is_made_in_halves_or_not_at_all() {
+    let folder = tempdir().unwrap();
+    let (mut spool, draft) = (open(&folder), folder.path().join("slots.part"));
+    symlink("/dev/full", &draft).unwrap();
+    assert!(spool.append(&entries(1..=21)).is_err_and(|error| is_full(&error)), "a crash would leave a gap");
+    assert_eq!((spool.next_number(), backlog(&spool)), (1, String::new()));
+    symlink("/dev/full", &draft).unwrap();
+    spool.append(&entries(1..=45)).unwrap();
+    drop(spool);
+    assert_eq!(backlog(&open(&folder)), "1-45");
+}
+
 /// A draft can outlast its write, since it is emptied without a sync.
 #[test]
 fn an_old_draft_brings_back_no_reading_that_was_signed_again() {
@@ -370,8 +383,8 @@ fn an_old_draft_brings_back_no_reading_that_was_signed_again() {
     assert_eq!(backlog(&open(&folder)), "2-2");
 }
 
-/// The disk has only the first page of a write that never returned, so its row will come again. It had no room for
-/// a draft of that write.
+/// The disk has only the first page of a write that never returned, so its row will come again. An earlier version made
+/// that write, with no draft.
 #[test]
 #[should_panic(expected = "a gap stands for no missing reading")]
 fn known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap() {
