@@ -110,6 +110,7 @@ That reader only read the mend for a named pipe, and found nothing.
 A start now copies the last lock's annex, and leaves it in place. The reserve knows its records by their keys, and the file that names that lock is removed before any is used, so a kill in between doubles nothing. It is moved only if shared memory has no room for the copy.
 `a_copy_of_a_spool_leaves_the_original_its_rows_in_shared_memory` was an expected failure, and has the same assertion. `a_spool_that_is_moved_gets_its_annex_once_though_a_kill_cut_that_short` covers the kill.
 The test of a moved spool demanded that the original lose its annex, which was this bug. It now demands that the original keep it, and is otherwise the same.
+A second reader found it as strict: it still fixes all three outcomes, and the old first one cannot hold together with the test of a copy, since a start cannot tell a move from a copy.
 
 A named pipe that all had closed, and that got the very same bytes again, still lost them. So did a single row that looked like the pending one, after a kill on any disk. Linux forgets a pipe's size along with its contents, so the gauge now enlarges a named pipe to 128 KiB and notes that with each read.
 A start that finds it smaller takes all that is in it for new. `new_rows_in_a_named_pipe_that_all_had_closed_are_stored_though_they_equal_the_old` stored 2 rows of 4 after a stop and 2 of 3 after a kill without that. It also shows that a pipe that lasts has nothing doubled.
