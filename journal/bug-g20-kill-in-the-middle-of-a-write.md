@@ -49,7 +49,7 @@ Another reader found three ways past the synced draft. Each is mended, and has a
 That reader also did away with the write that had no draft. Simply to refuse it stopped a real gauge with 1,500 rows on a tmpfs that had 400 KiB free, where they take 282. In halves, all were logged.
 With 60 KiB free, 300 rows no longer fitted, and with 64 they did.
 `spools.py` was made to fail on any gap or word of damage. It passed with 100 gauges, and with 120 whose long writes ended with a full disk after a page, so that the power cuts fell among the halves.
-Of 100 gauges on pipes whose syncs, writes or removals failed, none lost or doubled a row, or left a gap. One named damage to its reserve after a write had failed, though nothing was missing.
+Of 100 gauges on pipes whose syncs, writes or removals failed, none lost or doubled a row, or left a gap. One named damage to its reserve after a write had failed, though nothing was missing. By reading, a write there that fails leaves zeros, which pass for damage.
 
 ## What it cost
 
