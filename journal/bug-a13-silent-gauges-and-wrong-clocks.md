@@ -109,6 +109,10 @@ A second reader tried the signed time. Its tag is used for no other message, and
 That reader also gave the stopwatches 4,000 random runs of honest gauges, with stops, restarts and catch-ups, and they changed no answer. By reading, a reading that is read after a pause, but before the witnesses have shown that, ages by it too, and the gauge is then in doubt until its next one.
 The test that replaced the expected failure in `leads.rs` is handed the steady time. With the test in `steady.rs`, which has those very leads, it is as strict.
 
+A third reader attacked the signed time on four real nodes, with a follower whose clock was an hour behind, a gauge that had died an hour before, and a proxy on every link that turned `Date` back. With that alone, the follower of `edfd33b8` said `clear`, and the new one `unknown` on a fresh view.
+The proxy then also lowered `time`, took it out, made it null, gave it twice, or added 2³² to a lowered one. It replayed true answers from when the nodes' clocks were an hour behind, gave another node's answer with either number, gave another network's, took the mark out of the nonce, and asked the older path.
+Each of those left the view stale and the gate at `unknown` for the 12 s that it ran. With the mark taken out of only the first three challenges, the view became fresh, and the gate stayed at `unknown`.
+
 ## What it cost
 
 A follower's nonce has 24 random bytes and not 32, and each answer to it is 18 bytes longer. Other clients see no change. If more than a third of the nodes are ahead by over a minute, a gauge counts as silent that much sooner, until the follower has seen it report.

@@ -240,6 +240,10 @@ A second reader of that mend added a test of a real follower whose file is zeroe
 
 The seventh reader also ran each test of the archive's file with its fix taken out, and each failed: with the file read whole at a start, shortened by way of a copy, encoded on the loop, bounded for each rule alone, or left as it is at a failed read. All but the copy are planted bugs in `mutants/gates.toml`.
 
+A further reader set the rules against those of `edfd33b8`, once a rise out of a silence had ceased to be a vote. In 5,600 random logs of one gauge, with seven kinds of clock and eight of logger, both had a false `clear` in 71, an all-clear in a flood in 223, a missing alert in 255 and a false one in 125.
+At no reading were the present rules the worse, a restart changed nothing, and `verify` refused no document of `edfd33b8`.
+In 12,000 backlogs that came newest first under a rule of agreement, both had the same numbers of false and missing alerts. In 12,000 of one gauge, the present rules lacked 1,107 true alerts where those lacked 1,680, and had 188 false ones for 186.
+
 ## What it cost
 
 The bookmark had a fourth format ([now a fifth](bug-o17-true-alert-after-an-upgrade.md#what-it-cost)), and a file beside it. The first three are still read, and an older program refuses the fourth. A full archive took 22 MB of memory for a rule on three gauges, and 115 MB with all else for one on 4,000.

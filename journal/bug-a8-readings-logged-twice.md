@@ -79,7 +79,7 @@ A clock that is set back within a long pause can raise a false alert for rain, s
 
 ## What is left
 
-Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear in a flood.
+Each has a `known_issue_` test in `rules.rs`. None in this list gives `clear` or an all-clear in a flood.
 
 - **Tips that look alike.** 0:12 0:12 15:12 15:12 is 24 mm from a logger that doubles, which must raise nothing, and 48 mm from a bucket that tips twice, which must. Likewise 30.2 mm in like tips is 30 mm with one of them doubled.
   The log is the same, so no rule is right in both (`two_readings_that_are_each_logged_twice_…`, `rain_that_is_one_tip_too_much_…`). Only the gauge can prevent it, by giving each reading its own time.
@@ -95,4 +95,13 @@ Each has a `known_issue_` test in `rules.rs`. None gives `clear` or an all-clear
 That `verify` refuses documents of an upgraded follower is [O17](bug-o17-true-alert-after-an-upgrade.md).
 
 **A copy that follows a new reading of its own timestamp is counted again** (`known_issue_a_copy_of_rain_that_follows_a_new_reading_…`). A second reader met that in a history which also brought a reading that had been missing, and the alert said 95 mm for 92.
-A gauge can tip many times within one timestamp, so the log is the same as if that copy were a fresh tip, and to leave it out would miss that rain. No mend was tried.
+No rule is right in both of two histories with the log 100:1 110:10 120:1 100:1 110:15 110:10. In one the logger sends its history again with the missing 15, and 27 mm fell. In the other it sent each timestamp's first tip at once and the rest later,
+and 38 mm fell. The times of arrival can be the same too, and a reading that is sent again has a new number. The rules take the safe side, which `tips_that_were_held_back_have_their_alert_…` demands. Only the gauge can prevent it, by giving each reading its own time.
+
+Three mends were tried, for a reading that a waiting window already shows and that is unlike the one just before it. The first took it for a copy, the second did so only while the readings were just a little late, and the third only kept it out of that window.
+Each cured the expected failure and passed the other tests of `rules.rs`. But in 2,400 random logs with shared timestamps, the gate then lacked `alert` at some reading of a real flood in 20, 16 and 10 logs where `edfd33b8` had it, and as many logs had a false alert as before.
+A late or missing alert is worse than a false one, so none was kept.
+
+**Like tips that are dated ahead can be followed by `clear`** (`known_issue_like_tips_that_are_dated_ahead_…`). It takes rain that is too much only with a tip that is in doubt, a clock that is over a minute ahead, and then a window's length of dry readings that were held back and reach the present.
+No alert stands, so nothing keeps the gauge high, and the dry readings are taken for its present. The log and the arrivals are also those of a gauge whose clock was hours ahead when it rained, and which has been dry since it was set right.
+`unknown` would be the safe answer to both. A third reader found this in the last review of rules that are those of `edfd33b8` for rain, and no mend was tried.

@@ -101,6 +101,15 @@ The two former expected failures were checked. The first has the same log and de
 
 **A third reader broke the mend of the late all-clear.** If the like tips were dated two minutes ahead, or more, the follower took the dry readings that had been held back for the gauge's present, and the all-clear came in the flood.
 A gauge's last reading must now also be dated no earlier than the alert, as for any other all-clear. `nor_do_they_end_such_an_alert_if_…` has that log. The gate can [still say `clear`](bug-a8-readings-logged-twice.md#what-is-left) there.
+Before that mend, 20,000 random logs were also read with every alert of `01c2cc0` that the present rules lack taken for one that waits. Of the 7,853 that had one, 20 got its all-clear in a flood of the model.
+All 20 had shared timestamps or a clock that was set back, and the gate said `clear` at that reading too. They were not traced.
+
+That reader could not break the two mends of `verify`. The 5,400 logs with a lost archive give the same 944 `UNVERIFIED` and 33 left as before an all-clear had to name its own gauge, so no true document is newly refused there.
+In 4,000 random logs, 9,390 older alerts that a copy had tipped were kept, and none was passed. They escape exit code 1 while the gauge is high, even if their figure counts copies.
+`restarts.py` passed with upgrades from `edfd33b8` (seeds 41 and 42) and `ad12451` (44). From `65501da` (43) it failed at an alert that the old program raised from a history, which the `verify` of `edfd33b8` refuses too.
+
+The change to the helper of `an_alert_that_only_the_old_memory_raised_…` is sound. The logs and the three assertions are the same. With the clock at 0, every later reading was minutes in the future, and the test demanded an all-clear from a time that the gate does not trust.
+It no longer shows what a follower does whose clock is that far behind: that one now waits.
 
 ## What it cost
 
