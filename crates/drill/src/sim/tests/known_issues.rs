@@ -257,6 +257,12 @@ fn known_issue_a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links()
 }
 
 #[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_near_nodes_under_load_stay_timely_when_all_links_turn_very_slow() {
+    assert_timely("sudden-satellite", OFTEN);
+}
+
+#[test]
 fn an_author_that_dies_as_a_storm_ends_is_replaced_in_time() {
     assert_timely_with(&shipped("end-of-a-storm"), &Options::default(), SOMETIMES);
 }
