@@ -48,7 +48,7 @@ func client(id int) *http.Client {
 
 func ask(c *http.Client, p int, kind, path string) (Answer, int) {
 	e, request := Event{Kind: kind, Proc: p, Text: path}, must(http.NewRequest("GET", "http://"+addr(p)+":7700"+path, nil))
-	if e.TakesOld = resting && !dry || kind == "final"; e.TakesOld { // otherwise a resting node would call a round
+	if e.TakesOld = resting && !dry || kind == "final" || path == besideTwins; e.TakesOld { // otherwise a resting node would call a round
 		request.Header.Set("Cache-Control", "max-stale")
 	}
 	return exchange(c, e, request, false)

@@ -330,6 +330,9 @@ func (j *Judge) growth() {
 			j.need(head.Size >= j.shownBy(e.Proc, e.From), "never-back", e, "a log of %d, where it had shown %d", head.Size, j.shownBy(e.Proc, e.From))
 			j.need(head.Size >= j.floor(e), "catches-up", e, "a log of %d, where %d had been seen before its start", head.Size, j.floor(e))
 		}
+		if saved := j.shownBy(-1, e.From-3000); e.Text == besideTwins {
+			j.need(head.Size >= saved, "reaches-all", e, "a log of %d while the twins ran, where %d had been seen 3 s before", head.Size, saved)
+		}
 		for _, p := range []int{e.Proc, -1} {
 			if head.Size > j.shownBy(p, math.Inf(1)) {
 				j.shown[p] = append(j.shown[p], Shown{e.At, head.Size})

@@ -97,6 +97,9 @@ func gaugeMachine() {
 	}
 }
 
+// besideTwins is the last request while the twins run. No other client asks for just this.
+const besideTwins = "/v1/log?from=0&limit=3"
+
 func drive(plan Plan) {
 	dice = random(-1)
 	for s := range firstHonest + honest + fieldSensors() + toolSensors() {
@@ -131,6 +134,17 @@ func drive(plan Plan) {
 	})
 	stopField()
 	if len(twins()) > 0 && !plan.control { // a liar may hand in a cheat's entry at any time, and the logs must be still as they are read
+		each(n, func(p int) { // their end must not excuse a node that they have kept behind
+			for tries := 0; tries < map[bool]int{false: 30, true: 100}[damaged[p]] && !twinned[p].Load(); tries++ {
+				if _, code := ask(watcher, p, "page", besideTwins); code == 200 {
+					return
+				}
+				sleep(100)
+			}
+			if !twinned[p].Load() {
+				record(Event{Kind: "stuck", Proc: p, Text: "it shows no log while the twins run"})
+			}
+		})
 		kill(twins()...)
 		sleep(5000)
 	}
