@@ -613,7 +613,7 @@ For the last, a scratch copy ran `upgrade` from `01c2cc0` with seed 66, and gave
 That reader also checked a later change, which ends the twins 5 s before the final logs are read. A run of `chaos` with seed 114 had broken `durable` and `one-order`, since the log grew as it was read.
 **That was no fork.** A separate script put the log together from all the answers in that record. No two differed on an index, and the seals of all 1,966 sizes are for prefixes of it.
 But the twins' end would have excused a node that they had kept behind. So each correct node must now first show, while they run, all that had been seen saved 3 s before. This only adds a demand, and has had no reader of its own.
-Its first form failed two runs, since the judge could not parse its request. With that mended, `chaos -nodes 7 -gauges 40 -spells 4 -wire` passed with seed 114. A run of `dry` beside the first two, with no twins, found [O20](bug-o20-refusals-after-a-pause.md).
+Its first form failed two runs, since the judge could not parse its request. With that mended, `chaos -nodes 7 -gauges 40 -spells 4 -wire` passed with seed 114. A run of `dry` beside the first two, with no twins, found [O21](bug-o21-refusals-after-a-pause.md).
 
 ### The four promises that had no verdict
 

@@ -1,4 +1,4 @@
-# O20. A node that wakes from a pause can say for a moment that it is catching up
+# O21. A node that wakes from a pause can say for a moment that it is catching up
 
 Status: open.
 
