@@ -246,7 +246,7 @@ In 12,000 backlogs that came newest first under a rule of agreement, both had th
 
 ## What it cost
 
-The bookmark had a fourth format ([now a fifth](bug-o17-true-alert-after-an-upgrade.md#what-it-cost)), and a file beside it. The first three are still read, and an older program refuses the fourth. A full archive took 22 MB of memory for a rule on three gauges, and 115 MB with all else for one on 4,000.
+The bookmark has a fourth format, and a file beside it. The first three are still read, and an older program refuses the fourth. A full archive took 22 MB of memory for a rule on three gauges, and 115 MB with all else for one on 4,000.
 The file has 26 bytes for each reading, and grows to twice what is needed. A reading takes up to 1 µs more, and up to 5 µs more from a stolen key.
 In the bookmark, a gauge in order takes 13 bytes more than before, and `memory_and_evidence_are_bounded` is unchanged. One whose times jump about takes up to 80 kB for each rule.
 

@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-It is left only for a document of an old memory whose figure, or whose all-clear, the present rules do not give for that reading.
+It is left only for a document of an old memory whose figure, or whose all-clear, the present rules do not give for that reading, and an alert that only an old memory raised gets no all-clear.
 
 ## How it showed
 
@@ -24,12 +24,11 @@ If 50,000 entries or fewer are left at a start, it reads those first, for 5 s at
 
 The entries that are read again give no documents, but for those that put right which alerts stand. For each subject, the new memory's last document goes out if it is an alert other than the one that stood, or an all-clear that is later than that one.
 So after the loss of the archive nothing goes out, since the rules are the same. If an earlier version gave an all-clear that these rules withhold, their alert goes out again, under its identifier, since the next flood would otherwise have none.
-An alert that stands and that these rules never raised gets a notice. The bookmark keeps it, and it gets its all-clear at the next reading at which these rules could give one: a new reading that is down for the hold, with too few other gauges in doubt to agree.
-A gauge counts as down for that only while the gate trusts its times, and its last reading is dated no earlier than the alert. So one whose clock stays wrong keeps the alert standing, and an alert that was dated ahead stands until that date, like any other.
+An alert that stands and that these rules never raised gets a notice and [no all-clear](#what-is-left).
 If they raise an alert of that subject first, that one's all-clear is the only one that follows. To cancel it at once was weighed and not built: these rules may say `unknown` just then, and a receiver would take that for an all-clear.
 
 **`verify` also asks whether a document is true of its reading,** if no version's rules give it and a gauge of its rule has had a time that stood still or went back. That covers the old memory's documents while the log is read again,
-those of a follower that runs with `--from end` on an earlier version's bookmark, and that late all-clear, with no mark in any of them. It then says `UNVERIFIED`, and exits with 3.
+and those of a follower that runs with `--from end` on an earlier version's bookmark, with no mark in any of them. It then says `UNVERIFIED`, and exits with 3.
 
 - An all-clear must be one that the present rules could give at that reading, with their figure. It may name any earlier alert, but for that of another gauge.
 - An alert must have the figure and the receipts that they give for that reading, and the figure must be above the threshold and no old flood's.
@@ -50,7 +49,6 @@ A mark in the document, of what its follower lacked, was weighed and not built. 
 `the_all_clear_of_a_follower_that_was_upgraded_and_knows_no_start_…` in `field/tests/rules.rs` was an expected failure. It has the same log and assertion, and also looks in the new list of documents that `verify` does not refuse.
 `an_all_clear_from_before_the_log_has_been_read_again_is_not_called_false` in `cli/alerts.rs` has that log with a real follower whose nodes never serve the log's start. The real `verify` exits with 3, and with 1 if the figure is changed or a later alert is named.
 `only_what_is_true_of_a_reading_is_restated_…` and `a_restated_agreement_rests_on_…` have what must still be refused.
-`an_alert_that_only_the_old_memory_raised_gets_an_all_clear` was an expected failure too. It has the same two memories, but readings now follow, since an all-clear at the alert's own reading would have the alert's identifier. It demands the very document, and none for a copy or in a new flood.
 
 ## Attempts to break it
 
@@ -79,6 +77,8 @@ A last reader gave the handover 50,000 random logs, under rules of levels, rises
 `a_follower_that_lost_its_readings_…` needed its 105 entries to be read again within the head start of 5 s, which a stalled machine could miss. It now waits for the follower's word before the history is logged, with the same readings and assertions.
 A new last step keeps the head start under test: with new entries waiting, the follower must be through before it takes any, unless 5 s have passed. That step failed three times of three with no head start, and the test passed nine times, three side by side on three cores.
 
+For a time, an alert that only the old memory raised got a late all-clear, at the next reading that could give one. That was broken three times, as told below, and was undone together with its tests.
+
 The new check of `verify` had 5,400 logs of [the first model](bug-a3-a7-k3-history-sent-again.md#the-test), with a memory that lost its archive at every 61st reading and never read the log again. Of its 32,984 documents, 1,506 were not derived, and so had been refused.
 944 of those are now `UNVERIFIED`. 529 are alerts with no flood in the model, and are rightly still refused. The other 33 are [left](#what-is-left). No all-clear was borne out in a flood of the model, but where it excuses a wild timestamp or the rules gave that all-clear themselves.
 A first form, in which an agreement had to rest on the readings that the present rules cite, left 188.
@@ -100,21 +100,27 @@ That is judged a lesser fault than to call a true document false, since exit cod
 The two former expected failures were checked. The first has the same log and demands the very same document, and the test in `cli/alerts.rs` shows that the new list is not refused. The second demands more than it did. Both are as strict.
 
 **A third reader broke the mend of the late all-clear.** If the like tips were dated two minutes ahead, or more, the follower took the dry readings that had been held back for the gauge's present, and the all-clear came in the flood.
-A gauge's last reading must now also be dated no earlier than the alert, as for any other all-clear. `nor_do_they_end_such_an_alert_if_…` has that log. The gate can [still say `clear`](bug-a8-readings-logged-twice.md#what-is-left) there.
+A gauge's last reading must now also be dated no earlier than the alert, as for any other all-clear. `nor_do_they_end_such_an_alert_if_…` has that log. The gate said `clear` there too, which is [mended](bug-a8-readings-logged-twice.md#attempts-to-break-it).
 Before that mend, 20,000 random logs were also read with every alert of `01c2cc0` that the present rules lack taken for one that waits. Of the 7,853 that had one, 20 got its all-clear in a flood of the model.
-All 20 had shared timestamps or a clock that was set back, and the gate said `clear` at that reading too. They were not traced.
+All 20 had shared timestamps or a clock that was set back, and the gate said `clear` at that reading too. They were traced later.
 
 That reader could not break the two mends of `verify`. The 5,400 logs with a lost archive give the same 944 `UNVERIFIED` and 33 left as before an all-clear had to name its own gauge, so no true document is newly refused there.
 In 4,000 random logs, 9,390 older alerts that a copy had tipped were kept, and none was passed. They escape exit code 1 while the gauge is high, even if their figure counts copies.
 `restarts.py` passed with upgrades from `edfd33b8` (seeds 41 and 42) and `ad12451` (44). From `65501da` (43) it failed at an alert that the old program raised from a history, which the `verify` of `edfd33b8` refuses too.
 
 The change to the helper of `an_alert_that_only_the_old_memory_raised_…` is sound. The logs and the three assertions are the same. With the clock at 0, every later reading was minutes in the future, and the test demanded an all-clear from a time that the gate does not trust.
-It no longer shows what a follower does whose clock is that far behind: that one now waits.
+It no longer shows what a follower does whose clock is that far behind: that one then waited.
+
+**A fourth reader broke the late all-clear once more, and it was undone.** The rule was for rain above 3 mm in ten minutes, clear at 1. Two like tips of 2 mm fell at minute 100, and 3 mm more at 109, dated 130. Dry readings from minute 101 on followed.
+The all-clear came at minute 112, though the sum was above the clearing level until 119. An ordinary alert got none in that log, since it knows the latest time of its flood, and a withdrawn one knew only the first.
+A missing all-clear is the safe side, so the old fault is the lesser one.
+That reader also ran 24,000 random logs, of which 8,170 had a withdrawn alert, and 24 gave it an all-clear in a flood of the model. In 21 the timestamps were coarse, in two the clock jittered, and in one it was set back.
+An ordinary alert that was put in its place had its all-clear by the same reading in all 24. So those are faults of the gauge's times that any alert has, and not of the late all-clear.
 
 ## What it cost
 
 After an upgrade or the loss of the file, the follower fetches the log once more, and holds two memories until it is through. On a thin link it gives way to the log's head, so it may never be through. A start can take 5 s longer.
-The file of readings is the new memory's, so the old one may forget its readings at each restart meanwhile. When the new one takes over, the state's `changes` can step either way. The follower keeps its doubts about each gauge's times, but not its trust. So a gauge can be `unknown` until its next reading, and a flood that was dated ahead, and was over by the follower's clock, is `alert` again until that clock shows it anew. The bookmark's fourth format has the start, and the progress. The fifth adds the alerts that wait for an all-clear. The fourth is still read, and the program of `edfd33b8` refuses the fifth.
+The file of readings is the new memory's, so the old one may forget its readings at each restart meanwhile. When the new one takes over, the state's `changes` can step either way. The follower keeps its doubts about each gauge's times, but not its trust. So a gauge can be `unknown` until its next reading, and a flood that was dated ahead, and was over by the follower's clock, is `alert` again until that clock shows it anew. The bookmark's fourth format has the start, and the progress. A fifth came and went with the late all-clear. It is still read, without the alerts that waited in it.
 
 Once a gauge's times have been out of order, a forger can get `UNVERIFIED` in place of a refusal for a document that no follower wrote, if it is true of its reading.
 
@@ -127,3 +133,6 @@ To hold the old memory's documents back was tried, and is the first form above. 
 
 It lasts until the new memory has caught up. An earlier version did not note where `--from end` started, so on such a bookmark the rules go on with the old memory for good, and the service file in `deploy/` has that option.
 Index 0 would bring back a flood that was dated ahead, which is what `--from end` is advised for. The oldest index in the windows would forget the earlier floods, which a history would then raise again. Neither was tried. Remove such a bookmark at the upgrade.
+
+**An alert that the old memory raised, and the log does not give, gets no all-clear,** only a notice (`known_issue_an_alert_that_only_the_old_memory_raised_…`). A late all-clear was built, and undone since it could come in a flood.
+The present rules know of no such flood, and so cannot tell which readings are from before its end.

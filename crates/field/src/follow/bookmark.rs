@@ -1,6 +1,5 @@
 //! Where a follower stopped, what its rules remembered there, and what had not gone out yet.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fs, io};
 
@@ -11,13 +10,14 @@ use super::FollowError;
 use super::outbox::Outbox;
 use super::rereading::Rereading;
 use crate::durable::replace;
-use crate::rules::{FirstMemory, Memory, Moment, SecondMemory, Subject, ThirdMemory};
+use crate::rules::{FirstMemory, Memory, SecondMemory, ThirdMemory};
 use crate::state::wall_ms;
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
 /// What follows the checksum. The first format has no such mark, and begins with the network.
-const FORMAT: &[u8] = b"tidewatch bookmark 5";
-const FOURTH_FORMAT: &[u8] = b"tidewatch bookmark 4";
+const FORMAT: &[u8] = b"tidewatch bookmark 4";
+/// The fourth, followed by alerts that waited for an all-clear. It was withdrawn.
+const FIFTH_FORMAT: &[u8] = b"tidewatch bookmark 5";
 const THIRD_FORMAT: &[u8] = b"tidewatch bookmark 3";
 const SECOND_FORMAT: &[u8] = b"tidewatch bookmark 2";
 
@@ -41,9 +41,7 @@ pub(super) struct Bookmark {
     pub(super) start: Option<u64>,
     /// While a new memory has not yet caught up with that one.
     pub(super) rereading: Option<Rereading>,
-    /// Alerts that only an old memory raised, and that have had no all-clear.
-    pub(super) disowned: BTreeMap<Subject, Moment>,
-    /// Whether it was read from a format that had no archive.
+    /// Whether it was read from an earlier format.
     #[borsh(skip)]
     pub(super) is_upgraded: bool,
 }
@@ -66,7 +64,6 @@ impl Bookmark {
             unfiled: Outbox::default(),
             start: from,
             rereading: None,
-            disowned: BTreeMap::new(),
             is_upgraded: false,
         }
     }
@@ -98,9 +95,8 @@ impl Bookmark {
     }
 
     fn of_earlier_format(body: &[u8]) -> io::Result<Self> {
-        if let Some(body) = body.strip_prefix(FOURTH_FORMAT) {
-            // It lacks only the last field, and this is the length of an empty one.
-            return borsh::from_slice(&[body, &0u32.to_le_bytes()].concat());
+        if let Some(mut body) = body.strip_prefix(FIFTH_FORMAT) {
+            return Self::deserialize(&mut body);
         }
         if let Some(body) = body.strip_prefix(SECOND_FORMAT) {
             return Self::of_later_format(body, SecondMemory::upgrade);
@@ -223,12 +219,11 @@ mod tests {
     }
 
     #[test]
-    fn a_bookmark_of_the_fourth_format_opens_and_needs_no_second_reading_of_the_log() {
+    fn a_bookmark_of_the_fifth_format_opens_and_needs_no_second_reading_of_the_log() {
         let head = ([7u8; 32], Some([8u8; 32]), None::<u64>, Some(51u64), Memory::default());
         let tail = (Outbox::default(), 2u64, Outbox::default(), Some(9u64), None::<Rereading>);
-        let kept =
-            Bookmark::of_earlier_format(&[FOURTH_FORMAT, &borsh::to_vec(&(head, tail)).unwrap()].concat())
-                .unwrap();
+        let body = borsh::to_vec(&(head, tail, vec![(0u64, Some(0u32), 3u64, 4u64)])).unwrap();
+        let kept = Bookmark::of_earlier_format(&[FIFTH_FORMAT, &body].concat()).unwrap();
         assert_eq!((kept.next, kept.unexported, kept.start, kept.is_upgraded), (Some(51), 2, Some(9), false));
     }
 }
