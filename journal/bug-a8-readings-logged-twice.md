@@ -71,11 +71,21 @@ The third reader checked `an_alert_that_only_the_rules_of_65501da_gave_is_verifi
 A fifth reader broke the fourth's mend with a rule of agreement. Only the flood of the gauge that gave the last reading was checked for its date, so the same 36 mm passed if another gauge completed the agreement. Each gauge's figure is checked now.
 In 3,000 random logs of one gauge, wherever the present rules gave the same kind of document, that mend and the one for a step back together refused no earlier version's document, and only moved some to `UNVERIFIED`.
 
+**A third reader got `clear` in a flood, from like tips that were dated over a minute ahead** and were followed by a window's length of dry readings that had been held back. No alert stood, so nothing kept the gauge high.
+A time in the future was not remembered as one that the gauge had reached, and so the dry readings were taken for its present. Rain that is too much only with later rain was lost in the same way.
+Such rain fell by the time that it arrived, at the latest. So after a new reading that is dated ahead, and that has rain in its window or a figure above the clearing level, no time is trusted until the window and the hold have passed since then (`Gauge::allow_for_flood`).
+A later step back no longer shortens that wait. It bears only on the state, and can only turn `clear` into `unknown`.
+`like_tips_that_are_dated_ahead_…` was the expected failure, and has the same log and assertion. It fails without the mend, as do `a_gauge_that_was_heard_before_such_tips_…` and `rain_that_is_dated_ahead_and_is_too_much_only_…`.
+
+Its author set the mend against the rules without it. In 6,000 random logs of this kind, those said `clear` in a flood in 3,758, and the mended ones in none. In 24,000 logs with every kind of clock and logger, no document changed.
+The answer changed in 266, always from `clear` to `unknown`, only for a gauge whose clock had been ahead, and never at the log's end. The 261 with a false `clear` were as many as before. No second reader has tried this mend.
+
 ## What it cost
 
 A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. So it does if a clock is set back and the flood's reading repeats an earlier one exactly,
 or if it is set back past the archive into an old flood, and the new one is no higher. More of the earlier versions' documents are `UNVERIFIED`, where their figure differs from the present one.
 A clock that is set back within a long pause can raise a false alert for rain, since the pause is not seen. A reading of a falling river that was held back for some minutes can raise a false rise, as at `01c2cc0`: its log is that of a rise when the clock is set back.
+A gauge whose clock was ahead can be `unknown` for up to a window and a hold longer, once it has been set right.
 
 ## What is left
 
@@ -101,7 +111,3 @@ and 38 mm fell. The times of arrival can be the same too, and a reading that is 
 Three mends were tried, for a reading that a waiting window already shows and that is unlike the one just before it. The first took it for a copy, the second did so only while the readings were just a little late, and the third only kept it out of that window.
 Each cured the expected failure and passed the other tests of `rules.rs`. But in 2,400 random logs with shared timestamps, the gate then lacked `alert` at some reading of a real flood in 20, 16 and 10 logs where `edfd33b8` had it, and as many logs had a false alert as before.
 A late or missing alert is worse than a false one, so none was kept.
-
-**Like tips that are dated ahead can be followed by `clear`** (`known_issue_like_tips_that_are_dated_ahead_…`). It takes rain that is too much only with a tip that is in doubt, a clock that is over a minute ahead, and then a window's length of dry readings that were held back and reach the present.
-No alert stands, so nothing keeps the gauge high, and the dry readings are taken for its present. The log and the arrivals are also those of a gauge whose clock was hours ahead when it rained, and which has been dry since it was set right.
-`unknown` would be the safe answer to both. A third reader found this in the last review of rules that are those of `edfd33b8` for rain, and no mend was tried.
