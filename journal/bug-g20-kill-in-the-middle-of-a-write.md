@@ -51,15 +51,21 @@ With 60 KiB free, 300 rows no longer fitted, and with 64 they did.
 `spools.py` was made to fail on any gap or word of damage. It passed with 100 gauges, and with 120 whose long writes ended with a full disk after a page, so that the power cuts fell among the halves.
 Of 100 gauges on pipes whose syncs, writes or removals failed, none lost or doubled a row, or left a gap. One named damage to its reserve after a write had failed, though nothing was missing. By reading, a write there that fails leaves zeros, which pass for damage.
 
+A last reader ran 90 real gauges on nearly full tmpfs disks, and aimed a kill at a call on the draft or the segment of each, which ended 67. No row was lost, doubled or split, but four gauges left a gap.
+If the draft takes the last room, the write is torn at a page's end. After a kill just then, the next start had no room to finish that slot, and removed the draft.
+It now empties the draft, which it has read by then, and writes the slot again (`a_torn_write_is_finished_though_its_draft_has_taken_the_last_room`, which fails without that). Those 90 gauges and 200 others then left no gap.
+On disks of 256 to 1,300 KiB, with 4,400 rows in lots of 200, a gauge got just as far as one of `edfd33b8`. On a disk with 14 inodes it logged none, where that version logged 2,200 and then stopped too. With 16 both logged all.
+`spools.py`, `rot.py` and `errors.py` passed before this mend.
+
 ## What it cost
 
 Each batch is written twice, and takes one more sync before it is sent. A real gauge made 220 syncs for 40 single readings, its start included, where `edfd33b8` made 185. For a file of 3,000 rows it made 69, against 66.
 The draft has 192 bytes for each reading, and the median of its sync was 0.8 ms on a virtual disk. No flash card was measured.
 
-A disk counts as full about a page earlier, which is 21 readings, and takes more syncs just before that. A disk that fails the draft twice stops the gauge, as one that fails a slot does.
+A disk counts as full about a page earlier, which is 21 readings, or one inode earlier, and takes more syncs just before that. A disk that fails the draft twice stops the gauge, as one that fails a slot does.
 
 ## What is left
 
 An earlier version has no synced draft. If a power cut tears its last write, the new program finds that slot lost, and signs a gap. `known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap` lays that out by hand.
-So it is if, after a torn write, the disk has lost the draft too, or fails it for over a second at the next start.
+So it is if, after a torn write, the disk has lost the draft too, or fails it for over a second at the next start, or has no room for the slot even without it. A second crash just after a start has emptied the draft for room leaves the gap too.
 What is then on the disk is what damage to a slot leaves. To cut that slot off would use its number again, and hide a true loss, since a port does not give its row again. A lost row is worse than a needless gap.

@@ -448,6 +448,40 @@ fn a_read_that_fails_for_a_moment_at_a_start_does_not_cost_the_draft() {
     assert_eq!(logged(&site, 2), counted(2));
 }
 
+/// A segment takes no write while the draft has the disk's last room.
+const DRAFT_FILLS_THE_DISK: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
+    char link[64], path[4096] = "";
+    struct stat draft;
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".entries")) {
+        strcpy(strrchr(path, '/'), "/slots.part");
+        if (stat(path, &draft) == 0 && draft.st_size > 0) return errno = ENOSPC, -1;
+    }
+    return pwritev64(file, &(struct iovec){(void *)bytes, count}, 1, at);
+}
+"#;
+
+#[test]
+fn a_torn_write_is_finished_though_its_draft_has_taken_the_last_room() {
+    let site = Site::start();
+    site.run(GAUGE, "1\n");
+    let mut gauge = Program::spawn(&mut gauge_with(&site, SYNC_OF_A_SEGMENT_ENDS));
+    gauge.type_line("2");
+    assert_eq!(gauge.exit_code(), Some(7));
+    let segment = site.path("spool/00000000000000000001.entries");
+    fs::write(&segment, &fs::read(&segment).unwrap()[..256]).unwrap();
+    let _gauge = Program::spawn(&mut gauge_with(&site, DRAFT_FILLS_THE_DISK));
+    assert_eq!(logged(&site, 2), counted(2));
+}
+
 #[test]
 fn a_power_cut_does_not_have_a_file_logged_again() {
     let mut site = Site::start();
