@@ -49,7 +49,9 @@ Another reader found three ways past the synced draft. Each is mended, and has a
 That reader also did away with the write that had no draft. Simply to refuse it stopped a real gauge with 1,500 rows on a tmpfs that had 400 KiB free, where they take 282. In halves, all were logged.
 With 60 KiB free, 300 rows no longer fitted, and with 64 they did.
 `spools.py` was made to fail on any gap or word of damage. It passed with 100 gauges, and with 120 whose long writes ended with a full disk after a page, so that the power cuts fell among the halves.
-Of 100 gauges on pipes whose syncs, writes or removals failed, none lost or doubled a row, or left a gap. One named damage to its reserve after a write had failed, though nothing was missing. By reading, a write there that fails leaves zeros, which pass for damage.
+Of 100 gauges on pipes whose syncs, writes or removals failed, none lost or doubled a row, or left a gap. One named damage to its reserve after a write had failed, though nothing was missing.
+A write there that failed left zeros among the records, which passed for damage. With one such failure on a full disk, a real gauge logged all of 102 rows, named damage and exited with 1.
+A write that is refused outright now uses no room (`a_write_that_the_disk_refuses_is_no_damage`, which fails without that), and that gauge exits with 0.
 
 A last reader ran 90 real gauges on nearly full tmpfs disks, and aimed a kill at a call on the draft or the segment of each, which ended 67. No row was lost, doubled or split, but four gauges left a gap.
 If the draft takes the last room, the write is torn at a page's end. After a kill just then, the next start had no room to finish that slot, and removed the draft.
@@ -69,3 +71,6 @@ A disk counts as full about a page earlier, which is 21 readings, or one inode e
 An earlier version has no synced draft. If a power cut tears its last write, the new program finds that slot lost, and signs a gap. `known_issue_a_power_cut_in_the_middle_of_a_write_leaves_no_gap` lays that out by hand.
 So it is if, after a torn write, the disk has lost the draft too, or fails it for over a second at the next start, or has no room for the slot even without it. A second crash just after a start has emptied the draft for room leaves the gap too.
 What is then on the disk is what damage to a slot leaves. To cut that slot off would use its number again, and hide a true loss, since a port does not give its row again. A lost row is worse than a needless gap.
+
+If the disk takes only a part of a write to the reserve, the next start still names that part as damage and exits with 1, though the rows were put there again. `known_issue_a_write_to_the_reserve_that_fails_halfway_is_no_damage` lays that out by hand.
+No mend was tried. The part must stay among the used bytes so that it is wiped with them, since it may hold a whole record.
