@@ -57,7 +57,7 @@ A last reader ran 90 real gauges on nearly full tmpfs disks, and aimed a kill at
 If the draft takes the last room, the write is torn at a page's end. After a kill just then, the next start had no room to finish that slot, and removed the draft.
 It now empties the draft, which it has read by then, and writes the slot again (`a_torn_write_is_finished_though_its_draft_has_taken_the_last_room`, which fails without that). Those 90 gauges and 200 others then left no gap.
 On disks of 256 to 1,300 KiB, with 4,400 rows in lots of 200, a gauge got just as far as one of `edfd33b8`. On a disk with 14 inodes it logged none, where that version logged 2,200 and then stopped too. With 16 both logged all.
-`spools.py`, `rot.py` and `errors.py` passed before this mend.
+`spools.py`, `rot.py` and `errors.py` passed before this mend. So did the first two after it, and 100 more gauges on pipes whose calls failed.
 
 ## What it cost
 

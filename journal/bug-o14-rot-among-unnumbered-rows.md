@@ -62,6 +62,10 @@ Its refusal in that instant is true, since nothing has been kept. The same count
 A second reader of the empty files checked the test of a torn write, which now lays the one that a crash leaves. Its assertions are the same, and that file is synced before the write begins, so it is as strict.
 That reader ran `rot.py` on 120 spools and `spools.py` on 100, and on 100 more that `edfd33b8` had begun. All passed.
 
+Another reader checked `rows_that_are_cut_off_are_named_though_rot_has_hit_their_list_unless_a_write_was_under_way`, which now lays the list's own empty file, `unlisted-…`, and found it as strict.
+Its tear and both assertions are the same. That file is synced before the write begins, and spans only the torn part of the list, where the old one excused all of it.
+`spools.py` with 100 gauges, `rot.py` with 120 and `errors.py` with 100 passed with those files.
+
 ## What it cost
 
 Those rows take twice the room. Damage is named even if the other record has saved its rows, and so is a record that a power cut tore in the reserve, whose rows had left their input, or while a file is set aside for a bad sector.
