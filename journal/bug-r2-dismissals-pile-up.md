@@ -91,7 +91,7 @@ So once the doubling was gone, backing only slowed the pile, to about 11 rounds 
 | The case | Runs | With backing: rounds, and seconds to resume | Without |
 |---|--:|--:|--:|
 | One liar of four, 25 minutes | 3 | 347 to 352; 2.0 to 2.1 | 636 to 639; 2.0 to 2.1 |
-| One liar of four, an hour | 1 | 693; 2.1 | not run to its end |
+| One liar of four, an hour | 1 | 693; 2.1 | 1,225; 2.1, in the later review |
 | Two liars of seven, 7 minutes, 20% loss | 1 | 155; 2.0 | 419; 2.0 |
 | Two liars of seven, 25 minutes | 1 | 389; 2.0 | 871; 2.0 |
 | Three liars of ten, 7 minutes, 20% loss | 4 | 157 to 159; 2.1 to 2.7 | 479 to 482; **2.1, 6.4, 10.2 and 12.9** |
@@ -101,7 +101,7 @@ So once the doubling was gone, backing only slowed the pile, to about 11 rounds 
 | A storm of 900 s that hides an election | 6 | 1.2 to 2.1 | 0.9 to 1.8 |
 
 In the last row the pile had about reached the 30 rounds in every 90 that needed no backing. Elsewhere such a split waits for the vote after 20 s.
-These liars did not time their last dismissal to the absent node's return, so a worse case may lie between the runs. Nothing in this comparison, or in the two later fixes, was run on real processes.
+These liars did not time their last dismissal to the absent node's return, so a worse case may lie between the runs. Nothing in this comparison was run on real processes.
 
 **We judged that the old bug is not the worse one.** Both only lengthen an outage of minutes by seconds, and neither touches safety. The old one takes liars that play this very attack for minutes, while too few correct nodes are up.
 The new one was at least as long, and takes no liar: a storm that lets votes through and no vertices, and then one cut link, or a peer with an older program. Backing also did nothing for valleys of over 128 nodes, and no longer gave a bound.
@@ -109,9 +109,40 @@ To begin it deeper, where resuming is late anyway, would have kept both bugs and
 
 The tests of its single rules and their planted bugs went with it. The two tests of a bound against appealing liars are expected failures, with their assertions, liars and seeds, though those liars have nothing left to back.
 
+### A review of the undoing, and of the two later fixes
+
+A second reader compared the code with `ad12451`. The rules on appeals, echoes and timeout votes differ from it only by the doubling and by unrelated fixes. Backing only ever delayed an echo or a timeout vote, so no rule of safety has changed.
+
+**Slow valleys.** The node's own vote comes on top of the usual timeouts, which follow the links and wait for the node's own disk. A bare quorum of three in a pile of 72 rounds was run with and without the doubling, one seed each, on a network in memory.
+With round trips of 3 to 15 s, or syncs of 8 to 60 s, both saved a reading in the same second and dismissed no further author. With round trips of 16 s or more, neither saved one in 25 minutes. Thin links and full vertices were not tried.
+With no liar, a pile stayed at 67 to 69 rounds for 15 minutes when half the nodes were dead, when two took turns to be up, and when the third had lost its disk.
+
+**The top certificate** is charged to the peer's budget for replies like the dozen after it, and a liar could always show any certificate. That was only read.
+
+**Real processes.** Four nodes took about 300 readings a second, and two were killed and restarted. Then one was frozen, and for 210 s the nodes of a trial build took no shards and voted for no seals. Each row is one run. Every confirmed reading was in the log once, and the audit of all four copies passed.
+
+| Nodes of `edfd33b8` in the final quorum | Rounds | The quorum | Seconds to resume |
+|---|--:|---|--:|
+| None | 136 | The three that ran | 0.2 |
+| None | 128 | Needs the frozen node | 1.9 |
+| One | 106 | The three that ran | 10.7 |
+| Two | 108 | Needs the frozen node | 11.7 |
+
+In three earlier runs of seven minutes, the frozen process was gone before it was to be woken, with nothing in its log, and we did not find what had ended it. The one run that did not need it resumed in 10.7 s, with one node of `edfd33b8`.
+
+**The tests.** The three former expected failures, and the two tests that became such, have kept their assertions and seeds. What the deleted tests showed of a two-faced author and a cut link is still in `an_author_that_gives_one_node_another_vertex_does_not_stall_a_deep_pile` and the stricter test of a cut link,
+which passed six more seeds each. The two searches of storms have lost only faults that no longer exist, and have kept their limits. They passed 36 seeds each, of which eight in all took 5.9 to 19.8 s to resume.
+
+One guard had been lost. With the own vote fixed at 20 s, all four tests of long storms passed with no cap on the time between appeals. `however_high_the_pile_one_peers_appeal_is_granted_within_ten_seconds_of_its_last` now fails without it, as the planted bug `pile-appeals-ever-further-apart` shows.
+Without that cap, one liar of four had 158 rounds in seven minutes and not 229, but the long storm with no liar took 17.8 s to resume and not 6.9 s. So the cap stays.
+
+The reader agrees with the undoing, as a close call. Against liars the program is now worse than `edfd33b8`: their pile has no bound again, and three liars of ten made the valley miss the 5 s in three runs of four.
+But that harm grows slowly. After an hour with one liar of four, in one run, 1,225 rounds had piled up, a node held 8.9 MB, and the valley resumed in 2.1 s.
+
 ## What it cost
 
-Backing's message is still read, and ignored. A node of `edfd33b8` gets none from later ones, so deep in a pile a quorum that needs it waits 10 s, once or a few times. No mixed valley was run.
+Backing's message is still read, and ignored. A node of `edfd33b8` gets none from later ones, so deep in a pile a quorum that needs it waits 10 s, once or a few times.
+Since a node's own vote no longer doubles, a fault that lets vertices and timeout votes through, but no echoes or seals, piles up about nine rounds a minute. In 15 minutes that was 198 rounds, and 84 with the doubling.
 In a pile of 32 rounds or more, a reply to a probe can have one more certificate.
 
 The wire has a new message, within version 1. A node of `65501da` drops a datagram that holds one and sends none, so in a mixed valley a dismissal at the limit can take 20 s.
