@@ -137,6 +137,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [G34](bug-g34-a-receipt-for-each-reading.md) | A receipt for each reading costs an interval's saving, and stalled on very slow disks | partly fixed |
 | [G35](bug-g35-retries-keep-a-valley-slow.md) | Radio gauges' retries keep a busy valley slow | partly fixed |
 | [G20](bug-g20-kill-in-the-middle-of-a-write.md) | A kill in the middle of a write has a row logged twice, or leaves a false gap | partly fixed |
+| [G36](bug-g36-unread-reserve.md) | A read that fails at a start has the rows of the reserve wiped | partly fixed |
 | [O18](bug-o18-spool-cut-short.md) | A spool's file that is cut short or removed loses its readings, with no gap and no word | partly fixed |
 | [O16](bug-o16-failed-read-doubles-messages.md) | A read that fails at a restart has MQTT messages logged twice | partly fixed |
 | [O14](bug-o14-rot-among-unnumbered-rows.md) | One rotten byte silently loses hundreds of a new gauge's rows | partly fixed |
@@ -235,10 +236,14 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [T15](bug-t15-slow-regrouping.md) | After a blackout, a bare quorum with laggards takes more than 5 s to resume | open |
 | [T16](bug-t16-seen-late.md) | A node that lost most of its links or bandwidth served readings late | partly fixed |
 | [T17](bug-t17-liars-on-thin-links.md) | Liars can overload links that are nearly full, and three more attacks on time | partly fixed |
+| [T18](bug-t18-retries-after-a-stall.md) | After a stall, gauges' retries keep a valley late that has little processor time to spare | open |
 | [O10](bug-o10-far-node-stuck-behind.md) | A far node fell behind, and its fetch stood still for 20 s | partly fixed |
+| [O19](bug-o19-short-slow-spell.md) | A short spell of slow links can leave the sending rate low | open |
+| [O20](bug-o20-sudden-satellite.md) | A small valley is late when all its links turn very slow at once | open |
+| [O21](bug-o21-refusals-after-a-pause.md) | A node that wakes from a pause can say for a moment that it is catching up | open |
 | [U1, O4](bug-u1-o4-handover.md) | A fetch went round and round the peers that had been cut off | fixed |
-| [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | fixed |
-| [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | fixed |
+| [U2, O5](bug-u2-o5-after-a-slow-spell.md) | A slow spell outlived itself in the timers and the sending rate | partly fixed |
+| [U3](bug-u3-doubled-waits.md) | Waits that a storm had doubled took 40 s to come down | partly fixed |
 | [U4, O6](bug-u4-o6-gauges-told-of-a-stall.md) | A gauge that was told of a stall asked one node at a time, ever later | partly fixed |
 
 ### Commands, tests and other limits
