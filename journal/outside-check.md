@@ -612,7 +612,7 @@ For the last, a scratch copy ran `upgrade` from `01c2cc0` with seed 66, and gave
 
 That reader also checked a later change, which ends the twins 5 s before the final logs are read. A run of `chaos` with seed 114 had broken `durable` and `one-order`, since the log grew as it was read.
 **That was no fork.** A separate script put the log together from all the answers in that record. No two differed on an index, and the seals of all 1,966 sizes are for prefixes of it.
-But the twins' end would have excused a node that they had kept behind. So each correct node must now first show, while they run, all that had been seen saved 3 s before. This only adds a demand, and has had no reader of its own.
+But the twins' end would have excused a node that they had kept behind. So each correct node must now first show, while they run, all that had been seen saved 3 s before. A reader who had not written that found that it only adds a demand.
 Its first form failed two runs, since the judge could not parse its request. With that mended, `chaos -nodes 7 -gauges 40 -spells 4 -wire` passed with seed 114. A run of `dry` beside the first two, with no twins, found [O21](bug-o21-refusals-after-a-pause.md).
 
 ### The four promises that had no verdict
@@ -627,6 +627,45 @@ These are of `edfd33b8`, but for the demo. The drills and the simulator are the 
 - **P95.** The quorum's arithmetic was checked for every n up to 1,000. The two calculated columns of [the odds](../docs/protocol.md#the-odds-of-sampling) were worked out anew from the page's own sample sizes, for 40 nodes and more, and agree.
   The command in [`experiments/`](../experiments/README.md#the-odds-of-tidewatchs-own-samples) printed every figure of that table again. [The research](research.md) is written down, and its sources were not read again.
 - **P96.** The figures in the README's two tables of waits, and its 417 kB and 57 ms, match the stored reports of the drills on 1,000 nodes. Those are of older code, and one machine cannot repeat them. The shim ran under 130 real processes above, and at `d8c11eed` the README's `demo` started its valley and saved readings.
+
+## At `d8c11eed`
+
+The whole check was repeated on a release build, with seed 114 and the three mended checks, in 29 minutes on eight cores. Each run was made once. Later commits changed the program again, and these runs say nothing of those changes.
+**22 of 25 runs of plans passed. None lost a saved reading, forked a log, logged a forgery or gave a wrong answer.** `beyond` failed as it is meant to, one failure was the check's own, and one is a new miss of time.
+
+| | `-plan` | Nodes | Verdict | Cause |
+|--:|---|--:|---|---|
+| 281 | `ailing -gauges 150` | 4 | passed |  |
+| 282 | `liars -gauges 40` | 4 | passed |  |
+| 283 | `upgrade -gauges 40 -earlier edfd33b8` | 4 | passed |  |
+| 284 | `known -gauges 200` | 7 | passed |  |
+| 285 | `lull -slow` | 7 | passed |  |
+| 286 | `field -gauges 40` | 4 | passed |  |
+| 287 | `chaos -gauges 100 -wire` | 7 | broke durable, follows-all, one-order, reaches-all, true-reads | The check's fault, and no fork: see below |
+| 288 | `wayout -gauges 60` | 7 | passed |  |
+| 289 | `relapse` | 4 | passed |  |
+| 290 | `upgrade -gauges 40 -earlier 01c2cc0` | 4 | passed |  |
+| 291 | `disks -gauges 100 -slow` | 7 | passed |  |
+| 292 | `twins -gauges 150` | 13 | passed |  |
+| 293 | `dry -wire` | 4 | passed |  |
+| 294 | `behind` | 4 | passed |  |
+| 295 | `upgrade -gauges 40 -earlier ad12451` | 4 | passed |  |
+| 296 | `far -gauges 100` | 7 | passed |  |
+| 297 | `mistakes` | 4 | passed |  |
+| 298 | `handover -gauges 100` | 13 | passed |  |
+| 299 | `hung -gauges 150` | 4 | passed |  |
+| 300 | `beyond -gauges 100` | 4 | broke drains, gauge-keeps, reaches-all, stays-up, true-tools | As it always does, and nothing else |
+| 301 | `upgrade -gauges 40 -earlier 65501da` | 4 | passed |  |
+| 302 | `control` | 13 | passed | The twins forked the log, and were caught |
+| 303 | `jitter` | 4 | broke in-time, timely | **[O20](bug-o20-sudden-satellite.md),** which is new. When every link turned slow, the p99 was 3,174 ms. One old receipt was 0.1 s over its limit then too, with the cores 0% idle, which is [T12](bug-t12-too-few-cores.md) |
+| 304 | `rest` | 7 | passed | Alone on the cores |
+| 305 | `known` | 49 | passed | Alone on the cores, and with the twins ended as below |
+
+**`audit/run -power -seed 114` passed 27 of 27,** alone on the cores, with 520,960 entries in the log and a p99 of 75 ms. **All ten trials passed,** with `EARLIER` = `edfd33b8`.
+
+**Run 287 stands as failed, but its log did not fork.** A twin had held four entries of cheats for about 7 s, and three were logged during or just after the reading of the final logs. The judge takes the longest final log for the whole, so it called the later seals false.
+A scratch judge added the last two entries from the nodes' streams. Every final log was a prefix of that log, every correct node had streamed its last seal, and every check held but that the final logs be equal.
+So the check now ends the twins before it reads the final logs, and the judge excuses nothing more. [A second reader's verdict](#three-checks-that-were-wrong) is above.
 
 ## What it still lacks
 
