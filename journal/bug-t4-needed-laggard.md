@@ -12,7 +12,7 @@ A vote for a seal signs the root of the whole log, so the node must first fetch 
 
 ## What was tried
 
-Nothing was built, because two of the user's demands conflict here, and we keep the safe one: a node with an old disk catches up before it votes.
+Nothing was built, because two of the promises conflict here, and we keep the safe one: a node with an old disk catches up before it votes.
 
 Take a valley of four in which X has been away while B bytes were saved, and another node dies as X returns. No reading can be saved without X's vote. X may not vote until it holds those bytes, and signatures, which are most of them, do not compress.
 So on a link of r bytes a second nothing is saved for B / r seconds, whatever the protocol. B grows with the absence, so no limit can hold. In the test, 80,000 signatures alone are 5.1 MB. The link carries 1.1 MB/s after its losses,
