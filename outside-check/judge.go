@@ -419,13 +419,15 @@ func (j *Judge) field() {
 
 func (j *Judge) stages(out io.Writer) {
 	var stages, dues, wanted []*Event
-	saved, again := map[string]float64{}, map[string]float64{}
+	saved, again, twinsEnd := map[string]float64{}, map[string]float64{}, math.Inf(1)
 	for i := range j.events {
 		switch e := &j.events[i]; e.Kind {
 		case "stage":
 			stages = append(stages, e)
 		case "due":
 			dues = append(dues, e)
+		case "twins end":
+			twinsEnd = e.At
 		case "wanted": // only the first crowd is timed
 			if wanted == nil || e.From < wanted[0].From+3000 {
 				wanted = append(wanted, e)
@@ -454,7 +456,7 @@ func (j *Judge) stages(out io.Writer) {
 			if e.From < s.At {
 				backlog = max(backlog, at-s.At)
 			} else if e.From < next.At {
-				j.need(at < math.Inf(1), "drains", e, "never saved")
+				j.need(at < twinsEnd, "drains", e, "never saved, or only once the twins were ended")
 				// The quorum may be gone from the start of the next stage: the last 3 s before that have no promise.
 				// In a resting valley, a stage waits for its own readings.
 				if first = min(first, at); s.Code != timely || next.Code == timely || next.Text == "drain" || e.From < next.At-3000 || resting && (!dry || e.Text == "lone") {

@@ -145,6 +145,7 @@ func drive(plan Plan) {
 				record(Event{Kind: "stuck", Proc: p, Text: "it shows no log while the twins run"})
 			}
 		})
+		record(Event{Kind: "twins end"})
 		kill(twins()...)
 		sleep(5000)
 	}
