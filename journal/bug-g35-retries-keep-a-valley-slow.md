@@ -135,4 +135,7 @@ This needs both liars and a log that lags by over 0.9 s. It makes some of a gaug
 Where correct nodes take 1.4 to 1.7 s for a seal, they make readings late now and then too. The gauge then forgets its suspects, and liars are excused again.
 One liar among four made 11 readings of 60 late there, with 7.7 s at worst, and five among 16 made 31. With no excuses at all that was none and 12, but then every node works on each reading of a slow valley.
 Each liar can also make a reading or two late once where seals take 1 s, with up to 6.6 s. By reading, six liars in a list of over 18 can make the gauge forget by themselves, since it has 16 bits for its suspects.
-`known_issue_where_seals_take_half_the_promised_time_a_liar_makes_no_reading_late` shows the first case, and `known_issue_five_liars_that_take_turns_make_no_reading_late` the run with a wait of 8.8 s. The slow recovery at 48 times has no test.
+`known_issue_where_seals_take_half_the_promised_time_a_liar_makes_no_reading_late` shows the first case, and `known_issue_five_liars_that_take_turns_make_no_reading_late` the run with a wait of 8.8 s.
+
+With no liar, nodes that are 48 times as slow as a server can still be late 30 s after a pause, as `known_issue_radio_gauges_let_still_slower_processors_recover_within_30_s_of_a_pause` shows.
+In two seeds the p99 from then on was 5.0 and 8.2 s, and both passed with no pause. From 50 s after it, all of 31 seeds were timely.

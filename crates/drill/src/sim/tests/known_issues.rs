@@ -279,6 +279,14 @@ fn radio_gauges_let_slow_processors_recover_from_a_pause() {
 }
 
 #[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_radio_gauges_let_still_slower_processors_recover_within_30_s_of_a_pause() {
+    let mut paused = shipped("radio-pause");
+    paused.expect.excuse = vec![[0.0, 35.0]];
+    assert_timely_with(&paused, &Options { cpu_factor: 48.0, ..Options::default() }, OFTEN);
+}
+
+#[test]
 fn radio_gauges_are_timely_soon_after_an_outage() {
     assert_timely_with(&shipped("radio-outage"), &Options::default(), OFTEN);
 }
