@@ -1,6 +1,6 @@
 # O13. After one failed write of its bookmark, a gauge signs half a row, under the wrong kind
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 
@@ -33,4 +33,9 @@ A second reader found [a start at which both files could be torn](bug-o11-file-l
 ## What it cost
 
 A gauge whose bookmark finds no place waits. After a bookmark is destroyed, a true first row is set aside if it is a bare number, and a read that was being stored may be logged twice.
-If both files are destroyed, nothing knows the header, so give `--columns`.
+
+## What is left
+
+If both `input` and `input-copy` are gone, the next gauge takes the pipe for a new input. After `flow`, `7.5` and `1.`, it signed the `250` and `8.5` that followed as levels.
+`known_issue_a_bookmark_that_is_lost_together_with_its_copy_has_no_row_signed_under_the_wrong_kind` shows it. Give `--columns`, and have the logger name its cells.
+A gauge could doubt any input where its spool has readings and no bookmark. That would also set aside true rows after a change from MQTT or an upgrade, and was not tried.

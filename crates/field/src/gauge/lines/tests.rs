@@ -479,6 +479,16 @@ fn a_bookmark_that_is_lost_or_damaged_costs_one_row_and_no_header() {
     harms.iter().for_each(|harm| assert_eq!(signed_after_harm(false, harm), ["flow=8.5"]));
 }
 
+#[test]
+#[should_panic(expected = "a row is signed under the wrong kind")]
+fn known_issue_a_bookmark_that_is_lost_together_with_its_copy_has_no_row_signed_under_the_wrong_kind() {
+    let harm = |spool: &Path| {
+        [FILE, "input-copy"].iter().for_each(|name| fs::remove_file(spool.join(name)).unwrap())
+    };
+    let signed = signed_after_harm(false, harm);
+    assert!(signed.iter().all(|it| it == "flow=8.5"), "a row is signed under the wrong kind: {signed:?}");
+}
+
 /// So it is on FAT.
 #[test]
 fn a_file_whose_inode_has_another_number_after_a_power_cut_is_not_logged_again() {
