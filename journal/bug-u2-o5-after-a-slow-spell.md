@@ -39,4 +39,4 @@ Up to two more surveys a second, while replies keep turning quicker.
 
 ## What is left
 
-A spell that nodes see for less than 4 s can still leave their rates low. That is [O19](bug-o19-short-slow-spell.md).
+A spell that nodes see for less than 4 s can still leave their rates low. That is [O19](bug-o19-short-slow-spell.md), which has the expected failure.
