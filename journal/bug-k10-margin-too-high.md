@@ -73,7 +73,7 @@ That showed only with the next round, since no node wrote before it. A node that
 A peer that asks again meanwhile gets an abstention. The node that calls the roll tries its own disk too, and leaves itself out once the trial has taken a second.
 To abstain at once, and answer only the next question, would need two exchanges of five to get through. By calculation that leaves out 6% of sound peers at 20% loss, where one exchange leaves out 0.6%, so it was not built.
 
-`a_node_whose_disk_hangs_while_the_valley_rests_abstains` was the expected failure, and keeps its history and assertion. Its helper now repeats a question that got no answer, as a real caller does.
+`a_node_whose_disk_hangs_while_the_valley_rests_abstains` was the expected failure, and keeps its history and assertion. It repeats the first question after the disk has hung, as a real caller does. All other questions in these tests must be answered at once.
 The two tests `a_resting_node_…` cover a single question, a disk that is only slow, the limit on trials, and the node's own count.
 
 It costs a sync a second at most, whoever asks, and none in a valley that is busy, stalled or unwatched. A status of a quiet valley waits for one sync more. A node whose syncs take about a second can be left out, which errs low.
@@ -90,7 +90,7 @@ A second reader ran four real nodes at rest, beside four of `edfd33b8`, and did 
 
 So a vote can wait behind a trial's sync, as it could behind a round that a status had called. A slow node that no quorum needs was left out of nearly every status by both programs. By reading, the polls for reads do not wait for a trial.
 Also by reading, the abstention to a second question uses up the nonce that the held answer bears. So after a sync of over 200 ms it takes one more question to count the node.
-The changed helper still demands an answer or an abstention, and not both, and a new test covers the single question. So the tests are as strict.
+The changed helper still demands an answer or an abstention, and not both, and a new test covers the single question. So that reader found the tests as strict. A later one [did not, and restored the helper](outside-check.md#the-tests-that-were-changed-after-edfd33b8).
 
 ## What is left
 

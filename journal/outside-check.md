@@ -667,6 +667,37 @@ The whole check was repeated on a release build, with seed 114 and the three men
 A scratch judge added the last two entries from the nodes' streams. Every final log was a prefix of that log, every correct node had streamed its last seal, and every check held but that the final logs be equal.
 So the check now ends the twins before it reads the final logs, and the judge excuses nothing more. [A second reader's verdict](#three-checks-that-were-wrong) is above.
 
+### The run of `chaos` with seed 114, checked anew
+
+**It was no fork, and nothing was lost.** A further reader, who had written none of the node or the check, worked from a copy of the record, with a script that shares no code with either.
+
+- The 112,221 receipts and followed entries and the 18,091 pages that clients saw give 42,504 indices, with no hole and one entry at each. Every entry has its sensor's signature, by a strict Ed25519, and its sensor's next number.
+- All 3,728 different seals have the root of a prefix of that log, and no later round has a smaller size.
+- Each of the six correct nodes served the same entries at 42501 to 42503, and a seal for all 42,504. They are two readings and a gap that cheats had handed to the second twin 7 to 8 s before. They were sealed between 189.2 and 190.1 s, and the final logs were read to their ends between 189.2 and 189.3 s.
+- Given that log as the final one, the judge found no breach but `reaches-all`, which compares the six readings that had ended too soon. That covers the seals' signatures, and every path and consistency proof.
+
+The nodes' disks could not be read, since `run` deletes a valley's folders even when it keeps the record. So this shows what the nodes signed and served. The run still stands as failed.
+
+### The tests that were changed after `edfd33b8`
+
+That reader also went through every change to an existing test, scenario, planted bug, script and check. No limit or seed of a scenario has changed.
+
+| The change | Verdict |
+|---|---|
+| The twins end before the final logs are read | **It was weaker, and is mended.** The demand on each node while they run is sound: it allows 3 s, and the last stage has by then been idle for as long. But `drains` would still have counted a receipt that came only after their end, and now does not |
+| `abstains` in `margin.rs` repeated any question that got no answer | **It was weaker, and is restored.** It would have excused a sound or a starting node that ignored a first question. Only the test of a disk that hangs at rest now repeats one, once |
+| The narrowed `old-receipts` and `true-tools` | Each excuses less than its first form, and has planted breaches. Accepted |
+| Seven tests and seven planted bugs went with backing | They tested rules and a message that are gone, or gave 60 s where a test that remains gives 5 s. Two tests of [R2](bug-r2-dismissals-pile-up.md) that passed are expected failures again, with their assertions. That is an undone fix, and is in the known issues |
+| Two storms in `plots.rs` lost their random draws for backing | With those draws put back, both passed too, and resumed within 1 s. So the change hides no failure |
+| Two planted bugs in `dag.rs` were reworded | They plant the same bugs |
+| A moved spool leaves the original its annex, and two tests of torn writes lay the file that a crash leaves | The first had demanded a loss. The others keep their assertions. As strict |
+| The expected failure in `leads.rs` was replaced | It demanded the pause of the lag, which the fix does not use for that. Its successors demand `unknown` of the gate, and the same leads of the steady clock. As strict |
+| O17's all-clear may be in a new list, and the wrong clocks in `cli/liar.rs` are signed | The documents, times and assertions are the same. As strict |
+| All other expected failures that became tests | They have the same histories, seeds and assertions |
+
+With `drains` mended, `chaos -nodes 7 -gauges 30 -spells 3 -wire` passed with seed 114, as it had with a draft of that mend. Beside the draft's run, `short -doctor` caught 65 of 65 planted lies, but broke `in-time` and `coap-in-time`.
+The two valleys shared two cores, which were 0% idle, and the checker itself woke 884 ms late. These two mends only add demands, and have had no reader of their own.
+
 ## What it still lacks
 
 - Liars among the nodes' votes, other than twins: so no pile of rounds (K5, R2), and no forgery or false history that is offered to a peer.
