@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-It is left only for a document of an old memory whose figure, or whose all-clear, the present rules do not give for that reading, and an alert that only an old memory raised gets no all-clear.
+It is left only for a document of an old memory whose figure, or whose all-clear, the present rules do not give for that reading, and an alert that only an old memory raised gets no all-clear. Other true documents of an old memory can be left `UNVERIFIED`.
 
 ## How it showed
 
@@ -131,7 +131,10 @@ The lone gauges' alerts that were read counted the rain of a reading whole, wher
 To pass any figure in a flood would end that for alerts. But an alert whose figure a forger has changed would then no longer be called false, which is a wrong answer of the same weight.
 To hold the old memory's documents back was tried, and is the first form above. A mark that says at which indices the follower lost its memory would let `verify` derive them exactly. That changes the document, and was not tried.
 
-It lasts until the new memory has caught up. An earlier version did not note where `--from end` started, so on such a bookmark the rules go on with the old memory for good, and the service file in `deploy/` has that option.
+**A true document can be left `UNVERIFIED`,** where P80 has `verify` accept it. The expected failures are `known_issue_the_true_all_clear_of_a_memory_with_no_archive_is_verified` and
+`known_issue_an_older_followers_true_alert_that_a_copy_tipped_is_verified`, in the same file. Each demands that the document is among those that `verify` passes. An earlier version's document stays so for good.
+
+An old memory writes documents until the new one has caught up. An earlier version did not note where `--from end` started, so on such a bookmark the rules go on with the old memory for good, and the service file in `deploy/` has that option.
 Index 0 would bring back a flood that was dated ahead, which is what `--from end` is advised for. The oldest index in the windows would forget the earlier floods, which a history would then raise again. Neither was tried. Remove such a bookmark at the upgrade.
 
 **An alert that the old memory raised, and the log does not give, gets no all-clear,** only a notice (`known_issue_an_alert_that_only_the_old_memory_raised_…`). A late all-clear was built, and undone since it could come in a flood.
