@@ -110,6 +110,7 @@ An author was paused for 1.5 s every 3 s, six times, to bring elections about, a
 So **neither rule let them dismiss a correct author, or stall the valley.** The dismissals are about the six of each run that the pauses explain.
 The ticket for one node alone does some harm on the long round trips, with or without the rules. In 96 seeds with no false echoes, 2 missed either way, where none did with `oust` alone. The worst took 3.4 s with the rules and 5.9 s without,
 and with the false echoes 5.2 and 7.0 s. Those seeds were not traced, and the trial liars were not kept. It is a rarer form of [the miss with pauses beside a liar](bug-t5-long-round-trips.md#the-second-fix).
+The liar `whisper` was written anew for the expected failure `known_issue_a_liar_that_shows_its_ticket_to_one_node_delays_no_reading`, and only that test has it. With 30 gauges, 3 of 255 seeds missed, at 4.3 to 6.8 s, and none with `oust` alone.
 No trial liar aimed at the winner that an early ticket draws out. By reading, `is_split` can be brought about by liars only at a node that also takes a correct peer for inactive, and a dismissal needs a quorum's timeout votes, or nearly.
 
 ## What is left

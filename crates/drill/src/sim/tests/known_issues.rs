@@ -117,6 +117,19 @@ fn known_issue_authors_that_keep_pausing_beside_a_liar_serve_readings_in_time() 
     assert_timely("pauses-beside-an-ouster", SOMETIMES);
 }
 
+/// About one seed in 80 misses. None of 255 does if the liar only ousts.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_liar_that_shows_its_ticket_to_one_node_delays_no_reading() {
+    let rest = "
+        load = { sensors = 30 }
+        network = { loss = 0.2, delay_ms = [100, 130] }
+        liars = [{ nodes = 1, act = ['whisper'] }]
+        event = [{ at = 2, do = 'pause', nodes = 'key:1', for = 1.5, every = 3, times = 6 }]
+        expect = { p99_ms = 3000 }";
+    assert_timely_with(&scenario(7, 22, rest), &Options::default(), 1023);
+}
+
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_an_ambush_delays_no_reading() {
@@ -247,6 +260,19 @@ fn known_issue_a_node_of_a_large_valley_that_loses_its_bandwidth_serves_readings
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_an_author_of_a_large_valley_that_dies_as_a_storm_ends_is_replaced_in_time() {
     assert_timely("large-storm", OFTEN);
+}
+
+/// About three seeds in ten miss. None of 31 does if the storm lasts a second, or if the liar is silent.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_an_author_that_answers_and_writes_nothing_as_a_storm_ends_is_replaced_in_time() {
+    let rest = "
+        lanes = 1
+        load = { sensors = 10 }
+        liars = [{ nodes = 1, act = ['idle'] }]
+        event = [{ at = 2, do = 'pause', nodes = 'key:1', for = 0.1, every = 0.05, times = 1200 }]
+        expect = { p99_ms = 3000, excuse = [[0, 62.1]] }";
+    assert_timely_with(&scenario(7, 70, rest), &Options::default(), SOMETIMES);
 }
 
 #[test]
