@@ -99,3 +99,4 @@ Its messages are just those of the correct peer in `a_peer_that_was_too_slow_for
 So a margin speaks of correct nodes only, and an operator must take off the liars that there may be.
 
 A dead node counts for 3 s, and one whose disk hangs for up to 4 s. That cannot be avoided, since a silent node may only be slow.
+The expected failures are `known_issue_the_margin_leaves_out_a_peer_that_died_…` and `known_issue_the_margin_leaves_out_a_node_whose_disk_hung_…`.
