@@ -164,3 +164,7 @@ The annex needs `/dev/shm`, and a file system that tells when the spool's lock w
 
 The reserve and the spare need some room at some time, and a file system that writes in place. A long backlog that must be signed again also needs one that can punch holes. Without those,
 a pipe keeps its rows, and the readings of an old copy wait for room, as new ones do. An entry must be on disk before a node sees it.
+
+The last segment is never deleted, since it records the count, and it takes up to 768 KiB. A disk with no room for a whole one beside the spool's other files therefore fills up for good, though every reading on it is saved.
+A real gauge on a pipe logged 4,000 of 9,000 rows on a tmpfs of 1 MiB, and 3,100 on one of 800 KiB, and then stopped with the error. One whose rows have waited for 5 s waits for room instead.
+The test is `known_issue_a_full_disk_gets_back_the_room_of_saved_readings_in_the_last_segment`. The pages of saved slots could be given back, but that was not tried.

@@ -704,3 +704,20 @@ fn a_kill_while_the_spare_is_spent_costs_no_reading_and_the_next_start_takes_it_
     assert_eq!(backlog(&open(&folder)), "31-50 101-130");
     assert_eq!(fs::metadata(folder.path().join(SPARE)).unwrap().len(), SPARE_BYTES);
 }
+
+/// The draft meets a full disk, on which the gauge then has nothing but saved readings to give up.
+#[test]
+#[should_panic(expected = "saved readings keep the room")]
+fn known_issue_a_full_disk_gets_back_the_room_of_saved_readings_in_the_last_segment() {
+    let folder = tempdir().unwrap();
+    let mut spool = open(&folder);
+    spool.append(&entries(1..=4000)).unwrap();
+    spool.settle(4000);
+    fs::remove_file(folder.path().join("slots.part")).unwrap();
+    symlink("/dev/full", folder.path().join("slots.part")).unwrap();
+    assert!(is_full(&spool.append_marked(&entries(4001..=4001), Changes::default()).unwrap_err()));
+    spool.note_progress().unwrap();
+    let blocks =
+        fs::metadata(spool.segments.path(1)).map_or(0, |file| std::os::unix::fs::MetadataExt::blocks(&file));
+    assert!(blocks * 512 < 2000 * SLOT_BYTES as u64, "saved readings keep the room");
+}
