@@ -141,6 +141,9 @@ The beginning of a record that is whole in the annex is now no damage (`two_stop
 In 36 more stories, with another input after most starts, four [doubled rows after a kill](bug-g5-half-a-line.md#what-is-left), and none lost one.
 The test of a moved spool is as strict as before in all but the loss that it demanded. On a tmpfs of 1 MiB, gauges stayed full with nothing waiting and waited for room, since the last segment, of up to 768 KiB, is never deleted.
 
+A third reader tried to lose twins through that removal of an annex. A real gauge put two rows with the same time and value into its annex, and a copy of the spool logged them and was copied back. The original then put the same two rows there again, and the copy was laid over it once more.
+All four were logged, with and without a start in between. Each read has a random key of 64 bits in its record, so equal bytes are the same reads. That reader only read the mend for two stops, and found nothing.
+
 ## What it cost
 
 Each read of a pipe or socket takes a second sync. Up to 65,536 rows wait in memory, and as many in shared memory, where a spool that is deleted or moved leaves them until the next boot. Each spool takes 64 KiB more, and one that reads lines up to 4 MiB more, but no more than an eighth of the free room. `tidewatch backlog` has the new field `reserved`.
