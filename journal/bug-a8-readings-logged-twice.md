@@ -78,14 +78,20 @@ A later step back no longer shortens that wait. It bears only on the state, and 
 `like_tips_that_are_dated_ahead_…` was the expected failure, and has the same log and assertion. It fails without the mend, as do `a_gauge_that_was_heard_before_such_tips_…` and `rain_that_is_dated_ahead_and_is_too_much_only_…`.
 
 Its author set the mend against the rules without it. In 6,000 random logs of this kind, those said `clear` in a flood in 3,758, and the mended ones in none. In 24,000 logs with every kind of clock and logger, no document changed.
-The answer changed in 266, always from `clear` to `unknown`, only for a gauge whose clock had been ahead, and never at the log's end. The 261 with a false `clear` were as many as before. No second reader has tried this mend.
+The answer changed in 266, always from `clear` to `unknown`, only for a gauge whose clock had been ahead, and never at the log's end. The 261 with a false `clear` were as many as before.
+
+**A last reader got `unknown` for a year from that mend.** The wait was kept as a time by the follower's clock. If that was a year ahead, and the gauge's two minutes more, the wait outlasted the setting right of both.
+A reading that is current by the follower's clock now cuts the wait to a window, a hold and a minute from then. `rain_that_was_ahead_of_a_follower_that_was_ahead_itself_…` fails without that. Nobody else has read this last change.
+That reader set the rules against those without either change in 16,800 random logs, with restarts, bookmarks of the earlier rules, catch-ups, and a follower's clock that was behind, ahead, or ahead together with the gauge's, by 90 s to a year.
+No document changed, and no answer but from `clear` to `unknown`. Before the last change 33 logs ended in such an `unknown`, all with both clocks ahead, and after it none.
+In 3,000 logs of steady drizzle, no answer changed for a gauge that was up to a minute ahead, or 90 s.
 
 ## What it cost
 
 A bucket that tips several times within one timestamp has its alert one tip later, and the gate says `unknown` for that tip. So it does if a clock is set back and the flood's reading repeats an earlier one exactly,
 or if it is set back past the archive into an old flood, and the new one is no higher. More of the earlier versions' documents are `UNVERIFIED`, where their figure differs from the present one.
 A clock that is set back within a long pause can raise a false alert for rain, since the pause is not seen. A reading of a falling river that was held back for some minutes can raise a false rise, as at `01c2cc0`: its log is that of a rise when the clock is set back.
-A gauge whose clock was ahead can be `unknown` for up to a window and a hold longer, once it has been set right.
+A gauge whose clock was ahead can be `unknown` for up to a window and a hold longer, once it has been set right. One that is so nearly a minute ahead that only some of its readings arrive too early can be `unknown` for as long as it rains, where it was `clear` at times.
 
 ## What is left
 

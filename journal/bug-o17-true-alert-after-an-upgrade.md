@@ -25,7 +25,7 @@ If 50,000 entries or fewer are left at a start, it reads those first, for 5 s at
 The entries that are read again give no documents, but for those that put right which alerts stand. For each subject, the new memory's last document goes out if it is an alert other than the one that stood, or an all-clear that is later than that one.
 So after the loss of the archive nothing goes out, since the rules are the same. If an earlier version gave an all-clear that these rules withhold, their alert goes out again, under its identifier, since the next flood would otherwise have none.
 An alert that stands and that these rules never raised gets a notice and [no all-clear](#what-is-left).
-If they raise an alert of that subject first, that one's all-clear is the only one that follows. To cancel it at once was weighed and not built: these rules may say `unknown` just then, and a receiver would take that for an all-clear.
+If they raise an alert of that subject later, that one's all-clear is the only one that follows. To cancel it at once was weighed and not built: these rules may say `unknown` just then, and a receiver would take that for an all-clear.
 
 **`verify` also asks whether a document is true of its reading,** if no version's rules give it and a gauge of its rule has had a time that stood still or went back. That covers the old memory's documents while the log is read again,
 and those of a follower that runs with `--from end` on an earlier version's bookmark, with no mark in any of them. It then says `UNVERIFIED`, and exits with 3.
@@ -77,7 +77,7 @@ A last reader gave the handover 50,000 random logs, under rules of levels, rises
 `a_follower_that_lost_its_readings_…` needed its 105 entries to be read again within the head start of 5 s, which a stalled machine could miss. It now waits for the follower's word before the history is logged, with the same readings and assertions.
 A new last step keeps the head start under test: with new entries waiting, the follower must be through before it takes any, unless 5 s have passed. That step failed three times of three with no head start, and the test passed nine times, three side by side on three cores.
 
-For a time, an alert that only the old memory raised got a late all-clear, at the next reading that could give one. That was broken three times, as told below, and was undone together with its tests.
+For a time, an alert that only the old memory raised got a late all-clear, at the next reading that could give one. That was broken three times, as told below, and was undone together with its tests, so those that are named below for it no longer exist.
 
 The new check of `verify` had 5,400 logs of [the first model](bug-a3-a7-k3-history-sent-again.md#the-test), with a memory that lost its archive at every 61st reading and never read the log again. Of its 32,984 documents, 1,506 were not derived, and so had been refused.
 944 of those are now `UNVERIFIED`. 529 are alerts with no flood in the model, and are rightly still refused. The other 33 are [left](#what-is-left). No all-clear was borne out in a flood of the model, but where it excuses a wild timestamp or the rules gave that all-clear themselves.
@@ -116,6 +116,9 @@ The all-clear came at minute 112, though the sum was above the clearing level un
 A missing all-clear is the safe side, so the old fault is the lesser one.
 That reader also ran 24,000 random logs, of which 8,170 had a withdrawn alert, and 24 gave it an all-clear in a flood of the model. In 21 the timestamps were coarse, in two the clock jittered, and in one it was set back.
 An ordinary alert that was put in its place had its all-clear by the same reading in all 24. So those are faults of the gauge's times that any alert has, and not of the late all-clear.
+
+A last reader checked the undoing against `edfd33b8`. Of the late all-clear only the reading of the fifth format is left, and the expected failure is as it was. `restarts.py` passed with upgrades from `edfd33b8` (seed 51) and `ad12451` (52).
+From `01c2cc0` (53) the bookmark opened, but `verify` refused an alert that the old program had written before the upgrade. With `edfd33b8` in the new program's place, the run failed at the same alert.
 
 ## What it cost
 
