@@ -28,6 +28,8 @@ Forty real gauges on pseudo-terminals started with an empty reserve or 45 rows i
 Five of them had rows that were neither logged nor kept, and four of those said nothing. Now that it takes a readable zero to end the records, all forty logged each row once, or named the damage and kept the row.
 `a_reserve_that_cannot_be_read_is_named_and_kept_though_no_note_has_its_length` fails without that. The gauge does not stop instead, since a dead sector would stop it at every start, and a serial port drops what nobody reads.
 
+A third reader reran 40 stories of real gauges with unreadable pages in the reserve, with and without its note of length, on the mended program. Each row was logged once, or was in a kept file with the damage named.
+
 ## What it cost
 
 A start on a reserve with a dead sector takes a second longer, and so does `tidewatch backlog`. The file that is kept holds its 4 MiB until it is deleted, so on a full disk the new reserve has no room meanwhile.
