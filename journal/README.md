@@ -141,7 +141,7 @@ Ids that share a row are one bug, found more than once. Whatever is open or only
 | [O18](bug-o18-spool-cut-short.md) | A spool's file that is cut short or removed loses its readings, with no gap and no word | partly fixed |
 | [O16](bug-o16-failed-read-doubles-messages.md) | A read that fails at a restart has MQTT messages logged twice | partly fixed |
 | [O14](bug-o14-rot-among-unnumbered-rows.md) | One rotten byte silently loses hundreds of a new gauge's rows | partly fixed |
-| [O13](bug-o13-lost-bookmark-signs-a-wrong-value.md) | After one failed write of its bookmark, a gauge signs half a row, under the wrong kind | fixed |
+| [O13](bug-o13-lost-bookmark-signs-a-wrong-value.md) | After one failed write of its bookmark, a gauge signs half a row, under the wrong kind | partly fixed |
 | [O11](bug-o11-file-logged-twice.md) | A gauge logs a whole file twice, after a torn bookmark or a `chmod` | fixed |
 | [O7](bug-o7-c-example-signs-half-a-row.md) | The C example signs the rest of a row after a kill | fixed |
 | [K4](bug-k4-covered-readings.md) | The firmware called a reading saved that was not in the log | fixed |
