@@ -120,6 +120,12 @@ An ordinary alert that was put in its place had its all-clear by the same readin
 A last reader checked the undoing against `edfd33b8`. Of the late all-clear only the reading of the fifth format is left, and the expected failure is as it was. `restarts.py` passed with upgrades from `edfd33b8` (seed 51) and `ad12451` (52).
 From `01c2cc0` (53) the bookmark opened, but `verify` refused an alert that the old program had written before the upgrade. With `edfd33b8` in the new program's place, the run failed at the same alert.
 
+Another reader ran that seed again and traced it. **The document was false, so the refusal is right.** It is an all-clear of gauge 23 at index 1415, for 0.277 m, while the river stood at 5 m and the threshold was 3.
+The logger was sending its history again, and `01c2cc0` took the copy of a reading from 22 minutes earlier for the present. That is [the old fault](bug-a3-a7-k3-history-sent-again.md), and no remainder of this one.
+`restarts.py` takes every document of the earlier program for true, so it is bound to fail with one that has that fault.
+`verify` stops at the first refusal, so the 207 documents that differ from the steady follower's were then checked one by one. It refused 54, and each was tipped by a copy of an earlier reading.
+The alerts among them raise an old flood again, or have a figure that the distinct readings do not give. Many of the all-clears came in a flood. Others came when the gauge was low by its newest reading too, and are refused all the same, since a copy says nothing of the present. The README says so.
+
 ## What it cost
 
 After an upgrade or the loss of the file, the follower fetches the log once more, and holds two memories until it is through. On a thin link it gives way to the log's head, so it may never be through. A start can take 5 s longer.
