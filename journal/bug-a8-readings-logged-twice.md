@@ -81,10 +81,14 @@ Its author set the mend against the rules without it. In 6,000 random logs of th
 The answer changed in 266, always from `clear` to `unknown`, only for a gauge whose clock had been ahead, and never at the log's end. The 261 with a false `clear` were as many as before.
 
 **A last reader got `unknown` for a year from that mend.** The wait was kept as a time by the follower's clock. If that was a year ahead, and the gauge's two minutes more, the wait outlasted the setting right of both.
-A reading that is current by the follower's clock now cuts the wait to a window, a hold and a minute from then. `rain_that_was_ahead_of_a_follower_that_was_ahead_itself_…` fails without that. Nobody else has read this last change.
+A reading that is current by the follower's clock now cuts the wait to a window, a hold and a minute from then. `rain_that_was_ahead_of_a_follower_that_was_ahead_itself_…` fails without that.
 That reader set the rules against those without either change in 16,800 random logs, with restarts, bookmarks of the earlier rules, catch-ups, and a follower's clock that was behind, ahead, or ahead together with the gauge's, by 90 s to a year.
 No document changed, and no answer but from `clear` to `unknown`. Before the last change 33 logs ended in such an `unknown`, all with both clocks ahead, and after it none.
 In 3,000 logs of steady drizzle, no answer changed for a gauge that was up to a minute ahead, or 90 s.
+
+Another reader attacked that cut, by setting the rules against `edfd33b8` and against those without the cut. The follower's clock was set back and forward by 2 minutes to 5 hours, alone or with the gauge's, around floods of sums, rises and levels.
+That was 30,000 random logs, 269,000 that were aimed at the cut, with rain dated ahead and then a step back, and 64,000 mutations of those in which the cut gave a false `clear`. None gave a false `clear` that `edfd33b8` does not give, so the cut stays.
+But it does give back a part of the old fault, in one of the random logs and in about 2,200 of the aimed ones. That is [left](#what-is-left). No real processes were run for this.
 
 ## What it cost
 
@@ -107,6 +111,10 @@ Each has a `known_issue_` test in `rules.rs`. None in this list gives `clear` or
   A new flood that is dated within one of those 16, and is no higher, has no alert until it is past its end, and the gate says `unknown` (`a_flood_has_its_alert_though_the_clock_was_set_back_into_one_that_…`). Only a memory with no bound could tell these apart. That was [weighed](bug-a3-a7-k3-history-sent-again.md#the-archive), and not tried.
 - **A clock that is set back during a pause** hides the pause, so rain from both sides of it counts together, and can raise a false alert (`rain_from_before_a_pause_in_which_…`). It came with the sum across a jump.
   With no pause the log is the same, and the rain must have its alert. So this is the safe side.
+
+**Rain that is dated ahead and raises no alert can still be `clear`, if the follower's clock then steps back** (`known_issue_like_tips_that_are_dated_ahead_are_not_clear_though_…`).
+It takes a reading that was held back, and arrives while that clock shows about its time. That cuts the wait short, and the rest of a dry backlog then gives `clear` in the flood, as at `edfd33b8`.
+Without the cut, a follower whose clock had been ahead says `unknown` until that wrong time has come. To measure the wait by the steady clock might serve both, and was not tried.
 
 That `verify` refuses documents of an upgraded follower is [O17](bug-o17-true-alert-after-an-upgrade.md).
 
