@@ -59,6 +59,11 @@ It now empties the draft, which it has read by then, and writes the slot again (
 On disks of 256 to 1,300 KiB, with 4,400 rows in lots of 200, a gauge got just as far as one of `edfd33b8`. On a disk with 14 inodes it logged none, where that version logged 2,200 and then stopped too. With 16 both logged all.
 `spools.py`, `rot.py` and `errors.py` passed before this mend. So did the first two after it, and 100 more gauges on pipes whose calls failed.
 
+Another reader tried those last two mends with real gauges on pipes and pseudo-terminals. Thirty had a torn write and a draft in the last room, and then room, no room, a crash or an I/O error. None lost or doubled a row.
+Those that got room without the draft left no gap, and 22 of the other 24 left a needless one. Twenty more had a write to the reserve fail, with none, half or all of its bytes on the disk.
+That broke the reserve's mend. If the disk reported an error but had taken a record, nothing wiped it, and two gauges on terminals logged three rows again at their next start.
+A write now uses no room only if its place still reads as zero (`a_record_that_was_written_in_spite_of_an_error_counts_as_used_room`, which fails without that). The twenty then logged each row once. Nobody else has tried this last change.
+
 ## What it cost
 
 Each batch is written twice, and takes one more sync before it is sent. A real gauge made 220 syncs for 40 single readings, its start included, where `edfd33b8` made 185. For a file of 3,000 rows it made 69, against 66.

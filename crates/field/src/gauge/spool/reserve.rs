@@ -170,7 +170,13 @@ impl Reserve {
             return Err(io::ErrorKind::StorageFull.into());
         }
         // A write that is refused outright uses no room, since zeros among the records pass for damage.
-        let begun = file.write_at(&bytes, self.used_bytes)?;
+        let start = self.used_bytes as usize;
+        let is_blank =
+            || File::open(&self.path).and_then(|file| latest_end(&file, start)).ok() == Some(start);
+        let begun = match file.write_at(&bytes, self.used_bytes) {
+            Err(error) if is_blank() => return Err(error),
+            result => result.unwrap_or(0),
+        };
         let at = std::mem::replace(&mut self.used_bytes, end);
         file.write_all_at(&bytes[begun..], at + begun as u64)?;
         self.length.written_bytes.store(end, Ordering::SeqCst);
@@ -395,6 +401,19 @@ mod tests {
         reserve.path = path;
         reserve.put(origin(1), &rows).unwrap();
         assert_eq!(keys(folder.path()), [Key::Lines(1)], "damage is named though nothing is lost");
+    }
+
+    /// Otherwise nothing would wipe it, and a later start would log its rows again.
+    #[test]
+    fn a_record_that_was_written_in_spite_of_an_error_counts_as_used_room() {
+        let (folder, rows) = (tempfile::tempdir().unwrap(), Rows::default());
+        let mut reserve = Reserve::open(folder.path()).unwrap().0;
+        let sealed = File::from(memfd_create(FILE, MemfdFlags::ALLOW_SEALING).unwrap());
+        sealed.write_all_at(&records::encode([(origin(1), &rows)]).unwrap(), 0).unwrap();
+        fcntl_add_seals(&sealed, SealFlags::WRITE).unwrap();
+        reserve.path = format!("/proc/self/fd/{}", sealed.as_raw_fd()).into();
+        assert!(reserve.put(origin(1), &rows).is_err());
+        assert!(!reserve.is_empty(), "the record would never be wiped");
     }
 
     /// The disk took only the beginning of the first write, so its rows stayed in their input and were put again.
