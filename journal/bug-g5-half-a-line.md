@@ -138,4 +138,4 @@ One more case could be told apart, and is not. A spool has one bookmark, so a ga
 and a third then logged the pipe's `7` as a level, and exited with 0. So did `edfd33b8`. After kills on a full disk, 4 of 36 random stories with such a change of input also logged rows twice, and none lost a row.
 The test is `known_issue_half_a_row_is_not_signed_though_a_gauge_on_another_input_ran_in_between`. A bookmark and marks for each input would mend it.
 A smaller mend was built, which puts the bookmark aside and takes up its header and half row later. In 16 real runs with two inputs in turn it signed no false value, where `edfd33b8` signed 46 in four, and rain and flow as levels, since the header is forgotten too.
-After kills it still doubled rows, and set whole ones aside. It came too late for a second reader, and is not in the program.
+After kills it still doubled rows, and set whole ones aside. A second reader ran it on 32 real gauges, and found that after a kill within a header it signed rain as a level, where `edfd33b8` set those rows aside. No time was left to review a cure for that, so the mend is not in the program.
