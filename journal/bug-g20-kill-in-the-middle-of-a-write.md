@@ -51,7 +51,7 @@ With 60 KiB free, 300 rows no longer fitted, and with 64 they did.
 `spools.py` was made to fail on any gap or word of damage. It passed with 100 gauges, and with 120 whose long writes ended with a full disk after a page, so that the power cuts fell among the halves.
 Of 100 gauges on pipes whose syncs, writes or removals failed, none lost or doubled a row, or left a gap. One named damage to its reserve after a write had failed, though nothing was missing.
 A write there that failed left zeros among the records, which passed for damage. With one such failure on a full disk, a real gauge logged all of 102 rows, named damage and exited with 1.
-A write that is refused outright now uses no room (`a_write_that_the_disk_refuses_is_no_damage`, which fails without that), and that gauge exits with 0.
+A mend had a write that is refused outright use no room, and that gauge then exited with 0. It is undone, as told below.
 
 A last reader ran 90 real gauges on nearly full tmpfs disks, and aimed a kill at a call on the draft or the segment of each, which ended 67. No row was lost, doubled or split, but four gauges left a gap.
 If the draft takes the last room, the write is torn at a page's end. After a kill just then, the next start had no room to finish that slot, and removed the draft.
@@ -62,7 +62,14 @@ On disks of 256 to 1,300 KiB, with 4,400 rows in lots of 200, a gauge got just a
 Another reader tried those last two mends with real gauges on pipes and pseudo-terminals. Thirty had a torn write and a draft in the last room, and then room, no room, a crash or an I/O error. None lost or doubled a row.
 Those that got room without the draft left no gap, and 22 of the other 24 left a needless one. Twenty more had a write to the reserve fail, with none, half or all of its bytes on the disk.
 That broke the reserve's mend. If the disk reported an error but had taken a record, nothing wiped it, and two gauges on terminals logged three rows again at their next start.
-A write now uses no room only if its place still reads as zero (`a_record_that_was_written_in_spite_of_an_error_counts_as_used_room`, which fails without that). The twenty then logged each row once. Nobody else has tried this last change.
+A second mend had a write use no room only if its place still read as zero. The twenty then logged each row once. `a_record_that_was_written_in_spite_of_an_error_counts_as_used_room` remains from it.
+
+A further reader broke that too, since it looked only at the first byte. Sixteen real gauges on pipes and pseudo-terminals got 3 or 200 rows on a full disk, then room and another row, and were killed and started again.
+While the disk was full, each write to the reserve reported an error. A preloaded library let none of it land, or all, or all with the file unreadable, or only what lay beyond its first page.
+In that last case the twin of a long record was whole, and nothing wiped it: the gauge on a terminal logged its 200 rows twice. The other fifteen logged each row once. That a real file system fails in this way was not shown.
+**Both mends of the reserve are undone,** since they only ended a false alarm. Every failed write counts as used room again (`a_failed_write_counts_as_used_room_though_its_first_page_is_blank`, which fails with the mends).
+All sixteen then logged each row once, as they did with `edfd33b8`. One on a pipe named damage and exited with 1, in all three programs.
+No record begins with a zero, since each begins with a newline. No power cut was tried.
 
 ## What it cost
 
@@ -77,5 +84,6 @@ An earlier version has no synced draft. If a power cut tears its last write, the
 So it is if, after a torn write, the disk has lost the draft too, or fails it for over a second at the next start, or has no room for the slot even without it. A second crash just after a start has emptied the draft for room leaves the gap too.
 What is then on the disk is what damage to a slot leaves. To cut that slot off would use its number again, and hide a true loss, since a port does not give its row again. A lost row is worse than a needless gap.
 
-If the disk takes only a part of a write to the reserve, the next start still names that part as damage and exits with 1, though the rows were put there again. `known_issue_a_write_to_the_reserve_that_fails_halfway_is_no_damage` lays that out by hand.
-No mend was tried. The part must stay among the used bytes so that it is wiped with them, since it may hold a whole record.
+If the disk refuses a write to the reserve, or takes only a part of it, the next start can name its place as damage and exit with 1, though the rows were put there again.
+`known_issue_a_write_that_the_disk_refuses_is_no_damage` shows the first, and `known_issue_a_write_to_the_reserve_that_fails_halfway_is_no_damage` lays out the second by hand.
+Two mends for a refused write doubled rows and were undone. None was tried for a part. The place must stay among the used bytes so that it is wiped with them, since it may hold a whole record.

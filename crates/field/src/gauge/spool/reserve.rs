@@ -169,16 +169,8 @@ impl Reserve {
         if end > file.metadata()?.len() {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        // A write that is refused outright uses no room, since zeros among the records pass for damage.
-        let start = self.used_bytes as usize;
-        let is_blank =
-            || File::open(&self.path).and_then(|file| latest_end(&file, start)).ok() == Some(start);
-        let begun = match file.write_at(&bytes, self.used_bytes) {
-            Err(error) if is_blank() => return Err(error),
-            result => result.unwrap_or(0),
-        };
         let at = std::mem::replace(&mut self.used_bytes, end);
-        file.write_all_at(&bytes[begun..], at + begun as u64)?;
+        file.write_all_at(&bytes, at)?;
         self.length.written_bytes.store(end, Ordering::SeqCst);
         // If a request is waiting already, its sync has yet to begin.
         self.sync.try_send(()).ok();
@@ -389,7 +381,8 @@ mod tests {
     }
 
     #[test]
-    fn a_write_that_the_disk_refuses_is_no_damage() {
+    #[should_panic(expected = "damage is named though nothing is lost")]
+    fn known_issue_a_write_that_the_disk_refuses_is_no_damage() {
         let (folder, rows) = (tempfile::tempdir().unwrap(), Rows::default());
         let mut reserve = Reserve::open(folder.path()).unwrap().0;
         let sealed = File::from(memfd_create(FILE, MemfdFlags::ALLOW_SEALING).unwrap());
@@ -414,6 +407,20 @@ mod tests {
         reserve.path = format!("/proc/self/fd/{}", sealed.as_raw_fd()).into();
         assert!(reserve.put(origin(1), &rows).is_err());
         assert!(!reserve.is_empty(), "the record would never be wiped");
+    }
+
+    /// The twin of a long record may be whole in a later page.
+    #[test]
+    fn a_failed_write_counts_as_used_room_though_its_first_page_is_blank() {
+        let (folder, rows) = (tempfile::tempdir().unwrap(), Rows::default());
+        let mut reserve = Reserve::open(folder.path()).unwrap().0;
+        let sealed = File::from(memfd_create(FILE, MemfdFlags::ALLOW_SEALING).unwrap());
+        sealed.write_all_at(&records::encode([(origin(1), &rows)]).unwrap(), PAGE_BYTES as u64).unwrap();
+        sealed.set_len(BYTES_MAX).unwrap();
+        fcntl_add_seals(&sealed, SealFlags::WRITE).unwrap();
+        reserve.path = format!("/proc/self/fd/{}", sealed.as_raw_fd()).into();
+        assert!(reserve.put(origin(1), &Rows { kept: "1".repeat(2 * PAGE_BYTES), ..rows }).is_err());
+        assert!(reserve.used_bytes > 2 * PAGE_BYTES as u64, "the record would never be wiped");
     }
 
     /// The disk took only the beginning of the first write, so its rows stayed in their input and were put again.
