@@ -91,3 +91,27 @@ impl Contact {
         self.hails.get(&peer).map(|hail| hail.first_at)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives an author up at this second, though it would have had two more, and hears from it after a pause.
+    fn pause(contact: &mut Contact, at_s: u64, for_s: u64) -> Time {
+        let (author, back_at) = (NodeId(1), Time::from_secs(at_s + for_s));
+        contact.give_up(author, Time::from_secs(at_s + 2));
+        contact.received(author, back_at);
+        back_at
+    }
+
+    #[test]
+    fn a_second_short_pause_makes_a_node_patient_for_a_while() {
+        let mut contact = Contact::new(4);
+        for (at_s, for_s, is_patient) in [(10, 1, false), (20, 3, false), (30, 1, true)] {
+            let back_at = pause(&mut contact, at_s, for_s);
+            assert_eq!(contact.is_patient(back_at), is_patient, "after the pause at {at_s} s");
+        }
+        assert!(contact.is_patient(Time::from_secs(30) + PATIENT_FOR));
+        assert!(!contact.is_patient(Time::from_secs(31) + PATIENT_FOR));
+    }
+}

@@ -103,6 +103,20 @@ fn a_vote_is_repeated_before_its_certificate_could_come() {
     assert!(waited < FAR_MS / 2, "{waited} ms");
 }
 
+/// A distant peer that holds the votes makes the certificate a hop before an aggregator's could reach it.
+#[test]
+fn a_vote_goes_straight_to_a_quorum_only_on_a_long_path() {
+    let told = |mut node: Puppet, round| {
+        let seal = Statement::Seal(head(round, &[]));
+        node.commit_round(round, &[]);
+        wait_until(&mut node, |node| node.has_signed(&seal));
+        let votes = node.said.iter().filter(|(_, said)| matches!(said, Message::Vote(it, _) if *it == seal));
+        BTreeSet::from_iter(votes.map(|&(to, _)| to)).len()
+    };
+    assert!(told(Puppet::serving(JOINED), NEXT) < PARAMS.quorum());
+    assert!(told(afar(Puppet::serving(JOINED), 3000, FAR_MS as u16), LATER) >= PARAMS.quorum());
+}
+
 /// The ways of a vertex's shards differ by less than a hop, but the rest were awaited for over a round trip.
 #[test]
 fn the_rest_of_a_vertex_is_asked_for_within_a_round_trip() {
