@@ -696,7 +696,71 @@ That reader also went through every change to an existing test, scenario, plante
 | All other expected failures that became tests | They have the same histories, seeds and assertions |
 
 With `drains` mended, `chaos -nodes 7 -gauges 30 -spells 3 -wire` passed with seed 114, as it had with a draft of that mend. Beside the draft's run, `short -doctor` caught 65 of 65 planted lies, but broke `in-time` and `coap-in-time`.
-The two valleys shared two cores, which were 0% idle, and the checker itself woke 884 ms late. These two mends only add demands, and have had no reader of their own.
+The two valleys shared two cores, which were 0% idle, and the checker itself woke 884 ms late. These two mends only add demands. That of `drains` has since been [read again](#the-last-changes-to-the-check-read-again), and the other has had no reader of its own.
+
+## After the last fixes, at `59e2af4a` and `9885886d`
+
+A further person, who wrote none of the node or the check, repeated the whole check on a release build of `59e2af4a`, with seed 121, and changed no check. Each run was made once, up to four at a time on eight cores.
+**24 of 25 runs of plans passed, and `beyond` failed as it is meant to. None lost a saved reading, forked a log, logged a forgery or gave a wrong answer,** but for the control's fork. No new bug was found.
+These runs did not meet O19, O20 or O21, which are still open.
+
+| | `-plan` | Nodes | Verdict | Cause |
+|--:|---|--:|---|---|
+| 306 | `ailing -gauges 150` | 4 | passed |  |
+| 307 | `liars -gauges 40` | 4 | passed |  |
+| 308 | `upgrade -gauges 40 -earlier edfd33b8` | 4 | passed |  |
+| 309 | `known -gauges 200` | 7 | passed |  |
+| 310 | `field -gauges 40` | 4 | passed |  |
+| 311 | `lull -slow` | 7 | passed |  |
+| 312 | `chaos -gauges 100 -wire` | 7 | passed |  |
+| 313 | `wayout -gauges 60` | 7 | passed |  |
+| 314 | `relapse` | 4 | passed |  |
+| 315 | `upgrade -gauges 40 -earlier 01c2cc0` | 4 | passed |  |
+| 316 | `disks -gauges 100 -slow` | 7 | passed |  |
+| 317 | `twins -gauges 150` | 13 | passed |  |
+| 318 | `dry -wire` | 4 | passed |  |
+| 319 | `behind` | 4 | passed |  |
+| 320 | `upgrade -gauges 40 -earlier ad12451` | 4 | passed |  |
+| 321 | `far -gauges 100` | 7 | passed |  |
+| 322 | `mistakes` | 4 | passed |  |
+| 323 | `handover -gauges 100` | 13 | passed |  |
+| 324 | `hung -gauges 150` | 4 | passed |  |
+| 325 | `upgrade -gauges 40 -earlier 65501da` | 4 | passed |  |
+| 326 | `beyond -gauges 100` | 4 | broke drains, gauge-keeps, reaches-all, stays-up, true-tools | As it always does, and nothing else |
+| 327 | `control` | 13 | passed | The twins forked the log, and were caught |
+| 328 | `jitter` | 4 | passed |  |
+| 329 | `rest` | 7 | passed | Alone on the cores |
+| 330 | `known` | 49 | passed | Alone on the cores |
+
+**`audit/run -power -seed 121` passed 27 of 27,** alone on the cores, with 522,922 entries in the log and a p99 of 89 ms. It resumed within 2.4 s each time. **All ten trials passed,** with `EARLIER` = `edfd33b8`.
+
+The program then changed in one place: a failed write to a gauge's reserve counts as used room again ([G20](bug-g20-kill-in-the-middle-of-a-write.md)).
+So the plans and trials that bear most on the gauge's spool ran on a release build of `9885886d`, which has the final program, with seed 122. **All seven plans passed, and so did `errors.py`, `spools.py`, `rot.py`, `brokers.py` and `values.py`.**
+None of them has a really full disk, so the changed lines rest mainly on their own tests.
+
+| | `-plan` | Nodes | Verdict | Cause |
+|--:|---|--:|---|---|
+| 331 | `field -gauges 40` | 4 | passed |  |
+| 332 | `liars -gauges 40` | 4 | passed |  |
+| 333 | `upgrade -gauges 40 -earlier edfd33b8` | 4 | passed |  |
+| 334 | `upgrade -gauges 40 -earlier 01c2cc0` | 4 | passed |  |
+| 335 | `short -gauges 100 -doctor` | 4 | passed | 65 of 65 lies were caught |
+| 336 | `upgrade -gauges 40 -earlier ad12451` | 4 | passed |  |
+| 337 | `upgrade -gauges 40 -earlier 65501da` | 4 | passed |  |
+
+### The last changes to the check, read again
+
+The same person read the four changes that narrowed an excuse or added a demand. **Each only adds a way to fail, and all four stand.** The runs above had them all.
+
+| Change | Verdict |
+|---|---|
+| `b7307f82`: `old-receipts` is timed from the start unless the reads of more than f disks hang | The stages that it excuses are a part of those that were excused before. Its planted case fails with the change undone |
+| `69534bdb`: `verify` must pass an earlier follower's alert on a latest value | It allows 0 where 0 or 3 were allowed. The one logger with such a rule is not among those whose rule never holds, so no alert that is known to be false gains a pass. Its planted case fails with the change undone |
+| `1698aea3`: each node must be level before the twins are ended | Sound, by reading. It has no planted breach. It asks for a seal and three entries, so a node with rotten files may still finish mending the rest after the twins' end. Only `chaos`, `lull` and `dry` have twins and rot together |
+| `987a2d8d`: `drains` counts no receipt that comes after the twins' end | Sound, by reading. With no twins it is the old check. It has no planted breach |
+
+That person also held each verdict against the known issues, and two more promises now count as broken, by bugs that were known already.
+P57 does since CoAP shares the false refusal of O21. P64 does since a gauge that drops new input as a repeat (G6, G7) can still end with 0. Both rest on reading the source and those bugs' files, and no run has shown either.
 
 ## What it still lacks
 
