@@ -1,0 +1,61 @@
+//! Bringing a log that is behind up to the newest seal.
+
+use std::io;
+
+use super::Machine;
+use crate::safety::ledger::Ledger;
+use crate::sync::retention::usual_floor;
+use crate::wire::vote::{Certificate, Statement};
+use crate::{Phase, Time};
+
+impl Machine {
+    /// Fetches the log when the DAG cannot bring it up to the seal, and takes a starting node through its phases.
+    pub(super) fn catch_up(&mut self) -> io::Result<()> {
+        let newest = self.dag.seal().and_then(Certificate::to_seal);
+        if let Some(since) = self.seals.behind_since(&self.ledger)
+            && self.fetch.needs_target(self.cx.now)
+            && self.is_past_repair(since)
+            && let Some(seal) = newest.clone().filter(|seal| seal.head.size >= self.storage.frontier().size())
+        {
+            self.fetch.aim(&self.cx, seal);
+        }
+        let size = self.storage.frontier().size();
+        let is_reached = self.fetch.step(&mut self.cx, &mut *self.storage, newest.map(|seal| seal.head))?;
+        if self.storage.frontier().size() != size && !self.ledger.needs_sync() {
+            self.ledger.discard_tail();
+        }
+        if let Some(rival) = self.fetch.take_foreign() {
+            self.on_foreign_log(rival);
+        }
+        if is_reached {
+            self.ledger = Ledger::new(&self.cx.params, &*self.storage);
+            self.seals.restart(&self.ledger, self.cx.now);
+            self.checkpoints.note_fetch();
+            self.order()?;
+            self.cx.after(Time::ZERO);
+        }
+        let is_fetching = self.fetch.target().is_some() && self.rejoin.phase() == Phase::Serving;
+        self.hush.step(&mut self.cx, &mut self.prober, is_fetching, self.dag.sealed(), self.pace.sealed_at());
+        self.cx.is_hushed = self.hush.is_on(self.cx.now);
+        if let Some(logged) = self.storage.seal()
+            && let Some(&Statement::Seal(newest)) = self.dag.seal().map(Certificate::statement)
+        {
+            self.behind.step(&self.cx.params, logged.head, newest, self.cx.now);
+        }
+        self.rejoin.step(&mut self.cx, &self.dag, &self.pace, &mut self.safety, self.ledger.applied());
+        self.rejoin.ask_for_rounds(self.pace.entered().max(self.dag.sealed()), &mut self.demand);
+        self.safety.set_fence(self.rejoin.fence());
+        Ok(())
+    }
+
+    /// Whether to give up on the DAG for a seal that the log has lacked since then. A fetch keeps the node from voting for
+    /// seals, so repair gets its round trips first, however many rounds the valley seals meanwhile.
+    fn is_past_repair(&mut self, since: Time) -> bool {
+        let (cx, ordered) = (&mut self.cx, self.ledger.speculated());
+        ordered < self.dag.floor()
+            || cx.is_hushed
+            || cx.is_due(since + cx.timers.repair_timeout())
+                && (ordered < usual_floor(&cx.params, &self.dag)
+                    || cx.is_due(since + cx.timers.vertex_timeout()))
+    }
+}

@@ -1,0 +1,129 @@
+//! Entries that arrive: from clients, and in offers, calls and pleas.
+
+use tidewatch_proof::{Entry, NodeId, Round};
+
+use super::Machine;
+use crate::mempool::Outlook;
+use crate::wire::message::Message;
+use crate::wire::vertex::Vertex;
+use crate::{Refusal, Rejected};
+
+impl Machine {
+    /// Checks an entry, and answers for getting it to the log.
+    pub(super) fn take_up(&mut self, entry: Entry) -> Result<(), Refusal> {
+        let sensor = entry.sensor();
+        if sensor.index() >= self.cx.params.sensors {
+            return Err(Refusal::UnknownSensor);
+        }
+        let last = self.storage.last_number(sensor);
+        let admitted = self.mempool.admits(&entry, last);
+        // A client sends again what was refused, so a node that is short of time must refuse cheaply.
+        if entry.number() > last && admitted == Err(Refusal::Overloaded) {
+            return admitted;
+        }
+        if !self.is_signed(&entry) {
+            return Err(Refusal::BadSignature);
+        }
+        if entry.number() <= last {
+            return Err(Refusal::AlreadyLogged);
+        }
+        admitted?;
+        self.forwarder.hurry(sensor);
+        self.mempool.insert(entry, last, true, self.cx.now);
+        Ok(())
+    }
+
+    /// The round of this node's next vertex, if it holds a lane.
+    fn next_own_round(&self) -> Option<Round> {
+        let entered = self.pace.entered();
+        (entered..=entered + 1).find(|&round| {
+            self.rejoin.fence().round().is_some_and(|fence| round > fence)
+                && self.dag.slots(round).any(|slot| self.is_to_write(slot))
+        })
+    }
+
+    pub(super) fn on_offer(&mut self, from: NodeId, entries: Vec<Entry>) -> Result<(), Rejected> {
+        if let Some(next) = self.next_own_round() {
+            let taken = self.author.on_offer(&mut self.cx, &mut self.mempool, &self.ledger, from, entries)?;
+            // The reply is much shorter than the offer, so a liar gains nothing by asking for it.
+            self.cx.outbox.send(from, &Message::Taken(next, taken));
+        }
+        Ok(())
+    }
+
+    /// Takes a call that is news, if the log could take its entry. The node keeps that entry, so any author that hears
+    /// the call carries it, and it cannot be shown for long.
+    pub(super) fn on_call(
+        &mut self,
+        from: NodeId,
+        round: Round,
+        entry: Option<Entry>,
+    ) -> Result<(), Rejected> {
+        let (round, entered) = (round.min(*self.window().end()), self.pace.entered());
+        let is_old = round <= entered
+            || self.demand.is_urgent(round)
+            || entry.is_none() && self.demand.is_called(round);
+        if is_old && !(entry.is_some() && self.is_idle()) {
+            return Ok(());
+        }
+        if let Some(entry) = &entry {
+            if entry.sensor().index() >= self.cx.params.sensors {
+                return Err(Rejected::Forged);
+            }
+            let last = self.ledger.last(entry.sensor());
+            if !entry.follows(last)
+                && !entry.follows(Outlook::new(&self.dag, &self.ledger).last(entry.sensor()))
+            {
+                return Ok(());
+            }
+            if !self.is_signed(entry) {
+                return Err(Rejected::Forged);
+            }
+            // If all lanes have left it out since it came, every node answers for it, and so comes to blame them.
+            let is_mine = self.mempool.holds(entry) && self.ledger.speculated() >= entered;
+            if self.mempool.admits_offer(entry, last) {
+                self.mempool.insert(entry.clone(), last, is_mine, self.cx.now);
+            }
+        }
+        // A call for a round that has had one is news only if it has given the node work, which it can do only once.
+        if !(is_old && self.is_idle()) {
+            self.demand.call(&mut self.cx, from, round, entry);
+        }
+        Ok(())
+    }
+
+    /// Whether the node holds its timers, and still knows of no work.
+    fn is_idle(&self) -> bool {
+        self.voter.is_held() && !self.demand.has_work(&self.mempool, &self.dag, &self.ledger)
+    }
+
+    /// A vertex stands in for a call that was missed. If it has several new entries, its seal will ask for another
+    /// round, and a burst of readings should not wait for that.
+    pub(super) fn take_as_call(&mut self, vertex: &Vertex) {
+        let mut new = vertex.body.entries.iter().filter(|entry| !self.ledger.has_passed(entry));
+        let (first, has_more) = (new.next().cloned(), new.next().is_some());
+        _ = self.on_call(vertex.header().author, vertex.header().slot.round + Round::from(has_more), first);
+    }
+
+    fn is_signed(&self, entry: &Entry) -> bool {
+        self.mempool.holds(entry)
+            || self.verified.contains(entry)
+            || self.cx.keys.check_entries(std::slice::from_ref(entry))
+    }
+
+    pub(super) fn on_plea(&mut self, entry: Entry) -> Result<(), Rejected> {
+        if entry.sensor().index() >= self.cx.params.sensors {
+            return Err(Rejected::Forged);
+        }
+        let is_next = entry.follows(self.ledger.last(entry.sensor()));
+        if is_next && !self.mempool.answers_for(&entry) && self.blame.hears_pleas(self.cx.now) {
+            match self.take_up(entry.clone()) {
+                Ok(()) => self.blame.plead(&mut self.cx, entry),
+                Err(Refusal::BadSignature) => return Err(Rejected::Forged),
+                // It may be unchecked, and peers ban whoever passes on a forgery.
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! Vertices that have become whole, and the check of their entries.
+
+use super::Machine;
+use crate::safety::wal::Record;
+use crate::wire::vertex::Vertex;
+
+impl Machine {
+    /// Checks the vertices that have become whole, and keeps the valid ones. Their edges are judged when
+    /// they are echoed, since the certificates for them may come later.
+    pub(super) fn check_vertices(&mut self) {
+        for vertex in self.broadcast.finish(&mut self.cx, &self.dag) {
+            match vertex.is_well_formed(&self.cx.params) {
+                true => self.batch.add(vertex, self.cx.now),
+                false => self.broadcast.condemn(&vertex),
+            }
+        }
+        let vertices = self.batch.take(&mut self.cx, &self.dag);
+        let all_signed = vertices.len() > 1 && !self.has_forgery(&vertices);
+        for vertex in vertices {
+            if !all_signed && self.has_forgery(std::slice::from_ref(&vertex)) {
+                self.broadcast.condemn(&vertex);
+                continue;
+            }
+            self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
+            if let Some(at) =
+                self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at)
+            {
+                self.blame.time(&self.cx, &self.dag, vertex.header(), at);
+            }
+            vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
+            self.take_as_call(&vertex);
+            self.keep(vertex);
+        }
+    }
+
+    pub(super) fn keep(&mut self, vertex: Vertex) {
+        self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
+        self.cx.shares.add_data(vertex.header().entry_bytes.into());
+        self.dag.add_vertex(vertex);
+    }
+
+    /// All nodes must agree on this, however far their logs reach. So even an entry that is sealed already is checked.
+    fn has_forgery(&self, vertices: &[Vertex]) -> bool {
+        let entries = vertices.iter().flat_map(|vertex| &vertex.body.entries);
+        let entries: Vec<_> = entries
+            .filter(|entry| !self.verified.contains(entry) && !self.mempool.holds(entry))
+            .cloned()
+            .collect();
+        !self.cx.keys.check_entries(&entries)
+    }
+}

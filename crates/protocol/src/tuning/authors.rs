@@ -1,0 +1,58 @@
+//! Electing and dismissing authors.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tidewatch_proof::Round;
+
+/// About this many nodes hold a ticket that counts. With a third of them faulty, one term in 40,000 has no author.
+pub(crate) const CANDIDATES: f64 = 16.0;
+/// Candidates answer a worse ticket this long apart for each rank, so that on a short path only the best does.
+pub(crate) const ANSWER_STEP: Duration = Duration::from_millis(2);
+
+/// A term lasts at least this long at the valley's pace, unless its author fails. Terms must end, or liars that had
+/// won every lane would keep them. They are long, because one election in three hands a lane to a liar.
+pub(crate) const TERM_MS: u64 = 600_000;
+
+/// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
+pub(crate) const DISTRUST_ROUNDS: Round = 64;
+
+/// It takes this many timely vertices to make up for a slow one. The log waits for each vertex, so even one slow round in
+/// a few would delay most entries. A third slow one that is not made up for costs the author its lane.
+pub(crate) const SLOW_WEIGHT: u32 = 6;
+
+/// An entry counts as censored when it is left out for so long, and for this many rounds with room for it. The time
+/// follows the network between these bounds: a second on good links, so that censors are gone within three.
+pub(crate) const WRONGED_AFTER: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(2);
+pub(crate) const WRONGED_ROUNDS: u32 = 5;
+
+/// On long paths rounds are slow, and a change of author takes over a second. So fewer rounds with room must do.
+pub(crate) const LONG_PATH_WRONGED_ROUNDS: u32 = 3;
+
+/// Of a sensor's waiting entries, this many must be logged in that time, unless a round is crowded.
+pub(crate) const OWED_ENTRIES_MAX: usize = 16;
+
+/// A crowded round counts this many times less, since its authors may be honest.
+pub(crate) const CROWDED_DISCOUNT: u32 = 8;
+
+/// Pleas that go on for this long, with no pause as long, cost an author its lane. Liars can plead
+/// without cause, so this is also how often they can have a correct author dismissed.
+pub(crate) const UNREST_FOR: Duration = Duration::from_secs(5);
+
+/// The peers that a plea is passed to, and the least time between two pleas that a node takes up. Each plea costs every
+/// node a signature check.
+pub(crate) const PLEA_PEERS: usize = 6;
+pub(crate) const PLEA_PAUSE: Duration = Duration::from_millis(250);
+
+/// At the limit on rounds, an accuser appeals to this many peers in turn at each pause. A small valley hears it at once,
+/// and in a large one it costs little.
+pub(crate) const APPEAL_PEERS: usize = 64;
+pub(crate) const APPEAL_PAUSE: Duration = Duration::from_millis(200);
+
+/// The time between two granted appeals of one peer is this, doubled for each that has been granted. The first few then
+/// cost a correct peer nothing, since a dismissal and an election take longer.
+pub(crate) const APPEAL_SPACING: Duration = Duration::from_millis(100);
+
+/// It grows no longer than this, which is about what a term takes in a long storm. A correct peer that such a storm has made
+/// appeal again and again may be the only accuser once it is over, and the valley then waits for that appeal.
+pub(crate) const APPEAL_SPACING_MAX: Duration = Duration::from_secs(10);

@@ -1,0 +1,70 @@
+//! Entries that wait for an author.
+
+use std::time::Duration;
+
+use tidewatch_proof::Round;
+
+use super::SENSOR_ENTRIES_MAX;
+
+// ---- Waiting entries: `mempool` ----
+
+/// The most entries that wait at a node, and the most of one sensor. They bound memory, and any more are refused.
+pub(crate) const MEMPOOL_ENTRIES_MAX: usize = 65_536;
+pub(crate) const RUN_ENTRIES_MAX: usize = 4096;
+
+/// Once the mempool is half full, a sensor may hold only this many, so that the loud cannot crowd out the rest.
+pub(crate) const FAIR_RUN_ENTRIES: usize = 8;
+
+/// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
+pub(crate) const EARLY_ENTRIES_MAX: u64 = 512;
+
+/// Sensors remembered as having signed two payloads for one number. It bounds memory, and any more go unreported.
+pub(crate) const EQUIVOCATORS_MAX: usize = 256;
+
+/// An entry that cannot be logged yet, or that no client waits for here, is dropped after this long.
+pub(crate) const ENTRY_EXPIRY: Duration = Duration::from_secs(30);
+
+/// How often all entries are looked at for that, since it takes a walk through all of them.
+pub(crate) const EXPIRE_EVERY: Duration = Duration::from_secs(2);
+
+/// The turns by which a lane favours its own sensors, so that authors with the same backlog carry different parts of
+/// it.
+pub(crate) const HEAD_START_TURNS: usize = 2;
+
+/// Offers wait unchecked until there are this many or a vertex is due, since a batch is checked faster.
+pub(crate) const OFFER_BATCH_ENTRIES: usize = 256;
+
+// ---- Offering entries to authors: `mempool/forwarder` ----
+
+/// The pause between repeats doubles after this many go unanswered, which loss alone seldom causes.
+pub(crate) const SENDS_PER_DOUBLING: u32 = 6;
+
+/// How long an author is shunned for leaving an entry out: if it may have had a reason, and if it had none.
+pub(crate) const SHUN_EXCUSED: Duration = Duration::from_millis(600);
+pub(crate) const SHUN_CENSOR: Duration = Duration::from_secs(60);
+
+/// Further rounds that an author gets while every lane is crowded, since an entry would wait as long in any other.
+pub(crate) const CROWDED_ROUNDS: Round = 4;
+
+/// While shards wait this long for the link, an offer goes only once. Its copy would take room that vertices lack.
+pub(crate) const COPIES_SHARD_DELAY_MAX: Duration = Duration::from_millis(50);
+
+/// Entries offered in one pass, so that a backlog does not make a step long.
+pub(crate) const PASS_ENTRIES_MAX: usize = 512;
+
+/// A sensor's offers run ahead of the vertices by what the log takes of it in this many rounds, within a range. So a
+/// backlog gathers speed for as long as authors have room, and once they do not, it is offered no faster than it is carried.
+pub(crate) const AHEAD_ROUNDS: usize = 8;
+pub(crate) const AHEAD_ENTRIES_MIN: usize = 2 * SERVED_ENTRIES;
+pub(crate) const AHEAD_ENTRIES_MAX: usize = 4 * SENSOR_ENTRIES_MAX;
+
+/// An author whose vertex carries this many new entries of a sensor is serving it, whatever it left for the next.
+pub(crate) const SERVED_ENTRIES: usize = 16;
+
+/// The repeats that each new entry earns, and those that the whole valley earns each second besides. All offers
+/// converge on a few authors, which unlimited repeats would flood.
+pub(crate) const REPEATS_PER_ENTRY: f64 = 2.0;
+pub(crate) const VALLEY_REPEATS_PER_S: f64 = 6000.0;
+
+/// The repeats that a node can save up beyond those of its waiting entries, which bounds a burst after a quiet spell.
+pub(crate) const REPEATS_SAVED_MAX: f64 = 32.0;

@@ -1,0 +1,30 @@
+//! Starting and rejoining.
+
+use std::time::Duration;
+
+/// A sound node lifts its fence after this long without a new seal, or a blackout would never end.
+pub(crate) const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A node that may trust its lost journal first waits this long for a quorum of sound peers, which would make that needless.
+pub(crate) const TRUST_AFTER: Duration = Duration::from_secs(3);
+
+/// It stops once no peer has served what its log needs next for this long. The slowest link brings a piece in a quarter of that.
+pub(crate) const IMPASSE_AFTER: Duration = Duration::from_secs(25);
+
+/// A running node stops serving once its log is this far behind a seal that it knows, which is when a follower's view
+/// is stale too. It serves again once it is within the shorter time, or has kept within the longer for a while.
+pub(crate) const BEHIND_MAX: Duration = Duration::from_secs(5);
+pub(crate) const LEVEL_WITHIN: Duration = Duration::from_secs(1);
+pub(crate) const KEPT_UP_FOR: Duration = Duration::from_secs(10);
+
+/// A node that runs this long after it was due to has been paused.
+pub(crate) const PAUSED_AFTER: Duration = Duration::from_secs(1);
+
+/// In a resting valley it waits at least this long after the answers, for the round that it calls to be sealed.
+pub(crate) const FENCE_GRACE: Duration = Duration::from_millis(500);
+
+/// Hellos sent at a time, in turn. Half as many again go to peers that are known to be up.
+pub(crate) const HELLOS_MAX: usize = 160;
+
+/// The longest pause between batches of hellos, so that a quorum which returns is found soon.
+pub(crate) const HELLO_PAUSE_MAX: Duration = Duration::from_millis(200);
