@@ -9,9 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidewatch_proof::merkle::node_hash;
 use tidewatch_proof::{Entry, Hash, SensorId};
 
-use super::archive::{Archive, Frame, Part, ReadAhead};
 use super::layout::{Node, ROW_SENSORS, row_of};
 use super::piece::{Piece, Summary};
+use super::volumes::{Frame, Part, ReadAhead, Volumes};
 
 /// The cells that one read may rebuild. With a whole index gone it gives up rather than stall its
 /// thread; what it rebuilt stays, and the next read or the scrub goes on from there.
@@ -19,30 +19,30 @@ const REBUILT_CELLS_MAX: u64 = 256;
 
 type Row = [u64; ROW_SENSORS];
 
-/// One read's way into the archive. All that it is asked for must have been stored.
+/// One read's way into the volumes. All that it is asked for must have been stored.
 #[derive(Debug)]
 pub(super) struct Index<'a> {
-    archive: &'a Archive,
+    volumes: &'a Volumes,
     ahead: ReadAhead,
     rebuilds_left: u64,
 }
 
 impl<'a> Index<'a> {
-    pub(super) fn new(archive: &'a Archive) -> Self {
-        Self { archive, ahead: ReadAhead::default(), rebuilds_left: REBUILT_CELLS_MAX }
+    pub(super) fn new(volumes: &'a Volumes) -> Self {
+        Self { volumes, ahead: ReadAhead::default(), rebuilds_left: REBUILT_CELLS_MAX }
     }
 
     /// For start-up, when nothing can go on until the answer is known.
-    pub(super) fn patient(archive: &'a Archive) -> Self {
-        Self { rebuilds_left: u64::MAX, ..Self::new(archive) }
+    pub(super) fn patient(volumes: &'a Volumes) -> Self {
+        Self { rebuilds_left: u64::MAX, ..Self::new(volumes) }
     }
 
     /// Takes the summaries and nodes of some pieces of one span in a single read, and forgets what was read before.
     pub(super) fn read_cells_ahead(&mut self, pieces: Range<u64>) {
         self.ahead = ReadAhead::default();
         if !pieces.is_empty() {
-            let (volume, cells) = self.archive.geometry.tree_cells(pieces);
-            self.archive.read_ahead(&mut self.ahead, (Part::Index, volume), cells);
+            let (volume, cells) = self.volumes.geometry.tree_cells(pieces);
+            self.volumes.read_ahead(&mut self.ahead, (Part::Index, volume), cells);
         }
     }
 
@@ -53,8 +53,8 @@ impl<'a> Index<'a> {
         let chosen =
             Vec::from_iter(pieces.filter_map(|piece| Some((piece, self.summary(piece).filter(&of_use)?))));
         if let (Some((piece, first)), Some((_, last))) = (chosen.first(), chosen.last()) {
-            let file = (Part::Entries, self.archive.geometry.volume_of(*piece));
-            self.archive.read_ahead(&mut self.ahead, file, first.start..last.end);
+            let file = (Part::Entries, self.volumes.geometry.volume_of(*piece));
+            self.volumes.read_ahead(&mut self.ahead, file, first.start..last.end);
         }
         chosen.into_iter().map(|(piece, _)| piece).collect()
     }
@@ -68,7 +68,7 @@ impl<'a> Index<'a> {
 
     /// Where a piece's frame starts, going by the pieces before it.
     pub(super) fn frame_start(&mut self, piece: u64) -> Option<u64> {
-        let geometry = self.archive.geometry;
+        let geometry = self.volumes.geometry;
         let first = geometry.volume_of(piece) * geometry.volume_pieces;
         let known = (first..piece).rev().find_map(|known| Some((known + 1, self.stored_summary(known)?.end)));
         let (next, start) = known.unwrap_or((first, 0));
@@ -91,11 +91,11 @@ impl<'a> Index<'a> {
         if node.level == 0 {
             return Some(self.summary(node.position)?.root);
         }
-        let cell = self.archive.geometry.node_cell(node);
-        self.archive.read_cell(&self.ahead, cell).or_else(|| {
+        let cell = self.volumes.geometry.node_cell(node);
+        self.volumes.read_cell(&self.ahead, cell).or_else(|| {
             let [left, right] = node.children();
             let hash = node_hash(&self.node(left)?, &self.node(right)?);
-            self.rebuilt(1, self.archive.write_cells(cell, &[hash]));
+            self.rebuilt(1, self.volumes.write_cells(cell, &[hash]));
             Some(hash)
         })
     }
@@ -103,15 +103,15 @@ impl<'a> Index<'a> {
     /// A sensor's last number as of the end of a span.
     pub(super) fn number(&mut self, span: u64, sensor: SensorId) -> Option<u64> {
         let (row, place) = row_of(sensor);
-        match self.archive.read_cell::<Row>(&self.ahead, self.archive.geometry.row_cell(span, row)) {
+        match self.volumes.read_cell::<Row>(&self.ahead, self.volumes.geometry.row_cell(span, row)) {
             Some(row) => Some(row[place]),
-            None => self.numbers(self.archive.geometry.span(span).end)?.get(sensor.index()).copied(),
+            None => self.numbers(self.volumes.geometry.span(span).end)?.get(sensor.index()).copied(),
         }
     }
 
     /// Every sensor's last number in the first `pieces` pieces: the last intact table, brought forward.
     pub(super) fn numbers(&mut self, pieces: u64) -> Option<Vec<u64>> {
-        let geometry = self.archive.geometry;
+        let geometry = self.volumes.geometry;
         let mut spans = (0..pieces / geometry.span_pieces).rev();
         let known = spans.find_map(|span| Some((geometry.span(span).end, self.stored_table(span)?)));
         let (next, mut numbers) = known.unwrap_or_else(|| (0, vec![0; geometry.sensors]));
@@ -120,7 +120,7 @@ impl<'a> Index<'a> {
                 *numbers.get_mut(entry.sensor().index())? = entry.number();
             }
             if let Some(span) = geometry.span_ending_at(piece) {
-                self.rebuilt(geometry.span_pieces, self.archive.write_table(span, &numbers));
+                self.rebuilt(geometry.span_pieces, self.volumes.write_table(span, &numbers));
                 if piece + 1 < pieces && self.rebuilds_left == 0 {
                     return None;
                 }
@@ -136,20 +136,20 @@ impl<'a> Index<'a> {
         for node in Node::completed_by(piece) {
             self.node(node)?;
         }
-        if self.archive.geometry.span_ending_at(piece).is_some() {
+        if self.volumes.geometry.span_ending_at(piece).is_some() {
             self.numbers(piece + 1)?;
         }
         Some(())
     }
 
     pub(super) fn stored_summary(&self, piece: u64) -> Option<Summary> {
-        self.archive.read_cell(&self.ahead, self.archive.geometry.summary_cell(piece))
+        self.volumes.read_cell(&self.ahead, self.volumes.geometry.summary_cell(piece))
     }
 
     fn stored_table(&self, span: u64) -> Option<Vec<u64>> {
-        let geometry = self.archive.geometry;
+        let geometry = self.volumes.geometry;
         let rows =
-            (0..geometry.rows()).map(|row| self.archive.read_cell(&self.ahead, geometry.row_cell(span, row)));
+            (0..geometry.rows()).map(|row| self.volumes.read_cell(&self.ahead, geometry.row_cell(span, row)));
         let mut numbers = rows.collect::<Option<Vec<Row>>>()?.into_flattened();
         numbers.truncate(geometry.sensors);
         Some(numbers)
@@ -161,17 +161,17 @@ impl<'a> Index<'a> {
         }
         let frame = self.frame(piece, start)?;
         let summary = Piece::new(self.unless_damaged(piece, frame.entries())?).summary(start..frame.end);
-        self.rebuilt(1, self.archive.write_cells(self.archive.geometry.summary_cell(piece), &[&summary]));
+        self.rebuilt(1, self.volumes.write_cells(self.volumes.geometry.summary_cell(piece), &[&summary]));
         Some(summary)
     }
 
     fn frame(&self, piece: u64, start: u64) -> Option<Frame> {
-        self.unless_damaged(piece, self.archive.read_frame(&self.ahead, piece, start))
+        self.unless_damaged(piece, self.volumes.read_frame(&self.ahead, piece, start))
     }
 
     fn unless_damaged<T>(&self, piece: u64, read: Option<T>) -> Option<T> {
         if read.is_none() {
-            self.archive.report_damage(piece);
+            self.volumes.report_damage(piece);
         }
         read
     }
@@ -181,7 +181,7 @@ impl<'a> Index<'a> {
     fn rebuilt(&mut self, cost: u64, written: io::Result<()>) {
         self.rebuilds_left = self.rebuilds_left.saturating_sub(cost);
         if written.is_ok() {
-            self.archive.counters.rebuilt_cells.fetch_add(1, Relaxed);
+            self.volumes.counters.rebuilt_cells.fetch_add(1, Relaxed);
         }
     }
 }

@@ -11,10 +11,10 @@ use tidewatch_proof::{Entry, Hash};
 use tidewatch_protocol::Basis;
 
 use super::Shared;
-use super::archive::{Frame, ReadAhead};
 use super::index::Index;
 use super::layout::Node;
 use super::piece::Piece;
+use super::volumes::{Frame, ReadAhead};
 
 /// The differing copies of one piece that are remembered. Older ones are forgotten, and come again in the piece's next turn.
 const COPIES_MAX: usize = 256;
@@ -49,7 +49,7 @@ struct Walk<'a> {
 impl Shared {
     /// Whether the root of a piece is still known, and is not this one.
     pub(super) fn rules_out(&self, number: u64, root: Hash) -> bool {
-        Index::new(&self.archive).summary(number).is_some_and(|noted| noted.root != root)
+        Index::new(&self.volumes).summary(number).is_some_and(|noted| noted.root != root)
     }
 
     /// Writes a piece again, if the basis is enough to know that it is the log's.
@@ -63,20 +63,20 @@ impl Shared {
         if !is_enough {
             return Ok(());
         }
-        let mut index = Index::new(&self.archive);
+        let mut index = Index::new(&self.volumes);
         // If its place cannot be told, an earlier piece is damaged too, and has just been reported.
         let known = index.summary(number).map(|summary| summary.start);
         if let Some(frame_start) = known.or_else(|| index.frame_start(number)) {
-            self.archive.write_piece(number, frame_start, piece)?;
-            self.archive.report_mended(number);
+            self.volumes.write_piece(number, frame_start, piece)?;
+            self.volumes.report_mended(number);
             // Damage comes in runs. With the index gone too, nobody can look past the first piece of one.
             let written = self.view.lock().written;
             if number + 1 < written {
-                Index::new(&self.archive).entries(number + 1);
+                Index::new(&self.volumes).entries(number + 1);
             }
             let mut hearsay = self.hearsay.lock();
             hearsay.copies.remove(&number);
-            if self.archive.damaged_pieces() == 0 {
+            if self.volumes.damaged_pieces() == 0 {
                 *hearsay = Hearsay::default();
             }
         }
@@ -86,24 +86,24 @@ impl Shared {
     /// A sound piece that lies beyond a damaged one, if a walk has come to it. Peers may need it to mend theirs.
     pub(super) fn walked_entries(&self, number: u64) -> Option<Vec<Entry>> {
         let start = *self.hearsay.lock().starts.get(&number)?;
-        self.archive.read_frame(&ReadAhead::default(), number, start)?.entries()
+        self.volumes.read_frame(&ReadAhead::default(), number, start)?.entries()
     }
 
     /// Whether a copy of a piece leads, with the node's other pieces or copies of them, to a hash of the tree that is still known. One
     /// always is, since the checkpoint has the frontier's peaks. `None` if such a copy is missing.
     fn proves(&self, number: u64, piece: &Piece) -> Option<bool> {
-        let (archive, mut index) = (&self.archive, Index::new(&self.archive));
+        let (volumes, mut index) = (&self.volumes, Index::new(&self.volumes));
         if let Some(noted) = index.summary(number) {
             return Some(noted.root == piece.root());
         }
         let offsets = vec![(0, index.frame_start(number)? + Frame::bytes(piece.entries()))];
         let mut walk =
-            Walk { shared: self, volume: archive.geometry.volume_of(number), next: number + 1, offsets };
+            Walk { shared: self, volume: volumes.geometry.volume_of(number), next: number + 1, offsets };
         let (written, mut hashes) = (self.view.lock().written, vec![(0, piece.root())]);
         for level in 0.. {
             let node = Node::ending_at(number, level);
             let kept = self.view.lock().node(node);
-            let stored = || archive.read_cell(&ReadAhead::default(), archive.geometry.node_cell(node));
+            let stored = || volumes.read_cell(&ReadAhead::default(), volumes.geometry.node_cell(node));
             if let Some(known) = kept.or_else(|| (level > 0).then(stored).flatten()) {
                 return Some(hashes.iter().any(|&(_, hash)| known == hash));
             }
@@ -131,12 +131,12 @@ impl Hearsay {
 impl Walk<'_> {
     /// The hash of the subtree that comes next.
     fn node(&mut self, node: Node, index: &mut Index) -> Option<Guesses<Hash>> {
-        let (archive, first) = (&self.shared.archive, node.position << node.level);
+        let (volumes, first) = (&self.shared.volumes, node.position << node.level);
         if node.level == 0 {
             return self.root(first, index);
         }
-        if archive.geometry.volume_of(first) != self.volume
-            && let Some(stored) = archive.read_cell(&ReadAhead::default(), archive.geometry.node_cell(node))
+        if volumes.geometry.volume_of(first) != self.volume
+            && let Some(stored) = volumes.read_cell(&ReadAhead::default(), volumes.geometry.node_cell(node))
         {
             return Some(vec![(0, stored)]);
         }
@@ -146,26 +146,26 @@ impl Walk<'_> {
 
     /// The root of the next piece. If that is damaged and no copy has come, it is reported so that one will.
     fn root(&mut self, number: u64, index: &mut Index) -> Option<Guesses<Hash>> {
-        let Shared { archive, hearsay, .. } = self.shared;
+        let Shared { volumes, hearsay, .. } = self.shared;
         let is_next = std::mem::replace(&mut self.next, number + 1) == number;
         if let Some(noted) = index.stored_summary(number) {
             self.offsets = vec![(0, noted.end)];
             return Some(vec![(0, noted.root)]);
         }
-        if !is_next || archive.geometry.starts_volume(number) {
+        if !is_next || volumes.geometry.starts_volume(number) {
             self.offsets = vec![(0, index.frame_start(number)?)];
         }
         let read = |&(_, start): &(usize, u64)| {
-            let frame = archive.read_frame(&ReadAhead::default(), number, start)?;
+            let frame = volumes.read_frame(&ReadAhead::default(), number, start)?;
             Some((start..frame.end, frame.entries()?))
         };
         if let Some((bytes, entries)) = self.offsets.iter().find_map(read) {
-            archive.forget_damage(number);
+            volumes.forget_damage(number);
             hearsay.lock().starts.insert(number, bytes.start);
             self.offsets = vec![(0, bytes.end)];
             return Some(vec![(0, Piece::new(entries).root())]);
         }
-        archive.report_damage(number);
+        volumes.report_damage(number);
         let copies = Vec::from_iter(hearsay.lock().copies.get(&number)?.iter().copied().enumerate());
         let mut seen = BTreeSet::new();
         self.offsets = combine(&self.offsets, &copies, |start, (_, bytes)| start + bytes);

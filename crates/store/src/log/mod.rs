@@ -5,7 +5,6 @@
 //! same bytes, a damaged cell of the index is computed again, and a damaged piece is fetched from
 //! peers and put back where it was.
 
-mod archive;
 mod checkpoint;
 mod index;
 mod inspection;
@@ -18,6 +17,7 @@ mod salvage;
 mod scan;
 mod unwritten;
 mod view;
+mod volumes;
 mod writer;
 
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ pub(crate) use writer::Writer;
 /// What the writer shares with its readers.
 #[derive(Debug)]
 struct Shared {
-    archive: archive::Archive,
+    volumes: volumes::Volumes,
     /// Never held during a call to the disk.
     view: Mutex<view::View>,
     unwritten: unwritten::Unwritten,

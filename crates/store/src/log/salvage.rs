@@ -6,31 +6,31 @@
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_protocol::PIECE_ENTRIES;
 
-use super::archive::Archive;
 use super::checkpoint::Checkpoint;
 use super::index::Index;
 use super::layout::{Node, PIECE_HEIGHT};
+use super::volumes::Volumes;
 
 /// Keeps the longest run of pieces whose tree and sensors' numbers can still be known.
-pub(super) fn salvage(archive: &Archive) -> Checkpoint {
-    let mut index = Index::patient(archive);
+pub(super) fn salvage(volumes: &Volumes) -> Checkpoint {
+    let mut index = Index::patient(volumes);
     let mut volume = 0;
-    while archive.has_volume(volume + 1) {
+    while volumes.has_volume(volume + 1) {
         volume += 1;
     }
-    let mut pieces = volume * archive.geometry.volume_pieces;
+    let mut pieces = volume * volumes.geometry.volume_pieces;
     while index.summary(pieces).is_some() {
         pieces += 1;
     }
     loop {
-        archive.forget_damage_from(pieces);
+        volumes.forget_damage_from(pieces);
         if pieces == 0 {
-            return Checkpoint::unsealed(Frontier::default(), vec![0; archive.geometry.sensors], 0);
+            return Checkpoint::unsealed(Frontier::default(), vec![0; volumes.geometry.sensors], 0);
         }
         if let Some(checkpoint) = checkpoint_at(&mut index, pieces) {
             return checkpoint;
         }
-        pieces = archive.last_damaged().unwrap_or(0);
+        pieces = volumes.last_damaged().unwrap_or(0);
     }
 }
 

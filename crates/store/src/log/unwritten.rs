@@ -10,9 +10,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewatch_proof::Hash;
 
-use super::archive::Archive;
 use super::layout::Node;
 use super::piece::Piece;
+use super::volumes::Volumes;
 
 #[derive(Debug, Default)]
 pub(super) struct Unwritten {
@@ -44,24 +44,24 @@ impl Unwritten {
     }
 
     /// Returns once all pieces before the number `end` are in the files.
-    pub(super) fn write(&self, archive: &Archive, end: u64) -> io::Result<()> {
+    pub(super) fn write(&self, volumes: &Volumes, end: u64) -> io::Result<()> {
         let mut failure = self.failure.lock();
         let next = || self.queue.lock().front().filter(|full| full.number < end).cloned();
         while failure.is_none()
             && let Some(full) = next()
         {
-            *failure = full.write(archive).map(|()| drop(self.queue.lock().pop_front())).err();
+            *failure = full.write(volumes).map(|()| drop(self.queue.lock().pop_front())).err();
         }
         failure.as_ref().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
     }
 }
 
 impl Full {
-    fn write(&self, archive: &Archive) -> io::Result<()> {
-        archive.write_piece(self.number, self.frame_start, &self.piece)?;
+    fn write(&self, volumes: &Volumes) -> io::Result<()> {
+        volumes.write_piece(self.number, self.frame_start, &self.piece)?;
         if let Some(lowest) = Node::completed_by(self.number).next() {
-            archive.write_cells(archive.geometry.node_cell(lowest), &self.nodes)?;
+            volumes.write_cells(volumes.geometry.node_cell(lowest), &self.nodes)?;
         }
-        self.table.as_ref().map_or(Ok(()), |(span, numbers)| archive.write_table(*span, numbers))
+        self.table.as_ref().map_or(Ok(()), |(span, numbers)| volumes.write_table(*span, numbers))
     }
 }

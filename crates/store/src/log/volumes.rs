@@ -24,7 +24,7 @@ const DAMAGED_PIECES_MAX: usize = 1024;
 const LENGTH_BYTES: usize = 4;
 
 #[derive(Debug)]
-pub(super) struct Archive {
+pub(super) struct Volumes {
     pub(super) files: Files,
     pub(super) geometry: Geometry,
     pub(super) counters: Counters,
@@ -69,7 +69,7 @@ pub(super) struct Frame {
     pub(super) end: u64,
 }
 
-impl Archive {
+impl Volumes {
     pub(super) fn new(files: &Files, network: &Hash, geometry: Geometry) -> Self {
         Self {
             files: files.clone(),
