@@ -1,6 +1,7 @@
 //! What a gauge measures, as scaled integers: floating point is never signed.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -37,6 +38,14 @@ const KNOWN: [(Kind, &str, &str); 6] = [
     (Kind::VELOCITY, "velocity", "m/s"),
 ];
 
+/// What loggers print, with either sign, when a measurement has failed.
+const FAILURE_CODES: [f64; 13] = [
+    999.0, 999.9, 999.99, 6999.0, 7999.0, 9999.0, 9999.9, 9999.99, 32_767.0, 32_768.0, 65_535.0, 99_999.0,
+    999_999.0,
+];
+/// Codes that are too common as true values unless they are negative.
+const NEGATIVE_FAILURE_CODES: [f64; 3] = [-99.0, -99.9, -99.99];
+
 impl Kind {
     /// The water's height over the gauge's datum, in metres.
     pub const LEVEL: Self = Self(1);
@@ -59,6 +68,23 @@ impl Kind {
     /// Its unit as SenML writes it, if it has one.
     pub fn unit(self) -> Option<&'static str> {
         KNOWN.iter().find(|known| known.0 == self).map(|known| known.2)
+    }
+
+    /// The values that a working instrument on a river can give. A kind without a name has no limits.
+    pub fn valid_range(self) -> RangeInclusive<f64> {
+        match self {
+            // The datum may be the sea's level, over a polder or far under a mountain lake.
+            Self::LEVEL => -90.0..=6000.0,
+            // The wettest day on record had 1,825 mm.
+            Self::RAIN => 0.0..=2000.0,
+            // The tide runs up an estuary, and the Amazon in flood carries over 300,000 m3/s.
+            Self::FLOW => -20_000.0..=500_000.0,
+            Self::BATTERY => 0.0..=90.0,
+            // A common digital thermometer gives 85 and -127 when it fails.
+            Self::TEMPERATURE => -60.0..=80.0,
+            Self::VELOCITY => -30.0..=30.0,
+            _ => f64::MIN..=f64::MAX,
+        }
     }
 }
 
@@ -123,6 +149,15 @@ impl Measurement {
         // A power of ten past 10^22 is not exact as a float, so scaling by one would round twice.
         format!("{}e{}", self.value, self.exponent).parse().expect("two integers make a float")
     }
+
+    /// Whether a working instrument can have given it: it is in its kind's valid range, and is not
+    /// one of loggers' usual codes for a failure. Of a kind without a name, only negative codes fail.
+    pub fn is_plausible(&self) -> bool {
+        let value = self.to_f64();
+        let may_be_code = value < 0.0 || self.kind.name().is_some();
+        let is_code = FAILURE_CODES.contains(&value.abs()) || NEGATIVE_FAILURE_CODES.contains(&value);
+        self.kind.valid_range().contains(&value) && !(may_be_code && is_code)
+    }
 }
 
 /// As in `level=1.250`.
@@ -161,4 +196,34 @@ fn parse_decimal(text: &str) -> Option<(i32, i8)> {
         Some((i32::try_from(rounded).ok()?, dropped))
     })?;
     Some((value, i8::try_from(exponent + i64::from(dropped)).ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_plausible(text: &str) -> bool {
+        text.parse::<Measurement>().unwrap().is_plausible()
+    }
+
+    #[test]
+    fn record_floods_and_levels_above_a_datum_are_plausible() {
+        let levels = ["level=0", "level=-6.76", "level=29.97", "level=99.9", "level=3812.4"];
+        let others = ["rain=0", "rain=1825", "flow=370000", "flow=-1200", "velocity=9.5", "kind200=999.9"];
+        for text in levels.into_iter().chain(others) {
+            assert!(is_plausible(text), "{text}");
+        }
+    }
+
+    #[test]
+    fn failure_codes_are_not_plausible_in_any_named_kind() {
+        for (_, kind, _) in KNOWN {
+            for code in
+                "-7999 7999 -6999 -9999.00 9999 -999 999.90 -99.9 -99999 -32768 65535 3.4e38".split(' ')
+            {
+                assert!(!is_plausible(&format!("{kind}={code}")), "{kind}={code}");
+            }
+        }
+        assert!(!is_plausible("rain=-0.2") && !is_plausible("kind200=-9999"));
+    }
 }
