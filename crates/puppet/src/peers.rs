@@ -75,7 +75,7 @@ impl Puppet {
     /// A body that builds on the seal of the round before, and so needs no edges.
     pub fn body(round: Round, entries: &[Entry]) -> Body {
         let edges = Edges { base: round.saturating_sub(1), links: None };
-        Body { edges, entries: entries.to_vec(), is_full: true }
+        Body::new(edges, entries.to_vec(), true)
     }
 
     /// A pace goes by, and the valley commits a vertex in every lane, the first with these entries. In a lane that

@@ -112,7 +112,7 @@ impl Censor {
         let mut entries = Vec::from(self.dropped.clone());
         entries.sort_by_key(sort_key);
         entries.dedup_by_key(|entry| sort_key(entry));
-        Body { edges: Edges { base: kit.status.sealed_round, links: None }, entries, is_full: false }
+        Body::new(Edges { base: kit.status.sealed_round, links: None }, entries, false)
     }
 }
 

@@ -129,7 +129,7 @@ impl Trick for Worst {
         } else {
             self.hoard = Hoard::default();
         }
-        let body = Body { edges, entries: fit(kit, seat.slot.round - edges.base, entries), is_full };
+        let body = Body::new(edges, fit(kit, seat.slot.round - edges.base, entries), is_full);
         if is_full {
             let draft = Draft::sign(kit, seat, body);
             (0..2).for_each(|_| draft.spread(kit, kit.now, draft.all_shards()));

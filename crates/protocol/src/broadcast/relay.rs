@@ -141,11 +141,8 @@ mod tests {
     fn launch_small(cx: &mut Context) -> usize {
         let params = cx.params;
         let seat = Seat { slot: Slot { round: 1, lane: 0 }, term: 0, author: cx.me };
-        let body = Body {
-            edges: Edges::choose(&Dag::new(&params, vec![cx.me]), 1, 0).unwrap(),
-            entries: Vec::new(),
-            is_full: false,
-        };
+        let body =
+            Body::new(Edges::choose(&Dag::new(&params, vec![cx.me]), 1, 0).unwrap(), Vec::new(), false);
         let (vertex, coded) = Vertex::build(seat, body, 1.0, &params, &*cx.keys);
         launch(cx, &Assembly::whole(&vertex, Some(coded), Time::ZERO));
         vertex.header().shape.total.into()

@@ -349,7 +349,7 @@ mod tests {
     /// Queues shards for another peer, enough to keep the link busy for `time`.
     fn queue_shards(cx: &mut Context, time: Time) {
         let seat = Seat { slot: Slot { round: 1, lane: 0 }, term: 0, author: cx.me };
-        let body = Body { edges: Edges { base: 0, links: None }, entries: Vec::new(), is_full: false };
+        let body = Body::new(Edges { base: 0, links: None }, Vec::new(), false);
         let (vertex, coded) = Vertex::build(seat, body, 1.0, &cx.params, &*cx.keys);
         let shard = Message::Shard(Hop::Push, vertex.signed, coded.shard(0).unwrap());
         let count = (cx.congestion.rate() * time.as_secs_f64()) as usize / shard.encode().len();

@@ -17,9 +17,8 @@ use crate::Rejected;
 pub const OVERHEAD_BYTES: usize = 2 + TAG_BYTES;
 
 /// The version of the wire. Nodes of different versions do not work together. Version 0 stands for all programs from
-/// before there were versions. In 1, the answer to a probe has a round trip, a hello tells of a lost journal, and a
-/// piece can be asked for without its proof.
-pub const VERSION: u8 = 1;
+/// before there were versions.
+pub const VERSION: u8 = 2;
 
 const TAG_BYTES: usize = 16;
 const SENDER_BITS: u32 = 12;

@@ -48,8 +48,7 @@ fn sensor(params: &Params, slot: Slot) -> SensorId {
 /// A vertex with one entry. Vertices that differ in `variant` give different logs.
 fn vertex(params: &Params, slot: Slot, edges: Edges, variant: u64) -> Vertex {
     let gap = Gap { sensor: sensor(params, slot), from: 1, to: 1 + variant };
-    let body =
-        Body { edges, entries: vec![Entry::new(&Payload::Gap(gap), [0; 64]).unwrap()], is_full: false };
+    let body = Body::new(edges, vec![Entry::new(&Payload::Gap(gap), [0; 64]).unwrap()], false);
     let bytes = encode(&body);
     let header = Header {
         slot,
