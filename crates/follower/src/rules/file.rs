@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
-use tidewatch_proof::{Hash, Kind, Roster, SensorId};
+use tidewatch_proof::{Hash, Kind, Measurement, Roster, SensorId};
 
 use super::Millionths;
 
@@ -41,6 +41,8 @@ pub struct Rule {
     /// The measurement watched.
     #[serde(deserialize_with = "kind")]
     pub kind: Kind,
+    /// The least and the greatest value that a working gauge gives, if the kind's own limits do not fit.
+    valid: Option<(f64, f64)>,
     /// What is made of it.
     #[serde(default)]
     pub take: Take,
@@ -169,6 +171,14 @@ impl Rule {
         self.clear.unwrap_or(self.above)
     }
 
+    /// Whether this can be a measurement. Any other value counts as a reading that was lost.
+    pub(super) fn is_valid(&self, measured: &Measurement) -> bool {
+        match self.valid {
+            Some((least, most)) => (least..=most).contains(&measured.to_f64()),
+            None => measured.is_plausible(),
+        }
+    }
+
     fn check(&mut self, roster: &Roster) -> Result<(), String> {
         if self.gauges.is_empty() {
             self.gauges =
@@ -184,6 +194,8 @@ impl Rule {
             format!("gauge {id} is not called `{name}` in this roster: find out which file is right")
         } else if !(1..=watched).contains(&agree) {
             format!("it watches {watched} gauges, so {agree} cannot agree")
+        } else if self.valid.is_some_and(|(least, most)| (least..most).is_empty()) {
+            "`valid` is the least value and then the greatest, as in [-1, 12]".into()
         } else if self.clear() > self.above {
             "`clear` must not be higher than `above`".into()
         } else if (self.take == Take::Latest) != (self.window_ms == 0) {

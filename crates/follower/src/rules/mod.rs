@@ -262,10 +262,16 @@ impl Rules {
             let (heard_ms, memory) = (memory.unseen_ms, memory.rules.entry(place).or_default());
             let gauge = memory.gauges.entry(sensor).or_insert_with(|| Gauge { heard_ms, ..Gauge::default() });
             gauge.tracks.is_fourth = is_fourth;
-            let Payload::Reading(reading) = &payload else {
-                gauge.tracks.break_off();
-                memory.low.remove(&sensor);
-                continue;
+            let is_valid = |it: &Reading| {
+                it.measurements.iter().find(|it| it.kind == rule.kind).is_none_or(|it| rule.is_valid(it))
+            };
+            let reading = match &payload {
+                Payload::Reading(reading) if is_valid(reading) => reading,
+                _ => {
+                    gauge.tracks.break_off();
+                    memory.low.remove(&sensor);
+                    continue;
+                }
             };
             alerts.extend(
                 memory.apply(place, rule, seen, index, reading, arrival).inspect(|_| memory.changes += 1),
