@@ -39,15 +39,13 @@ impl FromStr for Format {
     }
 }
 
-/// An entry at its place in the log.
+/// A sensor's entry at its place in the log.
 #[derive(Clone, Copy)]
 pub struct Logged<'a> {
-    /// The roster, for the gauges' names.
-    pub roster: &'a Roster,
-    /// The index.
-    pub index: u64,
-    /// The entry.
-    pub entry: &'a Entry,
+    /// For the gauges' names.
+    roster: &'a Roster,
+    index: u64,
+    entry: &'a Entry,
 }
 
 #[derive(Serialize)]
@@ -78,10 +76,20 @@ impl Format {
     }
 }
 
-impl Logged<'_> {
+impl<'a> Logged<'a> {
+    /// `None` for a mark or an order, which exports leave out.
+    pub fn new(roster: &'a Roster, index: u64, entry: &'a Entry) -> Option<Self> {
+        entry.is_of_sensor().then_some(Self { roster, index, entry })
+    }
+
+    /// Whose entry it is.
+    pub fn sensor(&self) -> SensorId {
+        self.entry.sensor()
+    }
+
     /// One line for people.
     pub fn text(&self) -> String {
-        let content = match self.entry.payload() {
+        let content = match self.payload() {
             Payload::Gap(gap) => format!("gap from #{}", gap.from),
             Payload::Reading(reading) => {
                 let measurements: Vec<_> = reading.measurements.iter().map(ToString::to_string).collect();
@@ -93,7 +101,7 @@ impl Logged<'_> {
 
     /// One JSON object.
     pub fn json(&self) -> String {
-        let content = match self.entry.payload() {
+        let content = match self.payload() {
             Payload::Gap(gap) => json!({ "gap": { "from": gap.from, "to": gap.to } }),
             Payload::Reading(Reading { time_ms, measurements, .. }) => {
                 let measurements = measurements.iter().map(|measured| {
@@ -113,7 +121,7 @@ impl Logged<'_> {
         let (index, sensor, gauge, number) =
             (self.index, self.entry.sensor(), self.gauge(), self.entry.number());
         let mut rows = csv::Writer::from_writer(Vec::new());
-        match self.entry.payload() {
+        match self.payload() {
             Payload::Gap(gap) => rows.serialize((index, sensor, gauge, number, "", "gap", gap.from, ""))?,
             Payload::Reading(reading) => {
                 let time = timestamp(reading.time_ms);
@@ -135,7 +143,7 @@ impl Logged<'_> {
             json!({ "bn": base, "n": "index", "v": self.index }),
             json!({ "n": "number", "v": self.entry.number() }),
         ];
-        match self.entry.payload() {
+        match self.payload() {
             Payload::Gap(gap) => pack.push(json!({ "n": "gap_from", "v": gap.from })),
             Payload::Reading(reading) => {
                 pack[0]["bt"] = json!(reading.time_ms as f64 / 1000.0);
@@ -147,6 +155,10 @@ impl Logged<'_> {
             }
         }
         pack.into()
+    }
+
+    fn payload(&self) -> Payload {
+        self.entry.payload().expect("it was made of a sensor's entry")
     }
 
     fn gauge(&self) -> &str {

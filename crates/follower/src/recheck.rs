@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{ReadError, Reader};
-use tidewatch_proof::{Entry, Payload, Roster, SensorId};
+use tidewatch_proof::{Entry, Roster, SensorId};
 
 use crate::cap::{self, Received};
 use crate::pages::Pages;
@@ -95,7 +95,7 @@ impl Deriver {
     }
 
     fn restate(&mut self, rules: &Rules, index: u64, entry: &Entry, alerts: &[Alert]) -> Vec<Alert> {
-        if let Payload::Reading(it) = entry.payload()
+        if let Some(it) = entry.reading()
             && self.dated_ms.insert(it.sensor, it.time_ms) >= Some(it.time_ms)
         {
             let watching = (0..).zip(&rules.rules).filter(|(_, rule)| rule.gauges.contains_key(&it.sensor));
@@ -121,7 +121,7 @@ pub fn against_receipts(roster: &Roster, rules: &Rules, received: &Received) -> 
         let alerts = rules.apply(&mut Memory::default(), tipping.index, &tipping.entry, 0);
         return against_derived(roster, rules, received, &alerts).map(|()| Support::Whole);
     }
-    let Payload::Reading(reading) = tipping.entry.payload() else { return Err(not_raised) };
+    let Some(reading) = tipping.entry.reading() else { return Err(not_raised) };
     let is_measured = reading.measurements.iter().any(|measured| measured.kind == rule.kind);
     if !is_measured || !rule.gauges.contains_key(&reading.sensor) {
         return Err(not_raised);

@@ -369,8 +369,8 @@ impl Gauge {
         match (result, entry.payload()) {
             (Ok(receipt), _) => (self.tell)(Notice::Saved(Box::new(receipt))),
             // What the spool lost had reached the log after all.
-            (Err(Refused::NumberTaken(_)), Payload::Gap(_)) => {}
-            (Err(Refused::NumberTaken(_)), Payload::Reading(Reading { time_ms, measurements, .. })) => {
+            (Err(Refused::NumberTaken(_)), Some(Payload::Gap(_)) | None) => {}
+            (Err(Refused::NumberTaken(_)), Some(Payload::Reading(Reading { time_ms, measurements, .. }))) => {
                 if number > self.spool.logged() {
                     self.ask_last_number(number).await?;
                 }

@@ -1,23 +1,31 @@
-//! What a sensor signs, and the bytes that the log keeps of it.
+//! The log's leaves: what a sensor signs, what the authority orders, and what the nodes derive.
 //!
 //! ```text
-//! reading  1 | sensor u32 | number u64 | time_ms u64 | count u8 | count × (kind u8, exponent i8, value i32)
-//! gap      2 | sensor u32 | from u64   | to u64
+//! reading  1 | sensor u32 | number u64 | time_ms u64 | count u8 | count × (kind u8, exponent i8, value i32) | signature
+//! gap      2 | sensor u32 | from u64   | to u64      | signature
+//! order    3 | 2^20 u32   | epoch u64  | 0 u64       | length u8 | body
+//! mark     4 | 2^20+1 u32 | round u64  | time u64    | length u8 | body
 //! ```
 //!
-//! Integers are little-endian. An entry is one of these, followed by a 64-byte signature.
+//! Integers are little-endian. Kind 5 is reserved for packed readings. Kinds from 128 on are reserved for further
+//! entries that are framed like marks. Those never hold a reading, so they are the only unknown kinds that parse.
 
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Error, Hash, Kind, Measurement, Result, SensorId, hex_list, merkle, params::tagged};
+use crate::params::tagged;
+use crate::{Error, Hash, Kind, LogTime, Mark, Measurement, Result, SensorId, hex_list, mark, merkle};
 
 const READING: u8 = 1;
 const GAP: u8 = 2;
+const ORDER: u8 = 3;
+pub(crate) const MARK: u8 = 4;
+const SKIPPABLE_MIN: u8 = 128;
 const SENSOR_AT: usize = 1;
 /// A reading's number, or a gap's `from`.
 const FIRST_AT: usize = 5;
@@ -31,6 +39,7 @@ const SIGNATURE_BYTES: usize = 64;
 /// A reading of four measurements.
 const INLINE_BYTES_MAX: usize = HEADER_BYTES + 4 * MEASUREMENT_BYTES + SIGNATURE_BYTES;
 const CUT_SHORT: Error = Error::Entry("it is cut short");
+const BAD_FRAME: Error = Error::Entry("its writer or its length does not fit its kind");
 const BAD_COUNT: Error = Error::Entry("a reading holds 1 to 16 measurements");
 
 /// What a sensor measured at one moment.
@@ -101,10 +110,12 @@ impl Payload {
     }
 }
 
-/// A well-formed payload and a signature, which may yet be false. Cheap to clone; hex in JSON.
+/// A well-formed leaf of the log, whose signature may yet be false. Cheap to clone; hex in JSON.
+///
+/// Only a sensor's entries have a [`Entry::payload`]. The others have writers that are in no roster.
 #[derive(Clone, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = String))]
-#[cfg_attr(feature = "openapi", schema(pattern = "^0[12]([0-9a-fA-F]{2}){84,181}$"))]
+#[cfg_attr(feature = "openapi", schema(pattern = "^([0-9a-fA-F]{2}){85,182}$"))]
 pub struct Entry(Bytes);
 
 /// A node handles thousands of entries a second, and nearly all are short. Holding those inline spares an
@@ -132,10 +143,24 @@ impl Entry {
     pub const BYTES_MIN: usize = COUNT_AT + SIGNATURE_BYTES;
     /// The highest number, which fits the signed integers of any language or database.
     pub const NUMBER_MAX: u64 = i64::MAX as u64;
+    /// The lengths that the body of an order or a mark can have.
+    pub const BODY_BYTES: RangeInclusive<usize> =
+        Self::BYTES_MIN - HEADER_BYTES..=Self::BYTES_MAX - HEADER_BYTES;
 
     /// Joins a payload to a signature, without checking the signature.
     pub fn new(payload: &Payload, signature: [u8; 64]) -> Result<Self> {
         Self::parse(&[&payload.encode()?[..], &signature].concat())
+    }
+
+    /// The order to end an epoch, with this body.
+    pub fn new_order(epoch: u64, body: &[u8]) -> Result<Self> {
+        Self::framed(ORDER, SensorId::AUTHORITY, [epoch, 0], body)
+    }
+
+    pub(crate) fn framed(kind: u8, writer: SensorId, numbers: [u64; 2], body: &[u8]) -> Result<Self> {
+        let (numbers, length) =
+            (numbers.map(u64::to_le_bytes), u8::try_from(body.len()).map_err(|_| BAD_FRAME)?);
+        Self::parse(&[&[kind][..], &writer.0.to_le_bytes(), numbers.as_flattened(), &[length], body].concat())
     }
 
     /// Reads exactly one entry.
@@ -169,6 +194,9 @@ impl Entry {
         if first > last || last - first >= Gap::LENGTH_MAX {
             return Err(Error::Entry("a gap covers 1 to 2^20 numbers"));
         }
+        if entry.order_body().is_some() && entry.field(SECOND_AT) != [0; 8] {
+            return Err(Error::Entry("an order has zeros after its epoch"));
+        }
         Ok((entry, rest))
     }
 
@@ -180,22 +208,25 @@ impl Entry {
         }
     }
 
-    /// The payload alone. Two entries say the same thing exactly when these are equal.
+    /// A sensor's payload alone. Two of its entries say the same thing exactly when these are equal.
     pub fn payload_bytes(&self) -> &[u8] {
         &self.bytes()[..self.bytes().len() - SIGNATURE_BYTES]
     }
 
-    /// The signature alone.
+    /// A sensor's signature alone.
     pub fn signature(&self) -> [u8; 64] {
         self.field(self.bytes().len() - SIGNATURE_BYTES)
     }
 
-    /// The payload, decoded.
-    pub fn payload(&self) -> Payload {
+    /// What its sensor signed. A mark or an order has no payload.
+    pub fn payload(&self) -> Option<Payload> {
+        if !self.is_of_sensor() {
+            return None;
+        }
         let sensor = self.sensor();
         let (first, second) = (self.first_number(), u64::from_le_bytes(self.field(SECOND_AT)));
         if self.is_gap() {
-            return Payload::Gap(Gap { sensor, from: first, to: second });
+            return Some(Payload::Gap(Gap { sensor, from: first, to: second }));
         }
         let (chunks, _) = self.payload_bytes()[HEADER_BYTES..].as_chunks::<MEASUREMENT_BYTES>();
         let measurements = chunks.iter().map(|&[kind, exponent, value @ ..]| Measurement {
@@ -203,20 +234,54 @@ impl Entry {
             exponent: exponent.cast_signed(),
             value: i32::from_le_bytes(value),
         });
-        Payload::Reading(Reading {
+        Some(Payload::Reading(Reading {
             sensor,
             number: first,
             time_ms: second,
             measurements: measurements.collect(),
-        })
+        }))
     }
 
-    /// The sensor that it claims to come from.
+    /// The reading, if it is one.
+    pub fn reading(&self) -> Option<Reading> {
+        match self.payload()? {
+            Payload::Reading(reading) => Some(reading),
+            Payload::Gap(_) => None,
+        }
+    }
+
+    /// The mark, if it is one.
+    pub fn mark(&self) -> Option<Mark> {
+        let body = self.body(MARK)?;
+        Mark::decode(self.number(), LogTime::from_bits(u64::from_le_bytes(self.field(SECOND_AT))), body)
+    }
+
+    /// The body, if it is an order. Its [`Entry::number`] is the epoch that it ends.
+    pub fn order_body(&self) -> Option<&[u8]> {
+        self.body(ORDER)
+    }
+
+    /// The sensor that it claims to come from, or else [`SensorId::AUTHORITY`] or [`SensorId::LEDGER`].
     pub fn sensor(&self) -> SensorId {
         SensorId(u32::from_le_bytes(self.field(SENSOR_AT)))
     }
 
-    /// Whether it is a gap and not a reading.
+    /// Whether it is a reading or a gap.
+    pub fn is_of_sensor(&self) -> bool {
+        self.is_reading() || self.is_gap()
+    }
+
+    /// Whether it is a reading.
+    pub fn is_reading(&self) -> bool {
+        self.bytes()[0] == READING
+    }
+
+    /// Whether it is a mark.
+    pub fn is_mark(&self) -> bool {
+        self.bytes()[0] == MARK
+    }
+
+    /// Whether it is a gap.
     pub fn is_gap(&self) -> bool {
         self.bytes()[0] == GAP
     }
@@ -241,6 +306,10 @@ impl Entry {
         merkle::leaf_hash(self.bytes())
     }
 
+    fn body(&self, kind: u8) -> Option<&[u8]> {
+        (self.bytes()[0] == kind).then(|| &self.bytes()[HEADER_BYTES..])
+    }
+
     fn field<const N: usize>(&self, at: usize) -> [u8; N] {
         *self.bytes()[at..].first_chunk().expect("an entry's length is checked when it is made")
     }
@@ -253,13 +322,20 @@ pub(crate) fn message(network: &Hash, payload: &[u8]) -> Vec<u8> {
 
 /// The length of the entry that starts with these bytes.
 fn length(header: &[u8; HEADER_BYTES]) -> Result<usize> {
+    let framed = |writer: SensorId, body: usize| {
+        let fits = header[SENSOR_AT..FIRST_AT] == writer.0.to_le_bytes() && Entry::BODY_BYTES.contains(&body);
+        fits.then_some(HEADER_BYTES + body).ok_or(BAD_FRAME)
+    };
     match (header[0], usize::from(header[COUNT_AT])) {
         (GAP, _) => Ok(Entry::BYTES_MIN),
         (READING, count @ 1..=Reading::MEASUREMENTS_MAX) => {
             Ok(HEADER_BYTES + count * MEASUREMENT_BYTES + SIGNATURE_BYTES)
         }
         (READING, _) => Err(BAD_COUNT),
-        _ => Err(Error::Entry("it is neither a reading nor a gap")),
+        (ORDER, body) => framed(SensorId::AUTHORITY, body),
+        (MARK, ..mark::FIXED_BYTES) => Err(BAD_FRAME),
+        (MARK | SKIPPABLE_MIN.., body) => framed(SensorId::LEDGER, body),
+        _ => Err(Error::Entry("its kind is not one that this release can read")),
     }
 }
 
@@ -277,7 +353,13 @@ impl PartialOrd for Entry {
 
 impl fmt::Debug for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Entry({:?}, {}..)", self.payload(), hex::encode(&self.signature()[..4]))
+        match (self.payload(), self.mark()) {
+            (Some(payload), _) => write!(f, "Entry({payload:?}, {}..)", hex::encode(&self.signature()[..4])),
+            (_, Some(mark)) => {
+                write!(f, "Entry(mark of round {}, {}..)", mark.round, hex::encode(&self.leaf()[..4]))
+            }
+            _ => write!(f, "Entry({})", hex::encode(self.bytes())),
+        }
     }
 }
 

@@ -37,4 +37,10 @@ pub enum Error {
         "the entry was not signed by a sensor of this roster: it is forged, or was made under another roster"
     )]
     ForgedEntry,
+    /// An entry is not the mark that its place in a proof, or in the log, calls for.
+    #[error("the mark does not belong at this place in the log")]
+    WrongMark,
+    /// A state does not lead to the root that a mark holds.
+    #[error("the sensors' states do not match the root in the mark")]
+    WrongState,
 }

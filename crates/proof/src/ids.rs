@@ -5,6 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::Params;
+
 /// A round of the protocol. The first is 1.
 pub type Round = u64;
 
@@ -43,4 +45,11 @@ roster_index! {
 roster_index! {
     /// A sensor, by its place in the roster, from 0.
     SensorId(u32)
+}
+
+impl SensorId {
+    /// The writer of orders, which is in no roster. Its n-th entry ends epoch n.
+    pub const AUTHORITY: Self = Self(Params::SENSORS_MAX as u32);
+    /// The writer of marks, which nobody signs and no vertex may carry.
+    pub const LEDGER: Self = Self(Params::SENSORS_MAX as u32 + 1);
 }

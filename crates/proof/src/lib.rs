@@ -2,7 +2,8 @@
 //!
 //! A sensor signs a [`Payload`] into an [`Entry`]. Entries are the leaves of a [`merkle`] tree. A
 //! quorum of the [`Roster`]'s nodes signs the tree's [`Head`] into a [`Seal`], and a [`Receipt`] ties
-//! one entry to one seal. `docs/formats.md` gives every byte.
+//! one entry to one seal. Each round ends with a [`Mark`], which holds the [`LogTime`] and the root of every
+//! [`SensorState`]. `docs/formats.md` gives every byte.
 
 pub mod address;
 mod bls;
@@ -11,6 +12,8 @@ mod error;
 pub mod hex_list;
 mod ids;
 mod keys;
+mod log_time;
+mod mark;
 mod measurement;
 pub mod merkle;
 mod params;
@@ -20,6 +23,7 @@ mod roster_file;
 mod seal;
 pub mod secret_file;
 mod signers;
+mod state;
 mod tagger;
 mod valley;
 
@@ -28,11 +32,14 @@ pub use entry::{Entry, Gap, Payload, Reading};
 pub use error::{Error, Result};
 pub use ids::{Hash, NodeId, Round, SensorId};
 pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret};
+pub use log_time::LogTime;
+pub use mark::{Mark, TimeProof};
 pub use measurement::{Kind, Measurement};
 pub use params::Params;
 pub use roster::Roster;
 pub use roster_file::{NodeRecord, RosterFile, SensorRecord};
 pub use seal::{Head, Receipt, Seal};
 pub use signers::Signers;
+pub use state::{LogState, SensorState, StateProof, StateTree};
 pub use tagger::Tagger;
 pub use valley::Valley;

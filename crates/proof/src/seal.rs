@@ -88,10 +88,10 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// Checks the path, the sensor's signature and the seal.
+    /// Checks the path, the sensor's signature and the seal. A mark or an order rests on the seal alone.
     pub fn verify(&self, roster: &Roster) -> Result<()> {
         self.verify_path()?;
-        if !roster.check_entries(std::slice::from_ref(&self.entry)) {
+        if self.entry.is_of_sensor() && !roster.check_entries(std::slice::from_ref(&self.entry)) {
             return Err(Error::ForgedEntry);
         }
         self.seal.verify(roster)

@@ -131,8 +131,9 @@ impl Ledger {
         let last = self.last_numbers.entry(entry.sensor()).or_insert(0);
         // The rule is written out again here, so that a mistake in the nodes' own would show.
         let follows = match entry.payload() {
-            Payload::Reading(reading) => reading.number == *last + 1,
-            Payload::Gap(gap) => (gap.from..=gap.to).contains(&(*last + 1)),
+            Some(Payload::Reading(reading)) => reading.number == *last + 1,
+            None => false,
+            Some(Payload::Gap(gap)) => (gap.from..=gap.to).contains(&(*last + 1)),
         };
         if !follows {
             let what = format!("{} is logged after number {last}, at index {index}", name(entry));

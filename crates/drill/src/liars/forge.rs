@@ -76,7 +76,9 @@ impl Trick for Forge {
 
 /// Other values under the old signature, or under noise, or a reading of a sensor that does not exist.
 fn forge(kit: &mut Kit, entry: &Entry) -> Entry {
-    let (mut payload, mut signature) = (entry.payload(), entry.signature());
+    let (Some(mut payload), mut signature) = (entry.payload(), entry.signature()) else {
+        return entry.clone();
+    };
     match (&mut payload, kit.rng.random_range(0..8)) {
         (Payload::Reading(reading), 0) => reading.sensor = SensorId(kit.params.sensors as u32),
         (Payload::Reading(reading), 1..6) => reading.measurements[0].value ^= 0x4000,

@@ -43,7 +43,7 @@ impl Earlier {
         index: u64,
         entry: &Entry,
     ) -> Vec<(Alert, bool)> {
-        let (sensor, payload) = (entry.sensor(), entry.payload());
+        let (sensor, Some(payload)) = (entry.sensor(), entry.payload()) else { return Vec::new() };
         (self.third.is_third, self.fourth.is_fourth) = (true, true);
         let [thirds, fourths] =
             [&mut self.third, &mut self.fourth].map(|it| rules.apply(it, index, entry, 0));

@@ -248,7 +248,8 @@ impl Alert {
 impl Rules {
     /// Takes the log's next entry, and returns the alerts that it raises or clears. They do not depend on `now_ms`.
     pub fn apply(&self, memory: &mut Memory, index: u64, entry: &Entry, now_ms: u64) -> Vec<Alert> {
-        let (sensor, payload, mut alerts) = (entry.sensor(), entry.payload(), Vec::new());
+        let Some(payload) = entry.payload() else { return Vec::new() };
+        let (sensor, mut alerts) = (entry.sensor(), Vec::new());
         let (saved_ms, lag_ms) =
             memory.behind_since_ms.map_or((now_ms, memory.lag_ms), |since| (since.min(now_ms), 0));
         let arrival = Arrival { now_ms, saved_ms, lag_ms, steady_ms: memory.steady_ms };

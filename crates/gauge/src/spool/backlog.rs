@@ -5,7 +5,7 @@ use std::{fmt, io};
 
 use jiff::Timestamp;
 use serde::Serialize;
-use tidewatch_proof::{Payload, Reading};
+use tidewatch_proof::Reading;
 
 use super::unnumbered::Unnumbered;
 use super::{Reserve, Segments, count_above, read_note, settled};
@@ -32,10 +32,7 @@ impl Backlog {
             return Err(io::Error::other("no gauge has kept anything there"));
         }
         let settled = settled(noted.as_ref(), &segments);
-        let reading = |number| match segments.read(number).ok()??.payload() {
-            Payload::Reading(reading) => Some(reading),
-            Payload::Gap(_) => None,
-        };
+        let reading = |number| segments.read(number).ok()??.reading();
         let oldest = segments.above(settled).flatten().take(LISTED_MAX).filter_map(reading).collect();
         Ok(Self { waiting: count_above(settled, &segments) + unnumbered, reserved, oldest })
     }

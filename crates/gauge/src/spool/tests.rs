@@ -625,7 +625,7 @@ fn a_message_whose_number_went_to_another_reading_is_stored_though_that_slot_is_
         let origin = Origin { key: Key::Packet(1), digest: 0, is_repeat: true };
         marked.mark(origin, &[0], &entries(1..=1));
         spool.marks.write(&marked).unwrap();
-        let other = Entry::new(&entries(1..=1)[0].payload(), [8; 64]).unwrap();
+        let other = Entry::new(&entries(1..=1)[0].payload().unwrap(), [8; 64]).unwrap();
         spool.append_marked(&[other], Changes::default()).unwrap();
         spool.settle(1);
         spool.note_progress().and_then(|()| fs::remove_file(spool.segments.path(1))).unwrap();

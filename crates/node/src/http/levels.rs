@@ -10,7 +10,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tidewatch_proof::{Entry, Kind, Payload, SensorId};
+use tidewatch_proof::{Entry, Kind, SensorId};
 use tidewatch_store::Reader;
 
 /// How far one search goes back among a gauge's numbers, and how many readings it takes at a step.
@@ -149,7 +149,7 @@ fn has_level(reading: &Option<Level>) -> bool {
 }
 
 fn time_and_level(entry: &Entry) -> Option<Level> {
-    let Payload::Reading(reading) = entry.payload() else { return None };
+    let reading = entry.reading()?;
     let level = reading.measurements.iter().find(|measurement| measurement.kind == Kind::LEVEL);
     Some((reading.time_ms, level.map(|level| level.to_f64())))
 }

@@ -25,7 +25,7 @@ fn receipts(rig: &Rig, answer: &Submitted) -> Vec<Receipt> {
 }
 
 fn forged(entry: &Entry) -> Entry {
-    Entry::new(&entry.payload(), [1; 64]).unwrap()
+    Entry::new(&entry.payload().unwrap(), [1; 64]).unwrap()
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::io::ioctl_fionread;
 use rustix::process::Signal;
-use tidewatch_proof::{Entry, Payload, Receipt};
+use tidewatch_proof::{Entry, Receipt};
 
 use crate::gauges::{GAUGE, counted, logged, restart_nodes, store_during_an_outage, waiting};
 use crate::harness::{Program, Site, eventually};
@@ -39,7 +39,7 @@ fn lines_that_meet_a_full_disk_are_stored_with_their_times_once_there_is_room() 
     gauge.wait_for("saved number 600 ");
     assert_eq!(logged(&site, 600), counted(600));
     let last: Receipt = serde_json::from_value(site.get(0, "/v1/sensors/0")["receipt"].take()).unwrap();
-    assert!(matches!(last.entry.payload(), Payload::Reading(reading) if reading.time_ms <= read_by));
+    assert!(matches!(last.entry.reading(), Some(reading) if reading.time_ms <= read_by));
 }
 
 #[test]

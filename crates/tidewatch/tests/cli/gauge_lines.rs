@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustix::io::ioctl_fionread;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use serde_json::Value;
-use tidewatch_proof::{Payload, Receipt};
+use tidewatch_proof::Receipt;
 
 use crate::gauges::{GAUGE, counted, logged, restart_nodes, waiting};
 use crate::harness::{Program, Site, eventually};
@@ -31,7 +31,7 @@ fn last_reading(site: &Site, number: u64) -> tidewatch_proof::Reading {
     let last = || serde_json::from_value::<Receipt>(site.get(0, "/v1/sensors/0")["receipt"].take()).ok();
     let receipt =
         eventually(|| format!("number {number}"), || last().filter(|it| it.entry.number() >= number));
-    let Payload::Reading(reading) = receipt.entry.payload() else { panic!("a gap was logged") };
+    let Some(reading) = receipt.entry.reading() else { panic!("a gap was logged") };
     reading
 }
 

@@ -1,0 +1,99 @@
+//! What the log so far comes to for each sensor. Every mark holds the root of these states.
+
+mod log;
+mod tree;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+pub use self::log::LogState;
+pub use self::tree::StateTree;
+use crate::{Entry, Error, Hash, LogTime, Mark, Receipt, Result, Roster, SensorId, hex_list};
+
+const PAYLOAD_CHAIN: u8 = 2;
+const CHAIN: u8 = 3;
+
+/// One sensor's place in the log. The default is that of a sensor with no entries.
+///
+/// Entries before the log's first mark count toward `last` alone.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SensorState {
+    /// Its last number.
+    pub last: u64,
+    /// The index of its last entry, or 0 if it has none after the log's first mark.
+    pub index: u64,
+    /// A hash chain over its payloads, with their indices and log times. By it a follower knows that it has them all.
+    #[serde(with = "hex")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub chain: Hash,
+    /// A hash chain over its payloads alone. By it a gauge proves any number of its readings at once.
+    #[serde(with = "hex")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub payload_chain: Hash,
+}
+
+impl SensorState {
+    /// The state after one more entry of this sensor.
+    #[must_use]
+    pub fn after(&self, index: u64, time: LogTime, entry: &Entry) -> Self {
+        let link = |tag: u8, chain: &Hash, place: &[u8]| -> Hash {
+            let start = Sha256::new().chain_update([tag]).chain_update(chain).chain_update(place);
+            start.chain_update(entry.payload_bytes()).finalize().into()
+        };
+        Self {
+            last: entry.number(),
+            index,
+            chain: link(CHAIN, &self.chain, [index, time.to_bits()].map(u64::to_le_bytes).as_flattened()),
+            payload_chain: link(PAYLOAD_CHAIN, &self.payload_chain, &[]),
+        }
+    }
+
+    /// Its hash in the [`StateTree`].
+    pub fn leaf(&self) -> Hash {
+        if *self == Self::default() {
+            return tree::EMPTY;
+        }
+        let numbers = [self.last, self.index].map(u64::to_le_bytes);
+        let start = Sha256::new().chain_update([0]).chain_update(numbers.as_flattened());
+        start.chain_update(self.chain).chain_update(self.payload_chain).finalize().into()
+    }
+}
+
+/// Proof of a sensor's state under a seal, which can be checked offline from the roster alone.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct StateProof {
+    /// Whose state.
+    pub sensor: SensorId,
+    /// The state.
+    pub state: SensorState,
+    /// Its path to the mark's state root.
+    #[serde(with = "hex_list")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub path: Vec<Hash>,
+    /// The receipt of the last entry under the seal, which is a mark.
+    pub mark: Receipt,
+}
+
+impl StateProof {
+    /// Checks both paths and the seal, and returns the mark.
+    pub fn verify(&self, roster: &Roster) -> Result<Mark> {
+        let mark = self.verify_paths()?;
+        self.mark.seal.verify(roster)?;
+        Ok(mark)
+    }
+
+    /// Checks the paths alone, for a caller that has checked this seal before.
+    pub fn verify_paths(&self) -> Result<Mark> {
+        self.mark.verify_path()?;
+        // An earlier mark would pass an old state off under a new seal.
+        let is_last = self.mark.index + 1 == self.mark.seal.head.size;
+        let mark = self.mark.entry.mark().filter(|_| is_last).ok_or(Error::WrongMark)?;
+        let root = StateTree::root_by_path(self.sensor, &self.state, &self.path);
+        (root == Some(mark.state)).then_some(mark).ok_or(Error::WrongState)
+    }
+}
