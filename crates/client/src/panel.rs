@@ -93,7 +93,7 @@ mod tests {
     use super::*;
 
     fn params(nodes: usize) -> Params {
-        Params { network: [0; 32], epoch: 1, nodes, sensors: 1, lanes: 1, pace_ms: 100 }
+        Params { network: [0; 32], epoch: 1, seated_in: 1, nodes, sensors: 1, lanes: 1, pace_ms: 100 }
     }
 
     /// The exact chance that some start of the panel has enough nodes that count, when `counting` of all nodes do.

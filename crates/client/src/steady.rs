@@ -105,7 +105,7 @@ mod tests {
     use super::*;
 
     const PARAMS: Params =
-        Params { network: [0; 32], epoch: 1, nodes: 4, sensors: 1, lanes: 1, pace_ms: 200 };
+        Params { network: [0; 32], epoch: 1, seated_in: 1, nodes: 4, sensors: 1, lanes: 1, pace_ms: 200 };
 
     /// The seconds lost after each step. A step takes 10 s, and has how far each node that answers is ahead.
     fn lost(steps: impl IntoIterator<Item = [Option<u64>; 4]>) -> Vec<u64> {

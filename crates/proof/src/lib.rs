@@ -35,7 +35,7 @@ pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret
 pub use log_time::LogTime;
 pub use mark::{Mark, TimeProof};
 pub use measurement::{Kind, Measurement};
-pub use params::Params;
+pub use params::{Params, epoch_of};
 pub use roster::Roster;
 pub use roster_file::{NodeRecord, RosterFile, SensorRecord};
 pub use seal::{Head, Receipt, Seal};

@@ -1,14 +1,20 @@
 //! The few numbers that all of a valley's nodes must agree on.
 
-use crate::Hash;
+use crate::{Hash, Round};
+
+/// A round's bits above these count the epochs before its own.
+const ROUND_BITS: u32 = 40;
 
 /// A valley's identity, size and pace: what the protocol needs of a roster, without the keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Params {
-    /// A hash of the roster's name, lanes, pace and keys. Every signature covers it.
+    /// A hash of the first roster's name, lanes, pace and keys. Every signature covers it.
     pub network: Hash,
-    /// The roster's edition. Nodes' signatures cover it; sensors' do not.
+    /// The roster's edition, from 1. Every change of the roster ends an epoch.
     pub epoch: u32,
+    /// The epoch since which the nodes have been these. Their signatures cover it, so a seal can be checked by anyone
+    /// who knows the present nodes, and no vote can be counted towards the quorum of an earlier set.
+    pub seated_in: u32,
     /// How many nodes vote.
     pub nodes: usize,
     /// How many sensors may write.
@@ -49,10 +55,25 @@ impl Params {
         (self.nodes + self.faults()) / 2 + 1
     }
 
-    /// What a node signs to say `body`, so that it means nothing under another tag, network or epoch.
-    pub fn message(&self, tag: &str, body: &[u8]) -> Vec<u8> {
-        tagged(tag, &[&self.network, &self.epoch.to_le_bytes(), body])
+    /// The round before this epoch's first. Rounds never go back, so they can be compared across epochs.
+    pub fn base(&self) -> Round {
+        Round::from(self.epoch - 1) << ROUND_BITS
     }
+
+    /// Whether a round is one of this epoch's.
+    pub fn has_round(&self, round: Round) -> bool {
+        round > self.base() && epoch_of(round) == self.epoch
+    }
+
+    /// What a node signs to say `body`, so that it means nothing under another tag, network or set of nodes.
+    pub fn message(&self, tag: &str, body: &[u8]) -> Vec<u8> {
+        tagged(tag, &[&self.network, &self.seated_in.to_le_bytes(), body])
+    }
+}
+
+/// The epoch that a round belongs to.
+pub fn epoch_of(round: Round) -> u32 {
+    (round >> ROUND_BITS) as u32 + 1
 }
 
 /// The tag, after its length, and then the parts. All that is ever signed starts this way.

@@ -118,7 +118,15 @@ impl RosterFile {
             hasher.update(node.keys.vote_key);
         }
         self.sensors.iter().for_each(|sensor| hasher.update(sensor.key.0));
-        Ok(Params { network: hasher.finalize().into(), epoch, nodes, sensors, lanes, pace_ms })
+        Ok(Params {
+            network: hasher.finalize().into(),
+            epoch,
+            seated_in: epoch,
+            nodes,
+            sensors,
+            lanes,
+            pace_ms,
+        })
     }
 
     /// The network's name does not cover the epoch, and nothing yet leads a valley from one epoch to the next. So

@@ -163,6 +163,6 @@ fn a_receipt_needs_a_quorum_a_path_and_the_sensors_signature() {
         verify(Seal { head: Head { round: 10, ..head }, ..sound.seal.clone() }),
         Err(Error::ForgedSeal)
     );
-    let later = Params { epoch: 2, ..valley.roster.params() };
+    let later = Params { seated_in: 2, ..valley.roster.params() };
     assert!(!valley.roster.check_votes(&sound.seal.signers, &head.message(&later), &sound.seal.signature));
 }

@@ -17,8 +17,15 @@ use tidewatch_store::{FolderDisk, Store};
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const SENSORS: u64 = 4000;
-const PARAMS: Params =
-    Params { network: [0; 32], epoch: 0, nodes: 1000, sensors: SENSORS as usize, lanes: 3, pace_ms: 250 };
+const PARAMS: Params = Params {
+    network: [0; 32],
+    epoch: 1,
+    seated_in: 0,
+    nodes: 1000,
+    sensors: SENSORS as usize,
+    lanes: 3,
+    pace_ms: 250,
+};
 /// A round is a quarter of a second at 2,000 readings a second.
 const ROUND_ENTRIES: u64 = 500;
 const CHECKPOINT_ROUNDS: u64 = 16;

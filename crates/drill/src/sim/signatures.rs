@@ -24,7 +24,7 @@ pub(super) struct Signatures {
 impl Signatures {
     /// The keys that a drill of the same scenario has.
     pub(super) fn real(scenario: &Scenario) -> tidewatch_proof::Result<Self> {
-        let Valley { roster, nodes, sensors } =
+        let Valley { roster, nodes, sensors, .. } =
             Valley::with(scenario.key_seed(), scenario.nodes, scenario.load.sensors, |file| {
                 file.lanes = scenario.lanes.unwrap_or(file.lanes);
                 file.pace_ms = scenario.pace_ms.unwrap_or(file.pace_ms);
@@ -49,7 +49,8 @@ impl Signatures {
     pub(super) fn stand_in(scenario: &Scenario) -> Self {
         let params = Params {
             network: scenario.key_seed(),
-            epoch: 0,
+            epoch: 1,
+            seated_in: 0,
             nodes: scenario.nodes,
             sensors: scenario.load.sensors,
             lanes: scenario.lanes.unwrap_or(Params::default_lanes(scenario.nodes)),

@@ -70,7 +70,15 @@ mod tests {
     }
 
     fn straggling_if(has_no_excuse: bool, took_ms: impl Fn(Round) -> [u64; 4]) -> Vec<Lane> {
-        let params = Params { network: [1; 32], epoch: 0, nodes: 13, sensors: 1, lanes: 4, pace_ms: 200 };
+        let params = Params {
+            network: [1; 32],
+            epoch: 1,
+            seated_in: 0,
+            nodes: 13,
+            sensors: 1,
+            lanes: 4,
+            pace_ms: 200,
+        };
         let (timers, mut stragglers) = (Timers::new(&params, Time::ZERO), Stragglers::default());
         for round in 1..=100 {
             let (opened_at, mut arrivals) =

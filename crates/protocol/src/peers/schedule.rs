@@ -235,7 +235,15 @@ mod tests {
 
     #[test]
     fn cutting_off_a_hundred_collectors_holds_up_a_complaint_for_four_attempts_at_most() {
-        let params = Params { network: [1; 32], epoch: 0, nodes: 1000, sensors: 1, lanes: 1, pace_ms: 100 };
+        let params = Params {
+            network: [1; 32],
+            epoch: 1,
+            seated_in: 0,
+            nodes: 1000,
+            sensors: 1,
+            lanes: 1,
+            pace_ms: 100,
+        };
         let route = Schedule::new(params).route(&Statement::Timeout { lane: 0, term: 0, round: 1 });
         let tried = BTreeSet::from_iter((2..5).flat_map(|attempt| route.further_roots(attempt)));
         assert!(tried.len() > 100);
@@ -244,7 +252,15 @@ mod tests {
     #[test]
     fn a_forwarded_certificate_can_reach_every_node_in_every_round() {
         for nodes in 4..=40 {
-            let params = Params { network: [1; 32], epoch: 0, nodes, sensors: 1, lanes: 1, pace_ms: 100 };
+            let params = Params {
+                network: [1; 32],
+                epoch: 1,
+                seated_in: 0,
+                nodes,
+                sensors: 1,
+                lanes: 1,
+                pace_ms: 100,
+            };
             let mut schedule = Schedule::new(params);
             for round in 0..200 {
                 let layout = schedule.layout(round);

@@ -8,8 +8,15 @@ use tidewatch_protocol::{Journal, Log, Recovered};
 use super::model::{HISTORY, SENSORS, append, check_log, publish};
 use crate::{FolderDisk, Inspection, MemoryDisk, OpenError, Store};
 
-const PARAMS: Params =
-    Params { network: [7; 32], epoch: 0, nodes: 4, sensors: SENSORS as usize, lanes: 3, pace_ms: 40 };
+const PARAMS: Params = Params {
+    network: [7; 32],
+    epoch: 1,
+    seated_in: 0,
+    nodes: 4,
+    sensors: SENSORS as usize,
+    lanes: 3,
+    pace_ms: 40,
+};
 
 #[test]
 fn a_folder_keeps_its_journal_and_log_and_can_be_inspected_in_use() {
