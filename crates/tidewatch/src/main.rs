@@ -19,7 +19,7 @@ static HEAP: tidewatch_node::CountedHeap = tidewatch_node::CountedHeap;
 
 /// One signed, agreed, ordered log for a valley's flood gauges.
 #[derive(Parser)]
-#[command(name = "tidewatch", version)]
+#[command(name = "tidewatch", version = env!("TIDEWATCH_VERSION"))]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
