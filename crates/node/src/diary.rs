@@ -68,8 +68,9 @@ impl Diary {
 
     /// Cheap enough for every step: a node that is well is seldom asked for its status.
     pub(crate) fn keep(&mut self, now: Time, engine: &dyn Engine) {
-        let fresh = now.saturating_sub(self.sealed_at).max(engine.lag(now)) < Duration::from_millis(STALE_MS);
-        let well = fresh && engine.phase() == Phase::Serving && self.written == Some(Condition::Healthy);
+        let view = engine.view(now);
+        let fresh = now.saturating_sub(self.sealed_at).max(view.lag) < Duration::from_millis(STALE_MS);
+        let well = fresh && view.phase == Phase::Serving && self.written == Some(Condition::Healthy);
         if now < self.looked_at + if well { LOOK_WHILE_WELL_EVERY } else { LOOK_EVERY } {
             return;
         }

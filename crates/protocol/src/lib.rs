@@ -18,6 +18,7 @@ mod broadcast;
 mod context;
 pub mod election;
 mod engine;
+mod health;
 mod keys;
 mod liveness;
 mod machine;

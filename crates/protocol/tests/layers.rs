@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each module may import only those before it.
-const LAYERS: [&str; 16] = [
+const LAYERS: [&str; 17] = [
     "tuning",
     "keys",
     "storage",
@@ -23,6 +23,7 @@ const LAYERS: [&str; 16] = [
     "mempool",
     "liveness",
     "sync",
+    "health",
     "machine",
 ];
 

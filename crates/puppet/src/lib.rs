@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidewatch_proof::{Entry, NodeId, Params, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
-use tidewatch_protocol::{Engine, Fork, Machine, Refusal, Rejected, Setup, Status, Time, Wire};
+use tidewatch_protocol::{Engine, Fork, Input, Machine, Refusal, Rejected, Setup, Status, Time, View, Wire};
 
 use self::disk::Mounted;
 pub use self::disk::{Disk, piece};
@@ -114,7 +114,9 @@ impl Puppet {
     /// Asks the node to stop cleanly. Returns whether it has, and is neither waiting for its disk nor has failed.
     pub fn close(&mut self) -> bool {
         let node = self.node.as_mut().expect("the node has power");
-        let outcome = (0..8).map(|_| node.close()).find(|outcome| !matches!(outcome, Ok(false)));
+        node.handle(self.now, Input::Stop);
+        let close = |_| node.step(self.now, &mut Vec::new()).map(|()| node.view(self.now).is_stopped);
+        let outcome = (0..8).map(close).find(|outcome| !matches!(outcome, Ok(false)));
         outcome.unwrap_or(Ok(false)).unwrap_or_else(|error| {
             (self.node, self.fork) = (None, error.downcast().ok());
             false
@@ -145,42 +147,50 @@ impl Puppet {
 
     /// Hands the node a client's entry, and steps it.
     pub fn submit(&mut self, entry: Entry) -> Result<(), Refusal> {
-        let outcome = self.node.as_mut().map_or(Err(Refusal::NotReady), |node| node.submit(self.now, entry));
+        let outcome =
+            self.node.as_mut().map_or(Err(Refusal::NotReady), |node| node.submit(self.now, vec![entry])[0]);
         self.step();
         outcome
     }
 
     /// The same for the entries of one request.
     pub fn submit_all(&mut self, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
-        let outcomes = self.node.as_mut().expect("the node has power").submit_all(self.now, entries);
+        let outcomes = self.node.as_mut().expect("the node has power").submit(self.now, entries);
         self.step();
         outcomes
     }
 
+    /// Hands the node an input, and steps it.
+    pub fn handle(&mut self, input: Input) {
+        self.node.iter_mut().for_each(|node| node.handle(self.now, input));
+        self.step();
+    }
+
+    /// What the running node's host sees of it.
+    pub fn view(&self) -> View {
+        self.node.as_ref().expect("the node has power").view(self.now)
+    }
+
     /// A follower challenges the node.
     pub fn want_seal(&mut self) {
-        self.node.iter_mut().for_each(Machine::want_seal);
-        self.step();
+        self.handle(Input::WantSeal);
     }
 
     /// A client asks where the log ends.
     pub fn want_current(&mut self) {
-        self.node.as_mut().expect("the node has power").want_current(self.now, self.now);
-        self.step();
+        self.handle(Input::WantCurrent(self.now));
     }
 
     /// A load balancer asks whether the node is ready. Returns the moment from which a poll counts.
     pub fn want_prompt_poll(&mut self) -> Time {
-        let node = self.node.as_mut().expect("the node has power");
-        let poll_at = node.prompt_poll_at(self.now);
-        node.want_current(self.now, poll_at);
-        self.step();
+        let poll_at = self.view().prompt_poll_at;
+        self.handle(Input::WantCurrent(poll_at));
         poll_at
     }
 
     /// Whether a quorum has answered a poll that began then or later.
     pub fn has_heard_quorum_since(&self, at: Time) -> bool {
-        self.node.as_ref().is_some_and(|node| node.answer_age(self.now) <= self.now - at)
+        self.view().answered_at >= Some(at)
     }
 
     /// Lets time pass with no input.
@@ -205,14 +215,13 @@ impl Puppet {
 
     /// How long ago its log was last seen to be level with the valley's.
     pub fn log_age(&self) -> Time {
-        self.node.as_ref().expect("the node has power").log_age(self.now)
+        self.view().current_at.map_or(Time::MAX, |at| self.now - at)
     }
 
     /// Has it call the roll, and returns whether it still awaits answers.
     pub fn call_roll(&mut self) -> bool {
-        let is_open = self.node.as_mut().expect("the node has power").call_roll(self.now);
-        self.step();
-        is_open
+        self.handle(Input::CallRoll);
+        self.view().is_roll_open
     }
 
     /// The vote that it has sent in a slot, in any of its lives.

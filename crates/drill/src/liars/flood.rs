@@ -44,7 +44,14 @@ impl Trick for Flood {
 
     /// It keeps asking for what it needs to stay level, and spends nothing on helping.
     fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
-        if matches!(message, Message::Want(_) | Message::Probe(_) | Message::Hello(_) | Message::Fetch(..)) {
+        if matches!(
+            message,
+            Message::Want(_)
+                | Message::Probe(_)
+                | Message::RollCall(_)
+                | Message::Hello(_)
+                | Message::Fetch(..)
+        ) {
             kit.send(to, &message);
         }
     }

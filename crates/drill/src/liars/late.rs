@@ -80,7 +80,14 @@ impl Trick for Late {
             (Message::Probed { .. }, _) => kit.now + PROBE_HELD,
             (Message::Offer(_) | Message::Plea(_), _) => kit.now + ENTRY_HELD,
             // Its own requests, its promises to carry entries, and its fellows' tickets go at once.
-            (Message::Want(_) | Message::Probe(_) | Message::Hello(_) | Message::Fetch(..), _) => kit.now,
+            (
+                Message::Want(_)
+                | Message::Probe(_)
+                | Message::RollCall(_)
+                | Message::Hello(_)
+                | Message::Fetch(..),
+                _,
+            ) => kit.now,
             (Message::Taken(..), _) => kit.now,
             (Message::Ticket(ticket), _) if kit.band.is_liar(ticket.holder) => kit.now,
             _ => kit.now + Time::from_millis(patience.silent_ms),

@@ -6,7 +6,7 @@ use std::io;
 use tidewatch_proof::{Entry, NodeId};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::vote::{Slot, Statement};
-use tidewatch_protocol::{Engine, Phase, Refusal, Rejected, Status, Time, Wire};
+use tidewatch_protocol::{Engine, Input, Refusal, Rejected, Status, Time, View, Wire};
 
 use super::{Draft, Kit, Trick};
 
@@ -92,10 +92,17 @@ impl Engine for Mask {
         }
     }
 
-    fn submit(&mut self, now: Time, entry: Entry) -> Result<(), Refusal> {
+    fn submit(&mut self, now: Time, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
         self.kit.now = now;
-        let answer = self.kit.cue.has_begun().then(|| self.trick.answer(&mut self.kit, &entry));
-        answer.flatten().unwrap_or_else(|| self.engine.submit(now, entry))
+        let answer = |entry| {
+            let answer = self.kit.cue.has_begun().then(|| self.trick.answer(&mut self.kit, &entry));
+            answer.flatten().unwrap_or_else(|| self.engine.submit(now, vec![entry])[0])
+        };
+        entries.into_iter().map(answer).collect()
+    }
+
+    fn handle(&mut self, now: Time, input: Input) {
+        self.engine.handle(now, input);
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
@@ -124,16 +131,13 @@ impl Engine for Mask {
         self.engine.deadline().min(self.wake)
     }
 
-    fn phase(&self) -> Phase {
-        self.engine.phase()
-    }
-
     /// Half the liars, or more, call the log stalled, to excuse their fellows. The rest call it quick, to blame correct nodes.
-    fn lag(&self, now: Time) -> Time {
-        match self.kit.cue.has_begun() {
-            true => STALL_CLAIMED * u32::from(self.kit.me.0 % 2 == 1 || self.trick.excuses_its_fellows()),
-            false => self.engine.lag(now),
+    fn view(&self, now: Time) -> View {
+        let mut view = self.engine.view(now);
+        if self.kit.cue.has_begun() {
+            view.lag = STALL_CLAIMED * u32::from(self.kit.me.0 % 2 == 1 || self.trick.excuses_its_fellows());
         }
+        view
     }
 
     fn status(&self, now: Time) -> Status {

@@ -10,7 +10,9 @@ use tidewatch_proof::{Entry, NodeId, Signers, VoteSignature};
 use tidewatch_protocol::message::{Hop, Message};
 use tidewatch_protocol::vertex::SignedHeader;
 use tidewatch_protocol::vote::{Aggregate, Statement};
-use tidewatch_protocol::{Engine, Machine, Phase, Recovered, Refusal, Rejected, Setup, Status, Time, Wire};
+use tidewatch_protocol::{
+    Engine, Input, Machine, Phase, Recovered, Refusal, Rejected, Setup, Status, Time, View, Wire,
+};
 use tidewatch_store::{MemoryDisk, Store};
 
 use super::band::Side;
@@ -54,16 +56,16 @@ impl Twin {
     }
 
     /// Whether a copy talks to a peer. It needs a quorum's answers to start, so until then it talks to all.
-    fn faces(&self, side: Side, peer: NodeId) -> bool {
+    fn faces(&self, now: Time, side: Side, peer: NodeId) -> bool {
         self.copies.len() == 1
-            || self.copies[side].phase() == Phase::Asking
             || self.band.side(peer).is_none_or(|its_side| its_side == side)
+            || self.copies[side].view(now).phase == Phase::Asking
     }
 
     fn deliver(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
         let mut outcome = Ok(());
         for side in 0..self.copies.len() {
-            if self.faces(side, from) {
+            if self.faces(now, side, from) {
                 outcome = self.copies[side].receive(now, from, payload);
             } else if let shards @ [_, ..] = only(payload, |message| self.is_common(message)).as_slice() {
                 _ = self.copies[side].receive(now, from, shards);
@@ -183,9 +185,16 @@ impl Engine for Twin {
     }
 
     /// Sensors are dealt out between the copies, so that their vertices differ.
-    fn submit(&mut self, now: Time, entry: Entry) -> Result<(), Refusal> {
-        let side = entry.sensor().index() % self.copies.len();
-        self.copies[side].submit(now, entry)
+    fn submit(&mut self, now: Time, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
+        let deal = |entry: Entry| {
+            let side = entry.sensor().index() % self.copies.len();
+            self.copies[side].submit(now, vec![entry])
+        };
+        entries.into_iter().flat_map(deal).collect()
+    }
+
+    fn handle(&mut self, now: Time, input: Input) {
+        self.copies.iter_mut().for_each(|copy| copy.handle(now, input));
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
@@ -201,7 +210,7 @@ impl Engine for Twin {
             if self.lockstep.is_some() {
                 payloads = self.without_relays(payloads);
             }
-            payloads.retain(|&(to, _)| self.faces(side, to));
+            payloads.retain(|&(to, _)| self.faces(now, side, to));
             for (to, mut payload) in payloads {
                 if side == 1 && !only(&payload, is_vote).is_empty() {
                     self.cue.count();
@@ -231,12 +240,8 @@ impl Engine for Twin {
         self.copies.iter().map(|copy| copy.deadline()).chain(held).fold(Time::MAX, Time::min)
     }
 
-    fn phase(&self) -> Phase {
-        self.copies[0].phase()
-    }
-
-    fn lag(&self, now: Time) -> Time {
-        self.copies[0].lag(now)
+    fn view(&self, now: Time) -> View {
+        self.copies[0].view(now)
     }
 
     fn status(&self, now: Time) -> Status {

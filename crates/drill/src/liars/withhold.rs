@@ -20,6 +20,7 @@ impl Trick for Withhold {
             | Message::Answer(_)
             | Message::Want(_)
             | Message::Probe(_)
+            | Message::RollCall(_)
             | Message::Hello(_)
             | Message::Fetch(..) => kit.send(to, &message),
             _ => kit.lied(),

@@ -110,6 +110,7 @@ impl Trick for Worst {
             }
             Message::Want(_)
             | Message::Probe(_)
+            | Message::RollCall(_)
             | Message::Hello(_)
             | Message::Fetch(..)
             | Message::Taken(..) => true,

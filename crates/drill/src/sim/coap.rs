@@ -41,14 +41,17 @@ impl Coap {
         post: &mut Post,
     ) {
         let peer = SocketAddr::from((Ipv4Addr::from_bits(caller.sensor.0), 0));
-        (self.gate.is_serving, self.gate.lag) = (engine.phase() == Phase::Serving, engine.lag(now));
+        (self.gate.is_serving, self.gate.lag) =
+            (engine.view(now).phase == Phase::Serving, engine.view(now).lag);
         let mut job = match self.gate.admit(now, peer, datagram) {
             Ok(job) => job,
             Err(answer) => return caller.answer(now, answer, post),
         };
         let verdict = match (self.hand_in(now, &mut job, engine), job.wait()) {
             (Some(reason), _) => Verdict::Refused(reason),
-            (None, None) => Verdict::Taken { is_logged: self.is_logged(last(&job)), lag: engine.lag(now) },
+            (None, None) => {
+                Verdict::Taken { is_logged: self.is_logged(last(&job)), lag: engine.view(now).lag }
+            }
             (None, Some(wait)) => match self.receipt(&job) {
                 Some(verdict) => verdict,
                 None => {
@@ -64,7 +67,7 @@ impl Coap {
     pub(super) fn follow_up(&mut self, now: Duration, engine: &dyn Engine, post: &mut Post) {
         for (caller, job, expires) in std::mem::take(&mut self.waiting) {
             let expired =
-                || (expires <= now).then(|| Verdict::Taken { is_logged: false, lag: engine.lag(now) });
+                || (expires <= now).then(|| Verdict::Taken { is_logged: false, lag: engine.view(now).lag });
             match self.receipt(&job).or_else(expired) {
                 Some(verdict) => caller.answer(now, self.gate.finish(now, &job, verdict), post),
                 None => self.waiting.push((caller, job, expires)),
@@ -74,11 +77,11 @@ impl Coap {
 
     /// Why the first entry that was refused was refused.
     fn hand_in(&self, now: Duration, job: &mut Job, engine: &mut dyn Engine) -> Option<Reason> {
-        if engine.phase() != Phase::Serving {
+        if engine.view(now).phase != Phase::Serving {
             return Some(Reason::NotReady);
         }
         let new = job.entries().iter().filter(|entry| !self.is_logged(entry)).cloned().collect();
-        let refusal = engine.submit_all(now, new).into_iter().find_map(refusal_reason);
+        let refusal = engine.submit(now, new).into_iter().find_map(refusal_reason);
         refusal.or_else(|| job.take_unchecked(&self.log).iter().find_map(|entry| self.check_logged(entry)))
     }
 

@@ -44,11 +44,11 @@ impl Desk {
         log: &Reader,
         post: &mut Post,
     ) {
-        if engine.phase() != Phase::Serving {
+        if engine.view(now).phase != Phase::Serving {
             let outcomes = vec![Outcome::refused(Reason::NotReady); call.request.entries.len()];
             return call.reply(now, Some(Submitted::new(outcomes, None)), post);
         }
-        let answers = engine.submit_all(now, call.request.entries.clone());
+        let answers = engine.submit(now, call.request.entries.clone());
         let standing =
             Vec::from_iter(answers.into_iter().map(|answer| refusal_reason(answer).map(Outcome::refused)));
         for (entry, _) in call.request.entries.iter().zip(&standing).filter(|(_, refusal)| refusal.is_none())
@@ -56,7 +56,7 @@ impl Desk {
             post.trace(now, Some(Event::Accepted(entry.sensor(), entry.number())));
         }
         let (logged, expires) = (call.logged(log), now + call.request.wait);
-        let mut waiter = Waiter { call, standing, logged, expires, lag: Some(engine.lag(now)) };
+        let mut waiter = Waiter { call, standing, logged, expires, lag: Some(engine.view(now).lag) };
         if waiter.answer(now, log, post) && now < expires {
             self.0.push(waiter);
         }

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tidewatch_client::api::{Submission, Submitted, path};
 use tidewatch_node::{Config, Limits, Node, NodeStatus, Parts, Stop, free_addresses};
 use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Round, SensorId, Valley};
-use tidewatch_protocol::{Engine, Log, Phase, Refusal, Rejected, Status, Time, Wire};
+use tidewatch_protocol::{Engine, Input, Log, Phase, Refusal, Rejected, Status, Time, View, Wire};
 use tidewatch_store::{MemoryDisk, Store};
 use ureq::http::Response;
 
@@ -37,7 +37,7 @@ pub(crate) struct Script {
     pub(crate) voted: Round,
     /// How long its peers take to show the log current, unless they do not answer.
     pub(crate) poll_takes: Option<Time>,
-    /// What [`Engine::poll_time`] says.
+    /// What [`View::poll_time`] says.
     pub(crate) poll_time: Time,
     current_at: Time,
     /// Whether the pause after its last poll still lasts.
@@ -234,13 +234,8 @@ pub(crate) fn well() -> Status {
     }
 }
 
-impl Engine for Scripted {
-    fn receive(&mut self, _: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
-        self.script.lock().unwrap().echoes.push((from, payload.to_vec()));
-        Ok(())
-    }
-
-    fn submit(&mut self, _: Time, entry: Entry) -> Result<(), Refusal> {
+impl Scripted {
+    fn take(&self, entry: Entry) -> Result<(), Refusal> {
         let mut script = self.script.lock().unwrap();
         script.refusal.map_or(Ok(()), Err)?;
         self.valley.roster.sensor(entry.sensor()).ok_or(Refusal::UnknownSensor)?;
@@ -249,6 +244,17 @@ impl Engine for Scripted {
         }
         script.waiting.push(entry);
         Ok(())
+    }
+}
+
+impl Engine for Scripted {
+    fn receive(&mut self, _: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
+        self.script.lock().unwrap().echoes.push((from, payload.to_vec()));
+        Ok(())
+    }
+
+    fn submit(&mut self, _: Time, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
+        entries.into_iter().map(|entry| self.take(entry)).collect()
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
@@ -270,44 +276,35 @@ impl Engine for Scripted {
         if self.store.poll_checkpoint()? { self.store.begin_checkpoint() } else { Ok(()) }
     }
 
-    fn want_seal(&mut self) {
-        self.script.lock().unwrap().is_called = true;
-    }
-
-    fn want_current(&mut self, _: Time, _: Time) {
-        self.script.lock().unwrap().reminders += 1;
+    fn handle(&mut self, _: Time, input: Input) {
+        let mut script = self.script.lock().unwrap();
+        match input {
+            Input::WantSeal => script.is_called = true,
+            Input::WantCurrent(_) => script.reminders += 1,
+            _ => {}
+        }
     }
 
     fn deadline(&self) -> Time {
         self.stepped_at + Duration::from_millis(10)
     }
 
-    fn phase(&self) -> Phase {
-        self.script.lock().unwrap().status.phase
-    }
-
-    fn lag(&self, _: Time) -> Time {
-        Time::from_millis(250)
-    }
-
-    fn log_age(&self, now: Time) -> Time {
+    fn view(&self, now: Time) -> View {
         let mut script = self.script.lock().unwrap();
         let shown = script.poll_takes.map(|takes| now.saturating_sub(takes));
         script.current_at = script.current_at.max(shown.unwrap_or_default());
-        now - script.current_at
-    }
-
-    fn prompt_poll_at(&self, now: Time) -> Time {
-        let script = self.script.lock().unwrap();
-        if script.is_between_polls { script.current_at } else { now }
-    }
-
-    fn poll_time(&self) -> Time {
-        self.script.lock().unwrap().poll_time
-    }
-
-    fn voted(&self) -> Round {
-        self.script.lock().unwrap().voted
+        View {
+            phase: script.status.phase,
+            lag: Time::from_millis(250),
+            current_at: Some(script.current_at),
+            answered_at: Some(script.current_at),
+            prompt_poll_at: if script.is_between_polls { script.current_at } else { now },
+            poll_time: script.poll_time,
+            voted: script.voted,
+            decided: Vec::new(),
+            is_roll_open: false,
+            is_stopped: true,
+        }
     }
 
     fn status(&self, _: Time) -> Status {

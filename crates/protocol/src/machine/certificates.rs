@@ -25,7 +25,7 @@ impl Machine {
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.aggregate().signers, cx.now);
             cx.peers.voted(&certificate.aggregate().signers);
-            self.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);
+            self.health.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);
         }
         let round = certificate.statement().topic().round();
         let message = Message::Certificate(certificate.aggregate().clone());
@@ -59,11 +59,11 @@ impl Machine {
                 // A stall was this node's alone if the valley has sealed rounds that it never entered.
                 let is_left_behind = head.round > self.pace.entered() + OVERLAP;
                 let stalled_at = is_left_behind.then(|| cx.now - self.pace.stall(&self.dag, cx.now));
-                if let Some(since) = self.seal_age.before_pause().or(stalled_at) {
+                if let Some(since) = self.health.seal_age.before_pause().or(stalled_at) {
                     self.behind.lost_touch(since);
                 }
                 self.pace.sealed(head.round, cx.now);
-                self.seal_age.sealed(self.prober.answered_at(), cx.now);
+                self.health.seal_age.sealed(self.prober.answered_at(), cx.now);
                 self.retention.sealed(head.round, cx.now);
                 self.demand.sealed(&cx.params, head);
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewatch_proof::Round;
 
-// ---- What operators see: `machine/status`, `machine/turnout` ----
+// ---- What operators see: `machine/status`, `health/turnout` ----
 
 /// The rounds of the DAG in a status, which bounds its size.
 pub(crate) const ROUNDS_SHOWN: Round = 24;
@@ -24,7 +24,7 @@ pub(crate) const ROLL_CALL_PROBES_MAX: usize = 64;
 /// A node tries its disk for a roll call if no sync has ended for this long. So no caller makes it sync more often.
 pub(crate) const DISK_TRIAL_AFTER: Duration = Duration::from_secs(1);
 
-// ---- Whether the log is current: `machine/currency` ----
+// ---- Whether the log is current: `health/currency` ----
 
 /// Polls are this far apart for each peer, so that a node which strangers never stop asking sends 20 hellos a second.
 pub(crate) const POLL_PAUSE_PER_PEER: Duration = Duration::from_millis(50);

@@ -112,7 +112,7 @@ impl Process {
 
     /// Whether its last step gave it a new seal to show. That waits for the step's end.
     pub(super) fn has_news(&self) -> bool {
-        self.shown != self.answered && self.engine.phase() == Phase::Serving
+        self.shown != self.answered && self.engine.view(self.free_at).phase == Phase::Serving
     }
 
     pub(super) fn accept(&mut self, now: Duration, input: Input) {
@@ -153,7 +153,7 @@ impl Process {
         stepped?;
         (self.free_at, self.rested_at, self.due) =
             (line.now(), woken + self.wake_gap, self.engine.deadline());
-        let decided = self.engine.decided();
+        let decided = self.engine.view(self.free_at).decided;
         let new = decided.iter().filter(|head| line.sent.conduct.is_some() && !self.decided.contains(head));
         line.post.evidence.extend(new.copied().map(Evidence::Ordered));
         self.decided = decided;

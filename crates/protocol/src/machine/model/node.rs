@@ -153,7 +153,7 @@ impl Node {
     /// Has the node answer a hello, so that [`Node::sent`] checks the answer.
     pub(super) fn check_answer(&mut self) {
         let hello = Hello { nonce: [0; 16], sealed: Round::MAX, top: Round::MAX, voted: Round::MAX };
-        self.machine.handle(LIAR, Message::Hello(hello)).unwrap();
+        self.machine.route(LIAR, Message::Hello(hello)).unwrap();
         assert!(self.sent().iter().any(|(_, message)| matches!(message, Message::Answer(_))));
     }
 
@@ -190,10 +190,10 @@ impl Node {
                 self.note_heads();
             }
             Step::Learn(_, aggregate) => {
-                machine.handle(LIAR, Message::Certificate(aggregate.clone())).unwrap()
+                machine.route(LIAR, Message::Certificate(aggregate.clone())).unwrap()
             }
             // A peer that asks too often is refused, which is no more than a lost message.
-            Step::Receive(from, message) => drop(machine.handle(*from, message.clone())),
+            Step::Receive(from, message) => drop(machine.route(*from, message.clone())),
             Step::Answers(heights) => self.answer(heights),
             Step::Synced => self.disk.end_sync(),
             Step::Checkpoint => {

@@ -15,12 +15,10 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::Rng;
 use tidewatch_proof::{NodeId, Round};
 
-use super::Machine;
+use crate::Time;
 use crate::context::Context;
 use crate::tuning::*;
 use crate::wire::message::{Answer, Hello, Message};
-use crate::wire::vote::Certificate;
-use crate::{Engine, Phase, Rejected, Time};
 
 #[derive(Default)]
 pub(crate) struct Currency {
@@ -57,12 +55,20 @@ impl Poll {
 }
 
 impl Currency {
-    pub(crate) fn age(&self, now: Time) -> Time {
-        self.current_at.map_or(Time::MAX, |at| now.saturating_sub(at))
+    pub(crate) fn current_at(&self) -> Option<Time> {
+        self.current_at
     }
 
-    pub(crate) fn answer_age(&self, now: Time) -> Time {
-        self.answered_at.max(self.current_at).map_or(Time::MAX, |at| now.saturating_sub(at))
+    pub(crate) fn answered_at(&self) -> Option<Time> {
+        self.answered_at.max(self.current_at)
+    }
+
+    pub(crate) fn is_polling(&self) -> bool {
+        !self.polls.is_empty()
+    }
+
+    pub(crate) fn give_up(&mut self) {
+        self.polls.clear();
     }
 
     /// `now` if the pace lets a poll begin at once, and else when the last one began.
@@ -90,7 +96,7 @@ impl Currency {
     }
 
     /// Begins a poll if one is wanted and its time has come, and returns its nonce.
-    fn begin(&mut self, cx: &mut Context, begun: Round) -> Option<[u8; 16]> {
+    pub(crate) fn begin(&mut self, cx: &mut Context, begun: Round) -> Option<[u8; 16]> {
         if !self.is_wanted || !cx.is_due(self.begin_at) {
             return None;
         }
@@ -103,7 +109,7 @@ impl Currency {
     }
 
     /// Notes that the log holds all that was sealed up to this round.
-    fn reach(&mut self, cx: &Context, round: Round) {
+    pub(crate) fn reach(&mut self, cx: &Context, round: Round) {
         let is_answered = |poll: &&Poll| poll.has_quorum_up_to(poll.begun.max(round), cx.params.quorum());
         self.answered_at = self.answered_at.max(self.polls.iter().rfind(is_answered).map(|it| it.began_at));
         if let Some(index) = self.polls.iter().rposition(|it| it.has_quorum_up_to(round, cx.params.quorum()))
@@ -116,7 +122,7 @@ impl Currency {
 
     /// Whether to call a round now. Peers may have named one that too few have entered, and it shows whether the valley can
     /// seal at all.
-    fn calls(&mut self, cx: &mut Context) -> bool {
+    pub(crate) fn calls(&mut self, cx: &mut Context) -> bool {
         let Some(oldest) = self.polls.front() else { return false };
         let is_due = cx.is_due(self.call_at.max(oldest.began_at + cx.timers.round_trip() + POLL_CALL_AFTER));
         if is_due {
@@ -127,7 +133,7 @@ impl Currency {
 
     /// Asks the next few peers that have not answered, until a quorum names no round but those that are sealed, or had
     /// begun before the poll. Liars that name a later one must not end the asking.
-    fn ask(&mut self, cx: &mut Context, sealed: Round) {
+    pub(crate) fn ask(&mut self, cx: &mut Context, sealed: Round) {
         let quorum = cx.params.quorum();
         let open = self.polls.back().filter(|poll| !poll.has_quorum_up_to(poll.begun.max(sealed), quorum));
         let Some(Poll { nonce, heights, .. }) = open else { return self.unasked.clear() };
@@ -148,57 +154,12 @@ impl Currency {
 }
 
 /// How long the valley's size and distances can make a client wait for a poll.
-pub(super) fn poll_time(cx: &Context) -> Time {
+pub(crate) fn poll_time(cx: &Context) -> Time {
     poll_pause(cx) + (cx.timers.round_trip() * POLL_TRIPS).min(POLL_TRIPS_TIME_MAX)
 }
 
 fn poll_pause(cx: &Context) -> Time {
     (POLL_PAUSE_PER_PEER * (cx.params.nodes as u32 - 1)).min(POLL_PAUSE_MAX)
-}
-
-impl Machine {
-    /// Begins a poll, if one is due, and gives this node's own answer.
-    pub(super) fn begin_poll(&mut self) {
-        if self.currency.calls(&mut self.cx) {
-            self.demand.want_seal();
-        }
-        let begun = self.pace.entered().max(self.dag.top());
-        let Some(nonce) = self.currency.begin(&mut self.cx, begun) else { return };
-        self.currency.on_answer(self.cx.me, self.poll_answer(nonce));
-    }
-
-    /// Answers a peer's poll, with a newer seal if there is one.
-    pub(super) fn on_poll(&mut self, from: NodeId, hello: Hello) -> Result<(), Rejected> {
-        let seal = self.dag.seal().filter(|_| self.dag.sealed() > hello.sealed);
-        let seal = seal.map(|held| Message::Certificate(held.aggregate().clone()));
-        let answer = Message::Answer(self.poll_answer(hello.nonce));
-        self.cx.reply(from, seal.into_iter().chain([answer]))
-    }
-
-    /// Dates the log by the answers so far, and asks for those that are missing.
-    pub(super) fn poll_peers(&mut self) {
-        if self.currency.polls.is_empty() {
-            return;
-        }
-        let sealed = self.dag.sealed();
-        let Some(logged) = self.storage.seal().map(|seal| seal.head) else {
-            return self.currency.polls.clear();
-        };
-        // Missing rounds with no entries do not count.
-        let is_level =
-            self.dag.seal().and_then(Certificate::to_seal).is_some_and(|it| it.head.size <= logged.size);
-        self.currency.reach(&self.cx, if is_level { sealed } else { logged.round });
-        // In a cut or an outage, asking would only add to the traffic.
-        if self.lag.age_after(sealed, self.cx.now) < BEHIND_MAX {
-            self.currency.ask(&mut self.cx, sealed);
-        }
-    }
-
-    /// A node that has yet to rejoin may have started from an old disk, which lacks some of its votes.
-    fn poll_answer(&self, nonce: [u8; 16]) -> Answer {
-        let sound = self.rejoin.is_sound() && self.rejoin.phase() == Phase::Serving;
-        Answer { nonce, sound, sealed: self.dag.sealed(), height: self.voted() }
-    }
 }
 
 #[cfg(test)]

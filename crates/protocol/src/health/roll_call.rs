@@ -19,6 +19,8 @@ use crate::wire::message::{Message, Probe};
 pub(crate) struct RollCall {
     peers: Vec<Peer>,
     called_at: Time,
+    /// Whether an answer was still worth waiting for then.
+    is_open: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,12 +49,16 @@ impl Peer {
 
 impl RollCall {
     pub(crate) fn new(nodes: usize) -> Self {
-        Self { peers: vec![Peer::default(); nodes], called_at: Time::ZERO }
+        Self { peers: vec![Peer::default(); nodes], called_at: Time::ZERO, is_open: false }
     }
 
     /// When the roll was last called.
     pub(crate) fn called_at(&self) -> Time {
         self.called_at
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.is_open
     }
 
     /// Notes that a peer has run at some moment since `at`, by evidence that cannot be replayed.
@@ -95,8 +101,8 @@ impl RollCall {
         self.peers[peer.index()].seen_at.is_some_and(|seen_at| at < seen_at + span)
     }
 
-    /// Probes those of `listed` that have not lately been free to vote. Returns whether an answer is still worth waiting for.
-    pub(crate) fn call(&mut self, cx: &mut Context, dag: &Dag, listed: Vec<NodeId>) -> bool {
+    /// Probes those of `listed` that have not lately been free to vote. The node's own answer may await its disk.
+    pub(crate) fn call(&mut self, cx: &mut Context, dag: &Dag, listed: Vec<NodeId>, awaits_disk: bool) {
         let (now, mut room, mut is_awaited) = (cx.now, ROLL_CALL_PROBES_MAX, false);
         let wait = ROLL_CALL_WAIT + cx.timers.round_trip();
         self.called_at = now;
@@ -117,11 +123,11 @@ impl RollCall {
                 (*repeat_at, room) = (now + ROLL_CALL_PAUSE, room - 1);
                 let offices = dag.elections().iter().map(Election::office).collect();
                 let (nonce, _) = *nonce.get_or_insert_with(|| (cx.rng.random(), now));
-                let probe = Probe::roll_call(nonce, dag.sealed(), offices);
-                cx.outbox.send(peer, &Message::Probe(probe));
+                let probe = Probe { nonce, sealed: dag.sealed(), offices, from: 0, known: Vec::new() };
+                cx.outbox.send(peer, &Message::RollCall(probe));
             }
             is_awaited |= is_missing && question.is_none_or(|question| now < question.asked_at + wait);
         }
-        is_awaited
+        self.is_open = is_awaited || awaits_disk;
     }
 }

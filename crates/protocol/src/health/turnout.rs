@@ -10,7 +10,6 @@
 
 use tidewatch_proof::{NodeId, Params, Round, Signers, VoteSignature};
 
-use super::disk_trial::DiskTrial;
 use super::roll_call::RollCall;
 use crate::Time;
 use crate::context::Context;
@@ -24,7 +23,6 @@ pub(crate) struct Turnout {
     last: Vec<[LastVote; 2]>,
     verify_at: Time,
     pub(crate) roll_call: RollCall,
-    pub(super) disk_trial: DiskTrial,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,7 +39,6 @@ impl Turnout {
             last: vec![Default::default(); params.nodes],
             verify_at: Time::ZERO,
             roll_call: RollCall::new(params.nodes),
-            disk_trial: DiskTrial::default(),
         }
     }
 
