@@ -70,6 +70,11 @@ impl Disk for FolderDisk {
     fn sync(&self) -> io::Result<()> {
         self.folder.sync_all()
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::fstatvfs(&self.folder).ok()?;
+        (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
 }
 
 impl DiskFile for File {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -44,6 +45,7 @@ struct State {
     power_cuts: u64,
     operations_left: Option<u64>,
     capacity_bytes: Option<u64>,
+    unreadable: Vec<(FileId, Range<u64>)>,
     counts: Counts,
 }
 
@@ -87,6 +89,17 @@ impl MemoryDisk {
     /// Fails, as a full disk does, any write after which the files would take more than `bytes`.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// Fails, as a bad sector does, every read that touches these bytes of a file.
+    pub fn fail_reads(&self, name: &str, bytes: Range<u64>) {
+        let state = &mut *self.0.lock();
+        state.unreadable.extend(state.names.get(name).map(|&id| (id, bytes)));
+    }
+
+    /// Undoes every [`MemoryDisk::fail_reads`].
+    pub fn allow_reads(&self) {
+        self.0.lock().unreadable.clear();
     }
 
     /// Flips a bit in a random file, and gives that file's name.
@@ -189,6 +202,11 @@ impl Disk for MemoryDisk {
         state.sync_names();
         Ok(())
     }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let state = self.0.lock();
+        Some(state.capacity_bytes?.saturating_sub(state.used_bytes()))
+    }
 }
 
 impl DiskFile for MemoryFile {
@@ -198,6 +216,10 @@ impl DiskFile for MemoryFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = &mut *self.disk.0.lock();
+        let is_hit = |bad: &Range<u64>| offset < bad.end && bad.start < offset + buffer.len() as u64;
+        if state.unreadable.iter().any(|(id, bad)| *id == self.id && is_hit(bad)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let content = self.content(state)?;
         if offset.saturating_add(buffer.len() as u64) > content.size() {
             return Err(ErrorKind::UnexpectedEof.into());
@@ -241,14 +263,15 @@ impl MemoryFile {
 }
 
 impl State {
+    fn used_bytes(&self) -> u64 {
+        self.contents.values().map(Content::used_bytes).sum()
+    }
+
     fn begin_write(&mut self, growth_bytes: u64) -> io::Result<()> {
         self.spend_operation()?;
-        if let Some(capacity_bytes) = self.capacity_bytes {
-            let used_bytes: u64 = self.contents.values().map(Content::used_bytes).sum();
-            if capacity_bytes == 0 || used_bytes + growth_bytes > capacity_bytes {
-                self.counts.refusals += 1;
-                return Err(ErrorKind::StorageFull.into());
-            }
+        if self.capacity_bytes.is_some_and(|bytes| bytes == 0 || self.used_bytes() + growth_bytes > bytes) {
+            self.counts.refusals += 1;
+            return Err(ErrorKind::StorageFull.into());
         }
         self.counts.writes += 1;
         Ok(())
