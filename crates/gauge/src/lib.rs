@@ -4,6 +4,7 @@
 //! takes a short cut between the two, so an entry is on disk before any node can see it, and a backlog
 //! leaves in the order that it came.
 
+pub mod decode;
 mod input;
 mod intake;
 mod lines;

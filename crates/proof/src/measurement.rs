@@ -151,12 +151,17 @@ impl Measurement {
     }
 
     /// Whether a working instrument can have given it: it is in its kind's valid range, and is not
-    /// one of loggers' usual codes for a failure. Of a kind without a name, only negative codes fail.
+    /// one of loggers' usual codes for a failure.
     pub fn is_plausible(&self) -> bool {
+        self.kind.valid_range().contains(&self.to_f64()) && !self.is_failure_code()
+    }
+
+    /// Whether it is one of those codes. Of a kind without a name, only the negative ones count.
+    pub fn is_failure_code(&self) -> bool {
         let value = self.to_f64();
         let may_be_code = value < 0.0 || self.kind.name().is_some();
         let is_code = FAILURE_CODES.contains(&value.abs()) || NEGATIVE_FAILURE_CODES.contains(&value);
-        self.kind.valid_range().contains(&value) && !(may_be_code && is_code)
+        may_be_code && is_code
     }
 }
 

@@ -1,0 +1,162 @@
+//! What a logger's output means, as its owner has declared it.
+
+mod check;
+mod file;
+mod parts;
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+use std::str::FromStr;
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use encoding_rs::{Encoding, UTF_8};
+use serde_json_path::JsonPath;
+use tidewatch_proof::Kind;
+
+pub(super) use self::parts::{Format, Mark, Selector, Texts, TimeRule, ValueRule};
+use super::{Columns, digest};
+
+/// The most fields that a row is read for. It bounds the decoder's state.
+pub(super) const FIELDS_MAX: usize = 32;
+
+/// How to read an input. It is parsed from TOML, and is cheap to clone. The default reads the gauge's own forms.
+#[derive(Debug, Clone)]
+pub struct Declaration(Arc<Terms>);
+
+/// The contents of a [`Declaration`].
+#[derive(Debug, Clone, Default)]
+pub struct Terms {
+    /// With `None`, a record is CSV, JSON or SenML, as its first letter shows.
+    pub(super) format: Option<Format>,
+    encoding: Option<&'static Encoding>,
+    pub(super) separator: Option<u8>,
+    pub(super) decimal: Option<Mark>,
+    pub(super) skip_lines: u32,
+    /// How the lines begin that are passed over.
+    pub(super) ignore: Vec<String>,
+    pub(super) columns: Option<Columns>,
+    pub(super) rows: Option<JsonPath>,
+    pub(super) address: Option<char>,
+    pub(super) measurement: u8,
+    pub(super) keep_repeats: bool,
+    missing: Texts,
+    pub(super) time: TimeRule,
+    pub(super) values: BTreeMap<Kind, ValueRule>,
+    pub(super) conditions: Vec<Condition>,
+    /// Where everything is in a row. It is empty if the input or `columns` says so in the gauge's own names.
+    pub(super) fields: Vec<Field>,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Field {
+    pub(super) role: Role,
+    pub(super) from: Selector,
+}
+
+/// What a field is read for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Role {
+    /// The time, or a part of it.
+    Time,
+    Zone,
+    Value(Kind),
+    /// The condition with this index.
+    Condition(u8),
+}
+
+/// One entry of an `only`.
+#[derive(Debug, Clone)]
+pub(super) struct Condition {
+    /// The value that it is for, or `None` for the whole row.
+    pub(super) kind: Option<Kind>,
+    pub(super) texts: Texts,
+}
+
+impl Role {
+    /// By the gauge's own names, in any case.
+    pub(super) fn named(name: &str) -> Result<Self, String> {
+        match name.trim().to_lowercase().as_str() {
+            "time" => Ok(Self::Time),
+            kind => kind.parse().map(Self::Value).map_err(|error| error.to_string()),
+        }
+    }
+
+    pub(super) fn kind(self) -> Option<Kind> {
+        if let Self::Value(kind) = self { Some(kind) } else { None }
+    }
+}
+
+impl Declaration {
+    /// Adds `--columns`.
+    pub fn with_columns(mut self, columns: Columns) -> Result<Self, String> {
+        if !self.fields.is_empty() {
+            return Err(check::COLUMNS_AND_FROM.into());
+        }
+        Arc::make_mut(&mut self.0).columns = Some(columns);
+        Ok(self)
+    }
+}
+
+impl Terms {
+    pub(super) fn encoding(&self) -> &'static Encoding {
+        self.encoding.unwrap_or(UTF_8)
+    }
+
+    pub(super) fn has_decimal_comma(&self) -> bool {
+        self.decimal == Some(Mark::Comma)
+    }
+
+    pub(super) fn rule(&self, kind: Kind) -> &ValueRule {
+        static PLAIN: LazyLock<ValueRule> = LazyLock::new(ValueRule::default);
+        self.values.get(&kind).unwrap_or(&PLAIN)
+    }
+
+    pub(super) fn is_missing(&self, kind: Kind, text: &str) -> bool {
+        self.missing.has(text) || self.rule(kind).missing.has(text)
+    }
+
+    /// Of what says where the fields are. A header and a counter outlast any other change, such as a new offset.
+    pub(super) fn fingerprint(&self) -> u64 {
+        let fields = Vec::from_iter(self.fields.iter().map(|field| (field.role, field.from.text())));
+        let series = Vec::from_iter(self.conditions.iter().map(|condition| &condition.texts.0));
+        let topics = Vec::from_iter(self.values.values().filter_map(|rule| rule.topic.as_ref()));
+        digest(&[&borsh::to_vec(&(&self.columns, fields, series, topics)).expect("a vector takes any write")])
+    }
+}
+
+impl Deref for Declaration {
+    type Target = Terms;
+
+    fn deref(&self) -> &Terms {
+        &self.0
+    }
+}
+
+impl Default for Declaration {
+    fn default() -> Self {
+        "".parse().expect("nothing has to be declared")
+    }
+}
+
+impl From<Columns> for Declaration {
+    fn from(columns: Columns) -> Self {
+        Self::default().with_columns(columns).expect("the default has no fields")
+    }
+}
+
+/// An error names the line and the fix.
+impl FromStr for Declaration {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut file: file::File = tidewatch_proof::redact::from_toml(text)?;
+        check::complete(&mut file.terms, &file.only).map_err(|(key, why)| match file.offsets.get(&key) {
+            Some(&offset) => {
+                format!("line {}: {why}", 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count())
+            }
+            None => why,
+        })?;
+        Ok(Self(Arc::new(file.terms)))
+    }
+}

@@ -1,0 +1,80 @@
+//! Where one record ends and the next begins.
+
+use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
+use serde::de::IgnoredAny;
+
+/// The longest line.
+pub const LINE_BYTES_MAX: usize = 64 << 10;
+/// The longest JSON document.
+pub const RECORD_BYTES_MAX: usize = 16 << 20;
+
+/// What some bytes begin with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Frame {
+    /// A record of so many bytes.
+    Record(usize),
+    /// The beginning of one.
+    Incomplete,
+    /// One that is over its limit.
+    TooLong,
+}
+
+pub(super) fn first(unread: &[u8], encoding: &'static Encoding, may_be_json: bool, has_ended: bool) -> Frame {
+    if encoding == UTF_16LE {
+        line(unread, *b"\r\0", *b"\n\0")
+    } else if encoding == UTF_16BE {
+        line(unread, *b"\0\r", *b"\0\n")
+    } else if may_be_json && let Some(frame) = document(unread, has_ended) {
+        frame
+    } else {
+        line(unread, *b"\r", *b"\n")
+    }
+}
+
+/// A line ends at a newline, at a carriage return, or at both.
+fn line<const WIDTH: usize>(unread: &[u8], ret: [u8; WIDTH], newline: [u8; WIDTH]) -> Frame {
+    let units = unread.as_chunks::<WIDTH>().0;
+    let units_max = LINE_BYTES_MAX / WIDTH;
+    match units.iter().take(units_max + 1).position(|unit| *unit == ret || *unit == newline) {
+        Some(at) if units[at..].starts_with(&[ret, newline]) => Frame::Record((at + 2) * WIDTH),
+        Some(at) => Frame::Record((at + 1) * WIDTH),
+        None if units.len() > units_max => Frame::TooLong,
+        None => Frame::Incomplete,
+    }
+}
+
+/// `None` if it is no JSON. Its first line is then a record alone, so that a broken line costs no other.
+fn document(unread: &[u8], has_ended: bool) -> Option<Frame> {
+    let text = after_blanks(unread.strip_prefix("\u{feff}".as_bytes()).unwrap_or(unread));
+    if !matches!(text.first(), Some(b'[' | b'{')) {
+        return None;
+    }
+    let allowed = &text[..text.len().min(RECORD_BYTES_MAX)];
+    let mut values = serde_json::Deserializer::from_slice(allowed).into_iter::<IgnoredAny>();
+    match values.next()? {
+        Ok(_) => {}
+        Err(error) if !error.is_eof() && !is_cut_in_number(allowed, &error) => return None,
+        Err(_) if unread.len() > RECORD_BYTES_MAX => return Some(Frame::TooLong),
+        Err(_) => return Some(Frame::Incomplete),
+    }
+    let (value, rest) = text.split_at(values.byte_offset());
+    let rest = after_blanks(rest);
+    let ending = match rest {
+        [b'\r', b'\n', ..] => 2,
+        [b'\r' | b'\n', ..] => 1,
+        // `[12]` may be how a line of text begins, whose rest must not pass for a row.
+        [] | [b'[' | b'{', ..] if has_ended || value.contains(&b'{') => 0,
+        _ => return None,
+    };
+    Some(Frame::Record(unread.len() - rest.len() + ending))
+}
+
+/// When it only skips a value, the parser calls `1.` at the end of its input a wrong number.
+fn is_cut_in_number(text: &[u8], error: &serde_json::Error) -> bool {
+    matches!(text.last(), Some(b'-' | b'+' | b'.' | b'e' | b'E'))
+        && text.split(|&byte| byte == b'\n').nth(error.line()).is_none()
+}
+
+fn after_blanks(bytes: &[u8]) -> &[u8] {
+    &bytes[bytes.iter().take_while(|byte| matches!(byte, b' ' | b'\t')).count()..]
+}

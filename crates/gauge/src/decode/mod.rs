@@ -1,0 +1,197 @@
+//! Turns what a data logger writes into rows, as its [`Declaration`] says. Nothing here does I/O or reads a clock.
+//!
+//! Each format only finds the cells of a record, and says which [role](declaration::Role) each has. What a time or
+//! a value then means is the same in all of them, and is decided in [`row`].
+
+mod counter;
+mod declaration;
+mod frame;
+mod json;
+mod labelled;
+mod outcome;
+mod row;
+mod sdi12;
+mod senml;
+mod state;
+mod table;
+#[cfg(test)]
+mod tests;
+mod time;
+mod unit;
+mod value;
+
+pub use self::declaration::Declaration;
+use self::declaration::Format;
+pub use self::frame::{Frame, LINE_BYTES_MAX, RECORD_BYTES_MAX};
+pub use self::outcome::{BadInput, Decoded, Row, Sample, SetAside};
+pub use self::state::STATE_BYTES_MAX;
+use self::state::State;
+pub use self::table::Columns;
+
+/// A line, a message or a whole document.
+#[derive(Debug, Clone, Copy)]
+pub struct Record<'a> {
+    /// Its bytes, in the declared encoding.
+    pub bytes: &'a [u8],
+    /// When it came, in milliseconds since 1970.
+    pub now_ms: u64,
+    /// The topic of a message.
+    pub topic: Option<&'a str>,
+    /// Whether a wildcard chose the topic's last part, so that nobody has said what it carries.
+    pub is_topic_open: bool,
+    /// Whether its publisher had it retained, so that a bridge may publish it again.
+    pub is_retained: bool,
+}
+
+impl<'a> Record<'a> {
+    /// A record of a file, pipe or port.
+    pub fn line(bytes: &'a [u8], now_ms: u64) -> Self {
+        Self { bytes, now_ms, topic: None, is_topic_open: false, is_retained: false }
+    }
+}
+
+/// Reads one gauge's records, in their order. It is cheap to clone.
+#[derive(Debug, Clone)]
+pub struct Decoder {
+    declaration: Declaration,
+    state: State,
+}
+
+/// The decoding of one record.
+struct Pass<'a> {
+    declaration: &'a Declaration,
+    state: &'a mut State,
+    record: Record<'a>,
+    decoded: Decoded,
+}
+
+impl Decoder {
+    /// Goes on from what [`Self::state`] gave, unless that is empty or was for other fields.
+    pub fn new(declaration: Declaration, saved: &[u8]) -> Self {
+        Self { state: State::load(saved, declaration.fingerprint()), declaration }
+    }
+
+    /// What the records so far mean for those that follow. Commit it together with their rows.
+    pub fn state(&self) -> Vec<u8> {
+        self.state.save()
+    }
+
+    /// Takes over the header in the `columns` of a bookmark of 0.1.0.
+    pub fn adopt(&mut self, old: serde_json::Value) {
+        if self.declaration.fields.is_empty() {
+            self.state.table.adopt(old);
+        }
+    }
+
+    /// The next record is the first of a file or pipe. The header and the counters still hold.
+    pub fn begin(&mut self) {
+        self.state.begin();
+    }
+
+    /// Where the first record of `unread` ends. A line never ends without its newline, even if the input has.
+    pub fn frame(&self, unread: &[u8], has_ended: bool) -> Frame {
+        let may_be_json = matches!(self.declaration.format, None | Some(Format::Json | Format::Senml))
+            && self.state.lines_skipped >= self.declaration.skip_lines;
+        frame::first(unread, self.declaration.encoding(), may_be_json, has_ended)
+    }
+
+    /// The rows of a record, and what of it cannot be signed.
+    pub fn decode(&mut self, record: Record<'_>) -> Decoded {
+        let refusal = if record.bytes.len() > RECORD_BYTES_MAX {
+            Some(BadInput::TooLong)
+        } else {
+            self.state.retained.has(&record).then_some(BadInput::RetainedAgain)
+        };
+        if let Some(why) = refusal {
+            let set_aside = vec![SetAside::whole(why, record.bytes, record.now_ms)];
+            return Decoded { rows: Vec::new(), set_aside };
+        }
+        if record.topic.is_some() {
+            // A header holds for its own message only, since other publishers may share the topic.
+            self.state.table = table::Table::default();
+            self.state.lines_skipped = 0;
+        }
+        let decoded = Decoded::default();
+        let mut pass = Pass { declaration: &self.declaration, state: &mut self.state, record, decoded };
+        // A byte that the encoding lacks spoils only its own cell, which may well be ignored.
+        pass.read(&self.declaration.encoding().decode_with_bom_removal(record.bytes).0);
+        let decoded = pass.decoded;
+        if decoded.rows.iter().any(|row| !row.is_dated) {
+            self.state.retained.note(&record);
+        }
+        decoded
+    }
+
+    /// Whether this line would be read as a wrong row if it had lost its beginning, as `250` of `1.250` would.
+    pub fn may_misread_tail(&self, line: &[u8]) -> bool {
+        let line = self.declaration.encoding().decode_with_bom_removal(line).0;
+        match self.declaration.format {
+            Some(Format::Json | Format::Senml) => false,
+            Some(Format::Sdi12) => line.contains(['+', '-']),
+            Some(Format::Labelled) => labelled::begins_with_label(&self.declaration, &line),
+            None | Some(Format::Csv | Format::Toa5) => {
+                self.state.table.begins_with_value(&self.declaration, &line)
+            }
+        }
+    }
+}
+
+impl Pass<'_> {
+    fn read(&mut self, text: &str) {
+        let values = &self.declaration.values;
+        if self.record.topic.is_some()
+            && !values.is_empty()
+            && !values.keys().any(|&kind| self.is_on_topic(kind))
+        {
+            return;
+        }
+        let read_line = match self.declaration.format {
+            None if !text.trim_start().starts_with(['[', '{']) => table::read,
+            Some(Format::Csv | Format::Toa5) => table::read,
+            Some(Format::Sdi12) => sdi12::read,
+            Some(Format::Labelled) => labelled::read,
+            None | Some(Format::Json | Format::Senml) => {
+                if !self.passes_over(text) {
+                    json::read(self, text.trim());
+                }
+                return;
+            }
+        };
+        let mut rest = text;
+        while !rest.is_empty() {
+            let (line, after) = rest.split_at(rest.find(['\n', '\r']).map_or(rest.len(), |at| at + 1));
+            rest = after;
+            if !self.passes_over(line) {
+                read_line(self, line.trim_end_matches(['\n', '\r']));
+            }
+        }
+    }
+
+    /// Whether the line is blank, a comment, or one that the declaration leaves out.
+    fn passes_over(&mut self, line: &str) -> bool {
+        if self.state.lines_skipped < self.declaration.skip_lines {
+            let ends_last_line = self.state.is_after_return && line == "\n";
+            self.state.lines_skipped += u32::from(!ends_last_line);
+            self.state.is_after_return = line.ends_with('\r');
+            return true;
+        }
+        // DOS ends a file with the byte 26.
+        let line = line.trim().trim_end_matches('\x1a');
+        line.is_empty() || self.declaration.ignore.iter().any(|start| line.starts_with(start))
+    }
+
+    /// Sets aside text of which no row can be made.
+    fn refuse(&mut self, why: BadInput, text: &str) {
+        self.decoded.set_aside.push(SetAside::whole(why, text.as_bytes(), self.record.now_ms));
+    }
+}
+
+/// A hash that is stored, and so must never change.
+fn digest(parts: &[&[u8]]) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+    }
+    let hash = hasher.finalize();
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+}

@@ -1,0 +1,125 @@
+//! What comes of a record: rows to sign, and what is set aside, with the reason.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::{Kind, Measurement};
+
+use super::LINE_BYTES_MAX;
+
+/// A reading that has no number yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// When it was measured, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// What was measured.
+    pub measurements: Vec<Measurement>,
+}
+
+/// All that came of a record.
+#[derive(Debug, Default)]
+pub struct Decoded {
+    /// What can be signed.
+    pub rows: Vec<Row>,
+    /// What cannot.
+    pub set_aside: Vec<SetAside>,
+}
+
+/// The 1 to 16 values of one moment.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Row {
+    /// The time and the values.
+    pub sample: Sample,
+    /// Whether it has a time of its own, by which it is known if it comes again.
+    pub is_dated: bool,
+}
+
+/// A value, row or record that is not signed.
+#[derive(Debug)]
+pub struct SetAside {
+    /// The reason.
+    pub why: BadInput,
+    /// A line for the spool's skipped rows. It is empty if nothing is worth keeping, or the row is kept already.
+    pub kept: String,
+}
+
+impl SetAside {
+    /// Keeps the bytes as a comment, so that no gauge reads them.
+    pub fn whole(why: BadInput, bytes: &[u8], now_ms: u64) -> Self {
+        let mut kept = String::new();
+        if has_digit(bytes) || matches!(why, BadInput::Header(_)) {
+            let text = bytes[..bytes.len().min(LINE_BYTES_MAX)].trim_ascii_end().escape_ascii();
+            kept = format!(
+                "# {:.3} {}: {text}\n",
+                timestamp(now_ms),
+                why.to_string().replace(['\n', '\r'], " ")
+            );
+        }
+        Self { why, kept }
+    }
+
+    /// Keeps a row of CSV behind the time at which it came, so that it can be given to a gauge again.
+    pub(super) fn replayable(why: BadInput, line: &str, now_ms: u64) -> Self {
+        let name = if line.split(',').all(|cell| cell.contains('=')) { "time=" } else { "" };
+        let kept = has_digit(line.as_bytes()).then(|| format!("{name}{:.3},{line}\n", timestamp(now_ms)));
+        Self { why, kept: kept.unwrap_or_default() }
+    }
+}
+
+fn timestamp(ms: u64) -> Timestamp {
+    Timestamp::from_millisecond(ms as i64).unwrap_or_default()
+}
+
+/// Without one, it holds no value.
+fn has_digit(bytes: &[u8]) -> bool {
+    bytes.iter().any(u8::is_ascii_digit)
+}
+
+/// Why a value, row, line or message was set aside.
+#[derive(Debug, thiserror::Error)]
+pub enum BadInput {
+    /// It is over the limit.
+    #[error("it is longer than 64 KiB, or than 16 MiB if it is a JSON document in a file or pipe")]
+    TooLong,
+    /// The input ended before it did.
+    #[error("it has no newline at its end, so it may be cut short")]
+    CutShort,
+    /// The gauge was restarted in the middle of it, on an input that keeps nothing meanwhile.
+    #[error("the gauge was restarted in the middle of it, so a part may be missing")]
+    Torn,
+    /// A serial port was opened while it was being sent, or just before. Or the last gauge's place is lost.
+    #[error("it came as the gauge started, so its beginning may be missing")]
+    Headless,
+    /// An earlier gauge read it from a port, and the spool does not show whether that gauge stored it.
+    #[error("an earlier gauge read it just before it ended, and may not have stored it")]
+    Orphaned,
+    /// It was stored as it came, and fails its checksum.
+    #[error("it is damaged on the disk, so its rows may be missing from the log")]
+    Damaged,
+    /// The broker still sends a topic that this gauge once asked for.
+    #[error("its topic is not the one asked for")]
+    OtherTopic,
+    /// A bridge publishes its retained messages again each time that it connects.
+    #[error(
+        "it is retained and equals the topic's last message, so it may be an old one that a bridge sent again: \
+         put the time in the message, or publish it without retain"
+    )]
+    RetainedAgain,
+    /// The row's time is wrong or missing.
+    #[error("{0}")]
+    Time(String),
+    /// One value is wrong. The others of its row are signed.
+    #[error("its {0} is set aside: {1}")]
+    Value(Kind, String),
+    /// It is a header that cannot be followed.
+    #[error("it is taken for a header, so the rows under it cannot be read: {0}")]
+    Header(String),
+    /// It has no values, or too many for one moment.
+    #[error("a reading holds 1 to 16 measurements, not {0}")]
+    Count(usize),
+    /// It does not have the form that was declared.
+    #[error("{0}")]
+    Form(String),
+    /// It is not SenML that can be signed.
+    #[error("bad SenML: {0}")]
+    Senml(String),
+}

@@ -1,0 +1,183 @@
+//! From the cells that a format has found to a row: which series it belongs to, its time, and each value.
+
+use std::borrow::Cow;
+use std::collections::btree_map::Entry;
+
+use tidewatch_proof::redact::quoted;
+use tidewatch_proof::{Kind, Measurement, Reading};
+
+use super::counter::Counter;
+use super::declaration::Role;
+use super::value::{not_a_number, number, with_point};
+use super::{BadInput, Pass, Row, Sample, SetAside};
+
+/// One field of a row.
+pub(super) struct Cell<'a> {
+    pub(super) role: Role,
+    pub(super) text: Cow<'a, str>,
+    /// The unit that the input states for it.
+    pub(super) unit: Option<&'a str>,
+    pub(super) has_decimal_comma: bool,
+}
+
+impl<'a> Cell<'a> {
+    pub(super) fn new(role: Role, text: impl Into<Cow<'a, str>>) -> Self {
+        Self { role, text: text.into(), unit: None, has_decimal_comma: false }
+    }
+}
+
+/// How a row is kept if something in it is set aside.
+#[derive(Clone, Copy)]
+pub(super) enum Origin<'a> {
+    /// CSV in the gauge's own form, which can be given to it again.
+    Replayable(&'a str),
+    Other(&'a dyn std::fmt::Display),
+}
+
+/// This gauge's values in a row, and the row's own time.
+pub(super) struct Dated<'a> {
+    pub(super) time_ms: Option<u64>,
+    pub(super) values: Vec<Cell<'a>>,
+    pub(super) origin: Origin<'a>,
+}
+
+impl Pass<'_> {
+    pub(super) fn take_row(&mut self, cells: Vec<Cell<'_>>, origin: Origin<'_>) {
+        if let Some(row) = self.date(cells, origin) {
+            self.measure(&row, self.record.now_ms);
+        }
+    }
+
+    /// `None` if the row is of another series, or is set aside for its time.
+    pub(super) fn date<'a>(&mut self, cells: Vec<Cell<'a>>, origin: Origin<'a>) -> Option<Dated<'a>> {
+        let (mut values, others): (Vec<_>, Vec<_>) =
+            cells.into_iter().partition(|cell| cell.role.kind().is_some());
+        let had_values = !values.is_empty();
+        values.retain(|cell| self.is_wanted(cell.role.kind(), &others));
+        if !self.is_wanted(None, &others) || had_values && values.is_empty() {
+            return None;
+        }
+        let kinds =
+            values.iter().filter_map(|cell| cell.role.kind()).fold(0, |bits, kind| bits | 1 << (kind.0 % 64));
+        match self.time_ms(&others, kinds) {
+            Ok(time_ms) => Some(Dated { time_ms, values, origin }),
+            Err(why) => {
+                self.set_aside(vec![BadInput::Time(why)], origin);
+                None
+            }
+        }
+    }
+
+    /// Whether the row meets the conditions for a kind, or with `None` those for all kinds.
+    fn is_wanted(&self, kind: Option<Kind>, cells: &[Cell<'_>]) -> bool {
+        let mut conditions =
+            (0..).zip(&self.declaration.conditions).filter(|(_, condition)| condition.kind == kind);
+        kind.is_none_or(|kind| self.is_on_topic(kind))
+            && conditions.all(|(nth, condition)| {
+                cells.iter().any(|cell| cell.role == Role::Condition(nth) && condition.texts.has(&cell.text))
+            })
+    }
+
+    pub(super) fn is_on_topic(&self, kind: Kind) -> bool {
+        let filter = self.declaration.rule(kind).topic.as_ref();
+        filter.is_none_or(|filter| {
+            self.record.topic.is_some_and(|topic| tidewatch_mqtt::matches(topic, filter))
+        })
+    }
+
+    fn time_ms(&mut self, cells: &[Cell<'_>], kinds: u64) -> Result<Option<u64>, String> {
+        let texts = |role| cells.iter().filter(move |cell| cell.role == role).map(|cell| &*cell.text);
+        let declared = self.declaration.fields.iter().filter(|field| field.role == Role::Time).count();
+        if declared == 0 && texts(Role::Time).next().is_none() {
+            return Ok(None);
+        }
+        let parts = Vec::from_iter(texts(Role::Time).filter(|text| !text.is_empty()));
+        // Of two columns named `time`, the last holds: a skipped row is kept behind the time at which it came.
+        let first = parts.len().checked_sub(declared.max(1)).ok_or("its time is missing")?;
+        let written = (&*parts[first..].join(" "), texts(Role::Zone).next());
+        self.declaration.time.read(written, kinds, &mut self.state.trend, self.record.now_ms).map(Some)
+    }
+
+    /// Makes a row of the values that are good, and sets each of the others aside.
+    pub(super) fn measure(&mut self, row: &Dated<'_>, undated_ms: u64) {
+        let (mut measurements, mut faults, mut is_explained) = (Vec::new(), Vec::new(), false);
+        for cell in &row.values {
+            let Some(kind) = cell.role.kind() else { continue };
+            match self.measurement(kind, cell, row.time_ms) {
+                Ok(Some(measurement)) => measurements.push(measurement),
+                Ok(None) => is_explained |= self.declaration.values.contains_key(&kind),
+                Err(why) => faults.push(BadInput::Value(kind, why)),
+            }
+        }
+        let count = measurements.len();
+        if count > Reading::MEASUREMENTS_MAX || count == 0 && faults.is_empty() && !is_explained {
+            faults.push(BadInput::Count(count));
+            measurements.clear();
+        }
+        if measurements.is_empty() {
+            return self.set_aside(faults, row.origin);
+        }
+        let sample = Sample { time_ms: row.time_ms.unwrap_or(undated_ms), measurements };
+        self.decoded
+            .rows
+            .push(Row { sample, is_dated: row.time_ms.is_some() && !self.declaration.keep_repeats });
+        match row.origin {
+            // To give the row again would double the values that are signed now.
+            Origin::Replayable(line) => self.set_aside(faults, Origin::Other(&line)),
+            other => self.set_aside(faults, other),
+        }
+    }
+
+    /// `None` if the cell says that there is no value, or is a counter that gives no step.
+    fn measurement(
+        &mut self,
+        kind: Kind,
+        cell: &Cell<'_>,
+        time_ms: Option<u64>,
+    ) -> Result<Option<Measurement>, String> {
+        let rule = self.declaration.rule(kind);
+        let text = with_point(&cell.text, cell.has_decimal_comma);
+        // Loggers write NAN for an instrument that did not answer.
+        if text.is_empty() || text.eq_ignore_ascii_case("nan") || self.declaration.is_missing(kind, &text) {
+            return Ok(None);
+        }
+        if let Some(unit) = cell.unit {
+            rule.check_unit(kind, unit)?;
+        }
+        let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
+        rule.check_code(raw)?;
+        if rule.keeps_digits(kind) {
+            return rule.check_range(raw).map(Some);
+        }
+        let value = number(&text).ok_or_else(|| not_a_number(&cell.text))?;
+        if !rule.counter {
+            return rule.convert(kind, value).map(Some);
+        }
+        if raw.value < 0 || rule.wraps_at.is_some_and(|size| value >= size.0) {
+            return Err(format!("the counter cannot stand at {}", quoted(&cell.text)));
+        }
+        let now_ms = self.record.now_ms;
+        let counter = match self.state.counters.entry(kind) {
+            Entry::Occupied(counter) => counter.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(Counter::new(value, time_ms.unwrap_or(now_ms)));
+                return Ok(None);
+            }
+        };
+        match time_ms {
+            Some(time_ms) if !counter.advances_to(time_ms, now_ms)? => Ok(None),
+            _ => counter.step(kind, rule, value).map(Some),
+        }
+    }
+
+    /// Names each fault, and keeps the row once.
+    pub(super) fn set_aside(&mut self, faults: Vec<BadInput>, origin: Origin<'_>) {
+        let now_ms = self.record.now_ms;
+        let set_aside = faults.into_iter().enumerate().map(|(nth, why)| match origin {
+            _ if nth > 0 => SetAside { why, kept: String::new() },
+            Origin::Replayable(line) => SetAside::replayable(why, line, now_ms),
+            Origin::Other(row) => SetAside::whole(why, row.to_string().as_bytes(), now_ms),
+        });
+        self.decoded.set_aside.extend(set_aside);
+    }
+}

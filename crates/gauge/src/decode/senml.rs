@@ -1,0 +1,196 @@
+//! SenML packs in JSON (RFC 8428). The records of one moment make one row.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+use tidewatch_proof::Kind;
+use tidewatch_proof::redact::quoted;
+
+use super::declaration::{Role, Selector};
+use super::row::{Cell, Dated, Origin};
+use super::{BadInput, Pass};
+
+/// Times below this count from now, and not from 1970.
+const RELATIVE_S_MAX: f64 = (1u64 << 28) as f64;
+/// A base name or unit is copied to every record, so a long one would make a small pack fill the memory.
+const BASE_BYTES_MAX: usize = 256;
+
+/// A base field, whose name starts with b, holds until a later record replaces it.
+#[derive(Default, Deserialize)]
+struct Record<'a> {
+    bn: Option<&'a str>,
+    bt: Option<f64>,
+    bu: Option<&'a str>,
+    bv: Option<f64>,
+    bs: Option<f64>,
+    bver: Option<u64>,
+    n: Option<&'a str>,
+    t: Option<f64>,
+    u: Option<&'a str>,
+    #[serde(alias = "vs", alias = "vb", alias = "vd")]
+    v: Option<Value>,
+    s: Option<f64>,
+    #[serde(flatten)]
+    others: BTreeMap<String, IgnoredAny>,
+}
+
+/// A record with its base fields applied.
+struct Resolved<'a> {
+    name: String,
+    /// The name without its base.
+    own_name: &'a str,
+    seconds: f64,
+    unit: Option<&'a str>,
+    /// A base unit of metres may have been meant for the levels alone.
+    has_own_unit: bool,
+    value: Option<Value>,
+    sum: Option<f64>,
+}
+
+/// Records as a pack of their own.
+struct Kept<'a>(Vec<&'a Resolved<'a>>);
+
+impl std::fmt::Display for Kept<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let record = |it: &&Resolved<'_>| json!({"n": it.name, "t": it.seconds, "u": it.unit, "v": it.value, "s": it.sum});
+        Value::from_iter(self.0.iter().map(record)).fmt(f)
+    }
+}
+
+pub(super) fn is_pack(document: &Value) -> bool {
+    let is_record = |record: &Value| ["n", "bn", "v"].iter().any(|field| record.get(field).is_some());
+    document.as_array().is_some_and(|records| records.iter().any(is_record))
+}
+
+pub(super) fn read(pass: &mut Pass<'_>, pack: &Value) {
+    let records = match resolve(pack) {
+        Ok(records) if records.is_empty() => {
+            return pass.set_aside(vec![BadInput::Count(0)], Origin::Other(pack));
+        }
+        Ok(records) => records,
+        Err(why) => return pass.set_aside(vec![BadInput::Senml(why)], Origin::Other(pack)),
+    };
+    let refuse =
+        |pass: &mut Pass<'_>, why, record| pass.set_aside(vec![why], Origin::Other(&Kept(vec![record])));
+    let (mut taken, mut names) = (Vec::new(), BTreeMap::<Kind, BTreeSet<&str>>::new());
+    for record in &records {
+        match kind_of(pass, record) {
+            Ok(None) => {}
+            Ok(Some(kind)) => {
+                names.entry(kind).or_default().insert(&record.name);
+                taken.push((kind, record));
+            }
+            Err(why) => refuse(pass, BadInput::Senml(why), record),
+        }
+    }
+    let mut moments = BTreeMap::<_, Vec<_>>::new();
+    for (kind, record) in taken {
+        // The whole name is what identifies an instrument.
+        if let Some(other) = names[&kind].iter().find(|name| **name != record.name) {
+            let (own, other) = (quoted(&record.name), quoted(other));
+            let why = format!("{own} and {other} are two instruments: choose one with `{kind}.from`");
+            refuse(pass, BadInput::Value(kind, why), record);
+            continue;
+        }
+        match moment(pass, record.seconds) {
+            Ok(moment) => moments.entry(moment).or_default().push((kind, record)),
+            Err(why) => refuse(pass, BadInput::Time(why), record),
+        }
+    }
+    for ((time_ms, is_dated), records) in moments {
+        let values = records.iter().map(|(kind, record)| cell(pass, *kind, record)).collect();
+        let kept = Kept(records.iter().map(|(_, record)| *record).collect());
+        pass.measure(
+            &Dated { time_ms: is_dated.then_some(time_ms), values, origin: Origin::Other(&kept) },
+            time_ms,
+        );
+    }
+}
+
+/// Leaves out the records that only set base fields.
+fn resolve(pack: &Value) -> Result<Vec<Resolved<'_>>, String> {
+    let (mut base, mut resolved) = (Record::default(), Vec::new());
+    for record in pack.as_array().ok_or("a pack is an array of records")? {
+        let record = Record::deserialize(record)
+            .map_err(|_| "a record has a field of the wrong type, or two values")?;
+        // The RFC marks a field that must be understood with a final underscore. It may bear on any record.
+        if let Some(field) = record.others.keys().find(|field| field.ends_with('_')) {
+            return Err(format!("the field {} cannot be signed", quoted(field)));
+        }
+        // So must a later version. RFC 9100 makes 26 the first with more units, and a unit is checked anyway.
+        if let Some(version) = record.bver.filter(|&version| version > 10 && version != 26) {
+            return Err(format!("its version is {version}, which may mean something else"));
+        }
+        if [record.bn, record.bu].iter().flatten().any(|text| text.len() > BASE_BYTES_MAX) {
+            return Err(format!("a base name or unit is longer than {BASE_BYTES_MAX} bytes"));
+        }
+        base.bn = record.bn.or(base.bn);
+        base.bt = record.bt.or(base.bt);
+        base.bu = record.bu.or(base.bu);
+        base.bv = record.bv.or(base.bv);
+        base.bs = record.bs.or(base.bs);
+        if record.v.is_some() || record.s.is_some() {
+            let own_name = record.n.unwrap_or_default();
+            resolved.push(Resolved {
+                name: [base.bn.unwrap_or_default(), own_name].concat(),
+                own_name,
+                seconds: base.bt.unwrap_or(0.0) + record.t.unwrap_or(0.0),
+                unit: record.u.or(base.bu),
+                has_own_unit: record.u.is_some(),
+                value: record.v.map(|v| v.as_f64().map_or(v, |v| (base.bv.unwrap_or(0.0) + v).into())),
+                sum: record.s.map(|sum| base.bs.unwrap_or(0.0) + sum),
+            });
+        }
+    }
+    Ok(resolved)
+}
+
+/// `None` for a record that the declaration leaves out.
+fn kind_of(pass: &Pass<'_>, record: &Resolved<'_>) -> Result<Option<Kind>, String> {
+    if pass.declaration.fields.is_empty() {
+        let last_part = record.name.rsplit([':', '/']).next().unwrap_or_default();
+        return last_part.parse().map(Some).map_err(|error: tidewatch_proof::Error| error.to_string());
+    }
+    let is_named = |name: &str| {
+        name == record.own_name
+            || record
+                .name
+                .strip_suffix(name)
+                .is_some_and(|start| start.is_empty() || start.ends_with([':', '/']))
+    };
+    let fields = pass.declaration.fields.iter();
+    let named = fields.filter(|field| matches!(&field.from, Selector::Name(name) if is_named(name)));
+    Ok(named.filter_map(|field| field.role.kind()).find(|&kind| pass.is_on_topic(kind)))
+}
+
+/// The time in milliseconds, and whether it is absolute.
+fn moment(pass: &Pass<'_>, seconds: f64) -> Result<(u64, bool), String> {
+    let (now_ms, ms) = (pass.record.now_ms, (seconds * 1000.0).round() as i64);
+    if ms == 0 {
+        return Ok((now_ms, false));
+    }
+    let is_absolute = seconds >= RELATIVE_S_MAX;
+    let time_ms = if is_absolute { ms } else { ms.saturating_add(now_ms as i64) };
+    Ok((pass.declaration.time.check_range(time_ms, &seconds.to_string(), now_ms)?, is_absolute))
+}
+
+fn cell<'a>(pass: &Pass<'_>, kind: Kind, record: &'a Resolved<'_>) -> Cell<'a> {
+    let rule = pass.declaration.rule(kind);
+    let number = record.sum.filter(|_| rule.counter).or(record.value.as_ref().and_then(Value::as_f64));
+    let Some(number) = number else {
+        let text = record.value.as_ref().map_or("a sum, which needs `counter`".into(), Value::to_string);
+        return Cell::new(Role::Value(kind), text);
+    };
+    // RFC 8428 has no millimetres, so a pack that keeps to it gives rain in metres.
+    if kind == Kind::RAIN
+        && record.unit == Some("m")
+        && rule.unit.is_none()
+        && rule.scale.is_none()
+        && record.has_own_unit
+    {
+        return Cell::new(Role::Value(kind), format!("{:e}", (number * 1e9).round() / 1e6));
+    }
+    Cell { unit: record.unit, ..Cell::new(Role::Value(kind), format!("{number:e}")) }
+}

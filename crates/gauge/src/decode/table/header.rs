@@ -1,0 +1,199 @@
+//! The lines of a table that are no rows. They are told by their shape and by the names that were declared, and
+//! never by what a word means.
+
+use std::borrow::Cow;
+
+use super::cells::{split, width};
+use super::{Columns, Header, Stage};
+use crate::decode::declaration::{Declaration, Format, Role, Selector};
+use crate::decode::time::Trend;
+use crate::decode::unit::{Unit, stated_in};
+use crate::decode::{BadInput, Pass, digest};
+
+/// Whether the line was a header or a part of one, and is dealt with.
+pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
+    if cells.first().is_some_and(|first| first == "TOA5") {
+        pass.state.table.stage = Stage::Head;
+        return true;
+    }
+    if has_names(pass.declaration) {
+        by_declared_names(pass, line) || units(pass, cells) || preamble(pass, line, cells)
+    } else {
+        by_own_names(pass, line) || units(pass, cells) || by_other_names(pass, line)
+    }
+}
+
+pub(super) fn has_names(declaration: &Declaration) -> bool {
+    declaration.fields.iter().any(|field| !matches!(field.from, Selector::Place(_)))
+}
+
+/// Whether it begins as no number or time does.
+pub(super) fn is_word(cell: &str) -> bool {
+    let first = cell.chars().find(|letter| letter.is_alphanumeric() || *letter == '%');
+    first.is_some_and(|first| !first.is_numeric()) && !cell.eq_ignore_ascii_case("nan")
+}
+
+/// The declared separator, or else those that a header may show.
+fn separators(declaration: &Declaration) -> Vec<u8> {
+    declaration.separator.map_or_else(|| b",;\t|".into(), |separator| vec![separator])
+}
+
+fn follow(pass: &mut Pass<'_>, columns: Columns, separator: u8, line: &str) {
+    let table = &mut pass.state.table;
+    table.header = Header::Read(columns);
+    table.separator = line.as_bytes().contains(&separator).then_some(separator);
+    table.mark = None;
+    table.stage = Stage::UnderNames;
+    pass.state.trend = Trend::default();
+}
+
+fn give_up(pass: &mut Pass<'_>, why: String, line: &str) {
+    pass.state.table.header = Header::Unknown;
+    pass.refuse(BadInput::Header(why), line);
+}
+
+fn by_own_names(pass: &mut Pass<'_>, line: &str) -> bool {
+    if !pass.declaration.fields.is_empty() {
+        return false;
+    }
+    for separator in separators(pass.declaration) {
+        let names = split(line, separator);
+        if let Ok(columns) = Columns::by_own_names(&names[..width(&names)]) {
+            follow(pass, columns, separator, line);
+            return true;
+        }
+    }
+    false
+}
+
+fn by_declared_names(pass: &mut Pass<'_>, line: &str) -> bool {
+    let fields = &pass.declaration.fields;
+    let named = fields.iter().filter(|field| !matches!(field.from, Selector::Place(_))).count();
+    let tries =
+        separators(pass.declaration).into_iter().map(|it| (it, Columns::by_fields(fields, &split(line, it))));
+    let Some((separator, (columns, lacking))) = tries.min_by_key(|(_, (_, lacking))| lacking.len()) else {
+        return false;
+    };
+    // A preamble may have a column's name on a line of its own.
+    if lacking.len() == named || !lacking.is_empty() && columns.width == Some(1) {
+        return false;
+    }
+    let names = Vec::from_iter(lacking.iter().map(|field| field.from.to_string())).join(" or ");
+    let why = format!("the header has no column {names}, or more than one");
+    let has_value = columns.read.iter().any(|column| column.role.kind().is_some());
+    if !has_value || lacking.iter().any(|field| field.role.kind().is_none()) {
+        give_up(pass, why, line);
+        return true;
+    }
+    follow(pass, columns, separator, line);
+    if !lacking.is_empty() {
+        pass.refuse(BadInput::Form(why), line);
+    }
+    true
+}
+
+/// A row of units under the names. In TOA5 one more follows, which says how each value was sampled.
+fn units(pass: &mut Pass<'_>, cells: &[Cow<'_, str>]) -> bool {
+    let table = &mut pass.state.table;
+    let Header::Read(columns) = &mut table.header else { return false };
+    if !columns
+        .read
+        .iter()
+        .map(|column| column.cell(cells))
+        .all(|cell| is_word(cell) || matches!(cell, "" | "-"))
+    {
+        return false;
+    }
+    let is_toa5 = pass.declaration.format == Some(Format::Toa5);
+    let bare = |cell: &'_ str| cell.trim_matches(['(', ')', '[', ']']).to_owned();
+    let has_unit = columns.read.iter().any(|column| Unit::named(&bare(column.cell(cells))).is_some());
+    match table.stage {
+        Stage::UnderNames if has_unit || is_toa5 => {
+            for column in &mut columns.read {
+                column.state_unit(
+                    Some(&bare(column.cell(cells))).filter(|unit| *unit != "-").map(String::as_str),
+                );
+            }
+            table.stage = Stage::UnderUnits;
+            true
+        }
+        Stage::UnderUnits => {
+            table.stage = Stage::Rows;
+            cells.first().is_some_and(|first| first.is_empty())
+        }
+        _ => false,
+    }
+}
+
+/// Text above a header is passed over if it has too few numbers to be a row, however it were split.
+fn preamble(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
+    let table = &mut pass.state.table;
+    // The last header does not hold under another, which has none of the names.
+    if matches!(&table.header, Header::Read(columns) if are_names(columns, cells) && are_distinct(columns, cells))
+    {
+        table.header = Header::Unknown;
+    }
+    let numbers = line.split(|letter: char| !letter.is_ascii_digit()).filter(|digits| !digits.is_empty());
+    let is_dated = pass.declaration.fields.iter().any(|field| field.role == Role::Time);
+    table.stage == Stage::Head && numbers.count() <= usize::from(is_dated)
+}
+
+/// A line of words that is as wide as the rows. It never changes what the owner has declared, but its units and
+/// kinds must agree with that. If nothing is declared, nobody knows what the rows under it hold.
+fn by_other_names(pass: &mut Pass<'_>, line: &str) -> bool {
+    let table = &pass.state.table;
+    let declared = super::declared_columns(pass.declaration);
+    let is_declared = declared.is_some();
+    let current = table.columns(pass.declaration).map(Cow::into_owned);
+    let is_at_head = table.stage == Stage::Head || current.is_none();
+    let Some(mut columns) = (if is_at_head { declared.or(current) } else { current }) else { return false };
+    let splits = separators(pass.declaration).into_iter().enumerate();
+    let splits = splits.filter(|(nth, separator)| *nth == 0 || line.as_bytes().contains(separator));
+    let mut splits = splits.map(|(_, separator)| (separator, split(line, separator)));
+    let Some((separator, names)) = splits.find(|(_, names)| are_names(&columns, names)) else { return false };
+
+    let mut values =
+        columns.read.iter().filter_map(|column| Some((column.role.kind()?, column.cell(&names))));
+    if values.clone().any(|(kind, name)| pass.declaration.is_missing(kind, name)) {
+        return false;
+    }
+    // One word alone is what a logger prints for a failed value, unless it names a unit or a kind. But if
+    // it stands first and nothing is declared, it may as well say that the rows are not what they are taken for.
+    let has_unit = values.any(|(kind, name)| {
+        stated_in(name, kind).is_some_and(|unit| unit.len() < name.len() && Unit::named(unit).is_some())
+    });
+    let kinds = if pass.declaration.fields.is_empty() { columns.check_kinds(&names) } else { Ok(()) };
+    if !(are_distinct(&columns, &names)
+        || has_unit
+        || table.stage == Stage::Head && (!is_declared || kinds.is_err()))
+    {
+        return false;
+    }
+    if !is_declared {
+        let why = Columns::by_own_names(&names).err().unwrap_or_default();
+        give_up(pass, format!("{why}; or say what the columns hold, with --columns or a declaration"), line);
+        return true;
+    }
+    if let Err(why) = kinds {
+        give_up(pass, why, line);
+        return true;
+    }
+    let names_digest = digest(&[line.as_bytes()]) as u32;
+    columns.take_units(&names);
+    if is_at_head || names_digest == table.names_digest {
+        follow(pass, columns, separator, line);
+        pass.state.table.names_digest = names_digest;
+    } else {
+        pass.state.table.header = Header::Read(columns);
+        pass.refuse(BadInput::Form("it has words where the values should be".into()), line);
+    }
+    true
+}
+
+fn are_names(columns: &Columns, cells: &[Cow<'_, str>]) -> bool {
+    columns.check_width(cells).is_ok() && columns.read.iter().all(|column| is_word(column.cell(cells)))
+}
+
+fn are_distinct(columns: &Columns, cells: &[Cow<'_, str>]) -> bool {
+    columns.read.windows(2).any(|pair| pair[0].cell(cells) != pair[1].cell(cells))
+}

@@ -1,0 +1,255 @@
+//! CSV and TOA5: a line is a row, and the declaration or a header says what its cells hold.
+
+mod cells;
+mod columns;
+mod header;
+
+use std::borrow::Cow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Deserialize;
+use tidewatch_proof::Kind;
+
+use self::cells::{split, width};
+pub use self::columns::Columns;
+use super::declaration::{Declaration, Mark, Role};
+use super::row::{Cell, Origin};
+use super::value::number;
+use super::{BadInput, Pass};
+
+/// What the lines so far have shown of a table.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Table {
+    header: Header,
+    stage: Stage,
+    /// The header's.
+    separator: Option<u8>,
+    /// That of the first number that could be read in one way only.
+    mark: Option<Mark>,
+    /// Of the last header in names that the gauge does not know, by which it is known if it comes again.
+    names_digest: u32,
+}
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+enum Header {
+    #[default]
+    Absent,
+    Read(Columns),
+    /// One has come that cannot be followed.
+    Unknown,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Stage {
+    /// This input has had neither a header nor a row.
+    #[default]
+    Head,
+    UnderNames,
+    UnderUnits,
+    Rows,
+}
+
+pub(super) fn read(pass: &mut Pass<'_>, line: &str) {
+    // Spreadsheets write this above a table.
+    if let Some(&[separator]) = line.strip_prefix("sep=").map(str::as_bytes) {
+        pass.state.table.separator = Some(separator);
+        return;
+    }
+    let declaration = pass.declaration;
+    let separator = pass.state.table.separator(declaration);
+    let cells = split(line, separator);
+    if width(&cells) == 0 {
+        return;
+    }
+    let is_own_form = declaration.fields.is_empty();
+    let origin =
+        if is_own_form && separator == b',' { Origin::Replayable(line) } else { Origin::Other(&line) };
+    let outcome = if line.matches('\0').count() * 3 > line.len() {
+        Err("it is full of zero bytes: if it is UTF-16, declare its `encoding`".into())
+    } else if is_own_form && cells[..width(&cells)].iter().all(|cell| cell.contains('=')) {
+        named_cells(&cells).map(|cells| pass.take_row(cells, origin))
+    } else if !pass.state.table.has_number(declaration, &cells) && header::read(pass, line, &cells) {
+        Ok(())
+    } else {
+        read_row(pass, line, &cells, origin)
+    };
+    if let Err(why) = outcome {
+        pass.set_aside(vec![BadInput::Form(why)], origin);
+    }
+}
+
+/// As in `level=1.25,rain=0.2`.
+fn named_cells<'a>(cells: &'a [Cow<'_, str>]) -> Result<Vec<Cell<'a>>, String> {
+    let named = cells.iter().filter_map(|cell| cell.split_once('='));
+    named.map(|(name, text)| Ok(Cell::new(Role::named(name)?, text.trim()))).collect()
+}
+
+fn read_row(
+    pass: &mut Pass<'_>,
+    line: &str,
+    cells: &[Cow<'_, str>],
+    origin: Origin<'_>,
+) -> Result<(), String> {
+    let declaration = pass.declaration;
+    let columns = match by_topic(pass)? {
+        Some(columns) => columns,
+        None => {
+            pass.state.table.columns(declaration).ok_or_else(|| without_header(declaration))?.into_owned()
+        }
+    };
+    // Split at its comma, `1,5;0` would begin with a good value.
+    if declaration.separator.is_none()
+        && columns.read.iter().any(|column| column.cell(cells).contains([';', '\t']))
+    {
+        return Err("it has a semicolon or a tab within a cell: declare the `separator`".into());
+    }
+    columns.check_width(cells).map_err(|why| match pass.state.table.header {
+        Header::Absent => format!("{why}: say what they hold, with --columns or a declaration"),
+        _ => why,
+    })?;
+    if line.matches('"').count() % 2 == 1
+        && columns.read.iter().any(|it| usize::from(it.place) + 1 == cells.len())
+    {
+        return Err("it has a quote that is not closed, so it may be cut short".into());
+    }
+    let table = &mut pass.state.table;
+    table.stage = Stage::Rows;
+    let row = columns.read.iter().map(|column| {
+        let text = column.cell(cells);
+        let has_decimal_comma =
+            column.role.kind().is_some() && table.mark_of(declaration, text) == Mark::Comma;
+        Cell { unit: column.unit.as_deref(), has_decimal_comma, ..Cell::new(column.role, text) }
+    });
+    let row = row.collect();
+    pass.take_row(row, origin);
+    Ok(())
+}
+
+/// A topic whose last part is a kind's name is a header of one column.
+fn by_topic(pass: &Pass<'_>) -> Result<Option<Columns>, String> {
+    let (Some(topic), Header::Absent) = (pass.record.topic, &pass.state.table.header) else {
+        return Ok(None);
+    };
+    let is_open = pass.record.is_topic_open;
+    let role =
+        Role::named(topic.rsplit('/').next().unwrap_or_default()).ok().filter(|role| role.kind().is_some());
+    match &pass.declaration.columns {
+        _ if !pass.declaration.fields.is_empty() => Ok(None),
+        Some(columns) if !is_open || columns.width != Some(1) => Ok(None),
+        None if is_open && role.is_none() => Err(
+            "its topic does not end in a kind's name: say what it carries, with --columns or a declaration"
+                .into(),
+        ),
+        _ => Ok(role.map(|role| Columns::of(&[Some(role)]))),
+    }
+}
+
+fn without_header(declaration: &Declaration) -> String {
+    if !header::has_names(declaration) {
+        return "it is under a header that is not understood: give --columns or a declaration".into();
+    }
+    let names = Vec::from_iter(declaration.fields.iter().map(|field| field.from.to_string())).join(", ");
+    format!("no header with {names} has come before it: check those names, the `format` and `skip_lines`")
+}
+
+/// The columns that the owner has given, if they need no header.
+fn declared_columns(declaration: &Declaration) -> Option<Columns> {
+    let has_places = !declaration.fields.is_empty() && !header::has_names(declaration);
+    declaration.columns.clone().or_else(|| has_places.then(|| Columns::by_fields(&declaration.fields, &[]).0))
+}
+
+impl Table {
+    pub(super) fn begin(&mut self) {
+        self.stage = Stage::Head;
+    }
+
+    /// The input begins with something that is no table.
+    pub(super) fn doubt_at_head(&mut self) {
+        if self.stage == Stage::Head {
+            self.header = Header::Unknown;
+        }
+    }
+
+    /// Takes over the header that a gauge of 0.1.0 had read.
+    pub(super) fn adopt(&mut self, old: serde_json::Value) {
+        #[derive(Deserialize)]
+        enum OldColumn {
+            Time,
+            Ignored,
+            Value(Kind),
+        }
+        if old["basis"] != "Input" {
+            return;
+        }
+        let Ok(cells) = Vec::<OldColumn>::deserialize(&old["cells"]) else { return };
+        let names = cells.into_iter().map(|cell| match cell {
+            OldColumn::Time => "time".into(),
+            OldColumn::Ignored => "-".into(),
+            OldColumn::Value(kind) => kind.to_string().into(),
+        });
+        self.header = Columns::by_own_names(&Vec::from_iter(names)).map_or(Header::Unknown, Header::Read);
+        self.stage = Stage::Rows;
+    }
+
+    /// Whether the line's first cell is a value that would still be read if it had lost its beginning.
+    pub(super) fn begins_with_value(&self, declaration: &Declaration, line: &str) -> bool {
+        let cells = split(line.trim_end_matches(['\n', '\r']), self.separator(declaration));
+        let Some(columns) = self.columns(declaration).filter(|_| width(&cells) > 0) else { return false };
+        columns.read.iter().filter(|column| column.place == 0).any(|column| match column.role {
+            Role::Value(_) => cells[0].is_empty() || number(&cells[0].replace(',', ".")).is_some(),
+            // Seconds since 1970 have had ten digits since 2001, and `3/11/2026` may have been the 13th.
+            Role::Time => match number(&cells[0]) {
+                Some(seconds) => seconds < 1_000_000_000.into(),
+                None => cells[0].find(|letter: char| !letter.is_ascii_digit()) == Some(1),
+            },
+            Role::Zone | Role::Condition(_) => true,
+        })
+    }
+
+    fn separator(&self, declaration: &Declaration) -> u8 {
+        declaration.separator.or(self.separator).unwrap_or(if declaration.has_decimal_comma() {
+            b';'
+        } else {
+            b','
+        })
+    }
+
+    fn columns(&self, declaration: &Declaration) -> Option<Cow<'_, Columns>> {
+        match &self.header {
+            Header::Read(columns) => Some(Cow::Borrowed(columns)),
+            Header::Absent if !header::has_names(declaration) => {
+                let level = || Columns::of(&[Some(Role::Value(Kind::LEVEL))]);
+                Some(Cow::Owned(declared_columns(declaration).unwrap_or_else(level)))
+            }
+            Header::Absent | Header::Unknown => None,
+        }
+    }
+
+    /// Whether a number stands where a value should, as it does in no header.
+    fn has_number(&self, declaration: &Declaration, cells: &[Cow<'_, str>]) -> bool {
+        self.columns(declaration).is_some_and(|columns| {
+            columns
+                .read
+                .iter()
+                .any(|column| column.role.kind().is_some() && number(column.cell(cells)).is_some())
+        })
+    }
+
+    /// The decimal mark by which to read a value. Unless it is declared, the first value that has one settles it for
+    /// the table. `1,234` settles it only between semicolons, which are used because the comma is taken.
+    fn mark_of(&mut self, declaration: &Declaration, text: &str) -> Mark {
+        if let Some(mark) = declaration.decimal.or(self.mark) {
+            return mark;
+        }
+        let separator = self.separator(declaration);
+        if separator != b',' && number(&text.replace(',', ".")).is_some() {
+            self.mark = match text.trim_start_matches(['-', '+']).split_once(',') {
+                Some((whole, part)) => {
+                    (separator == b';' || part.len() != 3 || whole == "0").then_some(Mark::Comma)
+                }
+                None => text.contains('.').then_some(Mark::Point),
+            };
+        }
+        self.mark.unwrap_or(Mark::Point)
+    }
+}

@@ -1,0 +1,85 @@
+use super::*;
+
+#[test]
+fn a_mistake_is_named_with_its_line_and_its_fix() {
+    for (mistake, fix) in [
+        ("seperator = ';'", "use format, encoding, separator"),
+        ("separator = ';;'", "one ASCII sign"),
+        ("format = 'xml'", "`toa5`"),
+        ("decimal = ';'", "`,`"),
+        ("encoding = 'ansi'", "windows-1252"),
+        ("level = 'Stage'", "{ from = \"Stage\""),
+        ("level.form = 'Stage'", "`from`"),
+        ("level.from = 0", "counted from 1"),
+        ("level.from = '$.a'", "format = \"json\""),
+        ("level.from = '$.a b'", "JSON path such as"),
+        ("level.unit = 'psi'", "give a `scale`"),
+        ("level.unit = 'degF'", "use m, cm, mm, ft, in"),
+        ("level.scale = '0,1'", "without quotes"),
+        ("level.range = [12, -1]", "lower end first"),
+        ("level.topic = 'a/#/b'", "malformed"),
+        ("rain.wraps_at = 128", "counter = true"),
+        ("rain = { counter = true, offset = 1 }", "leave it out"),
+        ("time.format = 'dd/MM/yyyy'", "%d/%m/%Y"),
+        ("time.format = '%H:%M'", "whole time"),
+        ("time.format = '%Y-%m-%d %H:%m'", "whole time"),
+        ("time.format = '%Y-%m-%d %I:%M'", "whole time"),
+        ("time.zone = 'London'", "Europe/London"),
+        ("time.zone = 'CET'", "Europe/London"),
+        ("columns = 'time,levle'", "`levle` is not a kind"),
+        ("rows = '$.a'", "format = \"json\""),
+        ("format = csv", "quoted"),
+    ] {
+        let said =
+            format!("# The weir\r\nskip_lines = 1\r\n{mistake}\r\n").parse::<Declaration>().unwrap_err();
+        assert!(said.starts_with("line 3: ") && said.contains(fix), "{mistake}: {said}");
+    }
+}
+
+#[test]
+fn what_is_left_out_is_not_guessed() {
+    for (declaration, fix) in [
+        ("level.from = 'Stage'", "say where the time is"),
+        ("time.from = 'Date'", "no value is declared"),
+        ("format = 'toa5'\nlevel.from = 'Stage'", "the logger's zone"),
+        ("format = 'sdi12'\nlevel.unit = 'ft'", "give a place"),
+    ] {
+        let said = declaration.parse::<Declaration>().unwrap_err();
+        assert!(said.contains(fix), "{declaration}: {said}");
+    }
+}
+
+/// If this fails, spools in the field lose their headers and counters. Give the state a new version, and convert.
+#[test]
+fn a_state_of_version_1_is_read_also_after_a_new_scale() {
+    let declaration =
+        "time = { from = 'T', zone = 'UTC' }\nrain = { from = 'P', counter = true, unit = 'in' }";
+    let mut decoder = Decoder::new(declaration.parse().unwrap(), &[]);
+    decoder.decode(Record::line(b"T;P (in)\n2027-01-15 07:00;1,5\n", NOW_MS));
+    let stored = "012eabe8ba21b586f0000000000001010200000002000000010002020102000000696e0000000003013b0101\
+                  0000000000000000000000000180612518a30100000000000000000000040000000000000001000000020000\
+                  0100000000000f000000000000000080612518a301000080612518a301000000000000";
+    assert_eq!(hex::encode(decoder.state()), stored);
+
+    let declaration = declaration.replace("unit", "scale = 2, unit").parse().unwrap();
+    let mut outcome = Outcome::default();
+    outcome.add(
+        Decoder::new(declaration, &decoder.state()).decode(Record::line(b"2027-01-15 08:00;2\n", NOW_MS)),
+    );
+    outcome.is(&["rain=25.4"], &[]);
+}
+
+#[test]
+fn the_fullest_state_is_within_its_limit() {
+    let declaration = String::from_iter((20..24).map(|code| format!("kind{code}.counter = true\n")));
+    let mut decoder = Decoder::new(format!("keep_repeats = true\n{declaration}").parse().unwrap(), &[]);
+    let header = "time,".repeat(16)
+        + &String::from_iter((20..36).map(|code| format!("kind{code} ({}),", "x".repeat(99))));
+    for nth in (0..99).rev() {
+        let message = format!("{header}\n{}{}", "1800000000,".repeat(16), format!("{nth},").repeat(16));
+        let (topic, record) = (nth.to_string(), Record::line(message.as_bytes(), NOW_MS));
+        assert_eq!(decoder.decode(Record { topic: Some(&topic), is_retained: true, ..record }).rows.len(), 1);
+    }
+    // Each counter may yet have a doubted total, and the trend a time.
+    assert!(decoder.state().len() + 4 * 17 + 8 <= STATE_BYTES_MAX, "{}", decoder.state().len());
+}

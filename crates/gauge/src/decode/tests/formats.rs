@@ -1,0 +1,144 @@
+use super::*;
+
+const BY_NAME: &str = "time.from = 'When'\nlevel.from = 'Stage'\nrain.from = 'Tips'";
+
+#[test]
+fn named_columns_are_found_wherever_each_header_has_them() {
+    let first = "Weir 7\nStage\nWhen,Stage (m),Note,Tips\n1800000000,1,x,2\n";
+    let second = "Weir 7\nTIPS;When;Stage\n3,5;1800000000;4\nWhen;Stage;Tips\n1800000000;5;6\n";
+    read_each(BY_NAME, &[first, second]).is(&["level=1 rain=2", "level=4 rain=3.5", "level=5 rain=6"], &[]);
+}
+
+#[test]
+fn a_header_that_lacks_a_name_is_reported() {
+    read(BY_NAME, "When,Stage\n1800000000,1\n").is(&["level=1"], &["no column `Tips`"]);
+    read(BY_NAME, "When,Stage,Tips,Tips\n1800000000,1,2,3\n").is(&["level=1"], &["more than one"]);
+    read(BY_NAME, "Date,Stage,Tips\n1800000000,1,2\n").is(&[], &["no column `When`", "no header"]);
+    let other = "A,B,C\n1800000000,3,4\n";
+    read_each(BY_NAME, &["When,Stage,Tips\n1800000000,1,2\n", other]).is(&["level=1 rain=2"], &["no header"]);
+    read(BY_NAME, format!("When,Stage,Tips\n1800000000,1,2\n{other}"))
+        .is(&["level=1 rain=2"], &["no header"; 2]);
+}
+
+#[test]
+fn skipped_lines_are_counted_anew_in_each_input() {
+    let declaration = "skip_lines = 3\nignore = 'END'\ncolumns = 'level'";
+    read_each(declaration, &["7\r\n\r\n[8]\r\n1\r\nEND 9\r\n", "7\n8\n9\n2\n"])
+        .is(&["level=1", "level=2"], &[]);
+}
+
+#[test]
+fn any_separator_decimal_mark_and_encoding_can_be_declared() {
+    read("separator = ' '\ncolumns = 'level,-,rain'", "  1.5 \t \"a b\"   2\n")
+        .is(&["level=1.5 rain=2"], &[]);
+    read("decimal = ','", "1,234\n1.234\n").is(&["level=1.234"], &["`decimal`"]);
+    let declare = |encoding| format!("encoding = '{encoding}'\ntime.format = 'arrival'\nlevel.from = 'Höhe'");
+    read(&declare("latin1"), b"H\xf6he\n1\n").is(&["level=1"], &[]);
+    let units = || "\u{feff}Höhe\t上\r\n1\tx\r\n".encode_utf16();
+    read(&declare("utf-16le"), Vec::from_iter(units().flat_map(u16::to_le_bytes))).is(&["level=1"], &[]);
+    read(&declare("utf-16be"), Vec::from_iter(units().flat_map(u16::to_be_bytes))).is(&["level=1"], &[]);
+}
+
+#[test]
+fn the_units_of_toa5_are_checked() {
+    let input = "\"TOA5\",\"Weir\",\"CR300\",\"1\",\"Std.10\"\n\"TIMESTAMP\",\"H\",\"P\"\n\"TS\",\"feet\",\"mm\"\n\
+                 \"\",\"Avg\",\"Tot\"\n\"2027-01-15 09:00:00\",10,2\n";
+    let declaration = "format = 'toa5'\ntime.zone = '+01:00'\nrain.from = 'P'\nlevel.from = 'H'";
+    read(declaration, input).is(&["rain=2"], &["`feet`"]);
+    read(&format!("{declaration}\nlevel.unit = 'ft'"), input.repeat(2)).is(&["level=3.048 rain=2"; 2], &[]);
+    read("columns = 'time,level,rain'\ntime.zone = '+01:00'", input).is(&["rain=2"], &["`feet`"]);
+}
+
+#[test]
+fn each_value_may_come_from_a_series_or_topic_of_its_own() {
+    let declaration = "time.format = 'arrival'\nonly.1 = 44\nlevel = { from = 3, only.2 = 'H' }\nflow = { from = 3, only.2 = ['Q', 'q'] }";
+    read(declaration, "00044,H,1\n45,H,2\n44,T,x\n44,q,4\n").is(&["level=1", "flow=4"], &[]);
+    let declaration =
+        "level = { topic = '+/depth', unit = 'cm' }\nrain = { topic = 'a/total', counter = true }";
+    let messages =
+        [("a/id", "7"), ("a/model", "Oil, v2"), ("a/depth", "50"), ("a/total", "94.4"), ("a/total", "95")];
+    receive(declaration, false, &messages).is(&["level=0.5", "rain=0.6"], &[]);
+    receive(declaration, false, &[("a/depth", "ERR")]).is(&[], &["`ERR`"]);
+}
+
+#[test]
+fn json_rows_are_taken_oldest_first_and_a_bad_one_costs_no_other() {
+    let declaration =
+        "format = 'json'\nrows = '$.data[*]'\ntime.from = 1\nrain = { from = '$[1].sum', counter = true }";
+    let input =
+        r#"{"data":[[1800000000,{"sum":7}],[null,{"sum":6}],[1799999500,{}],[1799999000,{"sum":"5"}]]}"#;
+    read(declaration, input).is(&["rain=2"], &["time is missing", "none of the gauge's values"]);
+    read(declaration, r#"{"error":503}"#).is(&[], &["no rows"]);
+    read("format = 'json'\ntime.format = 'arrival'\nlevel.from = '$..v'", r#"{"a":{"v":1},"b":{"v":2}}"#)
+        .is(&[], &["several"]);
+}
+
+#[test]
+fn a_senml_pack_gives_a_row_for_each_moment_oldest_first() {
+    let absolute = r#"[{"bn":"urn:dev:ow:10e2073a:","bt":1.7e9,"bu":"m"}, {"n":"level","v":1.25,"t":2},
+        {"n":"rain","u":"mm","v":0.2,"t":2,"note":[1]}, {"bv":0.1,"n":"level","v":0.2}]"#;
+    read("", absolute)
+        .is(&["2023-11-14T22:13:20Z level=0.300000000", "2023-11-14T22:13:22Z level=1.25 rain=0.2"], &[]);
+    read("", r#"[{"n":"weir/flow","v":1200,"t":-1.5}]"#).is(&["2027-01-15T07:59:58.5Z flow=1200"], &[]);
+    read("", r#"[{"n":"rain","u":"m","v":0.0002}]"#).is(&["rain=0.2"], &[]);
+}
+
+#[test]
+fn a_bad_senml_record_costs_no_other() {
+    let pack = r#"[{"n":"level","v":1},{"n":"rssi","v":-120},{"n":"firmware","vs":"2.1"},{"n":"rain","v":2,"t":-1e300}]"#;
+    read("", pack).is(&["level=1"], &["`rssi`", "`firmware`", "not a time"]);
+    read("format = 'senml'\nlevel.from = 'level'", pack).is(&["level=1"], &[]);
+}
+
+#[test]
+fn two_instruments_in_one_pack_are_not_signed_as_one() {
+    let pack =
+        r#"[{"bn":"tailwater/","n":"level","v":0.4},{"bn":"weir/","n":"level","v":4.2},{"n":"rain","v":1}]"#;
+    read("", pack).is(&["rain=1"], &["two instruments"; 2]);
+    read("format = 'senml'\nlevel.from = 'level'", pack).is(&[], &["two instruments"; 2]);
+    read("format = 'senml'\nlevel.from = 'weir/level'", pack).is(&["level=4.2"], &[]);
+}
+
+#[test]
+fn sdi12_values_keep_their_places_over_several_replies() {
+    let declaration = "format = 'sdi12'\naddress = 0\nlevel.from = 1\nbattery.from = 3";
+    let row = "level=1.372 battery=12";
+    read(declaration, "00023\r\n0\r\n0+1.372-8.4\r\n1+7+7+7\r\n0+12\r\n").is(&[row], &[]);
+    read(declaration, "0I!013ACME\n0C!000203\n0D0!0+1.372-8.4+12\n0M1!00013\n0D0!0+5+5+5\n").is(&[row], &[]);
+    read(declaration, "0+1.372-8.4+12\n0+1.372-8.4+12\n").is(&[row; 2], &[]);
+    // The first reply is lost, and then the last one comes twice.
+    read(declaration, "00024\n0+12+1+1\n00023\n0+1.372-8.4+12\n0+1.372-8.4+12\n")
+        .is(&[row], &["3 of its 4", "repeat"]);
+    read(declaration, "0+1.372?8.4+12+3\n0+1\n").is(&[], &["not an SDI-12 reply", "fewer values"]);
+}
+
+/// The first reply is the standard's own example.
+#[test]
+fn an_sdi12_checksum_is_checked() {
+    let input = "0+3.14OqZ\n0+3.15OqZ\n1+2\n";
+    read("format = 'sdi12'\nlevel.from = 1", input).is(&["level=3.14"], &["checksum", "`address`"]);
+}
+
+#[test]
+fn a_label_is_a_whole_word() {
+    let rain = |label: &str, line: &str| {
+        read(&format!("format = 'labelled'\nrain.from = '{label}'"), format!("{line}\n"))
+    };
+    for (label, line) in [
+        ("Acc", "EventAcc 4.10 mm, Acc  0.30 mm, AccTotal 77.20 mm"),
+        ("Rc", "0R3,Rc=0.30mm,Rd=10s"),
+        ("Rain 1h", "Rain 1h: 0.30 Temp: 8"),
+        ("R", "R0.30"),
+        ("R", "R2=7;R=0.30"),
+    ] {
+        rain(label, line).is(&["rain=0.30"], &[]);
+    }
+    for (line, reason) in [
+        ("Acc 0.01 in", "`in`"),
+        ("Acc 1,25 mm", "`decimal`"),
+        ("Acc 1 Acc 2", "twice"),
+        ("Event", "none of"),
+    ] {
+        rain("Acc", line).is(&[], &[reason]);
+    }
+}

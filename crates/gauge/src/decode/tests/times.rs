@@ -1,0 +1,100 @@
+use super::*;
+
+/// The times that rows with these cells get, and then the reasons.
+fn times(rule: &str, cells: &[&str]) -> Vec<String> {
+    let input = String::from_iter(cells.iter().map(|cell| format!("{cell},1\n")));
+    let outcome = read(&format!("columns = 'time,level'\ntime = {{ {rule} }}"), input);
+    outcome.rows.iter().map(|row| row.replace(" level=1", "")).chain(outcome.reasons).collect()
+}
+
+#[test]
+fn each_format_gives_the_same_moment() {
+    for (format, zone, text) in [
+        ("iso8601", "-05:00", "2024-02-24 19:00:00"),
+        ("iso8601", "-05:00", "2024-02-25T01:00+01:00"),
+        ("iso8601", "UTC", "2024-02-24T24:00:00"),
+        ("iso8601", "+09:00", "2024-02-24T24:00:00Z"),
+        ("%d/%m/%Y %H:%M", "Europe/Berlin", "25/2/2024 1:00"),
+        ("%d.%m.%y %H:%M", "UTC", "24.02.24 24:00"),
+        ("%m/%d/%y %I:%M:%S %p", "GMT-07:00", "02/24/24 05:00:00 PM"),
+        ("%d-%b-%Y", "UTC", "25-Feb-2024"),
+        ("%Y/%m/%d %H:%M:%S%.f", "+05:30", "2024/02/25 05:30:00.0"),
+        ("%Y%m%d%H%M", "UTC", "202402250000"),
+        ("%Y%m%d%H", "UTC", "2024022424"),
+        ("%Y %j %H%M", "UTC", "2024 55 2400"),
+        ("%Y %j %H%M", "+01:15", "2024 56 115"),
+        ("%Y %j %H%M", "UTC", "2024 56 0"),
+        ("%Y-%m-%d %H:%M %z", "UTC", "2024-02-25 02:00 +0200"),
+        ("unix_ms", "+09:00", "1708819200000"),
+        ("unix_ns", "UTC", "1708819200000000000"),
+        ("spreadsheet", "+08:00", "45347.333333"),
+    ] {
+        let rule = format!("format = '{format}', zone = '{zone}'");
+        assert_eq!(times(&rule, &[text]), ["2024-02-25T00:00:00Z"], "{text}");
+    }
+}
+
+#[test]
+fn a_time_that_cannot_be_right_is_not_signed() {
+    for (rule, text, reason) in [
+        ("", "202001010000", "reads as 8371"),
+        ("", "2701070015", "reads as 2055"),
+        ("", "46329.25", "reads as 1970"),
+        ("", "1970-01-01T00:00:12Z", "`time.range`"),
+        ("", "", "time is missing"),
+        ("zone = 'UTC'", "01/02/2024 08:00", "`time.format`"),
+        ("zone = 'UTC'", "2024-02-24T24:01:00", "not a time"),
+        ("zone = 'UTC', format = '%Y%m%d%H%M'", "20240224081", "of the form"),
+        ("zone = 'UTC', format = '%d/%m/%Y'", "24/02/24", "in range"),
+        ("zone = 'Europe/London'", "2026-03-29 01:30", "skip"),
+        ("zone = 'Europe/London'", "2026-10-25 01:30", "comes twice"),
+    ] {
+        let said = times(rule, &[text]);
+        assert!(said.len() == 1 && said[0].contains(reason), "{text}: {said:?}");
+    }
+    assert_eq!(times("range = [1975-01-01, '1975-12-31']", &["1975-12-31T23:00Z"]), ["1975-12-31T23:00:00Z"]);
+}
+
+#[test]
+fn the_order_of_rows_tells_the_two_passes_through_an_hour_apart() {
+    let zone = jiff::tz::TimeZone::get("Europe/London").unwrap();
+    let start: jiff::Timestamp = "2026-10-24T18:00:00Z".parse().unwrap();
+    for step_min in [1, 7, 15, 30, 45, 60, 120, 180] {
+        let mut moments = Vec::from_iter(
+            (0..=780).step_by(step_min).map(|min| start + jiff::SignedDuration::from_mins(min)),
+        );
+        for _ in ["oldest first", "newest first"] {
+            let local = Vec::from_iter(moments.iter().map(|&moment| zone.to_datetime(moment).to_string()));
+            let read = times("zone = 'Europe/London'", &Vec::from_iter(local.iter().map(String::as_str)));
+            assert_eq!(
+                read,
+                Vec::from_iter(moments.iter().map(ToString::to_string)),
+                "every {step_min} minutes"
+            );
+            moments.reverse();
+        }
+    }
+}
+
+#[test]
+fn hourly_rows_of_two_kinds_share_their_pass_through_the_hour() {
+    let declaration = "time = { from = 1, zone = 'Europe/London' }
+        level = { from = 3, only.2 = 'H' }
+        rain = { from = 3, only.2 = 'P' }";
+    let rows = ["24 23", "25 00", "25 01", "25 01"]
+        .map(|hour| format!("2026-10-{hour}:00,H,1\n2026-10-{hour}:00,P,1\n"));
+    let outcome = read(declaration, rows.concat());
+    assert_eq!(
+        Vec::from_iter(outcome.rows.iter().map(|row| &row[11..13])),
+        ["22", "22", "23", "23", "00", "00", "01", "01"]
+    );
+}
+
+#[test]
+fn a_gauge_whose_own_clock_is_not_set_still_takes_dated_rows() {
+    let mut decoder = Decoder::new(Declaration::default(), &[]);
+    assert_eq!(
+        decoder.decode(Record::line(b"time=1800000000,level=1\n", 12_000)).rows[0].sample.time_ms,
+        NOW_MS
+    );
+}

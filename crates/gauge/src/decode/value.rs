@@ -1,0 +1,103 @@
+//! From a cell's text to a measurement: no-value codes, the decimal mark, the unit, scale and offset, and the range.
+
+use std::borrow::Cow;
+
+use rust_decimal::Decimal;
+use tidewatch_proof::redact::quoted;
+use tidewatch_proof::{Kind, Measurement};
+
+use super::declaration::ValueRule;
+use super::unit::Unit;
+
+/// A converted value is rounded to millionths, which no instrument resolves.
+const PLACES_MAX: u32 = 6;
+
+/// Reads a decimal exactly.
+pub(super) fn number(text: &str) -> Option<Decimal> {
+    // The library would also take `1_000`.
+    text.parse::<f64>().ok()?;
+    if text.contains(['e', 'E']) { Decimal::from_scientific(text).ok() } else { text.parse().ok() }
+}
+
+/// Swaps commas and points if the decimal mark is a comma. The `1.234` of such a file is then no number, as it must
+/// not be: its point may group thousands.
+pub(super) fn with_point(text: &str, has_decimal_comma: bool) -> Cow<'_, str> {
+    if !has_decimal_comma && text.is_ascii() {
+        return text.into();
+    }
+    let plain = |letter| match letter {
+        ',' if has_decimal_comma => '.',
+        '.' if has_decimal_comma => ',',
+        '\u{2212}' => '-',
+        other => other,
+    };
+    text.chars().map(plain).collect()
+}
+
+pub(super) fn not_a_number(text: &str) -> String {
+    let has_marks = text.contains([',', '.']) && number(&text.replace([',', '.'], "")).is_some();
+    let fix = if has_marks { ": declare its `decimal` mark, and write no other" } else { "" };
+    format!("{} is not a decimal number in range{fix}", quoted(text))
+}
+
+impl ValueRule {
+    /// Refuses a unit in the input that is not the declared one, or else the kind's own.
+    pub(super) fn check_unit(&self, kind: Kind, stated: &str) -> Result<(), String> {
+        // A scale with no unit converts from whatever the input is in.
+        let Some(expected) = self.unit.or(Unit::of(kind).filter(|_| self.scale.is_none())) else {
+            return Ok(());
+        };
+        let fix = match Unit::named(stated) {
+            Some(unit) if unit == expected => return Ok(()),
+            None if self.unit.is_some() => return Ok(()),
+            Some(unit) if unit.measures(kind) => format!("`{kind}.unit = \"{}\"`", unit.name()),
+            _ => "its `unit` or a `scale`".into(),
+        };
+        Err(format!("the input has it in {}, not {}: declare {fix}", quoted(stated), expected.name()))
+    }
+
+    /// Whether a value is signed with the very digits that it came with.
+    pub(super) fn keeps_digits(&self, kind: Kind) -> bool {
+        self.unit.is_none_or(|unit| Some(unit) == Unit::of(kind))
+            && self.scale.is_none()
+            && self.offset.is_none()
+            && !self.counter
+    }
+
+    /// Scales a value, converts it to the kind's unit, and adds the offset.
+    pub(super) fn convert(&self, kind: Kind, value: Decimal) -> Result<Measurement, String> {
+        let converted = || {
+            let scaled = value.checked_mul(self.scale.map_or(Decimal::ONE, |scale| scale.0))?;
+            let own = self.unit.map_or(Some(scaled), |unit| unit.convert(scaled, kind))?;
+            let sum = own.checked_add(self.offset.map_or(Decimal::ZERO, |offset| offset.0))?;
+            Measurement::from_decimal(kind, &sum.round_dp(PLACES_MAX).normalize().to_string()).ok()
+        };
+        self.check_range(converted().ok_or_else(|| format!("{value} is too large to convert"))?)
+    }
+
+    pub(super) fn check_range(&self, measurement: Measurement) -> Result<Measurement, String> {
+        let range = self.range.map_or_else(|| measurement.kind.valid_range(), |[low, high]| low..=high);
+        if range.contains(&measurement.to_f64()) {
+            return Ok(measurement);
+        }
+        let (value, low, high) = (measurement.decimal(), range.start(), range.end());
+        Err(format!(
+            "{value} is outside {low} to {high}: declare it as `missing`, or a `range` that holds it"
+        ))
+    }
+
+    /// Refuses what loggers write for a failure, before a conversion hides it: -9999 mm would pass for a level.
+    pub(super) fn check_code(&self, raw: Measurement) -> Result<(), String> {
+        // A counter passes through every number, and so does a level in millimetres through 999.
+        let is_counted =
+            raw.value > 0 && (self.counter || raw.to_f64() < 1000.0 && !self.keeps_digits(raw.kind));
+        let is_in_own_range = self.range.is_some() && (raw.value > 0 || self.keeps_digits(raw.kind));
+        if !raw.is_failure_code() || is_counted || is_in_own_range {
+            return Ok(());
+        }
+        let value = raw.decimal();
+        Err(format!(
+            "{value} is a usual code for no value: declare it as `missing`, or a `range` that holds it"
+        ))
+    }
+}
