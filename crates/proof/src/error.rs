@@ -43,4 +43,7 @@ pub enum Error {
     /// A state does not lead to the root that a mark holds.
     #[error("the sensors' states do not match the root in the mark")]
     WrongState,
+    /// A nonce's steps do not lead to the root that a mark holds.
+    #[error("the mark does not hold this nonce, so the seal may be old")]
+    NotFresh,
 }

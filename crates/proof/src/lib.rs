@@ -16,6 +16,7 @@ mod log_time;
 mod mark;
 mod measurement;
 pub mod merkle;
+mod nonce;
 mod params;
 pub mod redact;
 mod roster;
@@ -35,6 +36,7 @@ pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret
 pub use log_time::LogTime;
 pub use mark::{Mark, TimeProof};
 pub use measurement::{Kind, Measurement};
+pub use nonce::{FreshProof, NonceStep, NonceTree};
 pub use params::{Params, epoch_of};
 pub use roster::Roster;
 pub use roster_file::{NodeRecord, RosterFile, SensorRecord};
