@@ -15,7 +15,7 @@ pub(super) fn split(line: &str, separator: u8) -> Cells<'_> {
     record
         .iter()
         .filter(|cell| !is_blank || !cell.is_empty())
-        .map(|cell| cell.trim().to_owned().into())
+        .map(|cell| cell.trim().trim_matches('"').to_owned().into())
         .collect()
 }
 
