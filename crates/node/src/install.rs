@@ -4,12 +4,11 @@
 //! by hand before they are put together.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
-    NodeId, NodeRecord, NodeSecret, Roster, RosterFile, SensorRecord, SensorSecret, redact, secret_file,
+    Authority, Holder, NodeId, NodeRecord, Roster, RosterFile, SensorRecord, redact, secret_file,
 };
 use tidewatch_store::{FolderDisk, Store};
 
@@ -20,23 +19,34 @@ use crate::{Error, Node, Result};
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PublicPart {
+    /// Nodes.
     #[serde(rename = "node", skip_serializing_if = "Vec::is_empty")]
-    nodes: Vec<NodeRecord>,
+    pub nodes: Vec<NodeRecord>,
+    /// Sensors.
     #[serde(rename = "sensor", skip_serializing_if = "Vec::is_empty")]
-    sensors: Vec<SensorRecord>,
+    pub sensors: Vec<SensorRecord>,
+    /// Holders of the authority's keys.
+    #[serde(rename = "holder", skip_serializing_if = "Vec::is_empty")]
+    pub holders: Vec<Holder>,
 }
 
 impl PublicPart {
-    /// A node's part.
-    pub fn of_node(seed: [u8; 32], udp: SocketAddr, http: String, km: f64) -> Self {
-        let keys = NodeSecret::from_seed(seed).public();
-        Self { nodes: vec![NodeRecord { keys, udp, http, km }], sensors: vec![] }
-    }
-
-    /// A sensor's part.
-    pub fn of_sensor(seed: [u8; 32], name: String, km: f64) -> Self {
-        let key = SensorSecret::from_seed(seed).public();
-        Self { nodes: vec![], sensors: vec![SensorRecord { key, name, km }] }
+    /// Reads parts and puts them together, not yet checked. Devices go downstream, whatever the order of the files.
+    pub fn read(paths: &[PathBuf]) -> Result<Self> {
+        let mut all = Self::default();
+        for path in paths {
+            let text = fs::read_to_string(path).map_err(Error::file(path))?;
+            let part: Self = redact::from_toml(&text)
+                .map_err(|error| format!("not a public part: {error}"))
+                .map_err(Error::file(path))?;
+            all.nodes.extend(part.nodes);
+            all.sensors.extend(part.sensors);
+            all.holders.extend(part.holders);
+        }
+        all.nodes.sort_by(|a, b| a.km.total_cmp(&b.km).then(a.keys.key.cmp(&b.keys.key)));
+        all.sensors.sort_by(|a, b| a.km.total_cmp(&b.km).then(a.key.0.cmp(&b.key.0)));
+        all.holders.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(all)
     }
 
     /// Its text.
@@ -55,20 +65,11 @@ pub fn seed_at(secret: &Path) -> Result<[u8; 32]> {
     secret_file::read(secret).map_err(Error::Named)
 }
 
-/// Puts public parts together, not yet checked. Ids go downstream, whatever the order of the files.
-pub fn assemble(name: &str, parts: &[PathBuf]) -> Result<RosterFile> {
-    let mut all = PublicPart::default();
-    for path in parts {
-        let text = fs::read_to_string(path).map_err(Error::file(path))?;
-        let part: PublicPart = redact::from_toml(&text)
-            .map_err(|error| format!("not a public part: {error}"))
-            .map_err(Error::file(path))?;
-        all.nodes.extend(part.nodes);
-        all.sensors.extend(part.sensors);
-    }
-    all.nodes.sort_by(|a, b| a.km.total_cmp(&b.km).then(a.keys.key.cmp(&b.keys.key)));
-    all.sensors.sort_by(|a, b| a.km.total_cmp(&b.km).then(a.key.0.cmp(&b.key.0)));
-    Ok(RosterFile::new(name, all.nodes, all.sensors))
+/// A first roster from public parts, not yet checked. Their holders, if any, become its authority.
+pub fn assemble(name: &str, parts: &[PathBuf], threshold: Option<u8>) -> Result<RosterFile> {
+    let PublicPart { nodes, sensors, holders } = PublicPart::read(parts)?;
+    let authority = (!holders.is_empty() || threshold.is_some()).then(|| Authority::new(holders, threshold));
+    Ok(RosterFile { authority, ..RosterFile::new(name, nodes, sensors) })
 }
 
 /// Writes a roster, and remembers that it is sound.

@@ -55,6 +55,11 @@ impl Layout {
         self.sensors().join(format!("{id}.key"))
     }
 
+    /// The secret of one of the authority's holders.
+    pub fn holder_secret(&self, place: usize) -> PathBuf {
+        self.folder.join(format!("holder-{place}.key"))
+    }
+
     /// Writes the roster.
     pub fn write_roster(&self, roster: &Roster) -> Result<()> {
         fs::create_dir_all(&self.folder).map_err(Error::file(&self.folder))?;
@@ -90,6 +95,9 @@ impl Layout {
         for ((secret, record), id) in valley.nodes.iter().zip(valley.roster.nodes()).zip(0..) {
             let http = record.http.trim_start_matches("http://").parse().unwrap_or(HTTP_DEFAULT);
             self.write_node(&valley.roster, NodeId(id), secret, http, None)?;
+        }
+        for (place, secret) in valley.holders.iter().enumerate() {
+            secret_file::create(&self.holder_secret(place), &secret.seed()).map_err(Error::Named)?;
         }
         valley.sensors.iter().zip(0..).try_for_each(|(secret, id)| self.write_sensor(SensorId(id), secret))
     }

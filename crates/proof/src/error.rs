@@ -46,4 +46,39 @@ pub enum Error {
     /// A nonce's steps do not lead to the root that a mark holds.
     #[error("the mark does not hold this nonce, so the seal may be old")]
     NotFresh,
+    /// The text is not a change, or cannot be applied to this roster.
+    #[error("unsound change: {0}")]
+    Change(String),
+    /// The roster names nobody who could change it.
+    #[error(
+        "this roster has no authority, so nobody can change it: see \"Adopting an authority\" in docs/operating.md"
+    )]
+    NoAuthority,
+    /// A change or an order was made for another edition of the roster.
+    #[error("it was made for roster {named}, and this is roster {present}")]
+    OtherEpoch {
+        /// The epoch that it would end.
+        named: u32,
+        /// The roster's.
+        present: u32,
+    },
+    /// Too few holders signed an order.
+    #[error("it has {signers} of the {threshold} signatures that it needs")]
+    Undersigned {
+        /// How many it names.
+        signers: usize,
+        /// How many it needs.
+        threshold: usize,
+    },
+    /// An order's signature is false, or it names another change.
+    #[error("the order was not signed by this roster's authority, or not for this change")]
+    ForgedOrder,
+    /// A seal is from an epoch that has ended, and is not of the log with which it ended.
+    #[error("the seal contradicts the end of epoch {0}, so it was forged with that epoch's keys")]
+    PastClosing(u32),
+    /// A proof does not hold under this roster, and says that it was made under a later one.
+    #[error(
+        "it names roster {0}, which is later than this one: run `tidewatch roster update`, and try again"
+    )]
+    LaterEpoch(u32),
 }

@@ -8,6 +8,7 @@
 pub mod address;
 mod bls;
 mod entry;
+mod epoch;
 mod error;
 pub mod hex_list;
 mod ids;
@@ -18,6 +19,7 @@ mod measurement;
 pub mod merkle;
 mod nonce;
 mod params;
+mod record;
 pub mod redact;
 mod roster;
 mod roster_file;
@@ -30,6 +32,10 @@ mod valley;
 
 pub use bls::VoteSignature;
 pub use entry::{Entry, Gap, Payload, Reading};
+pub use epoch::{
+    Authority, Change, ChangeText, Closing, Holder, HolderSecret, Order, Purpose, Successor, Terms, TextId,
+    Transition,
+};
 pub use error::{Error, Result};
 pub use ids::{Hash, NodeId, Round, SensorId};
 pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret};
@@ -38,8 +44,9 @@ pub use mark::{Mark, TimeProof};
 pub use measurement::{Kind, Measurement};
 pub use nonce::{FreshProof, NonceStep, NonceTree};
 pub use params::{Params, epoch_of};
+pub use record::{NodeRecord, SensorRecord, SensorRole, SensorStatus};
 pub use roster::Roster;
-pub use roster_file::{NodeRecord, RosterFile, SensorRecord};
+pub use roster_file::{Retention, RosterFile};
 pub use seal::{Head, Receipt, Seal};
 pub use signers::Signers;
 pub use state::{LogState, SensorState, StateProof, StateTree};

@@ -1,26 +1,45 @@
 //! Who is in a valley, and whether they signed something.
 
+use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::{fmt, fs};
 
 use tidewatch_ed25519::{self as ed25519, Claim};
 
+use crate::epoch::Past;
 use crate::{
-    Entry, Error, NodeId, NodePublic, NodeRecord, NodeSignature, Params, Result, RosterFile, SensorId,
-    SensorPublic, SensorRecord, Signers, VoteSignature, bls, entry,
+    Authority, Closing, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature, Order, Params,
+    Purpose, Result, RosterFile, SensorId, SensorPublic, SensorRecord, Signers, Successor, Transition,
+    VoteSignature, bls, entry,
 };
 
 /// A sound list of a valley's nodes and sensors: the one thing that a verifier must trust.
 ///
+/// It remembers the rosters before it, so it checks proofs from any epoch up to its own.
 /// Keys are decompressed when they are first used, and kept.
 #[derive(Clone)]
 pub struct Roster {
     file: RosterFile,
     params: Params,
-    voters: OnceLock<Option<bls::Voters>>,
+    hash: Hash,
+    pub(crate) past: Past,
+    pub(crate) vote_keys: Arc<VoteKeys>,
     node_keys: Vec<ed25519::Key>,
     sensor_keys: Vec<ed25519::Key>,
+}
+
+/// The vote keys of one set of nodes, which all its epochs share.
+pub(crate) struct VoteKeys {
+    bytes: Vec<[u8; 96]>,
+    decoded: OnceLock<Option<bls::Voters>>,
+}
+
+impl VoteKeys {
+    pub(crate) fn check(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
+        let voters = self.decoded.get_or_init(|| bls::Voters::decode(self.bytes.iter()));
+        voters.as_ref().is_some_and(|voters| voters.check(signers, message, signature))
+    }
 }
 
 impl Roster {
@@ -29,7 +48,7 @@ impl Roster {
         file.check_epoch()?;
         let roster = Self::with_sound_keys(file)?;
         roster.file.check_keys()?;
-        Ok(roster)
+        roster.with_its_changes()
     }
 
     /// Reads and checks a roster's TOML.
@@ -52,10 +71,43 @@ impl Roster {
             // A memo that cannot be written, or is torn, only costs the next start this check.
             let _ = fs::write(memo, roster.memo());
         }
-        Ok(roster)
+        roster.with_its_changes()
     }
 
-    /// The text of the memo for [`Roster::load_remembering`]: the network's hash, which covers every key.
+    /// The next roster, if a transition proves that it has come into force. The transition may come from anyone.
+    pub fn follow(&self, transition: &Transition) -> Result<Self> {
+        transition.closing.verify(self)?;
+        self.follow_verified(transition)
+    }
+
+    /// The same, for a caller that has checked the closing's signatures itself.
+    pub fn follow_verified(&self, transition: &Transition) -> Result<Self> {
+        let ordered = transition.closing.verify_path(self.params.epoch)?.terms;
+        if ordered.text != transition.text.id() {
+            return Err(Error::ForgedOrder);
+        }
+        let Successor { file, params, terms } = Successor::new(self, &transition.text)?;
+        if terms != ordered {
+            return Err(Error::ForgedOrder);
+        }
+        let past = Past::after(self, transition.clone(), &file);
+        let mut next = Self { hash: terms.roster, past, ..Self::assemble(file, params) };
+        if params.seated_in == self.params.seated_in {
+            next.vote_keys = self.vote_keys.clone();
+        }
+        Ok(next)
+    }
+
+    /// Checks what a memo does not cover: the authority, and the changes at the file's end.
+    fn with_its_changes(mut self) -> Result<Self> {
+        self.authority().map_or(Ok(()), Authority::check_keys).map_err(Error::Roster)?;
+        std::mem::take(&mut self.file.changes).iter().try_fold(self, |roster, transition| {
+            let epoch = roster.params.epoch;
+            roster.follow(transition).map_err(|why| Error::Roster(format!("change {epoch}: {why}")))
+        })
+    }
+
+    /// The text of the memo for [`Roster::load_remembering`]: the network's hash, which covers the first devices' keys.
     pub fn memo(&self) -> String {
         format!("{}\n", hex::encode(self.params.network))
     }
@@ -63,13 +115,20 @@ impl Roster {
     /// For keys that were checked before, or have just been made from their secrets.
     pub(crate) fn with_sound_keys(file: RosterFile) -> Result<Self> {
         let params = file.params()?;
-        Ok(Self {
+        Ok(Self::assemble(file, params))
+    }
+
+    fn assemble(file: RosterFile, params: Params) -> Self {
+        let bytes = file.nodes.iter().map(|node| node.keys.vote_key).collect();
+        Self {
             params,
-            voters: OnceLock::new(),
+            hash: params.network,
+            past: Past::default(),
+            vote_keys: Arc::new(VoteKeys { bytes, decoded: OnceLock::new() }),
             node_keys: file.nodes.iter().map(|node| ed25519::Key::new(node.keys.key)).collect(),
             sensor_keys: file.sensors.iter().map(|sensor| ed25519::Key::new(sensor.key.0)).collect(),
             file,
-        })
+        }
     }
 
     /// The same valley with each node's UDP address and HTTP URL replaced. No signature covers those.
@@ -83,12 +142,38 @@ impl Roster {
         self
     }
 
-    /// Writes the roster's TOML.
+    /// Writes the roster's TOML: its first edition, and the changes since.
     pub fn to_toml(&self) -> String {
-        self.file.to_toml()
+        let first = self.past.first.as_deref().unwrap_or(&self.file).clone();
+        RosterFile { changes: self.transitions().cloned().collect(), ..first }.to_toml()
     }
 
-    /// All that it says.
+    /// What marks and orders call it. For the first roster, that is the network's id.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Who may change it.
+    pub fn authority(&self) -> Option<&Authority> {
+        self.file.authority.as_ref()
+    }
+
+    /// What has led to it from the first roster.
+    pub fn transitions(&self) -> impl DoubleEndedIterator<Item = &Transition> {
+        self.past.epochs.iter().map(|ended| &ended.transition)
+    }
+
+    /// What ended an earlier epoch.
+    pub fn transition(&self, epoch: u32) -> Option<&Transition> {
+        self.past.epoch(epoch).map(|ended| &ended.transition)
+    }
+
+    /// The index of the log from which it is in force.
+    pub fn first_index(&self) -> u64 {
+        self.transitions().next_back().map(|it| &it.closing).map_or(0, Closing::size)
+    }
+
+    /// All that it says, with every change applied.
     pub fn file(&self) -> &RosterFile {
         &self.file
     }
@@ -135,11 +220,7 @@ impl Roster {
 
     /// Whether `signature` is the sum of exactly these signers' votes. One signer is enough here.
     pub fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
-        let decode = || bls::Voters::decode(self.nodes().iter().map(|node| &node.keys.vote_key));
-        self.voters
-            .get_or_init(decode)
-            .as_ref()
-            .is_some_and(|voters| voters.check(signers, message, signature))
+        self.vote_keys.check(signers, message, signature)
     }
 
     /// Whether this node signed the message.
@@ -149,17 +230,40 @@ impl Roster {
             .is_some_and(|claim| claim.holds())
     }
 
-    /// Whether every entry comes from a sensor of this roster and bears its signature.
+    /// Whether this epoch may log every entry: it is signed by an active sensor, or is the order to end the epoch.
     pub fn check_entries(&self, entries: &[Entry]) -> bool {
-        let claims = entries.iter().map(|entry| {
-            let message = entry::message(&self.params.network, entry.payload_bytes());
-            Claim::new(self.sensor_keys.get(entry.sensor().index())?, &message, &entry.signature())
+        let is_order = |entry| Order::of(entry).is_some_and(|it| it.verify(self, Purpose::Enact).is_ok());
+        let of_sensors = entries.iter().filter(|entry| entry.is_of_sensor());
+        // Each order costs a pairing, so copies are checked once.
+        let others = BTreeSet::from_iter(entries.iter().filter(|entry| !entry.is_of_sensor()));
+        self.check_signatures(of_sensors.map(|entry| (entry, self.sensor_key(entry.sensor()))))
+            && others.into_iter().all(is_order)
+    }
+
+    /// Whether the entries of the log from index `first` on bear their sensors' signatures, each under the key that
+    /// held at its index. Marks and orders rest on the seal.
+    pub fn check_logged(&self, first: u64, entries: &[Entry]) -> bool {
+        let of_sensors = entries.iter().zip(0..).filter(|(entry, _)| entry.is_of_sensor());
+        self.check_signatures(of_sensors.map(|(entry, offset)| {
+            let (id, present) = (entry.sensor(), self.sensor_key(entry.sensor()));
+            let ended = self.past.epoch_at(first.saturating_add(offset));
+            (entry, ended.map_or(present, |ended| self.past.sensor_key(&ended.params, id, present)))
+        }))
+    }
+
+    fn check_signatures<'a>(
+        &self,
+        entries: impl Iterator<Item = (&'a Entry, Option<&'a ed25519::Key>)>,
+    ) -> bool {
+        let claims = entries.map(|(entry, key)| {
+            Claim::new(key?, &entry::message(&self.params.network, entry.payload_bytes()), &entry.signature())
         });
         claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)
     }
 
+    /// The key of an active sensor.
     pub(crate) fn sensor_key(&self, id: SensorId) -> Option<&ed25519::Key> {
-        self.sensor_keys.get(id.index())
+        self.sensor(id)?.is_active().then(|| &self.sensor_keys[id.index()])
     }
 
     pub(crate) fn node_key(&self, id: NodeId) -> Option<&ed25519::Key> {

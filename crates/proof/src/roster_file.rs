@@ -1,15 +1,15 @@
 //! A roster as it is written down, and what makes one sound.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::num::{NonZeroU8, NonZeroU32};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::params::tagged;
-use crate::{Error, NodePublic, Params, Result, SensorPublic, address, bls, redact};
+use crate::{Authority, Error, NodeRecord, Params, Result, SensorRecord, Transition, address, redact};
 
-const NAME_BYTES_MAX: usize = 255;
+pub(crate) const NAME_BYTES_MAX: usize = 255;
 const PACE_MS_MAX: u32 = 10_000;
 
 /// The contents of a roster's TOML file, not yet checked. [`Roster::new`](crate::Roster::new) checks them.
@@ -18,55 +18,38 @@ const PACE_MS_MAX: u32 = 10_000;
 pub struct RosterFile {
     /// The valley's name.
     pub name: String,
-    /// The roster's edition, which must be 1.
+    /// The roster's edition. A file begins with the first, and its `changes` lead to later ones.
     pub epoch: u32,
+    /// The protocol that the nodes speak in this epoch.
+    #[serde(default = "first_protocol", skip_serializing_if = "is_first_protocol")]
+    pub protocol: u16,
     /// How many authors write in each round.
     pub lanes: u8,
     /// About how far apart rounds start. A slow network stretches it.
     pub pace_ms: u32,
+    /// When nodes may drop old history. Without it, they never do.
+    pub retention: Option<Retention>,
+    /// Who may change the roster. Without it, nobody can.
+    pub authority: Option<Authority>,
     /// The nodes. Each one's id is its place here.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeRecord>,
     /// The sensors. Each one's id is its place here.
     #[serde(rename = "sensor", default)]
     pub sensors: Vec<SensorRecord>,
+    /// The changes that have been made to all the above, oldest first.
+    #[serde(rename = "change", default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<Transition>,
 }
 
-/// What everyone knows of a node.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+/// When nodes may drop old history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct NodeRecord {
-    /// Its public keys.
-    #[serde(flatten)]
-    pub keys: NodePublic,
-    /// Where its peers reach it.
-    pub udp: SocketAddr,
-    /// Where clients reach it, such as `http://10.0.0.7:8700`.
-    pub http: String,
-    /// How far down the river it stands.
-    #[serde(default)]
-    pub km: f64,
-}
-
-/// What everyone knows of a sensor.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SensorRecord {
-    /// Its public key.
-    pub key: SensorPublic,
-    /// What people call it.
-    pub name: String,
-    /// How far down the river it stands.
-    #[serde(default)]
-    pub km: f64,
-}
-
-impl SensorRecord {
-    /// Checks a name, which will stand in exports and alerts.
-    pub fn check_name(name: &str) -> Result<(), &'static str> {
-        let fits = (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control);
-        fits.then_some(()).ok_or("a name has 1 to 255 bytes, and no control characters")
-    }
+pub struct Retention {
+    /// How long every node keeps an entry at least.
+    pub keep_days: NonZeroU32,
+    /// How many archives must have verified it first.
+    pub copies: NonZeroU8,
 }
 
 impl RosterFile {
@@ -78,8 +61,12 @@ impl RosterFile {
             epoch: 1,
             lanes: Params::default_lanes(nodes.len()),
             pace_ms,
+            protocol: first_protocol(),
+            retention: None,
+            authority: None,
             nodes,
             sensors,
+            changes: Vec::new(),
         }
     }
 
@@ -102,12 +89,7 @@ impl RosterFile {
         within("lanes", lanes.into(), 1, Params::LANES_MAX.into())?;
         within("milliseconds between rounds", pace_ms as usize, 1, PACE_MS_MAX as usize)?;
         self.check_distinct()?;
-        self.check_addresses().and_then(|()| self.check_names()).map_err(Error::Roster)?;
-        let mut places =
-            self.nodes.iter().map(|node| node.km).chain(self.sensors.iter().map(|sensor| sensor.km));
-        if !places.all(f64::is_finite) {
-            return Err(Error::Roster("every km must be a finite number".into()));
-        }
+        self.check_addresses().and_then(|()| self.check_records()).map_err(Error::Roster)?;
 
         let mut hasher = Sha256::new_with_prefix(tagged("tidewatch/1/network", &[]));
         hasher.update(tagged(&self.name, &[&[lanes], &pace_ms.to_le_bytes()]));
@@ -129,14 +111,13 @@ impl RosterFile {
         })
     }
 
-    /// The network's name does not cover the epoch, and nothing yet leads a valley from one epoch to the next. So
-    /// a later one would print the same name as the first, and could neither talk to its nodes nor check its seals.
+    /// A later edition has the first one's network, which only that one and the changes since can show.
     pub(crate) fn check_epoch(&self) -> Result<()> {
         match self.epoch {
             1 => Ok(()),
             epoch => Err(Error::Roster(format!(
-                "its epoch is {epoch}, and this version knows only epoch 1. A roster with other keys or settings \
-                 is a new network, which starts at epoch 1 too"
+                "its epoch is {epoch}, and must be 1. Later epochs come from signed changes, which \
+                 `tidewatch roster` adds to the end of the file"
             ))),
         }
     }
@@ -148,20 +129,11 @@ impl RosterFile {
 
     /// Makes the dear checks: a pairing for each node, and a subgroup check for each key.
     pub(crate) fn check_keys(&self) -> Result<()> {
-        let is_sound = |key: &[u8; 32]| tidewatch_ed25519::Key::new(*key).is_sound();
-        let weak = "is not an Ed25519 key of prime order";
-        for (id, NodeRecord { keys, .. }) in self.nodes.iter().enumerate() {
-            if !is_sound(&keys.key) {
-                return Err(Error::Roster(format!("the key of node {id} {weak}")));
-            }
-            if !bls::is_possessed(&keys.vote_key, &keys.possession) {
-                return Err(Error::Roster(format!("node {id} does not prove possession of its vote key")));
-            }
-        }
-        match self.sensors.iter().position(|sensor| !is_sound(&sensor.key.0)) {
-            Some(id) => Err(Error::Roster(format!("the key of sensor {id} {weak}"))),
-            None => Ok(()),
-        }
+        let check = || {
+            self.nodes.iter().enumerate().try_for_each(|(id, node)| node.check_keys(id))?;
+            self.sensors.iter().enumerate().try_for_each(|(id, sensor)| sensor.check_key(id))
+        };
+        check().map_err(Error::Roster)
     }
 
     fn check_addresses(&self) -> Result<(), String> {
@@ -181,15 +153,20 @@ impl RosterFile {
     }
 
     /// Rules choose gauges by name, and alerts and exports show it, so a name must mean one gauge.
-    fn check_names(&self) -> Result<(), String> {
+    fn check_records(&self) -> Result<(), String> {
+        let nodes = self.nodes.iter().enumerate().map(|(id, it)| ("node", id, it.name.as_ref(), it.check()));
+        let sensors =
+            self.sensors.iter().enumerate().map(|(id, it)| ("sensor", id, Some(&it.name), it.check()));
         let mut owners = HashMap::new();
-        for (id, SensorRecord { name, .. }) in self.sensors.iter().enumerate() {
-            SensorRecord::check_name(name).map_err(|why| format!("sensor {id}: {why}"))?;
-            if let Some(first) = owners.insert(name, id) {
-                return Err(format!("sensors {first} and {id} are both named {}", redact::quoted(name)));
+        for (role, id, name, soundness) in nodes.chain(sensors) {
+            soundness.map_err(|why| format!("{role} {id}: {why}"))?;
+            if let Some(name) = name
+                && let Some(first) = owners.insert((role, name), id)
+            {
+                return Err(format!("{role}s {first} and {id} are both named {}", redact::quoted(name)));
             }
         }
-        Ok(())
+        self.authority.as_ref().map_or(Ok(()), Authority::check)
     }
 
     /// One device under two ids would count twice, in a quorum or among gauges that agree.
@@ -198,8 +175,10 @@ impl RosterFile {
             [(&node.keys.key[..], ("node", id)), (&node.keys.vote_key[..], ("node", id))]
         });
         let sensors = self.sensors.iter().enumerate().map(|(id, sensor)| (&sensor.key.0[..], ("sensor", id)));
+        let holders = self.authority.iter().flat_map(|authority| authority.holders.iter().enumerate());
+        let holders = holders.map(|(place, holder)| (&holder.key[..], ("holder", place)));
         let mut owners = HashMap::new();
-        for (key, (role, id)) in nodes.chain(sensors) {
+        for (key, (role, id)) in nodes.chain(sensors).chain(holders) {
             if let Some((first_role, first_id)) = owners.insert(key, (role, id)) {
                 return Err(Error::Roster(format!(
                     "{role} {id} has the same key as {first_role} {first_id}"
@@ -208,6 +187,14 @@ impl RosterFile {
         }
         Ok(())
     }
+}
+
+fn first_protocol() -> u16 {
+    1
+}
+
+fn is_first_protocol(protocol: &u16) -> bool {
+    *protocol == first_protocol()
 }
 
 fn within(what: &str, count: usize, min: usize, max: usize) -> Result<()> {

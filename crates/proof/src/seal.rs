@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Error, Hash, Params, Result, Roster, Round, Signers, VoteSignature, hex_list, merkle};
+use crate::roster::VoteKeys;
+use crate::{
+    Entry, Error, Hash, Params, Result, Roster, Round, Signers, VoteSignature, epoch_of, hex_list, merkle,
+};
 
 /// The log as it stood after a round.
 #[derive(
@@ -56,9 +59,30 @@ pub struct Seal {
 }
 
 impl Seal {
-    /// Checks that a quorum of this roster's nodes signed the head.
+    /// Checks that a quorum of its round's nodes signed the head, and that it does not contradict their epoch's end.
+    ///
+    /// A seal from an epoch after the roster's own holds if the nodes have not changed since.
     pub fn verify(&self, roster: &Roster) -> Result<()> {
-        let params = roster.params();
+        let epoch = epoch_of(self.head.round);
+        let Some(ended) = roster.past.epoch(epoch) else {
+            return self
+                .verify_under(roster.params(), &roster.vote_keys)
+                .map_err(|why| self.explain(roster, why));
+        };
+        self.verify_under(ended.params, &ended.vote_keys)?;
+        if ended.transition.closing.rules_out(&self.head) {
+            return Err(Error::PastClosing(epoch));
+        }
+        Ok(())
+    }
+
+    /// A roster that is out of date cannot tell a forgery from a signature under a new key.
+    fn explain(&self, roster: &Roster, why: Error) -> Error {
+        let epoch = epoch_of(self.head.round);
+        if epoch > roster.params().epoch { Error::LaterEpoch(epoch) } else { why }
+    }
+
+    fn verify_under(&self, params: Params, keys: &VoteKeys) -> Result<()> {
         if !self.signers.fits(params.nodes) {
             return Err(Error::ForeignSigners);
         }
@@ -66,7 +90,7 @@ impl Seal {
         if signers < quorum {
             return Err(Error::NoQuorum { signers, quorum });
         }
-        let signed = roster.check_votes(&self.signers, &self.head.message(&params), &self.signature);
+        let signed = keys.check(&self.signers, &self.head.message(&params), &self.signature);
         signed.then_some(()).ok_or(Error::ForgedSeal)
     }
 }
@@ -91,8 +115,8 @@ impl Receipt {
     /// Checks the path, the sensor's signature and the seal. A mark or an order rests on the seal alone.
     pub fn verify(&self, roster: &Roster) -> Result<()> {
         self.verify_path()?;
-        if self.entry.is_of_sensor() && !roster.check_entries(std::slice::from_ref(&self.entry)) {
-            return Err(Error::ForgedEntry);
+        if !roster.check_logged(self.index, std::slice::from_ref(&self.entry)) {
+            return Err(self.seal.explain(roster, Error::ForgedEntry));
         }
         self.seal.verify(roster)
     }

@@ -4,8 +4,9 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use crate::{
-    Head, NodeId, NodeRecord, NodeSecret, Result, Roster, RosterFile, Seal, SensorId, SensorRecord,
-    SensorSecret, Signers, VoteSignature,
+    Authority, Change, Closing, Entry, Head, HolderSecret, Mark, NodeId, NodeRecord, NodeSecret, Order,
+    Purpose, Receipt, Result, Roster, RosterFile, Seal, SensorId, SensorRecord, SensorSecret, Signers,
+    Successor, Terms, Transition, VoteSignature, merkle,
 };
 
 const RIVER_KM: f64 = 100.0;
@@ -20,6 +21,8 @@ pub struct Valley {
     pub nodes: Vec<NodeSecret>,
     /// The sensors' secrets, by id.
     pub sensors: Vec<SensorSecret>,
+    /// The secrets of the authority's holders, if it has one.
+    pub holders: Vec<HolderSecret>,
 }
 
 impl Valley {
@@ -46,13 +49,18 @@ impl Valley {
             (0..sensors).map(|id| Self::sensor_secret(&seed, SensorId(id as u32))).collect();
         let node_records = node_secrets.iter().enumerate().map(|(id, secret)| {
             let udp = SocketAddr::from((Ipv4Addr::LOCALHOST, FIRST_PORT + id as u16));
-            NodeRecord { keys: secret.public(), udp, http: format!("http://{udp}"), km: km(id, nodes) }
+            NodeRecord {
+                name: None,
+                keys: secret.public(),
+                udp,
+                http: format!("http://{udp}"),
+                km: km(id, nodes),
+            }
         });
-        let sensor_records = sensor_secrets.iter().enumerate().map(|(id, secret)| SensorRecord {
-            key: secret.public(),
-            name: format!("gauge-{id}"),
-            km: km(id, sensors),
-        });
+        let sensor_records = sensor_secrets
+            .iter()
+            .enumerate()
+            .map(|(id, secret)| SensorRecord::new(secret.public(), format!("gauge-{id}"), km(id, sensors)));
         let mut file = RosterFile::new("valley", node_records.collect(), sensor_records.collect());
         let keys = |file: &RosterFile| -> (Vec<_>, Vec<_>) {
             (
@@ -63,7 +71,60 @@ impl Valley {
         let made = keys(&file);
         edit(&mut file);
         assert!(keys(&file) == made, "a valley's keys come from its seed");
-        Ok(Self { roster: Roster::with_sound_keys(file)?, nodes: node_secrets, sensors: sensor_secrets })
+        Ok(Self {
+            roster: Roster::with_sound_keys(file)?,
+            nodes: node_secrets,
+            sensors: sensor_secrets,
+            holders: Vec::new(),
+        })
+    }
+
+    /// The same new valley with an authority, of which `threshold` or else a majority must sign.
+    pub fn with_authority(self, seed: &[u8; 32], holders: u8, threshold: Option<u8>) -> Result<Self> {
+        let seed_of =
+            |place| blake3::derive_key("tidewatch/2/valley-holder", &[&seed[..], &[place]].concat());
+        let holders = Vec::from_iter((0..holders).map(seed_of).map(HolderSecret::from_seed));
+        let records = holders.iter().enumerate().map(|(place, it)| it.public(format!("holder-{place}")));
+        let authority = Some(Authority::new(records.collect(), threshold));
+        let roster = Roster::with_sound_keys(RosterFile { authority, ..self.roster.file().clone() })?;
+        Ok(Self { roster, holders, ..self })
+    }
+
+    /// An order that all its holders have signed.
+    ///
+    /// # Panics
+    /// If it has none.
+    pub fn order(&self, purpose: Purpose, terms: Terms) -> Order {
+        let network = self.roster.params().network;
+        let parts = self.holders.iter().map(|holder| holder.sign(&network, purpose, &terms));
+        Order::sum(terms, parts.enumerate()).expect("the valley has an authority")
+    }
+
+    /// Ends the epoch with no protocol behind it: appends an order and a closing mark to `log`, seals that, and follows.
+    pub fn enact(
+        &mut self,
+        change: &Change,
+        round: crate::Round,
+        log: &mut Vec<Entry>,
+    ) -> Result<Transition> {
+        let text = change.to_text()?;
+        let terms = Successor::new(&self.roster, &text)?.terms;
+        let order = self.order(Purpose::Enact, terms).to_entry();
+        let entry = Mark { round, is_closing: true, roster: terms.roster, ..Mark::default() }.to_entry();
+        log.extend([order.clone(), entry.clone()]);
+
+        let (leaves, size) = (Vec::from_iter(log.iter().map(Entry::leaf)), log.len() as u64);
+        let subtree = |range: std::ops::Range<u64>| {
+            Some(merkle::root(&leaves[range.start as usize..range.end as usize]))
+        };
+        let path = merkle::inclusion_path(size - 1, size, subtree).ok_or(crate::Error::NotIncluded)?;
+        let seal = self.seal(Head { round, size, root: merkle::root(&leaves) });
+        let transition = Transition {
+            text,
+            closing: Closing { order, mark: Receipt { entry, index: size - 1, path, seal } },
+        };
+        self.roster = self.roster.follow(&transition)?;
+        Ok(transition)
     }
 
     /// One node's secret, without the cost of the rest.

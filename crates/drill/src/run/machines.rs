@@ -86,7 +86,8 @@ impl Machines {
                 (node.udp, node.http) = (address, format!("http://{address}"));
             }
             edit(file);
-        })?)
+        })?
+        .with_authority(&scenario.key_seed(), 1, None)?)
     }
 
     pub(super) fn hosts(&self) -> &[SocketAddr] {

@@ -21,6 +21,9 @@ pub(crate) struct Args {
     /// How many sensors
     #[arg(long, default_value_t = 16)]
     sensors: u32,
+    /// How many keys the authority has, which may change the roster
+    #[arg(long, default_value_t = 1)]
+    holders: u8,
     /// The first node's port on loopback, for both UDP and HTTP; the others follow it
     #[arg(long, default_value_t = HTTP_DEFAULT.port(), value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
@@ -28,7 +31,7 @@ pub(crate) struct Args {
     settings: Settings,
     /// Instead, give this config's node its first journal. Only for a node that has never run: after a
     /// disk is lost, just start the node
-    #[arg(long, short, value_name = "FILE", conflicts_with_all = ["folder", "nodes", "sensors", "port", "Settings"])]
+    #[arg(long, short, value_name = "FILE", conflicts_with_all = ["folder", "nodes", "sensors", "holders", "port", "Settings"])]
     config: Option<PathBuf>,
     /// Print the result as JSON
     #[arg(long)]
@@ -66,6 +69,7 @@ impl Args {
                 node.http = format!("http://{}", node.udp);
             }
         })?;
+        let valley = valley.with_authority(&rand::random(), self.holders, self.settings.threshold)?;
         let layout = Layout::new(folder);
         layout.write_valley(&valley)?;
 

@@ -1,10 +1,11 @@
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use tidewatch_node::HTTP_DEFAULT;
 use tidewatch_node::install::{PublicPart, seed_at};
-use tidewatch_proof::{SensorRecord, address};
+use tidewatch_proof::{HolderSecret, NodeRecord, NodeSecret, SensorRecord, SensorSecret, address};
 
 use crate::output::say;
 
@@ -33,6 +34,9 @@ enum Device {
         /// Where clients will reach it [default: the same host, port 7700]
         #[arg(long, value_name = "URL", value_parser = parse_url)]
         http: Option<String>,
+        /// What people call it. No other node may have this name
+        #[arg(long, value_parser = parse_name)]
+        name: Option<String>,
     },
     /// A sensor's key
     Sensor {
@@ -40,6 +44,24 @@ enum Device {
         #[arg(long, default_value = "sensor.key", value_name = "FILE")]
         key: PathBuf,
         /// What people call it. No other sensor may have this name
+        #[arg(long, value_parser = parse_name)]
+        name: String,
+        /// Degrees north, in WGS 84
+        #[arg(long, requires = "longitude", allow_negative_numbers = true)]
+        latitude: Option<f64>,
+        /// Degrees east
+        #[arg(long, requires = "latitude", allow_negative_numbers = true)]
+        longitude: Option<f64>,
+        /// How many seconds apart its readings are expected
+        #[arg(long)]
+        period_s: Option<NonZeroU32>,
+    },
+    /// A key of the authority, which signs changes to the roster. Keep it off the network
+    Holder {
+        /// Where to keep the secret
+        #[arg(long, default_value = "holder.key", value_name = "FILE")]
+        key: PathBuf,
+        /// Who holds it
         #[arg(long, value_parser = parse_name)]
         name: String,
     },
@@ -54,14 +76,25 @@ struct Peer {
 
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
-        let part = match self.device {
-            Device::Sensor { key, name } => PublicPart::of_sensor(seed_at(&key)?, name, self.km),
-            Device::Node { key, udp, http } => {
+        let mut part = PublicPart::default();
+        match self.device {
+            Device::Holder { key, name } => {
+                part.holders.push(HolderSecret::from_seed(seed_at(&key)?).public(name))
+            }
+            Device::Sensor { key, name, latitude, longitude, period_s } => {
+                let key = SensorSecret::from_seed(seed_at(&key)?).public();
+                let record =
+                    SensorRecord { latitude, longitude, period_s, ..SensorRecord::new(key, name, self.km) };
+                record.check().map_err(anyhow::Error::msg)?;
+                part.sensors.push(record);
+            }
+            Device::Node { key, udp, http, name } => {
                 let default = || parse_url(&format!("http://{}:{}", udp.host, HTTP_DEFAULT.port()));
                 let http = http.map_or_else(default, Ok).map_err(|why| anyhow!("give --http: {why}"))?;
-                PublicPart::of_node(seed_at(&key)?, udp.address, http, self.km)
+                let keys = NodeSecret::from_seed(seed_at(&key)?).public();
+                part.nodes.push(NodeRecord { name, keys, udp: udp.address, http, km: self.km });
             }
-        };
+        }
         Ok(say(part.to_toml().trim_end())?)
     }
 }

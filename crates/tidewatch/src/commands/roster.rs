@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use serde_json::json;
 use tidewatch_node::install;
-use tidewatch_proof::{Roster, RosterFile};
+use tidewatch_proof::{Authority, Roster, RosterFile};
 
 use crate::output::say;
 
@@ -56,6 +56,9 @@ pub(super) struct Settings {
     /// About how far apart rounds start [default: 20 to 200, by the valley's size]
     #[arg(long)]
     pace_ms: Option<u32>,
+    /// How many of the authority's holders must sign a change [default: a majority]
+    #[arg(long)]
+    pub(super) threshold: Option<u8>,
 }
 
 impl Args {
@@ -79,7 +82,7 @@ impl Args {
                     "{} exists already: move it away, or give another --out",
                     out.display()
                 );
-                let mut file = install::assemble(&settings.name, &parts)?;
+                let mut file = install::assemble(&settings.name, &parts, settings.threshold)?;
                 settings.apply(&mut file);
                 let roster = Roster::new(file)?;
                 install::write_roster(&roster, &out)?;
@@ -102,16 +105,23 @@ impl Settings {
 pub(super) fn describe(roster: &Roster, path: &Path) -> String {
     let params = roster.params();
     format!(
-        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nNames: {}\nNetwork: {}",
+        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nAuthority: {}\nNames: {}\nNetwork: {}",
         path.display(),
         roster.name(),
         params.nodes,
         params.sensors,
         params.quorum(),
         params.faults(),
+        roster.authority().map_or("none, so this roster cannot be changed".into(), describe_authority),
         names_digest(roster),
         hex::encode(params.network)
     )
+}
+
+/// With a digest, since the network's identity does not cover the authority, and all nodes must have the same.
+fn describe_authority(authority: &Authority) -> String {
+    let digest = blake3::hash(&authority.to_bytes()).to_hex();
+    format!("{} of {} keys, {}", authority.threshold, authority.holders.len(), &digest[..32])
 }
 
 /// The network's identity does not cover the gauges' names, so two copies of a roster are compared by this as well.
@@ -127,6 +137,8 @@ pub(super) fn summary(roster: &Roster, path: &Path) -> serde_json::Value {
         "name": roster.name(),
         "network": hex::encode(params.network),
         "names": names_digest(roster),
+        "epoch": params.epoch,
+        "authority": roster.authority().map(describe_authority),
         "nodes": params.nodes,
         "sensors": params.sensors,
         "quorum": params.quorum(),

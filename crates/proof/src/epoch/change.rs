@@ -1,0 +1,159 @@
+//! The difference between one roster and the next.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::params::tagged;
+use crate::{
+    Authority, ChangeText, Error, Hash, NodeId, NodeRecord, Params, Result, Retention, Roster, RosterFile,
+    SensorId, SensorRecord, Terms, redact,
+};
+
+/// What a change's text says. All that it leaves out stays as it is.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    /// The epoch that it ends.
+    pub epoch: u32,
+    /// The hash of that epoch's roster.
+    #[serde(with = "hex")]
+    pub roster: Hash,
+    /// See [`RosterFile::protocol`].
+    pub protocol: Option<u16>,
+    /// See [`RosterFile::lanes`].
+    pub lanes: Option<u8>,
+    /// See [`RosterFile::pace_ms`].
+    pub pace_ms: Option<u32>,
+    /// The nodes that leave, after `nodes` has been applied. Later ones move up.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub leavers: BTreeSet<NodeId>,
+    /// See [`RosterFile::retention`].
+    pub retention: Option<Retention>,
+    /// The next authority. The first change must state it, since no hash covers the first roster's.
+    pub authority: Option<Authority>,
+    /// Whole records, each of which replaces the one with its id, or takes the next free id.
+    #[serde(rename = "node", default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// The same for sensors, which never leave.
+    #[serde(rename = "sensor", default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sensors: BTreeMap<SensorId, SensorRecord>,
+}
+
+/// The sound roster that a change would lead to. It is not in force, so it verifies nothing.
+#[derive(Debug, Clone)]
+pub struct Successor {
+    /// All that it says.
+    pub file: RosterFile,
+    /// Its size and pace.
+    pub params: Params,
+    /// What holders must sign to put it in force.
+    pub terms: Terms,
+}
+
+impl Change {
+    /// A change to this roster that changes nothing yet.
+    pub fn to(roster: &Roster) -> Self {
+        let epoch = roster.params().epoch;
+        let authority = roster.authority().filter(|_| epoch == 1).cloned();
+        Self { epoch, roster: roster.hash(), authority, ..Self::default() }
+    }
+
+    /// Reads a text, and checks nothing more.
+    pub fn from_text(text: &ChangeText) -> Result<Self> {
+        redact::from_toml(text.as_str()).map_err(Error::Change)
+    }
+
+    /// Its text, unless that is too long.
+    pub fn to_text(&self) -> Result<ChangeText> {
+        ChangeText::new(&toml::to_string(self).expect("every field has a form in TOML"))
+    }
+
+    fn apply(&self, mut file: RosterFile) -> Result<RosterFile, String> {
+        if file.epoch == 1 && self.authority.is_none() {
+            return Err("the first change must state the authority".into());
+        }
+        if let Some(id) = self.leavers.last().filter(|id| id.index() >= file.nodes.len()) {
+            return Err(format!("there is no node {id}"));
+        }
+        for (id, record) in &self.nodes {
+            put(&mut file.nodes, id.index(), record.clone(), "node")?;
+        }
+        for id in self.leavers.iter().rev() {
+            file.nodes.remove(id.index());
+        }
+        for (id, record) in &self.sensors {
+            put(&mut file.sensors, id.index(), record.clone(), "sensor")?;
+        }
+        Ok(RosterFile {
+            epoch: file.epoch + 1,
+            protocol: self.protocol.unwrap_or(file.protocol),
+            lanes: self.lanes.unwrap_or(file.lanes),
+            pace_ms: self.pace_ms.unwrap_or(file.pace_ms),
+            retention: self.retention.or(file.retention),
+            authority: self.authority.clone().or(file.authority),
+            ..file
+        })
+    }
+
+    /// Makes the dear checks, of the keys that it brings.
+    fn check_keys(&self, roster: &Roster) -> Result<(), String> {
+        self.authority.as_ref().map_or(Ok(()), Authority::check_keys)?;
+        self.nodes.iter().try_for_each(|(id, node)| node.check_keys(id.index()))?;
+        let revoked = roster.sensors().iter().filter(|sensor| !sensor.is_active()).map(|sensor| sensor.key);
+        let spent: HashSet<_> = revoked.chain(roster.past.spent_keys()).collect();
+        for (id, sensor) in &self.sensors {
+            sensor.check_key(id.index())?;
+            if sensor.is_active() && spent.contains(&sensor.key) {
+                return Err(format!(
+                    "the key for sensor {id} was revoked or replaced, so it needs a new one"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Successor {
+    /// Applies a change to a roster, and checks the result.
+    pub fn new(roster: &Roster, text: &ChangeText) -> Result<Self> {
+        let (change, old) = (Change::from_text(text)?, roster.params());
+        if change.epoch != old.epoch {
+            return Err(Error::OtherEpoch { named: change.epoch, present: old.epoch });
+        }
+        if change.roster != roster.hash() {
+            return Err(Error::Change("it was made for another valley".into()));
+        }
+        let file = change.apply(roster.file().clone()).map_err(Error::Change)?;
+        let are_nodes_same = file.nodes.iter().map(|it| it.keys).eq(roster.nodes().iter().map(|it| it.keys));
+        let seated_in = if are_nodes_same { old.seated_in } else { file.epoch };
+        let params = Params { network: old.network, seated_in, ..file.params()? };
+        change.check_keys(roster).map_err(Error::Change)?;
+
+        // Firmware can follow from these few fields and the keys that have changed, without the text.
+        let vote_keys = Vec::from_iter(file.nodes.iter().flat_map(|node| node.keys.vote_key));
+        let authority = file.authority.as_ref().map(Authority::to_bytes).unwrap_or_default();
+        let fields: [&[u8]; 8] = [
+            &params.network,
+            &params.epoch.to_le_bytes(),
+            &roster.hash(),
+            &seated_in.to_le_bytes(),
+            &Sha256::digest(vote_keys),
+            &Sha256::digest(authority),
+            &text.id().root,
+            &text.id().bytes.to_le_bytes(),
+        ];
+        let hash = Sha256::digest(tagged("tidewatch/2/roster", &fields)).into();
+        Ok(Self { file, params, terms: Terms { epoch: old.epoch, roster: hash, text: text.id() } })
+    }
+}
+
+fn put<T>(records: &mut Vec<T>, id: usize, record: T, what: &str) -> Result<(), String> {
+    match records.len() {
+        next if id > next => return Err(format!("it has a {what} {id}, and the next free id is {next}")),
+        next if id == next => records.push(record),
+        _ => records[id] = record,
+    }
+    Ok(())
+}

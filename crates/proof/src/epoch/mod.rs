@@ -1,0 +1,19 @@
+//! How a roster changes. `docs/rosters.md` gives every byte.
+//!
+//! A [`Change`] is a text. The [`Authority`] signs an [`Order`] that names it, and the log takes that order like any
+//! entry. The mark that follows ends the epoch, and its receipt is a [`Closing`]. With the text, that is a
+//! [`Transition`], which [`Roster::follow`](crate::Roster::follow) takes from anyone.
+
+mod authority;
+mod change;
+mod order;
+mod past;
+mod text;
+mod transition;
+
+pub use authority::{Authority, Holder, HolderSecret};
+pub use change::{Change, Successor};
+pub use order::{Order, Purpose, Terms};
+pub(crate) use past::Past;
+pub use text::{ChangeText, TextId};
+pub use transition::{Closing, Transition};

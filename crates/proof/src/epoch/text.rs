@@ -1,0 +1,110 @@
+//! A change's text, hashed as a tree, so that each part can be fetched from another peer and checked alone.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Error, Hash, Result, merkle};
+
+/// The text of a change, byte for byte as it was signed. Cheap to clone.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ChangeText {
+    text: Arc<str>,
+    leaves: Arc<[Hash]>,
+    id: TextId,
+}
+
+/// What an order says of a text.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct TextId {
+    /// The Merkle root of its parts.
+    pub root: Hash,
+    /// Its length.
+    pub bytes: u32,
+}
+
+impl ChangeText {
+    /// The longest text, which enrols about 14,000 gauges. A node parses it in memory.
+    pub const BYTES_MAX: usize = 2 << 20;
+    /// The length of each part but the last. With its path it fits in a datagram.
+    pub const PART_BYTES: usize = 768;
+
+    /// Hashes a text, unless it is too long. Carriage returns are dropped, since editors add them to a roster's file.
+    pub fn new(text: &str) -> Result<Self> {
+        let text = text.replace('\r', "");
+        let (bytes, most) = (text.len(), Self::BYTES_MAX);
+        if bytes > most {
+            return Err(Error::Change(format!(
+                "it has {bytes} bytes, and may have {most}: make it in parts"
+            )));
+        }
+        let leaves: Arc<[Hash]> = text.as_bytes().chunks(Self::PART_BYTES).map(merkle::leaf_hash).collect();
+        Ok(Self {
+            id: TextId { root: merkle::root(&leaves), bytes: bytes as u32 },
+            text: text.into(),
+            leaves,
+        })
+    }
+
+    /// The text.
+    pub fn as_str(&self) -> &str {
+        &self.text
+    }
+
+    /// Its root and length.
+    pub fn id(&self) -> TextId {
+        self.id
+    }
+
+    /// One part with its audit path, if there is such a part.
+    pub fn part(&self, index: usize) -> Option<(&[u8], Vec<Hash>)> {
+        let bytes = self.text.as_bytes().chunks(Self::PART_BYTES).nth(index)?;
+        let subtree =
+            |range: Range<u64>| self.leaves.get(range.start as usize..range.end as usize).map(merkle::root);
+        Some((bytes, merkle::inclusion_path(index as u64, self.leaves.len() as u64, subtree)?))
+    }
+}
+
+impl TextId {
+    /// How many parts the text has.
+    pub fn parts(&self) -> usize {
+        (self.bytes as usize).div_ceil(ChangeText::PART_BYTES)
+    }
+
+    /// Whether these bytes are that part of the text.
+    pub fn has_part(&self, index: usize, bytes: &[u8], path: &[Hash]) -> bool {
+        merkle::verify_inclusion(
+            index as u64,
+            &merkle::leaf_hash(bytes),
+            path,
+            self.parts() as u64,
+            &self.root,
+        )
+    }
+}
+
+impl serde::Serialize for ChangeText {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.text)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for ChangeText {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::new(&<String as serde::Deserialize>::deserialize(deserializer)?)
+            .map_err(serde::de::Error::custom)
+    }
+}
+
+impl BorshSerialize for ChangeText {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.as_str().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ChangeText {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::new(&String::deserialize_reader(reader)?).map_err(std::io::Error::other)
+    }
+}

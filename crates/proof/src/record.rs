@@ -1,0 +1,144 @@
+//! What a roster says of one device.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+use crate::roster_file::NAME_BYTES_MAX;
+use crate::{NodePublic, SensorPublic, bls};
+
+/// What everyone knows of a node.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeRecord {
+    /// What people call it.
+    pub name: Option<String>,
+    /// Its public keys.
+    #[serde(flatten)]
+    pub keys: NodePublic,
+    /// Where its peers reach it.
+    pub udp: SocketAddr,
+    /// Where clients reach it, such as `http://10.0.0.7:8700`.
+    pub http: String,
+    /// How far down the river it stands.
+    #[serde(default)]
+    pub km: f64,
+}
+
+/// What everyone knows of a sensor.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SensorRecord {
+    /// Its public key.
+    pub key: SensorPublic,
+    /// What people call it.
+    pub name: String,
+    /// How far down the river it stands.
+    #[serde(default)]
+    pub km: f64,
+    /// Whether it may write.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub status: SensorStatus,
+    /// What its entries mean.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub role: SensorRole,
+    /// Degrees north, in WGS 84.
+    pub latitude: Option<f64>,
+    /// Degrees east.
+    pub longitude: Option<f64>,
+    /// How far apart its readings are expected.
+    pub period_s: Option<NonZeroU32>,
+    /// How many entries an hour it is entitled to.
+    pub allowance: Option<NonZeroU32>,
+}
+
+/// Whether a sensor may write.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SensorStatus {
+    /// The log takes what its key signs.
+    #[default]
+    Active,
+    /// Its key logs nothing more. It keeps its id, and what it logged before.
+    Revoked,
+}
+
+/// What a sensor's entries mean.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SensorRole {
+    /// They are measurements of the river.
+    #[default]
+    Gauge,
+    /// They say how much of the log it has copied and verified.
+    Archive,
+}
+
+impl NodeRecord {
+    pub(crate) fn check(&self) -> Result<(), &'static str> {
+        self.name.as_deref().map_or(Ok(()), SensorRecord::check_name)?;
+        check_km(self.km)
+    }
+
+    /// Makes the dear checks: a pairing and a subgroup check.
+    pub(crate) fn check_keys(&self, id: usize) -> Result<(), String> {
+        check_ed25519(self.keys.key, "node", id)?;
+        if !bls::is_possessed(&self.keys.vote_key, &self.keys.possession) {
+            return Err(format!("node {id} does not prove possession of its vote key"));
+        }
+        Ok(())
+    }
+}
+
+impl SensorRecord {
+    /// An active gauge, of which nothing more is known.
+    pub fn new(key: SensorPublic, name: String, km: f64) -> Self {
+        let (status, role) = Default::default();
+        Self { key, name, km, status, role, latitude: None, longitude: None, period_s: None, allowance: None }
+    }
+
+    /// Whether it may write.
+    pub fn is_active(&self) -> bool {
+        self.status == SensorStatus::Active
+    }
+
+    pub(crate) fn active_key(&self) -> Option<SensorPublic> {
+        self.is_active().then_some(self.key)
+    }
+
+    /// Checks all but its key.
+    pub fn check(&self) -> Result<(), &'static str> {
+        Self::check_name(&self.name)?;
+        check_km(self.km)?;
+        match (self.latitude, self.longitude) {
+            (None, None) | (Some(-90.0..=90.0), Some(-180.0..=180.0)) => Ok(()),
+            _ => Err("a place needs both a latitude from -90 to 90 and a longitude from -180 to 180"),
+        }
+    }
+
+    pub(crate) fn check_key(&self, id: usize) -> Result<(), String> {
+        check_ed25519(self.key.0, "sensor", id)
+    }
+
+    /// Checks a name, which will stand in exports and alerts.
+    pub fn check_name(name: &str) -> Result<(), &'static str> {
+        let fits = (1..=NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control);
+        fits.then_some(()).ok_or("a name has 1 to 255 bytes, and no control characters")
+    }
+}
+
+fn check_km(km: f64) -> Result<(), &'static str> {
+    km.is_finite().then_some(()).ok_or("every km must be a finite number")
+}
+
+fn check_ed25519(key: [u8; 32], owner: &str, id: usize) -> Result<(), String> {
+    if !tidewatch_ed25519::Key::new(key).is_sound() {
+        return Err(format!("the key of {owner} {id} is not an Ed25519 key of prime order"));
+    }
+    Ok(())
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
