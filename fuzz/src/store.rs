@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Entry, NodeId, SensorId};
 use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES, Recovered};
 use tidewatch_puppet::{PARAMS, head, reading};
-use tidewatch_store::{Disk, MemoryDisk, Store};
+use tidewatch_store::{Disk, MemoryDisk, Owner, Store};
 
 use crate::{TRUTH, encode};
 
@@ -37,7 +37,7 @@ pub(crate) fn run(mut bytes: &[u8]) -> bool {
             Harm::Delete => disk.remove(name),
         };
     }
-    let Ok((store, recovered)) = Store::open(disk, &PARAMS, NodeId(0)) else { return false };
+    let Ok((store, recovered)) = Store::open(disk, Owner::numbered(&PARAMS, NodeId(0))) else { return false };
     if let Recovered::Sound(records) = recovered {
         assert!(
             records.len() <= RECORDS.len() && records == RECORDS[..records.len()],
@@ -63,7 +63,7 @@ pub(crate) fn seeds() -> Vec<Vec<u8>> {
 
 fn fill() -> Result<MemoryDisk, Box<dyn Error>> {
     let disk = MemoryDisk::new();
-    let mut store = Store::create(disk.clone(), &PARAMS, NodeId(0))?;
+    let mut store = Store::create(disk.clone(), Owner::numbered(&PARAMS, NodeId(0)))?;
     for record in RECORDS {
         store.record(9, record)?;
         store.begin_sync()?;

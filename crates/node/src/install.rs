@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
     Authority, Holder, NodeId, NodeRecord, Roster, RosterFile, SensorRecord, redact, secret_file,
 };
-use tidewatch_store::{FolderDisk, Store};
+use tidewatch_store::{FolderDisk, Owner, Store};
 
 use crate::node::memo_path;
 use crate::{Error, Node, Result};
@@ -90,5 +90,5 @@ pub fn first_boot(node: &Node) -> Result<()> {
 
 pub(crate) fn first_journal(roster: &Roster, id: NodeId, data: &Path) -> Result<()> {
     let disk = FolderDisk::open(data).map_err(Error::Named)?;
-    Store::create(disk, &roster.params(), id).map(drop).map_err(Error::file(data))
+    Store::create(disk, Owner::of(roster, id)).map(drop).map_err(Error::file(data))
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewatch_proof::merkle::{self, Frontier};
-use tidewatch_proof::{Entry, Hash, Round, Seal, SensorId};
+use tidewatch_proof::{Entry, Hash, LogState, Round, Seal, SensorId};
 use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES, Read, Recovered};
 
 /// What survives a power cut.
@@ -40,6 +40,7 @@ pub struct Disk {
 struct Entries {
     entries: Vec<Entry>,
     frontier: Frontier,
+    state: LogState,
     seal: Option<Seal>,
 }
 
@@ -136,11 +137,16 @@ impl Log for Mounted {
         self.log.seal.as_ref()
     }
 
+    fn state(&self) -> &LogState {
+        &self.log.state
+    }
+
     fn last_number(&self, sensor: SensorId) -> u64 {
         self.log.entries.iter().rfind(|entry| entry.sensor() == sensor).map_or(0, Entry::number)
     }
 
     fn append(&mut self, entries: &[Entry], leaves: &[Hash]) -> io::Result<()> {
+        self.log.state.extend(self.log.frontier.size(), entries);
         self.log.entries.extend_from_slice(entries);
         leaves.iter().for_each(|&leaf| self.log.frontier.push(leaf));
         Ok(())

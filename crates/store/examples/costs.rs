@@ -12,7 +12,7 @@ use tidewatch_proof::{
     Entry, Head, Kind, Measurement, NodeId, Params, Payload, Reading, Seal, SensorId, Signers, VoteSignature,
 };
 use tidewatch_protocol::{Journal, Log};
-use tidewatch_store::{FolderDisk, Store};
+use tidewatch_store::{FolderDisk, Owner, Store};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -37,7 +37,8 @@ fn main() -> Result {
     let millions: f64 = arguments.next().map_or(Ok(1.0), |text| text.parse())?;
     let rounds = (millions * 1e6) as u64 / ROUND_ENTRIES;
 
-    let mut store = Store::create(FolderDisk::open(Path::new(&folder))?, &PARAMS, NodeId(0))?;
+    let mut store =
+        Store::create(FolderDisk::open(Path::new(&folder))?, Owner::numbered(&PARAMS, NodeId(0)))?;
     let before = proc_figure("io", "write_bytes")?;
     (1..=rounds).try_for_each(|round| run_round(&mut store, round))?;
     store.begin_checkpoint()?;
@@ -54,7 +55,7 @@ fn main() -> Result {
 
     drop(store);
     let start = Instant::now();
-    Store::open(FolderDisk::open(Path::new(&folder))?, &PARAMS, NodeId(0))?;
+    Store::open(FolderDisk::open(Path::new(&folder))?, Owner::numbered(&PARAMS, NodeId(0)))?;
     println!("start-up: {:.1?}", start.elapsed());
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tidewatch_proof::NodeId;
+use crate::owner::Name;
 
 /// Why a folder cannot be used. Damage is not among the reasons: a damaged folder opens, and is mended.
 #[derive(Debug, thiserror::Error)]
@@ -14,12 +14,10 @@ pub enum OpenError {
     #[error("the folder holds the data of another network; check the paths of the roster and the folder")]
     OtherNetwork,
     /// The folder belongs to another node of this network.
-    #[error("the folder holds the data of node {found}, not of node {expected}; give each node its own")]
+    #[error("the folder holds the data of {found}, not of this one; give each node its own")]
     OtherNode {
         /// The node that wrote the folder.
-        found: NodeId,
-        /// The node that tried to open it.
-        expected: NodeId,
+        found: Name,
     },
     /// The folder was written by a version with other file formats.
     #[error(

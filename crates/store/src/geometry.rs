@@ -1,28 +1,32 @@
 //! The sizes that shape a store. Tests shrink them, to cross every boundary in a short run.
 
-/// `span_pieces` and `volume_pieces` fix where things lie on disk: changing them changes the format.
+/// None of this depends on the roster. A folder keeps the `rows` and `span_pieces` that it was made with, and changing
+/// `volume_pieces` changes the format.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Geometry {
-    pub(crate) sensors: usize,
     /// The size of a journal segment: a few seconds of a busy valley.
     pub(crate) segment_bytes: u64,
-    /// The pieces between two tables of the sensors' numbers.
+    /// The rows of the index's own table of the sensors' numbers.
+    pub(crate) rows: usize,
+    /// The pieces between two copies of that table.
     pub(crate) span_pieces: u64,
     /// The pieces in one pair of log files.
     pub(crate) volume_pieces: u64,
     /// The newest pieces, which are kept in memory.
     pub(crate) hot_pieces: usize,
+    /// The pieces between two snapshots: about a minute of a busy valley.
+    pub(crate) snapshot_pieces: u64,
 }
 
-impl Geometry {
-    pub(crate) fn new(sensors: usize) -> Self {
+impl Default for Geometry {
+    fn default() -> Self {
         Self {
-            sensors,
             segment_bytes: 1 << 20,
-            // A span has at least four entries a sensor, so tables cost two bytes an entry at most.
-            span_pieces: (sensors as u64).div_ceil(128).next_power_of_two().max(4),
+            rows: 64,
+            span_pieces: 32,
             volume_pieces: 1 << 15,
             hot_pieces: 32,
+            snapshot_pieces: 256,
         }
     }
 }

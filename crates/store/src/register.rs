@@ -7,24 +7,30 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Hash, NodeId};
+use tidewatch_proof::Hash;
 
 use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::error::OpenError;
 use crate::files::{File, Files};
 use crate::job::Operations;
+use crate::owner::{Name, Owner};
+use crate::upgrade::{self, FORMAT_MIN};
 
-/// The version of all the store's file formats. Since 2, the journal's head may list a segment that is only ready.
-const FORMAT: u16 = 2;
-/// The oldest version whose files mean the same in this one.
-const FORMAT_MIN: u16 = 1;
+/// The version of all the store's file formats.
+const FORMAT: u16 = 3;
 const LENGTH_BYTES: usize = 4;
 
-/// Whose folder this is.
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Owner {
-    pub(crate) network: Hash,
-    pub(crate) node: NodeId,
+/// What a register can hold.
+pub(crate) trait Value: BorshSerialize + BorshDeserialize {
+    /// Reads it as the formats before this one had it.
+    fn upgrade(old: &[u8]) -> Option<Self> {
+        borsh::from_slice(old).ok()
+    }
+
+    /// A copy of which this does not hold counts as damaged.
+    fn is_sound(&self) -> bool {
+        true
+    }
 }
 
 #[derive(Debug)]
@@ -40,7 +46,8 @@ pub(crate) struct Register {
 /// One intact copy.
 #[derive(Debug)]
 pub(crate) struct Stored<T> {
-    owner: Owner,
+    format: u16,
+    owner: Name,
     pub(crate) value: T,
     version: u64,
 }
@@ -52,7 +59,7 @@ impl Register {
     }
 
     /// The newest intact copy, without changing anything on the disk.
-    pub(crate) fn peek<T: BorshDeserialize>(
+    pub(crate) fn peek<T: Value>(
         files: &Files,
         name: &str,
         network: &Hash,
@@ -67,10 +74,11 @@ impl Register {
         unread.filter(|_| newest.is_none()).map_or(Ok(newest), |error| Err(error.into()))
     }
 
-    /// Gives the newest intact value, and leaves it durable in both copies. The caller syncs the folder.
+    /// Gives the newest intact value, and leaves it durable in both copies, in the present format.
+    /// The caller syncs the folder.
     ///
     /// A copy that cannot be read may be sound. So it is given up only for an intact one of at least `version_min`.
-    pub(crate) fn open<T: BorshDeserialize + BorshSerialize>(
+    pub(crate) fn open<T: Value>(
         files: &Files,
         name: &'static str,
         owner: Owner,
@@ -83,26 +91,26 @@ impl Register {
                 file.settle()?;
             }
             match read_copy_or_note::<T>(&file, name, &owner.network, &mut unread)? {
-                Some(copy) if copy.owner.node != owner.node => {
-                    Err(OpenError::OtherNode { found: copy.owner.node, expected: owner.node })
-                }
+                Some(copy) if !copy.owner.is_of(&owner) => Err(OpenError::OtherNode { found: copy.owner }),
                 copy => Ok((copy.as_ref().map_or(0, |copy| copy.version), file, copy)),
             }
         };
         let [a, b] = copy_names(name);
         let mut copies = [open(&a)?, open(&b)?];
         copies.sort_by_key(|(version, ..)| *version);
-        let [(older_version, older, _), (version, newer, copy)] = copies;
+        let [(_, older, older_copy), (version, newer, copy)] = copies;
         if let Some(error) = unread.filter(|_| version < version_min.max(1)) {
             return Err(error.into());
         }
         let register = Self { name, owner, copies: [older, newer], version };
-        let value = copy.map(|copy| copy.value);
-        if let Some(value) = value.as_ref().filter(|_| older_version < version) {
-            register.copies[0].write(0, &register.encode(value)?)?;
-            register.copies[0].sync()?;
+        let Some(newest) = copy else { return Ok((register, None)) };
+        for (file, copy) in register.copies.iter().zip([older_copy.as_ref(), Some(&newest)]) {
+            if copy.is_none_or(|copy| copy.version < version || copy.format < FORMAT) {
+                file.write(0, &register.encode(&newest.value)?)?;
+                file.sync()?;
+            }
         }
-        Ok((register, value))
+        Ok((register, Some(newest.value)))
     }
 
     pub(crate) fn version(&self) -> u64 {
@@ -126,7 +134,8 @@ impl Register {
     }
 
     fn encode(&self, value: &impl BorshSerialize) -> io::Result<Vec<u8>> {
-        let body = borsh::to_vec(&(FORMAT, self.owner, self.version, value))?;
+        let Owner { network, key, first_place } = self.owner;
+        let body = borsh::to_vec(&(FORMAT, network, Some(key), first_place, self.version, value))?;
         let mut bytes = (body.len() as u32).to_le_bytes().to_vec();
         Salt::new(self.name.as_bytes()).wrap(&body, &mut bytes);
         Ok(bytes)
@@ -138,7 +147,7 @@ fn copy_names(name: &str) -> [String; 2] {
 }
 
 /// A copy that cannot be read at the second try counts as none, and its error is left in `unread`.
-fn read_copy_or_note<T: BorshDeserialize>(
+fn read_copy_or_note<T: Value>(
     file: &File,
     name: &str,
     network: &Hash,
@@ -153,11 +162,7 @@ fn read_copy_or_note<T: BorshDeserialize>(
     }
 }
 
-fn read_copy<T: BorshDeserialize>(
-    file: &File,
-    name: &str,
-    network: &Hash,
-) -> Result<Option<Stored<T>>, OpenError> {
+fn read_copy<T: Value>(file: &File, name: &str, network: &Hash) -> Result<Option<Stored<T>>, OpenError> {
     let size = file.size()?;
     let length = file.read_or_fail(0, LENGTH_BYTES)?.and_then(|bytes| borsh::from_slice::<u32>(&bytes).ok());
     let Some(length) = length.filter(|&length| u64::from(length) <= size) else { return Ok(None) };
@@ -170,11 +175,14 @@ fn read_copy<T: BorshDeserialize>(
     if !(FORMAT_MIN..=FORMAT).contains(&format) {
         return Err(OpenError::OtherFormat { found: format });
     }
-    let (owner, version) = <(Owner, u64)>::deserialize(&mut body)?;
-    if owner.network != *network {
+    if Hash::deserialize(&mut body)? != *network {
         return Err(OpenError::OtherNetwork);
     }
-    Ok(borsh::from_slice(body).ok().map(|value| Stored { owner, value, version }))
+    let is_old = format < FORMAT;
+    let owner = if is_old { upgrade::name(&mut body)? } else { Name::deserialize(&mut body)? };
+    let version = u64::deserialize(&mut body)?;
+    let value = if is_old { T::upgrade(body) } else { borsh::from_slice(body).ok() };
+    Ok(value.filter(T::is_sound).map(|value| Stored { format, owner, value, version }))
 }
 
 #[cfg(test)]
@@ -182,19 +190,21 @@ mod tests {
     use super::*;
     use crate::MemoryDisk;
 
+    impl Value for u8 {}
+
     /// A program that guessed at a newer journal could miss votes in it, and cast them again.
     #[test]
     fn an_older_format_is_read_and_a_newer_one_is_refused() {
-        let owner = Owner { network: [7; 32], node: NodeId(3) };
+        let network = [7u8; 32];
         let read = |format: u16| {
             let file = Files::new(MemoryDisk::new()).create("value.a").unwrap();
-            let body = borsh::to_vec(&(format, owner, 1u64, 42u8)).unwrap();
+            let body = borsh::to_vec(&(format, network, 3u16, 1u64, 42u8)).unwrap();
             let mut bytes = (body.len() as u32).to_le_bytes().to_vec();
             Salt::new(b"value").wrap(&body, &mut bytes);
             file.write(0, &bytes).unwrap();
-            read_copy::<u8>(&file, "value", &owner.network).map(|copy| copy.unwrap().value)
+            read_copy::<u8>(&file, "value", &network).map(|copy| copy.unwrap().value)
         };
         assert_eq!(read(1).unwrap(), 42);
-        assert!(matches!(read(3), Err(OpenError::OtherFormat { found: 3 })));
+        assert!(matches!(read(4), Err(OpenError::OtherFormat { found: 4 })));
     }
 }

@@ -8,7 +8,7 @@ use std::process::Command;
 use tempfile::TempDir;
 use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Seal, SensorId, Valley};
 use tidewatch_protocol::Log;
-use tidewatch_store::{FolderDisk, Store};
+use tidewatch_store::{FolderDisk, Owner, Store};
 
 const SENSORS: u64 = 5;
 
@@ -46,7 +46,7 @@ impl Bench {
     /// Stores `entries`, under a seal that was made for `sealed` and then given to `doctor`.
     fn folder_with(&self, name: &str, entries: &[Entry], sealed: &[Entry], doctor: impl Fn(&mut Seal)) {
         let disk = FolderDisk::open(&self.root.path().join(name)).unwrap();
-        let mut store = Store::create(disk, &self.valley.roster.params(), NodeId(0)).unwrap();
+        let mut store = Store::create(disk, Owner::of(&self.valley.roster, NodeId(0))).unwrap();
         let (under, beyond) = entries.split_at(sealed.len());
         store.append(under, &leaves(sealed)).unwrap();
         let mut seal =

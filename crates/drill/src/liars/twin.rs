@@ -13,7 +13,7 @@ use tidewatch_protocol::vote::{Aggregate, Statement};
 use tidewatch_protocol::{
     Engine, Input, Machine, Phase, Recovered, Refusal, Rejected, Setup, Status, Time, View, Wire,
 };
-use tidewatch_store::{MemoryDisk, Store};
+use tidewatch_store::{MemoryDisk, Owner, Store};
 
 use super::band::Side;
 use super::lockstep::Lockstep;
@@ -45,7 +45,8 @@ impl Twin {
         self.lockstep = self.band.has_sway(&self.setup.params).then_some(lockstep);
         let entropy = blake3::derive_key("tidewatch twin", &self.setup.entropy);
         let setup = Setup { entropy, trust_lost_journal: true, ..self.setup.clone() };
-        let store = Store::create(MemoryDisk::new(), &setup.params, setup.me).map_err(io::Error::other)?;
+        let store = Store::create(MemoryDisk::new(), Owner::numbered(&setup.params, setup.me))
+            .map_err(io::Error::other)?;
         self.copies.push(Box::new(Machine::start(
             setup,
             Box::new(store),

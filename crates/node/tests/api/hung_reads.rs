@@ -11,7 +11,7 @@ use tidewatch_client::api::{LINES, Outcome, Problem, Reason, SensorLast, Submitt
 use tidewatch_node::{Condition, Limits};
 use tidewatch_proof::{Entry, Gap, Head, NodeId, Payload, SensorId, Valley};
 use tidewatch_protocol::Log;
-use tidewatch_store::{Disk, DiskFile, Job, MemoryDisk, Store};
+use tidewatch_store::{Disk, DiskFile, Job, MemoryDisk, Owner, Store};
 
 use crate::rig::{PATIENCE, Rig, decode, lines, submission, until};
 
@@ -141,12 +141,12 @@ fn restarted_as(limits: Limits, size: u64, equip: fn(Store) -> Store) -> (Rig, S
     let switch = Switch::default();
     let rig = Rig::with_store(limits, |valley, disk| {
         let params = valley.roster.params();
-        let mut store = Store::create(disk.clone(), &params, NodeId(0)).unwrap();
+        let mut store = Store::create(disk.clone(), Owner::numbered(&params, NodeId(0))).unwrap();
         let entries = Vec::from_iter((1..=size).map(|number| old_entry(valley, number)));
         store.append(&entries, &Vec::from_iter(entries.iter().map(Entry::leaf))).unwrap();
         let head = Head { round: 1, size, root: store.frontier().root() };
         store.publish(valley.seal(head)).and_then(|()| store.begin_checkpoint()).unwrap();
-        equip(Store::open(Hanging(disk, switch.0.clone()), &params, NodeId(0)).unwrap().0)
+        equip(Store::open(Hanging(disk, switch.0.clone()), Owner::numbered(&params, NodeId(0))).unwrap().0)
     });
     (rig, switch)
 }

@@ -11,7 +11,7 @@ use tidewatch_client::api::{Submission, Submitted, path};
 use tidewatch_node::{Config, Limits, Node, NodeStatus, Parts, Stop, free_addresses};
 use tidewatch_proof::{Entry, Head, Kind, Measurement, NodeId, Payload, Reading, Round, SensorId, Valley};
 use tidewatch_protocol::{Engine, Input, Log, Phase, Refusal, Rejected, Status, Time, View, Wire};
-use tidewatch_store::{MemoryDisk, Store};
+use tidewatch_store::{MemoryDisk, Owner, Store};
 use ureq::http::Response;
 
 /// Only a broken test waits this long.
@@ -64,7 +64,7 @@ impl Rig {
 
     pub(crate) fn with(limits: Limits) -> Self {
         Self::with_store(limits, |valley, disk| {
-            Store::create(disk, &valley.roster.params(), NodeId(0)).unwrap()
+            Store::create(disk, Owner::of(&valley.roster, NodeId(0))).unwrap()
         })
     }
 

@@ -9,8 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use tidewatch_proof::merkle::node_hash;
 use tidewatch_proof::{Entry, Hash, SensorId};
 
-use super::layout::{Node, ROW_SENSORS, row_of};
+use super::layout::Node;
 use super::piece::{Piece, Summary};
+use super::tables::{ROW_SENSORS, Table};
 use super::volumes::{Frame, Part, ReadAhead, Volumes};
 
 /// The cells that one read may rebuild. With a whole index gone it gives up rather than stall its
@@ -30,11 +31,6 @@ pub(super) struct Index<'a> {
 impl<'a> Index<'a> {
     pub(super) fn new(volumes: &'a Volumes) -> Self {
         Self { volumes, ahead: ReadAhead::default(), rebuilds_left: REBUILT_CELLS_MAX }
-    }
-
-    /// For start-up, when nothing can go on until the answer is known.
-    pub(super) fn patient(volumes: &'a Volumes) -> Self {
-        Self { rebuilds_left: u64::MAX, ..Self::new(volumes) }
     }
 
     /// Takes the summaries and nodes of some pieces of one span in a single read, and forgets what was read before.
@@ -101,29 +97,28 @@ impl<'a> Index<'a> {
     }
 
     /// A sensor's last number as of the end of a span.
-    pub(super) fn number(&mut self, span: u64, sensor: SensorId) -> Option<u64> {
-        let (row, place) = row_of(sensor);
-        match self.volumes.read_cell::<Row>(&self.ahead, self.volumes.geometry.row_cell(span, row)) {
+    pub(super) fn number(&mut self, table: &Table, span: u64, sensor: SensorId) -> Option<u64> {
+        let (row, place) = table.place(sensor);
+        match self.volumes.read_cell::<Row>(&self.ahead, self.volumes.geometry.row_cell(table, span, row)) {
             Some(row) => Some(row[place]),
-            None => self.numbers(self.volumes.geometry.span(span).end)?.get(sensor.index()).copied(),
+            None => Some(self.numbers(table, span)?[row * ROW_SENSORS + place]),
         }
     }
 
-    /// Every sensor's last number in the first `pieces` pieces: the last intact table, brought forward.
-    pub(super) fn numbers(&mut self, pieces: u64) -> Option<Vec<u64>> {
-        let geometry = self.volumes.geometry;
-        let mut spans = (0..pieces / geometry.span_pieces).rev();
-        let known = spans.find_map(|span| Some((geometry.span(span).end, self.stored_table(span)?)));
-        let (next, mut numbers) = known.unwrap_or_else(|| (0, vec![0; geometry.sensors]));
-        for piece in next..pieces {
-            for entry in self.entries(piece)? {
-                *numbers.get_mut(entry.sensor().index())? = entry.number();
-            }
-            if let Some(span) = geometry.span_ending_at(piece) {
-                self.rebuilt(geometry.span_pieces, self.volumes.write_table(span, &numbers));
-                if piece + 1 < pieces && self.rebuilds_left == 0 {
-                    return None;
+    /// A table as of the end of a span: its last intact copy, brought forward.
+    fn numbers(&mut self, table: &Table, last: u64) -> Option<Vec<u64>> {
+        let (mut spans, sensors) = ((table.first_span()..=last).rev(), table.sensors());
+        let known = spans.find_map(|span| Some((span + 1, self.stored_table(table, span)?)));
+        let (next, mut numbers) = known.unwrap_or_else(|| (table.first_span(), vec![0; sensors.len()]));
+        for span in next..=last {
+            for piece in table.span(span) {
+                for entry in self.entries(piece)?.iter().filter(|it| sensors.contains(&it.sensor().index())) {
+                    numbers[entry.sensor().index() - sensors.start] = entry.number();
                 }
+            }
+            self.rebuilt(table.span_pieces, self.volumes.write_table(table, span, &numbers));
+            if span < last && self.rebuilds_left == 0 {
+                return None;
             }
         }
         Some(numbers)
@@ -136,8 +131,8 @@ impl<'a> Index<'a> {
         for node in Node::completed_by(piece) {
             self.node(node)?;
         }
-        if self.volumes.geometry.span_ending_at(piece).is_some() {
-            self.numbers(piece + 1)?;
+        for (table, span) in self.volumes.tables.ending_at(piece) {
+            self.numbers(&table, span)?;
         }
         Some(())
     }
@@ -146,13 +141,10 @@ impl<'a> Index<'a> {
         self.volumes.read_cell(&self.ahead, self.volumes.geometry.summary_cell(piece))
     }
 
-    fn stored_table(&self, span: u64) -> Option<Vec<u64>> {
-        let geometry = self.volumes.geometry;
-        let rows =
-            (0..geometry.rows()).map(|row| self.volumes.read_cell(&self.ahead, geometry.row_cell(span, row)));
-        let mut numbers = rows.collect::<Option<Vec<Row>>>()?.into_flattened();
-        numbers.truncate(geometry.sensors);
-        Some(numbers)
+    fn stored_table(&self, table: &Table, span: u64) -> Option<Vec<u64>> {
+        let cells = (0..table.rows).map(|row| self.volumes.geometry.row_cell(table, span, row));
+        let rows = cells.map(|cell| self.volumes.read_cell(&self.ahead, cell));
+        Some(rows.collect::<Option<Vec<Row>>>()?.into_flattened())
     }
 
     fn rebuild_summary(&mut self, piece: u64, start: u64) -> Option<Summary> {

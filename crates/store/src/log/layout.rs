@@ -1,22 +1,22 @@
 //! Where each thing lies in the log's files.
 //!
 //! The index is only appended to. After piece `p` it gains the piece's summary, the tree nodes that
-//! the piece completes, and at the end of a span a table of every sensor's last number. All of these
+//! the piece completes, and at the end of a span the first table of the sensors' numbers. All of these
 //! cells have fixed sizes, so the place of each is a formula.
 
 use std::ops::Range;
 
-use tidewatch_proof::{Hash, SensorId};
+use tidewatch_proof::Hash;
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::piece::Summary;
+use super::tables::{ROW_SENSORS, Table};
+use super::volumes::Part;
 use crate::checksum::CHECKSUM_BYTES;
 use crate::geometry::Geometry;
 
 /// The height in the Merkle tree of a piece's root.
 pub(super) const PIECE_HEIGHT: u32 = PIECE_ENTRIES.ilog2();
-/// A table is cut into rows of this many sensors, so that a search reads and checks little.
-pub(super) const ROW_SENSORS: usize = 64;
 
 const SUMMARY_CELL_BYTES: u64 = (Summary::BYTES + CHECKSUM_BYTES) as u64;
 const NODE_CELL_BYTES: u64 = (size_of::<Hash>() + CHECKSUM_BYTES) as u64;
@@ -29,9 +29,10 @@ pub(super) struct Node {
     pub(super) position: u64,
 }
 
-/// A checksummed run of bytes in the index.
+/// A checksummed run of bytes in the index, or in a further table.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Cell {
+    pub(super) part: Part,
     pub(super) volume: u64,
     pub(super) offset: u64,
     pub(super) bytes: u64,
@@ -62,19 +63,6 @@ impl Geometry {
         piece.is_multiple_of(self.volume_pieces)
     }
 
-    pub(super) fn span(&self, span: u64) -> Range<u64> {
-        span * self.span_pieces..(span + 1) * self.span_pieces
-    }
-
-    /// The span whose last piece this is, if any.
-    pub(super) fn span_ending_at(&self, piece: u64) -> Option<u64> {
-        (piece + 1).is_multiple_of(self.span_pieces).then_some(piece / self.span_pieces)
-    }
-
-    pub(super) fn rows(&self) -> usize {
-        self.sensors.div_ceil(ROW_SENSORS)
-    }
-
     pub(super) fn summary_cell(&self, piece: u64) -> Cell {
         self.cell(piece, 0, SUMMARY_CELL_BYTES)
     }
@@ -85,18 +73,25 @@ impl Geometry {
         self.cell(piece, SUMMARY_CELL_BYTES + u64::from(node.level - 1) * NODE_CELL_BYTES, NODE_CELL_BYTES)
     }
 
-    pub(super) fn row_cell(&self, span: u64, row: usize) -> Cell {
-        let piece = self.span(span).end - 1;
-        let table = SUMMARY_CELL_BYTES + u64::from(piece.trailing_ones()) * NODE_CELL_BYTES;
-        self.cell(piece, table + row as u64 * ROW_CELL_BYTES, ROW_CELL_BYTES)
+    pub(super) fn row_cell(&self, table: &Table, span: u64, row: usize) -> Cell {
+        let (piece, row) = (table.span(span).end - 1, row as u64);
+        if table.number == 0 {
+            let tree = SUMMARY_CELL_BYTES + u64::from(piece.trailing_ones()) * NODE_CELL_BYTES;
+            return self.cell(piece, tree + row * ROW_CELL_BYTES, ROW_CELL_BYTES);
+        }
+        let volume = self.volume_of(piece);
+        let earlier = span - table.first_span().max(volume * self.volume_pieces / table.span_pieces);
+        let offset = (earlier * table.rows as u64 + row) * ROW_CELL_BYTES;
+        Cell { part: Part::Table(table.number), volume, offset, bytes: ROW_CELL_BYTES }
     }
 
-    /// All the cells that `piece` adds to the index, in order.
-    pub(super) fn cells(&self, piece: u64) -> impl Iterator<Item = Cell> {
+    /// All the cells that `piece` adds, given the tables of which it ends a span.
+    pub(super) fn cells(&self, piece: u64, tables: Vec<(Table, u64)>) -> impl Iterator<Item = Cell> {
         let nodes = Node::completed_by(piece).map(|node| self.node_cell(node));
-        let table = move |span| (0..self.rows()).map(move |row| self.row_cell(span, row));
-        let rows = self.span_ending_at(piece).into_iter().flat_map(table);
-        std::iter::once(self.summary_cell(piece)).chain(nodes).chain(rows)
+        let rows = move |(table, span): (Table, u64)| {
+            (0..table.rows).map(move |row| self.row_cell(&table, span, row))
+        };
+        std::iter::once(self.summary_cell(piece)).chain(nodes).chain(tables.into_iter().flat_map(rows))
     }
 
     /// The volume and the bytes of its index that hold the summaries and nodes of some pieces of one span.
@@ -109,20 +104,15 @@ impl Geometry {
     fn cell(&self, piece: u64, skip: u64, bytes: u64) -> Cell {
         let volume = self.volume_of(piece);
         let offset = self.index_bytes(piece) - self.index_bytes(volume * self.volume_pieces) + skip;
-        Cell { volume, offset, bytes }
+        Cell { part: Part::Index, volume, offset, bytes }
     }
 
     /// The size of the index of the first `pieces` pieces, over all volumes.
     fn index_bytes(&self, pieces: u64) -> u64 {
         let nodes = pieces - u64::from(pieces.count_ones());
-        let rows = pieces / self.span_pieces * self.rows() as u64;
+        let rows = pieces / self.span_pieces * self.rows as u64;
         pieces * SUMMARY_CELL_BYTES + nodes * NODE_CELL_BYTES + rows * ROW_CELL_BYTES
     }
-}
-
-/// The row of a table that holds a sensor, and its place in that row.
-pub(super) fn row_of(sensor: SensorId) -> (usize, usize) {
-    (sensor.index() / ROW_SENSORS, sensor.index() % ROW_SENSORS)
 }
 
 /// The indices of a piece's entries.

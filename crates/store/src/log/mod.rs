@@ -1,7 +1,7 @@
 //! The sealed log: whole pieces of entries on disk, an index derived from them, and the newest in memory.
 //!
-//! Every byte of the log's files is a function of the entries before it, and is the same on every
-//! node. So nothing is ever undone: what a crash left past the checkpoint is written again with the
+//! Every byte of the log's files is a function of the entries before it, and of the folder's
+//! geometry. So nothing is ever undone: what a crash left past the checkpoint is written again with the
 //! same bytes, a damaged cell of the index is computed again, and a damaged piece is fetched from
 //! peers and put back where it was.
 
@@ -10,11 +10,12 @@ mod index;
 mod inspection;
 mod layout;
 mod lookup;
+mod marks;
 mod mend;
 mod piece;
 mod reader;
-mod salvage;
 mod scan;
+mod tables;
 mod unwritten;
 mod view;
 mod volumes;
@@ -22,7 +23,7 @@ mod writer;
 
 use parking_lot::Mutex;
 
-pub(crate) use checkpoint::CHECKPOINT;
+pub(crate) use checkpoint::{CHECKPOINT, Checkpoint, StoredSeal, StoredSensor, StoredState};
 pub use inspection::Inspection;
 pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader, Selection};
 pub use scan::{Found, Wanted};

@@ -12,6 +12,7 @@ use tidewatch_proof::Hash;
 
 use super::layout::Node;
 use super::piece::Piece;
+use super::tables::Table;
 use super::volumes::Volumes;
 
 #[derive(Debug, Default)]
@@ -30,8 +31,8 @@ pub(super) struct Full {
     pub(super) piece: Arc<Piece>,
     /// The tree's nodes that it completes, lowest first.
     pub(super) nodes: Vec<Hash>,
-    /// The span that it ends, if any, and the sensors' numbers then.
-    pub(super) table: Option<(u64, Vec<u64>)>,
+    /// Each table of which it ends a span, with that span and its sensors' numbers then.
+    pub(super) tables: Vec<(Table, u64, Vec<u64>)>,
 }
 
 impl Unwritten {
@@ -59,9 +60,19 @@ impl Unwritten {
 impl Full {
     fn write(&self, volumes: &Volumes) -> io::Result<()> {
         volumes.write_piece(self.number, self.frame_start, &self.piece)?;
+        self.write_nodes_and_tables(volumes)
+    }
+
+    /// Writes all but the entries, which were read from the files.
+    pub(super) fn write_index(&self, volumes: &Volumes) -> io::Result<()> {
+        volumes.write_summary(self.number, self.frame_start, &self.piece)?;
+        self.write_nodes_and_tables(volumes)
+    }
+
+    fn write_nodes_and_tables(&self, volumes: &Volumes) -> io::Result<()> {
         if let Some(lowest) = Node::completed_by(self.number).next() {
             volumes.write_cells(volumes.geometry.node_cell(lowest), &self.nodes)?;
         }
-        self.table.as_ref().map_or(Ok(()), |(span, numbers)| volumes.write_table(*span, numbers))
+        self.tables.iter().try_for_each(|(table, span, numbers)| volumes.write_table(table, *span, numbers))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Hash, Seal, SensorId};
+use tidewatch_proof::{Entry, Hash, LogState, Seal, SensorId};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::layout::{Node, PIECE_HEIGHT, entries_of};
@@ -14,6 +14,10 @@ use super::piece::Piece;
 #[derive(Debug)]
 pub(super) struct View {
     pub(super) seal: Option<Seal>,
+    /// The state under `seal`.
+    pub(super) state: LogState,
+    /// The index of the log's first mark, which may not be sealed yet.
+    pub(super) first_mark: Option<u64>,
     /// Each sensor's place under `seal`.
     pub(super) sensors: Vec<Latest>,
     /// The number of full pieces. The tail is the next.
@@ -35,10 +39,15 @@ pub(super) struct Latest {
 }
 
 impl View {
-    pub(super) fn new(stored: u64, tail: Piece, hot_pieces_max: usize) -> Self {
-        let (hot, nodes) = Default::default();
+    pub(super) fn new(frontier: &Frontier, tail: Piece, hot_pieces_max: usize) -> Self {
+        let (seal, state, first_mark, sensors, hot) = Default::default();
+        let stored = frontier.size() / PIECE_ENTRIES;
+        // With the frontier's peaks in memory, a new entry's receipt needs nothing from the volumes.
+        let levels = (0..u64::BITS).rev().filter(|level| stored >> level & 1 == 1);
+        let peaks = levels.map(|level| Node { level, position: (stored >> level) - 1 });
+        let nodes = peaks.zip(frontier.peaks().iter().copied()).collect();
         let tail = Arc::new(tail);
-        Self { seal: None, sensors: Vec::new(), stored, written: stored, hot, hot_pieces_max, tail, nodes }
+        Self { seal, state, first_mark, sensors, stored, written: stored, hot, hot_pieces_max, tail, nodes }
     }
 
     pub(super) fn sealed_size(&self) -> u64 {
@@ -55,6 +64,9 @@ impl View {
 
     /// Adds an entry to the tail and to `frontier`, and keeps the hashes that the frontier works out.
     pub(super) fn push(&mut self, entry: &Entry, leaf: Hash, frontier: &mut Frontier) {
+        if entry.is_mark() {
+            self.first_mark.get_or_insert(frontier.size());
+        }
         let tail = Arc::make_mut(&mut self.tail);
         tail.push(entry.clone(), leaf);
         frontier.push_with(leaf, |height, hash| {
@@ -68,7 +80,8 @@ impl View {
     }
 
     /// Shows readers all that has been pushed. `numbers` are the sensors' last.
-    pub(super) fn publish(&mut self, seal: Seal, numbers: &[u64]) {
+    pub(super) fn publish(&mut self, seal: Seal, state: LogState, numbers: &[u64]) {
+        self.sensors.resize(numbers.len(), Latest::default());
         let (start, first_hot) = (self.sealed_size(), self.first_hot());
         if start < entries_of(first_hot).start {
             let moved = self.sensors.iter_mut().zip(numbers).filter(|(latest, last)| latest.number != **last);
@@ -78,11 +91,13 @@ impl View {
         for (at, piece) in pieces.skip_while(|(at, _)| *at < start / PIECE_ENTRIES) {
             for (index, entry) in entries_of(at).zip(piece.entries()).skip_while(|(index, _)| *index < start)
             {
-                self.sensors[entry.sensor().index()] =
-                    Latest { number: entry.number(), entry: Some((index, entry.clone())) };
+                if let Some(latest) = self.sensors.get_mut(entry.sensor().index()) {
+                    *latest = Latest { number: entry.number(), entry: Some((index, entry.clone())) };
+                }
             }
         }
         self.seal = Some(seal);
+        self.state = state;
     }
 
     /// Starts a new tail, in place of the full one.

@@ -10,8 +10,10 @@ use parking_lot::Mutex;
 use tidewatch_proof::{Entry, Hash};
 use tidewatch_protocol::PIECE_ENTRIES;
 
-use super::layout::{Cell, ROW_SENSORS};
+use super::checkpoint::Checkpoint;
+use super::layout::Cell;
 use super::piece::Piece;
+use super::tables::{ROW_SENSORS, Table, Tables};
 use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::files::{File, Files};
 use crate::geometry::Geometry;
@@ -27,6 +29,7 @@ const LENGTH_BYTES: usize = 4;
 pub(super) struct Volumes {
     pub(super) files: Files,
     pub(super) geometry: Geometry,
+    pub(super) tables: Tables,
     pub(super) counters: Counters,
     salt: Salt,
     /// The last opened is at the back.
@@ -34,11 +37,13 @@ pub(super) struct Volumes {
     damaged: Mutex<BTreeSet<u64>>,
 }
 
-/// The two files of a volume.
+/// The files of a volume.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Part {
     Entries,
     Index,
+    /// A table other than the first.
+    Table(usize),
 }
 
 /// Counts since the store was opened, but for `scrub_next`, which checkpoints carry over.
@@ -70,10 +75,12 @@ pub(super) struct Frame {
 }
 
 impl Volumes {
-    pub(super) fn new(files: &Files, network: &Hash, geometry: Geometry) -> Self {
+    pub(super) fn new(files: &Files, network: &Hash, checkpoint: &Checkpoint, usual: Geometry) -> Self {
+        let geometry = checkpoint.geometry(usual);
         Self {
             files: files.clone(),
             geometry,
+            tables: Tables::new(geometry, &checkpoint.table_starts),
             counters: Counters::default(),
             salt: Salt::new(network),
             open_files: Mutex::default(),
@@ -104,7 +111,11 @@ impl Volumes {
         let mut frame = (body.len() as u32).to_le_bytes().to_vec();
         self.salt.at(number).wrap(&body, &mut frame);
         self.created(Part::Entries, self.geometry.volume_of(number))?.write(start, &frame)?;
-        let summary = piece.summary(start..start + frame.len() as u64);
+        self.write_summary(number, start, piece)
+    }
+
+    pub(super) fn write_summary(&self, number: u64, start: u64, piece: &Piece) -> io::Result<()> {
+        let summary = piece.summary(start..start + Frame::bytes(piece.entries()));
         self.write_cells(self.geometry.summary_cell(number), &[summary])
     }
 
@@ -114,7 +125,7 @@ impl Volumes {
 
     /// The value at the front of a cell, if the cell is intact.
     pub(super) fn read_cell<T: BorshDeserialize>(&self, ahead: &ReadAhead, cell: Cell) -> Option<T> {
-        let wrapped = self.read(ahead, (Part::Index, cell.volume), cell.offset, cell.bytes as usize)?;
+        let wrapped = self.read(ahead, (cell.part, cell.volume), cell.offset, cell.bytes as usize)?;
         T::deserialize(&mut self.cell_salt(cell).check(&wrapped)?).ok()
     }
 
@@ -125,22 +136,19 @@ impl Volumes {
             let cell = Cell { offset: first.offset + bytes.len() as u64, ..first };
             self.cell_salt(cell).wrap(&borsh::to_vec(value)?, &mut bytes);
         }
-        self.created(Part::Index, first.volume)?.write(first.offset, &bytes)
+        self.created(first.part, first.volume)?.write(first.offset, &bytes)
     }
 
-    /// Writes every sensor's last number as of the end of `span`.
-    pub(super) fn write_table(&self, span: u64, numbers: &[u64]) -> io::Result<()> {
+    /// Writes the last numbers of a table's sensors as of the end of `span`.
+    pub(super) fn write_table(&self, table: &Table, span: u64, numbers: &[u64]) -> io::Result<()> {
         let row = |numbers: &[u64]| std::array::from_fn(|place| numbers.get(place).copied().unwrap_or(0));
         let rows: Vec<[u64; ROW_SENSORS]> = numbers.chunks(ROW_SENSORS).map(row).collect();
-        self.write_cells(self.geometry.row_cell(span, 0), &rows)
-    }
-
-    pub(super) fn has_volume(&self, volume: u64) -> bool {
-        self.existing(Part::Entries, volume).or_else(|| self.existing(Part::Index, volume)).is_some()
+        self.write_cells(self.geometry.row_cell(table, span, 0), &rows)
     }
 
     pub(super) fn sync_volume(&self, volume: u64, job: &mut Operations) {
-        for part in [Part::Entries, Part::Index] {
+        let tables = (1..self.tables.all().len()).map(Part::Table);
+        for part in [Part::Entries, Part::Index].into_iter().chain(tables) {
             let unopened = || self.files.create_later(&part.file_name(volume));
             job.sync(&self.opened(part, volume).unwrap_or_else(unopened));
         }
@@ -164,17 +172,8 @@ impl Volumes {
         self.damaged.lock().remove(&piece);
     }
 
-    /// Forgets the damage in pieces from `piece` on, which are not part of the log.
-    pub(super) fn forget_damage_from(&self, piece: u64) {
-        self.damaged.lock().split_off(&piece);
-    }
-
     pub(super) fn first_damaged(&self, from: u64) -> Option<u64> {
         self.damaged.lock().range(from..).next().copied()
-    }
-
-    pub(super) fn last_damaged(&self) -> Option<u64> {
-        self.damaged.lock().last().copied()
     }
 
     pub(super) fn damaged_pieces(&self) -> u64 {
@@ -228,6 +227,7 @@ impl Part {
         match self {
             Self::Entries => format!("log-{volume:06}.entries"),
             Self::Index => format!("log-{volume:06}.index"),
+            Self::Table(number) => format!("log-{volume:06}.table-{number}"),
         }
     }
 }

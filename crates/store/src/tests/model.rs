@@ -7,25 +7,25 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{
-    Entry, Gap, Hash, Head, Kind, Measurement, NodeId, Payload, Reading, Round, Seal, SensorId, Signers,
-    VoteSignature,
+    Entry, Gap, Hash, Head, Kind, LogState, LogTime, Mark, Measurement, Payload, Reading, Round, Seal,
+    SensorId, Signers, VoteSignature,
 };
 use tidewatch_protocol::{Journal, Log, PIECE_ENTRIES, Recovered};
 
 use crate::files::Files;
 use crate::geometry::Geometry;
-use crate::register::Owner;
-use crate::{MemoryDisk, OpenError, ReadError, Reader, Store, Wanted};
+use crate::{MemoryDisk, OpenError, Owner, ReadError, Reader, Store, Wanted};
 
 pub(super) const SENSORS: u32 = 70;
 pub(super) const GEOMETRY: Geometry = Geometry {
-    sensors: SENSORS as usize,
+    rows: 1,
+    snapshot_pieces: 2,
     segment_bytes: 8192,
     span_pieces: 2,
     volume_pieces: 5,
     hot_pieces: 2,
 };
-const OWNER: Owner = Owner { network: [7; 32], node: NodeId(3) };
+pub(super) const OWNER: Owner = Owner { network: [7; 32], key: [3; 32], first_place: None };
 
 /// The one log that every test's store holds a prefix of, as every node's does.
 pub(super) static HISTORY: LazyLock<History> = LazyLock::new(|| History::new(64 * PIECE_ENTRIES));
@@ -37,7 +37,8 @@ pub(super) struct History {
 }
 
 impl History {
-    /// Loud, quiet and silent sensors, entries of several sizes, and gaps that overlap readings.
+    /// Loud, quiet and silent sensors, entries of several sizes, and gaps that overlap readings. Marks begin in
+    /// the third piece, and some rounds are longer than a piece.
     fn new(size: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         let mut numbers = [0u64; SENSORS as usize];
@@ -59,7 +60,7 @@ impl History {
             numbers[sensor.index()] = entry.number();
             entry
         });
-        let entries: Vec<_> = entries.collect();
+        let entries = with_marks(entries, size as usize);
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
         let mut frontier = Frontier::default();
         let mut roots = vec![frontier.root()];
@@ -80,6 +81,22 @@ impl History {
         let own = (0..size).zip(&self.entries).filter(|(_, entry)| entry.sensor() == sensor);
         own.map(|(index, entry)| (index, entry.clone())).collect()
     }
+}
+
+fn with_marks(mut signed: impl Iterator<Item = Entry>, size: usize) -> Vec<Entry> {
+    let (mut log, mut state) = (Vec::from_iter(signed.by_ref().take(1100)), LogState::default());
+    state.extend(0, &log);
+    for (round, count) in (1..).zip([90, 0, 3, 700, 41].into_iter().cycle()) {
+        let mark = Mark { round, time: LogTime::new(0, round).unwrap(), ..Mark::default() };
+        let mut entries = signed.by_ref().take(count).collect();
+        state.end_round(log.len() as u64, &mut entries, mark, &OWNER.network);
+        log.append(&mut entries);
+        if log.len() >= size {
+            break;
+        }
+    }
+    log.truncate(size);
+    log
 }
 
 pub(super) fn create(disk: &MemoryDisk) -> Result<Store, OpenError> {
@@ -221,10 +238,17 @@ pub(super) fn check_log(store: &Store) {
     let mut numbers = [0; SENSORS as usize];
     HISTORY.entries[..size as usize]
         .iter()
+        .filter(|entry| entry.is_of_sensor())
         .for_each(|entry| numbers[entry.sensor().index()] = entry.number());
     assert!((0..SENSORS).map(|sensor| store.last_number(SensorId(sensor))).eq(numbers));
     let reader = store.reader();
     assert_eq!(reader.seal(), sealed.map(|size| HISTORY.seal(size)));
+    let last_mark =
+        |size| (0..size).rev().find_map(|index| Some((index, HISTORY.entries[index as usize].mark()?)));
+    assert_eq!((&store.state().mark, reader.newest_mark()), (&last_mark(size), last_mark(reader.size())));
+    assert!(last_mark(size).is_none_or(|(_, mark)| mark.state == store.state().sensors.root()));
+    let sealed_root = reader.sealed_states().ok().map(|(_, states)| states.root());
+    assert_eq!(sealed_root, reader.newest_mark().map(|(_, mark)| mark.state));
     assert_eq!(refused_reads(&reader), 0);
     scrub_all(store);
     assert_eq!(store.damage(0), None);

@@ -13,7 +13,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{NodeId, Params};
 use tidewatch_protocol::{Keys, Machine, Setup, Status};
-use tidewatch_store::{Counts, MemoryDisk, OpenError, Store};
+use tidewatch_store::{Counts, MemoryDisk, OpenError, Owner, Store};
 
 use self::conduct::Conduct;
 use self::process::Process;
@@ -84,7 +84,7 @@ impl Host {
         band: Arc<Band>,
     ) -> Result<Self, OpenError> {
         let disk = MemoryDisk::new();
-        Store::create(disk.clone(), &params, me)?;
+        Store::create(disk.clone(), Owner::numbered(&params, me))?;
         Ok(Self {
             disk,
             liar,
@@ -288,8 +288,10 @@ impl Host {
 
     fn boot(&mut self, now: Duration) -> Result<Process, Box<dyn Error>> {
         let (store, recovered) = match self.segment_bytes {
-            Some(bytes) => Store::open_with_segments(self.disk.clone(), &self.params, self.me, bytes)?,
-            None => Store::open(self.disk.clone(), &self.params, self.me)?,
+            Some(bytes) => {
+                Store::open_with_segments(self.disk.clone(), Owner::numbered(&self.params, self.me), bytes)?
+            }
+            None => Store::open(self.disk.clone(), Owner::numbered(&self.params, self.me))?,
         };
         let ((journal, syncs), (checkpointer, checkpoints)) = (Syncer::new(), Syncer::new());
         let (preparer, segments) = Syncer::new();

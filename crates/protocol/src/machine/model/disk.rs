@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewatch_proof::merkle::{self, Frontier};
-use tidewatch_proof::{Entry, Hash, Round, Seal, SensorId};
+use tidewatch_proof::{Entry, Hash, LogState, Round, Seal, SensorId};
 
 use crate::{Journal, Log, Recovered};
 
@@ -28,6 +28,7 @@ pub(super) struct Contents {
 struct Entries {
     entries: Vec<Entry>,
     frontier: Frontier,
+    state: LogState,
     seal: Option<Seal>,
 }
 
@@ -106,11 +107,16 @@ impl Log for Mounted {
         self.1.seal.as_ref()
     }
 
+    fn state(&self) -> &LogState {
+        &self.1.state
+    }
+
     fn last_number(&self, sensor: SensorId) -> u64 {
         self.1.entries.iter().rfind(|entry| entry.sensor() == sensor).map_or(0, Entry::number)
     }
 
     fn append(&mut self, entries: &[Entry], leaves: &[Hash]) -> io::Result<()> {
+        self.1.state.extend(self.1.frontier.size(), entries);
         self.1.entries.extend_from_slice(entries);
         leaves.iter().for_each(|&leaf| self.1.frontier.push(leaf));
         Ok(())
