@@ -14,6 +14,11 @@ def vectors():
 
 
 @pytest.fixture(scope="session")
+def marks():
+    return json.loads((VECTORS / "marks.json").read_text())
+
+
+@pytest.fixture(scope="session")
 def roster_toml():
     return (VECTORS / "roster.toml").read_text()
 

@@ -6,7 +6,8 @@ from dataclasses import replace
 import pytest
 
 from tidewatch import Entry, Invalid, Kind, Measurement, Page, Receipt, Roster, Seal, Sensor
-from tidewatch.proofs import leaf_hash
+from tidewatch.marks import Mark, leaf_from_hex
+from tidewatch.proofs import StateProof, TimeProof, leaf_hash
 
 
 def test_the_roster_gives_the_network_and_the_quorum(roster, vectors):
@@ -49,10 +50,10 @@ def test_decimals_keep_their_digits():
         Measurement.of(Kind.LEVEL, "NaN")
 
 
-def test_malformed_entries_are_refused(vectors):
-    for case in vectors["malformed"]:
+def test_malformed_entries_are_refused(vectors, marks):
+    for case in vectors["malformed"] + marks["malformed"]:
         with pytest.raises(Invalid):
-            Entry.from_hex(case["entry"])
+            leaf_from_hex(case["entry"])
             pytest.fail(case["why"])
 
 
@@ -81,3 +82,36 @@ def test_a_page_verifies_only_whole_and_in_its_place(roster, vectors):
         ]:
             with pytest.raises(Invalid):
                 replace(page, **changes).verify(roster)
+
+
+def bits(time):
+    return time.era << 48 | time.seconds if time else 0
+
+
+def test_marks_have_the_published_fields(marks):
+    log = list(map(leaf_from_hex, marks["log"]))
+    assert [bytes(leaf).hex() for leaf in log] == marks["log"]
+    assert sum(isinstance(leaf, Mark) for leaf in log) == len(marks["marks"])
+    for case in marks["marks"]:
+        mark, fields = log[case["index"]], case["mark"]
+        assert bits(mark.time) == fields["time"]
+        for name in "round", "previous", "dated", "is_closing":
+            assert getattr(mark, name) == fields[name]
+        for name in "roster", "state", "nonces":
+            assert getattr(mark, name).hex() == fields[name]
+
+
+def test_proofs_of_times_and_states_verify(roster, marks):
+    for case in marks["time_proofs"]:
+        proof = TimeProof.from_json(case["proof"])
+        assert (bits(proof.verify(roster)), proof.to_json()) == (case["time"], case["proof"])
+    for json in marks["state_proofs"]:
+        StateProof.from_json(json).verify(roster)
+
+
+@pytest.mark.parametrize("kind, key", [(TimeProof, "false_time_proofs"), (StateProof, "false_state_proofs")])
+def test_false_proofs_of_times_and_states_are_refused(roster, marks, kind, key):
+    for case in marks[key]:
+        with pytest.raises(Invalid):
+            kind.from_json(case["proof"]).verify(roster)
+            pytest.fail(case["why"])

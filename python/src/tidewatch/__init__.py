@@ -4,9 +4,9 @@ The package follows docs/formats.md, and shares no code or cryptographic library
 """
 
 from .client import Client, NumberTaken
-from .entry import Entry, Gap, Kind, Measurement, Reading
+from .entry import Entry, Gap, Kind, LogTime, Measurement, Reading
 from .errors import Invalid
-from .proofs import Page, Receipt, Seal
+from .proofs import Page, Receipt, Seal, TimeProof
 from .roster import Roster, Sensor
 
 __all__ = [
@@ -15,6 +15,7 @@ __all__ = [
     "Gap",
     "Invalid",
     "Kind",
+    "LogTime",
     "Measurement",
     "NumberTaken",
     "Page",
@@ -23,4 +24,5 @@ __all__ = [
     "Roster",
     "Seal",
     "Sensor",
+    "TimeProof",
 ]

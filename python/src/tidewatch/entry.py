@@ -1,7 +1,8 @@
 """What a sensor signs, and its bytes."""
 
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from decimal import Decimal
 from enum import IntEnum
 from typing import NamedTuple, Self
@@ -43,6 +44,17 @@ class Measurement(NamedTuple):
     @property
     def quantity(self) -> Decimal:
         return Decimal(self.value).scaleb(self.exponent)
+
+
+class LogTime(NamedTuple):
+    """A time that the nodes agree on. When their clocks are set back, the era rises, so it never falls."""
+
+    era: int
+    seconds: int  # since 1970
+
+    @property
+    def utc(self) -> datetime:
+        return datetime.fromtimestamp(self.seconds, UTC)
 
 
 @dataclass(frozen=True)
@@ -94,10 +106,14 @@ class Gap:
 
 @dataclass(frozen=True)
 class Entry:
-    """A well-formed payload and a signature, which may yet be false."""
+    """A well-formed payload and a signature, which may yet be false.
+
+    `Client.follow` sets `logged` to its log time, if it has one.
+    """
 
     payload: Reading | Gap
     signature: bytes
+    logged: LogTime | None = field(default=None, compare=False)
 
     @classmethod
     def from_hex(cls, text: str) -> Self:

@@ -1,17 +1,23 @@
-"""Seals, receipts and pages. Each `verify` raises `Invalid` or returns nothing."""
+"""Seals, and the proofs that rest on them. Each `verify` raises `Invalid` if its proof is false."""
 
 import hashlib
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any, Self
+from typing import Any, ClassVar, Generic, Self, TypeVar, cast
 
 from py_arkworks_bls12381 import G2Point
 
-from .entry import Entry
+from .entry import Entry, LogTime
 from .errors import decoding, require
+from .marks import Leaf, Mark, leaf_from_hex
 from .roster import Roster
 from .signatures import VOTE_SUITE, bls_holds, tag
+
+L = TypeVar("L", bound=Leaf)
+
+_STATE_TREE_HEIGHT = 20
+_ZEROS = bytes(32)
 
 
 @dataclass(frozen=True)
@@ -56,10 +62,10 @@ class Seal:
 
 
 @dataclass(frozen=True)
-class Receipt:
-    """Proof that one entry is saved."""
+class _Inclusion(Generic[L]):
+    _kind: ClassVar[type]
 
-    entry: Entry
+    entry: L
     index: int
     path: tuple[bytes, ...]
     seal: Seal
@@ -67,8 +73,9 @@ class Receipt:
     @classmethod
     def from_json(cls, json: Any) -> Self:
         with decoding("receipt"):
-            path = tuple(map(_hash, json["path"]))
-            return cls(Entry.from_hex(json["entry"]), _u64(json["index"]), path, Seal.from_json(json["seal"]))
+            leaf, path = leaf_from_hex(json["entry"]), tuple(map(_hash, json["path"]))
+            require(isinstance(leaf, cls._kind), "the receipt is for another kind of entry")
+            return cls(cast(L, leaf), _u64(json["index"]), path, Seal.from_json(json["seal"]))
 
     def to_json(self) -> dict[str, Any]:
         path = [node.hex() for node in self.path]
@@ -83,19 +90,97 @@ class Receipt:
         Page(self.index, (self.entry,), self.path, self.seal).verify(roster)
 
 
+class Receipt(_Inclusion[Entry]):
+    """Proof that one entry of a sensor is saved."""
+
+    _kind = Entry
+
+
+class MarkReceipt(_Inclusion[Mark]):
+    """Proof that a mark is in the log."""
+
+    _kind = Mark
+
+
+@dataclass(frozen=True)
+class TimeProof:
+    """Proof of when an entry was logged: its receipt, and that of the next mark."""
+
+    receipt: Receipt | MarkReceipt
+    mark: MarkReceipt
+
+    @classmethod
+    def from_json(cls, json: Any) -> Self:
+        with decoding("time proof"):
+            kind = MarkReceipt if isinstance(leaf_from_hex(json["receipt"]["entry"]), Mark) else Receipt
+            return cls(kind.from_json(json["receipt"]), MarkReceipt.from_json(json["mark"]))
+
+    def to_json(self) -> dict[str, Any]:
+        return {"receipt": self.receipt.to_json(), "mark": self.mark.to_json()}
+
+    def verify(self, roster: Roster) -> LogTime | None:
+        """Returns the entry's log time, or None if it was logged before the nodes had agreed on one."""
+        self.receipt.verify(roster)
+        self.mark.verify(roster)
+        previous, index = self.mark.entry.previous, self.receipt.index
+        require(index <= self.mark.index, "the mark stands before the entry")
+        require(previous is None or previous < index, "an earlier mark dates the entry")
+        return None if previous is None else self.mark.entry.time
+
+
+@dataclass(frozen=True)
+class StateProof:
+    """Proof of where a sensor's entries end under a seal: its last number, that index, and its chains."""
+
+    sensor: int
+    last: int
+    index: int
+    chain: bytes
+    payload_chain: bytes
+    path: tuple[bytes, ...]
+    mark: MarkReceipt
+
+    @classmethod
+    def from_json(cls, json: Any) -> Self:
+        with decoding("state proof"):
+            state = json["state"]
+            return cls(
+                _u64(json["sensor"]),
+                _u64(state["last"]),
+                _u64(state["index"]),
+                _hash(state["chain"]),
+                _hash(state["payload_chain"]),
+                tuple(map(_hash, json["path"])),
+                MarkReceipt.from_json(json["mark"]),
+            )
+
+    def verify(self, roster: Roster) -> None:
+        def digest(prefix: bytes, body: bytes) -> bytes:
+            return hashlib.sha256(prefix + body).digest() if any(body) else _ZEROS
+
+        missing = _STATE_TREE_HEIGHT - len(self.path)
+        require(self.sensor < 2**_STATE_TREE_HEIGHT and missing >= 0, "the tree has no such place")
+        require(self.mark.index == self.mark.seal.size - 1, "the mark is not the last under its seal")
+        node = digest(b"\x00", struct.pack("<QQ", self.last, self.index) + self.chain + self.payload_chain)
+        for height, sibling in enumerate(self.path + (_ZEROS,) * missing):
+            node = digest(b"\x01", sibling + node if self.sensor >> height & 1 else node + sibling)
+        require(node == self.mark.entry.state, "the mark does not hold this state")
+        self.mark.verify(roster)
+
+
 @dataclass(frozen=True)
 class Page:
     """Proof that a stretch of the log, which may be empty, is saved."""
 
     start: int
-    entries: tuple[Entry, ...]
+    entries: tuple[Leaf, ...]
     proof: tuple[bytes, ...]
     seal: Seal
 
     @classmethod
     def from_json(cls, json: Any) -> Self:
         with decoding("page"):
-            entries, proof = tuple(map(Entry.from_hex, json["entries"])), tuple(map(_hash, json["proof"]))
+            entries, proof = tuple(map(leaf_from_hex, json["entries"])), tuple(map(_hash, json["proof"]))
             return cls(_u64(json["from"]), entries, proof, Seal.from_json(json["seal"]))
 
     def verify(self, roster: Roster) -> None:
@@ -105,10 +190,11 @@ class Page:
             require(root == self.seal.root, "the sealed log does not hold these entries at this index")
         self.seal.verify(roster)
         for entry in self.entries:
-            roster.verify_entry(entry)
+            if isinstance(entry, Entry):
+                roster.verify_entry(entry)
 
 
-def leaf_hash(entry: Entry) -> bytes:
+def leaf_hash(entry: Leaf) -> bytes:
     return hashlib.sha256(b"\x00" + bytes(entry)).digest()
 
 
