@@ -64,12 +64,12 @@ func (j *Judge) believed() {
 		case "tailed", "python follow":
 			end := map[bool]int64{true: int64(e.Wait)}[e.Kind != "tailed"]
 			for k, o := range a.Outcomes {
-				j.need(j.logged(o.Index, o.Entry) && (o.Index == end || k == 0 && e.Kind == "tailed"), "tool-reads", e, "index %d is false, or out of turn", o.Index)
+				j.need(j.logged(o.Index, o.Entry) && (o.Index == j.pastMarks(end) || k == 0 && e.Kind == "tailed"), "tool-reads", e, "index %d is false, or out of turn", o.Index)
 				end = o.Index + 1
 			}
-			j.need(e.Kind != "tailed" || end >= saved, "tool-last", e, "the log is said to end at %d, where %d had been seen", end, saved)
+			j.need(e.Kind != "tailed" || j.pastMarks(end) >= saved, "tool-last", e, "the log is said to end at %d, where %d had been seen", end, saved)
 		case "steady":
-			j.need(a.Index == next && j.logged(a.Index, a.Entry), "follows-all", e, "index %d is false, or came in place of %d", a.Index, next)
+			j.need(a.Index == j.pastMarks(next) && j.logged(a.Index, a.Entry), "follows-all", e, "index %d is false, or came in place of %d", a.Index, next)
 			if seen := j.seenAt(a.Index); j.easy(seen, math.Min(e.At, seen+10000)) { // 3 s for a liar, and 2 s for each further one
 				j.need(e.At-seen < float64(1000+2000*f+slack), "follows-soon", e, "index %d came %.0f ms after it was saved", a.Index, e.At-seen)
 			}

@@ -71,7 +71,9 @@ var lies = []Lie{
 	{"one-order", 1, answer("page", ""), func(e *Event) { slices.Reverse(e.Answer.Entries) }},
 	{"reaches-all", 30, answer("final", ""), func(e *Event) { e.Answer.Entries = e.Answer.Entries[:len(e.Answer.Entries)*(1-min(1, e.Proc))] }},
 	{"sensor-order", all, answer("final", ""), func(e *Event) { slices.Reverse(e.Answer.Entries) }},
-	{"no-forgery", 30, answer("final", ""), func(e *Event) { append(e.Answer.Entries, make(Hex, 85))[0][80] ^= 1 }},
+	{"no-forgery", 30, answer("final", ""), func(e *Event) {
+		append(slices.DeleteFunc(slices.Clone(e.Answer.Entries), isMark), make(Hex, 85))[0][80] ^= 1
+	}},
 	{"no-forgery", 1, answer("forgery", "refused"), says("waiting")},
 	{"no-forgery", 1, aired("forgery", 403, -1, nil), reply(func(m *Message) { m.code, m.payload = 204, []byte{0, 9, 0} })},
 	{"never-back", 1, answer("final", ""), func(e *Event) { e.Answer.Seal.Head.Size-- }},

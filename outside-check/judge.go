@@ -91,6 +91,14 @@ func (j *Judge) logged(i int64, entry Hex) bool {
 	return i >= 0 && i < int64(len(j.log)) && bytes.Equal(j.log[i], entry)
 }
 
+// pastMarks is the first index from this one on that holds no mark.
+func (j *Judge) pastMarks(index int64) int64 {
+	for index < int64(len(j.log)) && isMark(j.log[index]) {
+		index++
+	}
+	return index
+}
+
 // latest is the index of a sensor's last entry in the log of that size, or -1, and its last number there.
 func (j *Judge) latest(sensor int, size int64) (index int64, last uint64) {
 	own := j.bySensor[sensor]
@@ -242,6 +250,9 @@ func (j *Judge) finalLog(out io.Writer) {
 	last := map[int]uint64{}
 	for i, entry := range j.log {
 		j.stored = append(j.stored, must(tlog.StoredHashes(int64(i), entry, j))...)
+		if isMark(entry) {
+			continue
+		}
 		sensor, from, to, _ := parse(entry)
 		j.need(from <= last[sensor]+1 && last[sensor]+1 <= to, "sensor-order", theEnd, "a hole or a repeat at index %d", i)
 		j.need(ours[string(entry)] || sensor == spooled || sensor >= subscriberSensor(0) && fielded || sensor >= toolSensor(tools[0]) && lying, "no-forgery", theEnd, "no gauge signed index %d", i)
@@ -249,7 +260,7 @@ func (j *Judge) finalLog(out io.Writer) {
 	}
 	for p := range n {
 		if _, liar := j.twinAt[p]; !liar {
-			j.need(slices.EqualFunc(finals[p], j.log, func(a, b Hex) bool { return bytes.Equal(a, b) }), "reaches-all", theEnd, "node %d ends with another log, of %d entries", p, len(finals[p]))
+			j.need(j.pastMarks(int64(len(finals[p]))) == int64(len(j.log)) && slices.EqualFunc(finals[p], j.log[:len(finals[p])], func(a, b Hex) bool { return bytes.Equal(a, b) }), "reaches-all", theEnd, "node %d ends with another log, of %d entries", p, len(finals[p]))
 		}
 	}
 	fmt.Fprintf(out, "%d nodes, %d twins, %d events, a log of %d entries, peak memory %d MB\n", n, len(j.twinAt), len(j.events), len(j.log), peak>>10)
@@ -273,7 +284,7 @@ func (j *Judge) proofs(e *Event) {
 		j.need(a.pageHolds(), "certified", e, "a false page")
 	}
 	for i, entry := range a.Entries {
-		if !j.logged(a.From+int64(i), entry) || e.Kind == "final" && !signed(entry) {
+		if !j.logged(a.From+int64(i), entry) || e.Kind == "final" && !isMark(entry) && !signed(entry) {
 			j.need(j.logged(a.From+int64(i), entry), "one-order", e, "a page differs from the final log")
 			j.need(signed(entry), "no-forgery", e, "a false signature")
 		}
@@ -375,7 +386,7 @@ func (j *Judge) field() {
 	for i := range j.events {
 		switch e := &j.events[i]; e.Kind {
 		case "follower":
-			j.need(e.Answer.Index <= next && j.logged(e.Answer.Index, e.Answer.Entry), "follows-all", e, "index %d is false, or came before %d", e.Answer.Index, next)
+			j.need(e.Answer.Index <= j.pastMarks(next) && j.logged(e.Answer.Index, e.Answer.Entry), "follows-all", e, "index %d is false, or came before %d", e.Answer.Index, next)
 			next = max(next, e.Answer.Index+1)
 		case "gauge":
 			printed[e.Answer.Index] = true

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -51,7 +52,17 @@ func after(ms int, act func()) *time.Timer {
 	return time.AfterFunc(time.Duration(ms)*time.Millisecond, act)
 }
 func random(id int) *rand.Rand { return rand.New(rand.NewPCG(seed, uint64(id))) }
-func record(e Event)           { writing.Lock(); e.At = now(); events = append(events, e); writing.Unlock() }
+
+// Readers keep adding marks, so their answers are left out once the final logs are being read.
+var closing atomic.Bool
+
+func record(e Event) {
+	writing.Lock()
+	defer writing.Unlock()
+	if e.At = now(); !closing.Load() || e.From == 0 || e.Kind == "final" {
+		events = append(events, e)
+	}
+}
 
 func has[T comparable](list []T, x T) bool { return slices.Contains(list, x) }
 
@@ -149,6 +160,8 @@ func drive(plan Plan) {
 		kill(twins()...)
 		sleep(5000)
 	}
+	auditAndVerify()
+	closing.Store(true)
 	each(n, func(p int) { // the final logs; a node whose files were damaged gets 10 s for each page, to mend it
 		for from, tries := 0, 0; tries < map[bool]int{false: 30, true: 100}[damaged[p]] && !twinned[p].Load(); {
 			a, code := ask(watcher, p, "final", fmt.Sprintf("/v1/log?from=%d&limit=2048", from))
@@ -162,7 +175,6 @@ func drive(plan Plan) {
 			}
 		}
 	})
-	auditAndVerify()
 	kill(alive()...)
 	writing.Lock() // for good: the record is closed
 }

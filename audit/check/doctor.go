@@ -45,10 +45,10 @@ var Lies = []Lie{
 		})
 	}},
 	{SensorOrder, "a log holds an entry twice", func(d *doctor) {
-		d.first(finalOf(0), func(a *answer) { a.Entries[1] = a.Entries[0] })
+		d.first(finalOf(0), func(a *answer) { a.Entries[firstSigned(a)+1] = a.Entries[firstSigned(a)] })
 	}},
 	{NoForgery, "a log holds a reading with a changed value", func(d *doctor) {
-		d.first(finalOf(0), func(a *answer) { a.Entries[0].Bytes = flip(a.Entries[0].Bytes, 24) })
+		d.first(finalOf(0), func(a *answer) { a.Entries[firstSigned(a)].Bytes = flip(a.Entries[firstSigned(a)].Bytes, 24) })
 	}},
 	{NeedsQuorum, "all nodes but one were dead while readings were saved", func(d *doctor) {
 		d.note(record.Event{Kind: record.Kill, Nodes: d.allBut(0)})
@@ -105,7 +105,7 @@ var Lies = []Lie{
 	{Bounded, "a node holds 129 MB", func(d *doctor) { d.note(record.Event{Kind: record.Memory, Kilobytes: 129_000_000 / 1024}) }},
 	{GaugeKeeps, "a gauge held a reading that the log lacks", func(d *doctor) { d.note(record.Event{Kind: record.Spooled, Number: 1, Level: -1}) }},
 	{FollowsAll, "the follower skips an entry", func(d *doctor) {
-		d.every(func(a *answer) bool { return a.Kind == record.Export && a.Index == 5 }, func(a *answer) { a.Kind = record.Notice })
+		d.every(func(a *answer) bool { return a.Kind == record.Export && a.Index >= 50 && a.Index < 55 }, func(a *answer) { a.Kind = record.Notice })
 	}},
 	{SaysStale, "the follower never says that it is stale", func(d *doctor) {
 		d.events = slices.DeleteFunc(d.events, func(e record.Event) bool { return strings.HasPrefix(e.Text, "STALE") })
@@ -193,6 +193,10 @@ func (d *doctor) allBut(spared int) (nodes []int) {
 		}
 	}
 	return nodes
+}
+
+func firstSigned(a *answer) int {
+	return slices.IndexFunc(a.Entries, func(e proof.Entry) bool { return !e.IsMark() })
 }
 
 func saved(a *answer) bool { return a.Kind == record.Gauge && a.Status == http.StatusOK }

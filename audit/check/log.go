@@ -75,6 +75,9 @@ func (t *trial) checkOnePayload() {
 	first := map[number]placed{}
 	for _, a := range t.answers {
 		for _, p := range a.placed {
+			if p.entry.IsMark() {
+				continue
+			}
 			key := number{p.entry.Sensor(), p.entry.Number()}
 			if earlier, seen := first[key]; seen {
 				t.expect(OnePayload, earlier == p, a.Event, "two entries hold %+v", key)
@@ -89,7 +92,7 @@ func (t *trial) checkSensorOrder() {
 	for node, log := range t.logs {
 		last := map[uint32]uint64{}
 		for index, entry := range log {
-			t.expect(SensorOrder, entry.Holds(last[entry.Sensor()]+1), nil, "index %d of node %d is out of its sensor's order", index, node)
+			t.expect(SensorOrder, entry.IsMark() || entry.Holds(last[entry.Sensor()]+1), nil, "index %d of node %d is out of its sensor's order", index, node)
 			last[entry.Sensor()] = entry.Number()
 		}
 	}
@@ -114,7 +117,7 @@ func (t *trial) checkNoForgery() {
 	inParallel(len(served), func(i int) {
 		entry := served[i]
 		known := sent[entry] || entry.Sensor() == record.SpooledSensor
-		t.expect(NoForgery, t.authentic(entry) && known, nil, "sensor %d never signed its number %d", entry.Sensor(), entry.Number())
+		t.expect(NoForgery, entry.IsMark() || t.authentic(entry) && known, nil, "sensor %d never signed its number %d", entry.Sensor(), entry.Number())
 	})
 }
 

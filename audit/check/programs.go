@@ -26,10 +26,16 @@ func (t *trial) checkSpool() {
 // checkExports lets the follower repeat itself after a kill, but not skip, invent or stop short.
 func (t *trial) checkExports() {
 	var next, sealed uint64
+	pastMarks := func(index uint64) uint64 {
+		for index < uint64(len(t.log)) && t.log[index].IsMark() {
+			index++
+		}
+		return index
+	}
 	for _, event := range t.events {
 		if event.Kind == record.Export {
 			body, err := event.Parse()
-			t.expect(FollowsAll, err == nil && body.Index <= next && holds(t.log, placed{body.Index, body.Entry}), &event,
+			t.expect(FollowsAll, err == nil && body.Index <= pastMarks(next) && holds(t.log, placed{body.Index, body.Entry}), &event,
 				"index %d is false, or comes before %d", body.Index, next)
 			next = max(next, body.Index+1)
 		}
@@ -40,7 +46,7 @@ func (t *trial) checkExports() {
 		}
 	}
 	if next > 0 {
-		t.expect(FollowsAll, next >= sealed, nil, "the follower stopped at %d of %d entries", next, sealed)
+		t.expect(FollowsAll, pastMarks(next) >= sealed, nil, "the follower stopped at %d of %d entries", next, sealed)
 	}
 }
 

@@ -45,7 +45,7 @@ func (t *trial) checkFences() {
 }
 
 func (t *trial) checkFence(node int, life life) {
-	firstNew := slices.IndexFunc(t.log, func(e proof.Entry) bool { return !e.IsGap() && e.TimeMs()*1000 > life.killed })
+	firstNew := slices.IndexFunc(t.log, func(e proof.Entry) bool { return !e.IsGap() && !e.IsMark() && e.TimeMs()*1000 > life.killed })
 	var sealed uint64
 	for _, a := range t.answers {
 		if a.Seal != nil && a.Done < life.from {

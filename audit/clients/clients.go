@@ -43,6 +43,7 @@ type Clients struct {
 	toReplay         atomic.Pointer[proof.Entry] // an entry that is saved
 	saved            atomic.Int64                // how many readings are
 	size             atomic.Uint64               // the longest log that any node has shown
+	signedEnd        atomic.Uint64               // the index after the last sensor's entry that any page has shown
 	round            atomic.Uint64               // the newest seal's
 	quiet            bool                        // whether readers must call no round
 }
@@ -196,6 +197,11 @@ func (c *Clients) answered(event record.Event, response *http.Response, answer [
 	if body.Seal != nil {
 		raise(&c.size, body.Seal.Head.Size)
 		raise(&c.round, body.Seal.Head.Round)
+	}
+	for i, entry := range body.Entries {
+		if entry.WellFormed() && !entry.IsMark() {
+			raise(&c.signedEnd, body.From+uint64(i)+1)
+		}
 	}
 	return body
 }

@@ -28,7 +28,7 @@ func (c *Clients) StartPrograms(program string) {
 	})
 	c.readers.Go(func() {
 		var stopped time.Time
-		for stopped.IsZero() || p.exported.Load() < c.size.Load() && time.Since(stopped) < Patience {
+		for stopped.IsZero() || p.exported.Load() < c.signedEnd.Load() && time.Since(stopped) < Patience {
 			p.follow(4*time.Second + rand.N(8*time.Second))
 			if stopped.IsZero() && c.readers.stopped.Load() {
 				stopped = time.Now()
@@ -92,7 +92,7 @@ func (p *programs) follow(life time.Duration) {
 		event := record.Event{Kind: record.Export, At: record.Now(), Answer: line}
 		body, _ := event.Parse()
 		p.record.Write(event)
-		if p.exported.Store(body.Index + 1); p.readers.stopped.Load() && body.Index+1 >= p.size.Load() {
+		if p.exported.Store(body.Index + 1); p.readers.stopped.Load() && body.Index+1 >= p.signedEnd.Load() {
 			cancel()
 		}
 	})

@@ -10,6 +10,7 @@ import (
 const (
 	readingTag = 1
 	gapTag     = 2
+	markTag    = 4
 	gapBytes   = 21
 )
 
@@ -37,6 +38,9 @@ func (e Entry) WellFormed() bool {
 	if length < gapBytes || e.From() == 0 || e.Number() >= 1<<63 {
 		return false
 	}
+	if e.IsMark() {
+		return len(e.Bytes) == gapBytes+1+int(e.Bytes[gapBytes])
+	}
 	if e.IsGap() {
 		return length == gapBytes && e.From() <= e.Number() && e.Number()-e.From() < 1<<20
 	}
@@ -44,6 +48,7 @@ func (e Entry) WellFormed() bool {
 	return e.Bytes[0] == readingTag && count >= 1 && count <= 16 && length == gapBytes+1+6*count
 }
 
+func (e Entry) IsMark() bool   { return e.Bytes[0] == markTag }
 func (e Entry) IsGap() bool    { return e.Bytes[0] == gapTag }
 func (e Entry) Sensor() uint32 { return little.Uint32([]byte(e.Bytes[1:5])) }
 func (e Entry) Payload() Bytes { return e.Bytes[:len(e.Bytes)-ed25519.SignatureSize] }
