@@ -2,9 +2,10 @@
 //! rule, and the sealed log. Nothing here sets a timer.
 
 pub(crate) mod dag;
+pub(crate) mod fence;
 pub(crate) mod ledger;
 pub mod order;
 mod votes;
 pub(crate) mod wal;
 
-pub(crate) use self::votes::{Fence, Safety};
+pub(crate) use self::votes::Safety;
