@@ -2,11 +2,16 @@
 
 /// Whether a subscription to `filter` brings the messages of the topic `name`.
 pub fn matches(name: &str, filter: &str) -> bool {
+    [filter, unshared(filter)]
+        .iter()
+        .any(|filter| rumqttc::mqttbytes::matches(&format!("/{name}"), &format!("/{filter}")))
+}
+
+/// The filter without the prefix that shares its messages among subscribers.
+pub fn unshared(filter: &str) -> &str {
     let shared = filter.strip_prefix("$share/").and_then(|rest| Some(rest.split_once('/')?.1));
     // Some brokers take these for a shared and an exclusive subscription, and others for part of the name.
-    let special = filter.strip_prefix("$queue/").or(filter.strip_prefix("$exclusive/"));
-    let mut filters = [Some(filter), shared, special].into_iter().flatten();
-    filters.any(|filter| rumqttc::mqttbytes::matches(&format!("/{name}"), &format!("/{filter}")))
+    shared.or(filter.strip_prefix("$queue/")).or(filter.strip_prefix("$exclusive/")).unwrap_or(filter)
 }
 
 /// Whether it is well formed. A broker hangs up on one that is not.
