@@ -20,8 +20,8 @@ mod time;
 mod unit;
 mod value;
 
-pub use self::declaration::Declaration;
 use self::declaration::Format;
+pub use self::declaration::{Changes, Declaration};
 pub use self::frame::{Frame, LINE_BYTES_MAX, RECORD_BYTES_MAX};
 pub use self::outcome::{BadInput, Decoded, Row, Sample, SetAside};
 pub use self::state::STATE_BYTES_MAX;
@@ -63,6 +63,8 @@ struct Pass<'a> {
     state: &'a mut State,
     record: Record<'a>,
     decoded: Decoded,
+    /// Whether some row's own time has been read.
+    has_dated: bool,
 }
 
 impl Decoder {
@@ -112,7 +114,13 @@ impl Decoder {
             self.state.lines_skipped = 0;
         }
         let decoded = Decoded::default();
-        let mut pass = Pass { declaration: &self.declaration, state: &mut self.state, record, decoded };
+        let mut pass = Pass {
+            declaration: &self.declaration,
+            state: &mut self.state,
+            record,
+            decoded,
+            has_dated: false,
+        };
         // A byte that the encoding lacks spoils only its own cell, which may well be ignored.
         pass.read(&self.declaration.encoding().decode_with_bom_removal(record.bytes).0);
         let decoded = pass.decoded;
@@ -120,6 +128,11 @@ impl Decoder {
             self.state.retained.note(&record);
         }
         decoded
+    }
+
+    /// Notes that a message without a time, which was decoded as any other, has turned out to be retained.
+    pub fn note_retained(&mut self, record: &Record<'_>) {
+        self.state.retained.note(record);
     }
 
     /// Whether this line would be read as a wrong row if it had lost its beginning, as `250` of `1.250` would.
@@ -161,10 +174,23 @@ impl Pass<'_> {
         while !rest.is_empty() {
             let (line, after) = rest.split_at(rest.find(['\n', '\r']).map_or(rest.len(), |at| at + 1));
             rest = after;
+            let content = line.trim_end_matches(['\n', '\r']);
+            // A file that was rotated, or a pipe that is joined late, lacks the lines that were to be skipped.
+            if self.state.lines_skipped < self.declaration.skip_lines && self.is_dated_row(read_line, content)
+            {
+                self.state.lines_skipped = self.declaration.skip_lines;
+            }
             if !self.passes_over(line) {
-                read_line(self, line.trim_end_matches(['\n', '\r']));
+                read_line(self, content);
             }
         }
+    }
+
+    fn is_dated_row(&self, read_line: fn(&mut Pass<'_>, &str), line: &str) -> bool {
+        let mut trial =
+            Pass { state: &mut self.state.clone(), decoded: Decoded::default(), has_dated: false, ..*self };
+        read_line(&mut trial, line);
+        trial.has_dated && (trial.decoded.set_aside.is_empty() || !trial.decoded.rows.is_empty())
     }
 
     /// Whether the line is blank, a comment, or one that the declaration leaves out.

@@ -60,7 +60,10 @@ impl Pass<'_> {
         let kinds =
             values.iter().filter_map(|cell| cell.role.kind()).fold(0, |bits, kind| bits | 1 << (kind.0 % 64));
         match self.time_ms(&others, kinds) {
-            Ok(time_ms) => Some(Dated { time_ms, values, origin }),
+            Ok(time_ms) => {
+                self.has_dated |= time_ms.is_some();
+                Some(Dated { time_ms, values, origin })
+            }
             Err(why) => {
                 self.set_aside(vec![BadInput::Time(why)], origin);
                 None
@@ -69,7 +72,7 @@ impl Pass<'_> {
     }
 
     /// Whether the row meets the conditions for a kind, or with `None` those for all kinds.
-    fn is_wanted(&self, kind: Option<Kind>, cells: &[Cell<'_>]) -> bool {
+    pub(super) fn is_wanted(&self, kind: Option<Kind>, cells: &[Cell<'_>]) -> bool {
         let mut conditions =
             (0..).zip(&self.declaration.conditions).filter(|(_, condition)| condition.kind == kind);
         kind.is_none_or(|kind| self.is_on_topic(kind))

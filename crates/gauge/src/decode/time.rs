@@ -30,8 +30,8 @@ pub(super) enum TimeFormat {
     Arrival,
     /// Units of so many milliseconds since 1970.
     Unix(f64),
-    /// Local days since 1899-12-30.
-    Spreadsheet,
+    /// Units of so many milliseconds since this day began on the logger's clock.
+    Since(Date, f64),
     Pattern(String),
 }
 
@@ -46,17 +46,34 @@ impl TryFrom<String> for TimeFormat {
             "unix_ms" => Self::Unix(1.0),
             "unix_us" => Self::Unix(1e-3),
             "unix_ns" => Self::Unix(1e-6),
-            "spreadsheet" => Self::Spreadsheet,
+            "spreadsheet" => Self::Since(date(1899, 12, 30), DAY_MS as f64),
+            count if let Some(format) = counted(count) => format,
             pattern if reads_its_own_times(pattern) => Self::Pattern(text),
             other => {
                 return Err(format!(
                     "{} does not spell a whole time: use a pattern such as \"%d/%m/%Y %H:%M:%S\", or iso8601, unix, \
-                     unix_ms, unix_us, unix_ns, spreadsheet or arrival",
+                     unix_ms, unix_us, unix_ns, spreadsheet, arrival, or a count such as \"seconds since 1990-01-01\"",
                     quoted(other)
                 ));
             }
         })
     }
+}
+
+/// As in `seconds since 1990-01-01`.
+fn counted(text: &str) -> Option<TimeFormat> {
+    let (unit, origin) = text.split_once(" since ")?;
+    let units = [
+        ("milliseconds", 1.0),
+        ("seconds", 1e3),
+        ("minutes", 6e4),
+        ("hours", 3.6e6),
+        ("days", DAY_MS as f64),
+    ];
+    Some(TimeFormat::Since(
+        Date::strptime("%F", origin).ok()?,
+        units.iter().find(|(name, _)| *name == unit)?.1,
+    ))
 }
 
 /// This finds a pattern that lacks the year, has `%m` for `%M`, or has `%I` without `%p`.
@@ -183,10 +200,11 @@ impl TimeRule {
                 Err(_) => or_end_of_day(text, by_iso_8601),
             },
             TimeFormat::Unix(unit_ms) => unix(*unit_ms),
-            // A spreadsheet writes too few digits for anything finer than seconds.
-            TimeFormat::Spreadsheet => {
-                Some((since(date(1899, 12, 30), DAY_MS as f64)?.round(jiff::Unit::Second).ok()?, None))
+            // A fraction of a day is written with too few digits for anything finer than seconds.
+            TimeFormat::Since(origin, unit_ms) if *unit_ms > 1e3 => {
+                Some((since(*origin, *unit_ms)?.round(jiff::Unit::Second).ok()?, None))
             }
+            TimeFormat::Since(origin, unit_ms) => Some((since(*origin, *unit_ms)?, None)),
             TimeFormat::Pattern(pattern) => {
                 or_end_of_day(&with_full_width(pattern, text)?, |text| by_pattern(pattern, text))
             }

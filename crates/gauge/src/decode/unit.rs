@@ -50,7 +50,7 @@ const UNITS: &[Unit] = {
         unit(Temperature, 1, 1, &["Cel", "C", "degC", "deg C", "celsius"]),
         Unit { zero_hundredths: 3200, ..unit(Temperature, 5, 9, &["degF", "F", "deg F", "fahrenheit"]) },
         Unit { zero_hundredths: 27_315, ..unit(Temperature, 1, 1, &["K", "kelvin"]) },
-        unit(Speed, 1, 1, &["m/s", "mps"]),
+        unit(Speed, 1, 1, &["m/s", "mps", "m/sec", "meters/second", "metres/second"]),
         unit(Speed, 1, 100, &["cm/s"]),
         unit(Speed, 1, 1000, &["mm/s"]),
         unit(Speed, 3048, 10_000, &["ft/s", "fps"]),

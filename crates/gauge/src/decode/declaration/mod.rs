@@ -1,5 +1,6 @@
 //! What a logger's output means, as its owner has declared it.
 
+mod changes;
 mod check;
 mod file;
 mod parts;
@@ -14,6 +15,7 @@ use encoding_rs::{Encoding, UTF_8};
 use serde_json_path::JsonPath;
 use tidewatch_proof::Kind;
 
+pub use self::changes::Changes;
 pub(super) use self::parts::{Format, Mark, Selector, Texts, TimeRule, ValueRule};
 use super::{Columns, digest};
 

@@ -158,9 +158,16 @@ impl TryFrom<Value> for Selectors {
 pub(in crate::decode) struct Texts(pub(in crate::decode) Vec<String>);
 
 impl Texts {
-    /// Numbers are compared by their value, so that -9999 is also `-9999.00`, and 44 is `00044`.
+    /// Numbers are compared by their value, so that -9999 is also `-9999.00`, and 44 is `00044`. Any blank is as good as
+    /// another.
     pub(in crate::decode) fn has(&self, text: &str) -> bool {
-        self.0.iter().any(|own| own == text || number(own).is_some_and(|own| Some(own) == number(text)))
+        fn words(text: &str) -> impl Iterator<Item = &str> {
+            text.split(|letter: char| letter.is_whitespace() || letter == '\0')
+                .filter(|word| !word.is_empty())
+        }
+        self.0
+            .iter()
+            .any(|own| words(own).eq(words(text)) || number(own).is_some_and(|own| Some(own) == number(text)))
     }
 }
 

@@ -1,22 +1,42 @@
 //! Splits a line into its cells.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
 pub(super) type Cells<'a> = Vec<Cow<'a, str>>;
+
+thread_local! {
+    /// By separator. To build one takes far longer than to read a line.
+    static READERS: RefCell<BTreeMap<u8, Reader>> = RefCell::default();
+}
 
 /// A separator of one blank stands for any run of blanks and tabs.
 pub(super) fn split(line: &str, separator: u8) -> Cells<'_> {
     let is_blank = separator == b' ';
-    let line = if is_blank { line.replace('\t', " ") } else { line.into() };
-    let mut reader = csv::ReaderBuilder::new();
-    reader.has_headers(false).delimiter(separator);
-    let record =
-        reader.from_reader(line.as_bytes()).into_records().next().and_then(Result::ok).unwrap_or_default();
-    record
-        .iter()
-        .filter(|cell| !is_blank || !cell.is_empty())
-        .map(|cell| cell.trim().trim_matches('"').to_owned().into())
-        .collect()
+    let line = if is_blank { line.replace('\t', " ").into() } else { Cow::from(line) };
+    READERS.with_borrow_mut(|readers| {
+        let reader =
+            readers.entry(separator).or_insert_with(|| ReaderBuilder::new().delimiter(separator).build());
+        reader.reset();
+        let (mut cells, mut rest) = (Cells::new(), line.as_bytes());
+        let (mut cell, mut length) = (vec![0; line.len() + 1], 0);
+        loop {
+            let (outcome, read, written) = reader.read_field(rest, &mut cell[length..]);
+            rest = &rest[read..];
+            length += written;
+            match outcome {
+                ReadFieldResult::Field { .. } if !is_blank || length > 0 => {
+                    let text = String::from_utf8_lossy(&cell[..std::mem::take(&mut length)]);
+                    cells.push(text.trim().trim_matches('"').to_owned().into());
+                }
+                ReadFieldResult::Field { .. } | ReadFieldResult::InputEmpty => {}
+                ReadFieldResult::End | ReadFieldResult::OutputFull => return cells,
+            }
+        }
+    })
 }
 
 /// How many there are, without the empty ones that a spreadsheet adds at the end.

@@ -13,7 +13,7 @@ use crate::decode::declaration::{FIELDS_MAX, Field, Role, Selector, Texts};
 use crate::decode::unit::{bare_name, stated_in};
 
 /// No known unit is longer. It bounds the decoder's state.
-const UNIT_BYTES_MAX: usize = 12;
+const UNIT_BYTES_MAX: usize = 13;
 
 /// What each cell of a row holds, written like a header: `time,level,-,rain`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Deserialize)]

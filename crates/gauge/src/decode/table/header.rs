@@ -125,7 +125,8 @@ fn units(pass: &mut Pass<'_>, cells: &[Cow<'_, str>]) -> bool {
     }
 }
 
-/// Text above a header is passed over if it has too few numbers to be a row, however it were split.
+/// Text above a header is passed over if it has too few numbers to be a row, however it were split. Above dated rows,
+/// so is a setting such as `Offset: 0.00 cm`.
 fn preamble(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
     let table = &mut pass.state.table;
     // The last header does not hold under another, which has none of the names.
@@ -135,7 +136,15 @@ fn preamble(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> bool {
     }
     let numbers = line.split(|letter: char| !letter.is_ascii_digit()).filter(|digits| !digits.is_empty());
     let is_dated = pass.declaration.fields.iter().any(|field| field.role == Role::Time);
-    table.stage == Stage::Head && numbers.count() <= usize::from(is_dated)
+    table.stage == Stage::Head && (numbers.count() <= usize::from(is_dated) || is_dated && is_setting(line))
+}
+
+fn is_setting(line: &str) -> bool {
+    let label = line.split_once(':').into_iter().chain(line.split_once(" =")).map(|(label, _)| label).min();
+    label.is_some_and(|label| {
+        label.trim_start_matches([' ', '\t', '"']).starts_with(char::is_alphabetic)
+            && !label.trim().contains(|letter: char| letter.is_ascii_digit() || ",;\t|".contains(letter))
+    })
 }
 
 /// A line of words that is as wide as the rows. It never changes what the owner has declared, but its units and

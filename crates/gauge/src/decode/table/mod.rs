@@ -103,14 +103,22 @@ fn read_row(
     {
         return Err("it has a semicolon or a tab within a cell: declare the `separator`".into());
     }
-    columns.check_width(cells).map_err(|why| match pass.state.table.header {
-        Header::Absent => format!("{why}: say what they hold, with --columns or a declaration"),
-        _ => why,
-    })?;
     if line.matches('"').count() % 2 == 1
-        && columns.read.iter().any(|it| usize::from(it.place) + 1 == cells.len())
+        && columns.read.iter().any(|it| usize::from(it.place) + 1 >= cells.len())
     {
-        return Err("it has a quote that is not closed, so it may be cut short".into());
+        return Err(
+            "it has a quote that is not closed, so it is cut short or has a line break in a cell".into()
+        );
+    }
+    match (columns.check_width(cells), &pass.state.table.header) {
+        (Ok(()), _) => {}
+        (Err(_), _) if is_of_other_table(pass, &columns, cells) => return Ok(()),
+        (Err(why), Header::Absent) if declaration.fields.is_empty() => {
+            let has_own_name = cells.iter().any(|cell| Role::named(cell).is_ok());
+            let why = Columns::by_own_names(cells).err().filter(|_| has_own_name).unwrap_or(why);
+            return Err(format!("{why}: say what they hold, with --columns or a declaration"));
+        }
+        (Err(why), _) => return Err(why),
     }
     let table = &mut pass.state.table;
     table.stage = Stage::Rows;
@@ -123,6 +131,13 @@ fn read_row(
     let row = row.collect();
     pass.take_row(row, origin);
     Ok(())
+}
+
+/// Some loggers write several tables to one file, each with its own width, and begin each row with its table's number.
+fn is_of_other_table(pass: &Pass<'_>, columns: &Columns, cells: &[Cow<'_, str>]) -> bool {
+    let conditions = columns.read.iter().filter(|column| matches!(column.role, Role::Condition(_)));
+    let texts = Vec::from_iter(conditions.clone().map(|column| Cell::new(column.role, column.cell(cells))));
+    cells.len() > 1 && conditions.into_iter().all(|column| column.place == 0) && !pass.is_wanted(None, &texts)
 }
 
 /// A topic whose last part is a kind's name is a header of one column.

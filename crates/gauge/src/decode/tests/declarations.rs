@@ -83,3 +83,19 @@ fn the_fullest_state_is_within_its_limit() {
     // Each counter may yet have a doubted total, and the trend a time.
     assert!(decoder.state().len() + 4 * 17 + 8 <= STATE_BYTES_MAX, "{}", decoder.state().len());
 }
+
+#[test]
+fn changes_replace_single_keys_of_a_file() {
+    let changed = |changes: &[&str]| {
+        let changes = changes.iter().map(|text| text.parse().unwrap()).fold(Changes::default(), Changes::and);
+        changes.apply_to("time.from = 1\n[level]\nfrom = 2\nunit = 'cm'\noffset = 9")
+    };
+    let declaration =
+        changed(&["separator=;", "time.zone=+01:00", "level.offset=5", "level = { offset = 1 }"]);
+    let mut outcome = Outcome::default();
+    outcome
+        .add(Decoder::new(declaration.unwrap(), &[]).decode(Record::line(b"2027-01-15 09:00;50\n", NOW_MS)));
+    outcome.is(&["level=1.5"], &[]);
+    assert!(changed(&["level.unit=psi"]).unwrap_err().starts_with("`level`: `psi` cannot"));
+    assert!("missing=[-9999, ERR]".parse::<Changes>().is_err());
+}

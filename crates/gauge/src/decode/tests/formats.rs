@@ -142,3 +142,23 @@ fn a_label_is_a_whole_word() {
         rain("Acc", line).is(&[], &[reason]);
     }
 }
+
+#[test]
+fn a_dated_row_is_never_among_the_skipped_lines() {
+    let inputs = ["Weir 7, 2\nstamp,h\n1800000000,1\n", "1800000000,2\n1800000000,ERR\n"];
+    read_each("skip_lines = 2\ntime.from = 1\nlevel.from = 2", &inputs)
+        .is(&["level=1", "level=2"], &["`ERR`"]);
+}
+
+#[test]
+fn settings_above_a_header_are_passed_over_but_rows_are_not() {
+    let input = "Offset: 0,00 cm\n  Range   =10.0 m\nSaved:,1/2/2026 08:00\nweir,2027-01-15 08:00,7,1\nWhen,Stage,Tips\n1800000000,1,2\n";
+    read(BY_NAME, input).is(&["level=1 rain=2"], &["no header"]);
+}
+
+#[test]
+fn a_series_is_found_whatever_its_blanks() {
+    let input = "Mill\u{a0}Weir,1\nMill Weir\0,2\nMillWeir,3\n";
+    read("only.1 = 'Mill Weir'\ntime.format = 'arrival'\nlevel.from = 2", input)
+        .is(&["level=1", "level=2"], &[]);
+}

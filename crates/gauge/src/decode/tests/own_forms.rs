@@ -170,6 +170,7 @@ fn bad_input_says_what_is_wrong() {
     let seventeen = ["level=1"; 17].join(",");
     for (line, reason) in [
         ("1,2", "2 cells, for 1 columns"),
+        ("time,station,level", "`station` is not a kind"),
         ("1x", "`1x` is not a decimal"),
         ("NaN", "not 0"),
         ("\"1.2", "not closed"),
