@@ -1,0 +1,220 @@
+//! Whether a gauge is surely low: its readings are whole for the window and the hold, and would be low even if each
+//! repeat were new. Whatever casts doubt does so as of its log time, since it may have been made that late.
+
+use crate::history::{Class, Judged};
+use crate::window::{Sample, Series};
+use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, Vote};
+
+/// A backlog from a clock that is further ahead than this would not run through the present.
+const BACKLOG_MS_MAX: i64 = 24 * 3_600_000;
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Calm {
+    /// The readings since dates last stepped back, and the newest of them.
+    ordered: Series,
+    newest: Option<Sample>,
+    /// By log time: repeats, and readings that share a moment with the newest.
+    doubted: Series,
+    /// The last reading, if it was a repeat that the next may show to be history, and how the last run began.
+    repeat: Option<Judged>,
+    run_began: Option<(i64, i64)>,
+    /// The log times of the last reading that was not sound or a repeat, and of the last that was not surely low.
+    disordered: Option<i64>,
+    wet: i64,
+    /// The first and the last log time of the newest readings that came in order, in time, and low.
+    dry: Option<(i64, i64)>,
+    /// Readings that are dated before these may be older than one that is lost, or than one that was not low.
+    whole_from: i64,
+    down_from: i64,
+    /// The date of a misdated reading that was not low, and until when its gauge's clock may still be that far ahead.
+    ahead: Option<(i64, i64)>,
+    whole_since: Option<i64>,
+    down_since: Option<i64>,
+    pub(crate) is_low: bool,
+}
+
+impl Calm {
+    /// Takes a reading. If it shows that the gauge has come down, returns the figure and the readings behind it.
+    pub(crate) fn take(&mut self, rule: &Rule, it: &Judged, is_high: bool) -> Option<Vote> {
+        if self.is_in_run(rule, it) {
+            return None;
+        }
+        let step = self.newest.map_or(i64::MAX, |newest| it.sample.at - newest.at);
+        let is_repeat = matches!(it.class, Class::Repeat { .. });
+        if !is_repeat && (it.class == Class::Stray || step <= 0) {
+            self.disordered = Some(it.logged);
+        }
+        self.is_low &= !is_high;
+        if is_repeat || (-rule.bucket_ms()..=0).contains(&step) {
+            self.doubt(rule, it, false);
+            return None;
+        }
+        self.extend(rule, it, step);
+        let is_down = self.weigh(rule, it, is_high);
+        self.is_low |= is_down;
+        let window = self.ordered.window(rule, it.sample);
+        is_down.then(|| Vote { figure: window.figure(), evidence: window.evidence() })
+    }
+
+    /// Takes word that a reading is lost.
+    pub(crate) fn gap(&mut self, logged: i64) {
+        self.break_off();
+        self.whole_from = self.whole_from.max(logged);
+        self.wet = logged;
+    }
+
+    /// Whether it is low, with a reading from `silent_after` before this date or later.
+    pub(crate) fn is_low_at(&self, rule: &Rule, date: i64) -> bool {
+        self.is_low
+            && self.repeat.is_none()
+            && self.newest.is_some_and(|it| date - it.at <= rule.silent_after_ms)
+    }
+
+    pub(crate) fn newest_date(&self) -> Option<i64> {
+        self.newest.map(|it| it.at)
+    }
+
+    fn break_off(&mut self) {
+        self.whole_since = None;
+        self.down_since = None;
+        self.dry = None;
+        self.is_low = false;
+    }
+
+    fn is_orderly(&self, rule: &Rule, logged: i64) -> bool {
+        self.disordered.is_none_or(|then| logged - then > rule.reach_ms())
+    }
+
+    /// Repeats that come at once and in their first order, from a gauge with a good clock, are a logger's history.
+    /// Only those at its two ends may be new readings that look alike.
+    fn is_in_run(&mut self, rule: &Rule, it: &Judged) -> bool {
+        let is_orderly = self.is_orderly(rule, it.logged);
+        let continues = is_orderly && it.class == Class::Repeat { continues: true };
+        if let Some(last) = self.repeat.take() {
+            let print = (last.sample.at, last.sample.value);
+            let was_in_run = last.class == Class::Repeat { continues: true };
+            // A logger that sends all its history begins with the same reading each time.
+            let is_history = continues && (was_in_run || self.run_began.replace(print) == Some(print));
+            if !is_history {
+                self.doubt(rule, &last, continues || was_in_run);
+            }
+        }
+        let is_old = self.newest.is_some_and(|newest| it.sample.at < newest.at);
+        if continues && !is_old {
+            self.doubt(rule, it, true);
+        } else if is_orderly && is_old && matches!(it.class, Class::Repeat { .. }) {
+            self.repeat = Some(*it);
+        }
+        continues || self.repeat.is_some()
+    }
+
+    /// Allows for a reading to have been made just now. Of the ends of runs, the window's largest rain counts twice.
+    fn doubt(&mut self, rule: &Rule, it: &Judged, ends_run: bool) {
+        let newest = self.newest.unwrap_or(it.sample);
+        let mut sample = Sample { at: it.logged, ..it.sample };
+        if rule.take == Take::Sum {
+            sample.value = if ends_run { 0 } else { sample.value.max(0) };
+        }
+        let bucket = self.doubted.add(rule, sample);
+        bucket.unsure = bucket.unsure.max(it.sample.value - sample.value);
+        self.doubted.forget_before(it.logged - rule.window_ms - rule.silent_after_ms.min(8 * rule.window_ms));
+        // Any of the readings since the newest in order may have been the last.
+        let top = Sample { value: newest.value.max(it.sample.value), ..newest };
+        self.newest = self.newest.and(Some(top));
+        let most = self.most(rule, top, it.logged);
+        self.is_low &= most <= rule.above;
+        if most > rule.clear() {
+            self.note_wet(rule, it, rule.take != Take::Latest || it.sample.value > rule.clear().0);
+        }
+    }
+
+    /// Adds a new reading, which is dated `step` after the newest.
+    fn extend(&mut self, rule: &Rule, it: &Judged, step: i64) {
+        if step < 0 || it.class == Class::Stray {
+            // No date so far can be trusted. Without a window, only those of readings that were not low matter.
+            let doubtful_until = if rule.take == Take::Latest { self.wet } else { it.logged };
+            self.whole_from = self.whole_from.max(doubtful_until + LAG_MS + 1);
+        }
+        if step < 0 {
+            self.ordered.clear();
+        }
+        if step < 0 || step > rule.silent_after_ms {
+            self.break_off();
+            if rule.window_ms + rule.hold_ms > 0 {
+                self.wet = it.logged;
+            }
+        }
+        self.ordered.add(rule, it.sample).follows_gap |= self.whole_since.is_none();
+        self.ordered.forget_before(it.sample.at - rule.window_ms);
+        self.newest = Some(it.sample);
+        if it.sample.at >= self.whole_from {
+            self.whole_since.get_or_insert(it.sample.at);
+        }
+    }
+
+    /// Whether the newest reading shows that the gauge has been down for the hold.
+    fn weigh(&mut self, rule: &Rule, it: &Judged, is_high: bool) -> bool {
+        let (date, most) = (it.sample.at, self.most(rule, it.sample, it.logged));
+        self.is_low &= most <= rule.above;
+        if most > rule.clear() || is_high {
+            self.note_wet(rule, it, !self.is_orderly(rule, it.logged));
+            return false;
+        }
+        // A clock that stays wrong must not hold an alert for ever, or the next flood would have none.
+        let dry = self.dry.filter(|(_, last)| it.logged - last <= rule.silent_after_ms);
+        let dry_since = dry.map_or(it.logged, |(first, _)| first);
+        self.dry = Some((dry_since, it.logged));
+        if self.may_be_backlog(rule, it) {
+            return false;
+        }
+        let is_whole = self.whole_since.is_some_and(|since| date - since >= rule.window_ms);
+        let is_held =
+            is_whole && date >= self.down_from && date - *self.down_since.get_or_insert(date) >= rule.hold_ms;
+        is_held && it.class == Class::Sound
+            || it.logged - dry_since > rule.window_ms + rule.hold_ms + rule.silent_after_ms
+    }
+
+    fn note_wet(&mut self, rule: &Rule, it: &Judged, may_be_misplaced: bool) {
+        self.down_since = None;
+        self.dry = None;
+        self.wet = it.logged;
+        if may_be_misplaced {
+            self.down_from = self.down_from.max(it.logged + LAG_MS + 1);
+        }
+        if it.class == Class::Misdated {
+            self.ahead = Some((it.sample.at, it.logged + SLACK_MS + rule.silent_after_ms));
+        }
+    }
+
+    /// A clock that is still ahead has old readings that bear the present time. But then more of the flood's come,
+    /// or else a backlog, which does not keep pace with log time.
+    fn may_be_backlog(&mut self, rule: &Rule, it: &Judged) -> bool {
+        let Some((flood, until)) = self.ahead.as_mut().filter(|(flood, _)| it.sample.at < *flood) else {
+            return false;
+        };
+        if !it.is_timely() && *flood - it.logged < BACKLOG_MS_MAX {
+            *until = it.logged + SLACK_MS + rule.silent_after_ms;
+        }
+        it.logged <= *until
+    }
+
+    /// The highest that the figure can be.
+    fn most(&self, rule: &Rule, newest: Sample, logged: i64) -> Millionths {
+        let window = self.ordered.window(rule, newest);
+        let (start, last) = (window.reaches(), Sample { at: i64::MAX, ..newest });
+        let doubted = self.doubted.tail(rule, start - (newest.at - logged).max(0) - LAG_MS, last);
+        if doubted.is_empty() {
+            return window.figure();
+        }
+        let ordered = self.ordered.tail(rule, start, last).figure();
+        match rule.take {
+            Take::Sum => Millionths(
+                ordered
+                    .0
+                    .saturating_add(doubted.figure().0)
+                    .saturating_add(doubted.unsure().saturating_mul(2)),
+            ),
+            Take::Latest | Take::Rise => ordered.max(doubted.figure()),
+        }
+    }
+}

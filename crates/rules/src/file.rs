@@ -1,0 +1,233 @@
+//! A rules file, and what makes one sound.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use tidewatch_proof::{Kind, Measurement, Roster, SensorId};
+
+use crate::Millionths;
+
+const NAME_BYTES_MAX: usize = 64;
+const SECONDS_MAX: u64 = 366 * 86_400;
+
+/// The contents of a rules file.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rules {
+    /// The valley that they were written for. Another may well have gauges of the same names and ids.
+    network: Option<String>,
+    /// Who issues the alerts, such as `floods@valley.example`.
+    pub sender: String,
+    /// Whether the alerts are to be acted on.
+    #[serde(default)]
+    pub status: Status,
+    /// The rules, in the file's order.
+    #[serde(rename = "rule")]
+    pub rules: Vec<Rule>,
+}
+
+/// One condition, and the words to raise it with.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rule {
+    /// Letters, digits, `-` and `_`. It is part of each alert's identifier and topic.
+    pub name: String,
+    /// The gauges watched, with their names.
+    #[serde(default, deserialize_with = "gauges")]
+    pub gauges: BTreeMap<SensorId, String>,
+    /// How many must be above the threshold together, or `None` for an alert from each alone.
+    pub agree: Option<usize>,
+    /// The measurement watched.
+    #[serde(deserialize_with = "kind")]
+    pub kind: Kind,
+    /// The least and the greatest value that a working gauge gives, if the kind's own limits do not fit.
+    valid: Option<(f64, f64)>,
+    /// What is made of it.
+    #[serde(default)]
+    pub take: Take,
+    /// Over how long; 0 for [`Take::Latest`].
+    #[serde(rename = "window", default, deserialize_with = "millis")]
+    pub window_ms: i64,
+    /// A gauge is high once its figure is above this.
+    pub above: Millionths,
+    clear: Option<Millionths>,
+    /// For how long the figure must stay at the clearing level or below, before the gauge is low.
+    #[serde(rename = "hold", default, deserialize_with = "millis")]
+    pub hold_ms: i64,
+    /// The longest time that may pass after a reading before the next one counts as missing.
+    #[serde(rename = "silent_after", default = "twenty_minutes", deserialize_with = "millis")]
+    pub silent_after_ms: i64,
+    /// The kind of event, if it is not a flood.
+    pub event: Option<String>,
+    /// One line for the public.
+    pub headline: Option<String>,
+    /// What to do.
+    pub instruction: Option<String>,
+    /// The place concerned.
+    pub area: Option<String>,
+    /// How soon to act.
+    #[serde(default)]
+    pub urgency: Urgency,
+    /// How bad it is.
+    #[serde(default)]
+    pub severity: Severity,
+    /// How sure it is.
+    #[serde(default)]
+    pub certainty: Certainty,
+}
+
+/// What a rule makes of a gauge's values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Take {
+    /// The newest value.
+    #[default]
+    Latest,
+    /// The newest value less the lowest in the window.
+    Rise,
+    /// The sum of the values in the window.
+    Sum,
+}
+
+macro_rules! cap_codes {
+    ($(#[$doc:meta])* $name:ident: $default:ident $(, $other:ident)*) => {
+        $(#[$doc])*
+        #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum $name {
+            /// As CAP 1.2 defines it. The default.
+            #[default]
+            $default,
+            $(#[doc = "As CAP 1.2 defines it."] $other),*
+        }
+    };
+}
+
+cap_codes! {
+    /// Whether an alert is to be acted on.
+    Status: Test, Actual, Exercise, Draft
+}
+
+cap_codes! {
+    /// How soon to act.
+    Urgency: Immediate, Expected, Future, Past, Unknown
+}
+
+cap_codes! {
+    /// How bad an event is.
+    Severity: Unknown, Extreme, Severe, Moderate, Minor
+}
+
+cap_codes! {
+    /// How sure an event is.
+    Certainty: Observed, Likely, Possible, Unlikely, Unknown
+}
+
+/// What is wrong with a rules file.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct RulesError(String);
+
+impl Rules {
+    /// Reads a rules file, and checks it against the roster.
+    pub fn from_toml(text: &str, roster: &Roster) -> Result<Self, RulesError> {
+        let mut file: Self = tidewatch_proof::redact::from_toml(text).map_err(RulesError)?;
+        let is_odd = |c: char| !c.is_ascii_graphic() || ",<&".contains(c);
+        if file.sender.is_empty() || file.sender.contains(is_odd) {
+            return Err(RulesError("`sender` must be an identifier with no space, comma, < or &".into()));
+        }
+        let is_bound = file.network.is_some() || file.status == Status::Actual;
+        if is_bound && file.network != Some(hex::encode(roster.params().network)) {
+            return Err(RulesError("`network` must be the one that `tidewatch roster check` prints".into()));
+        }
+        let mut names = BTreeSet::new();
+        for rule in &mut file.rules {
+            let is_new = names.insert(rule.name.clone());
+            let checked = if is_new { rule.check(roster) } else { Err("another rule has this name".into()) };
+            checked.map_err(|why| RulesError(format!("rule `{}`: {why}", rule.name)))?;
+        }
+        Ok(file)
+    }
+}
+
+impl Rule {
+    /// A high gauge stays high until its figure is back at or below this.
+    pub fn clear(&self) -> Millionths {
+        self.clear.unwrap_or(self.above)
+    }
+
+    /// How far back in log time its answer depends on readings, given which gauges were high or low.
+    pub fn reach_ms(&self) -> i64 {
+        self.window_ms + self.hold_ms + 2 * self.silent_after_ms
+    }
+
+    /// All that decides when it holds, as text to compare. Its name and wording are left out.
+    pub fn condition(&self) -> String {
+        let (gauges, test) =
+            (Vec::from_iter(self.gauges.keys().map(|id| id.0)), (self.above.0, self.clear().0));
+        let times = (self.window_ms, self.hold_ms, self.silent_after_ms);
+        format!("{:?}", (gauges, self.agree, self.kind.0, self.valid, self.take, test, times))
+    }
+
+    /// Whether this can be a measurement. Any other value counts as a reading that was lost.
+    pub(crate) fn is_valid(&self, measured: &Measurement) -> bool {
+        match self.valid {
+            Some((least, most)) => (least..=most).contains(&measured.to_f64()),
+            None => measured.is_plausible(),
+        }
+    }
+
+    fn check(&mut self, roster: &Roster) -> Result<(), String> {
+        if self.gauges.is_empty() {
+            self.gauges =
+                (0..).map(SensorId).zip(roster.sensors().iter().map(|it| it.name.clone())).collect();
+        }
+        // Signatures cover a gauge's id and not its name. So a rule gives both, and a roster that differs is refused.
+        let is_misnamed = |(id, name): &(&SensorId, _)| roster.sensor(**id).map(|it| &it.name) != Some(*name);
+        let is_plain = self.name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+        let (watched, agree) = (self.gauges.len(), self.agree.unwrap_or(1));
+        // XML has no way to write these.
+        let is_odd =
+            |c| matches!(c, '\0'..='\x08' | '\x0b' | '\x0c' | '\x0e'..='\x1f' | '\u{fffe}' | '\u{ffff}');
+        let wording = [&self.event, &self.headline, &self.instruction, &self.area];
+        Err(if !is_plain || !(1..=NAME_BYTES_MAX).contains(&self.name.len()) {
+            format!("a name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")
+        } else if let Some((id, name)) = self.gauges.iter().find(is_misnamed) {
+            format!("gauge {id} is not called `{name}` in this roster: find out which file is right")
+        } else if !(1..=watched).contains(&agree) {
+            format!("it watches {watched} gauges, so {agree} cannot agree")
+        } else if self.valid.is_some_and(|(least, most)| (least..most).is_empty()) {
+            "`valid` is the least value and then the greatest, as in [-1, 12]".into()
+        } else if wording.into_iter().flatten().any(|text| text.contains(is_odd)) {
+            "its wording has a control character, which an alert document cannot hold".into()
+        } else if self.clear() > self.above {
+            "`clear` must not be higher than `above`".into()
+        } else if (self.take == Take::Latest) != (self.window_ms == 0) {
+            "a rise or a sum needs a `window`, and a `window` needs one of those as its `take`".into()
+        } else {
+            return Ok(());
+        })
+    }
+}
+
+/// Enough for a gauge that reports every 15 minutes, and is sometimes late.
+fn twenty_minutes() -> i64 {
+    20 * 60_000
+}
+
+fn millis<'a, D: Deserializer<'a>>(written: D) -> Result<i64, D::Error> {
+    let time = humantime::parse_duration(&String::deserialize(written)?).ok();
+    let ms = time.filter(|time| (1..=SECONDS_MAX).contains(&time.as_secs())).map(|it| it.as_millis() as i64);
+    ms.ok_or_else(|| Error::custom("a time is from a second to a year, such as 15m"))
+}
+
+fn kind<'a, D: Deserializer<'a>>(written: D) -> Result<Kind, D::Error> {
+    String::deserialize(written)?.parse().map_err(Error::custom)
+}
+
+fn gauges<'a, D: Deserializer<'a>>(written: D) -> Result<BTreeMap<SensorId, String>, D::Error> {
+    let form = "give each gauge once, with its id, as in { weir = 7 }: see tidewatch roster check --gauges";
+    let written = BTreeMap::<String, SensorId>::deserialize(written).unwrap_or_default();
+    let gauges: BTreeMap<_, _> = written.iter().map(|(name, id)| (*id, name.clone())).collect();
+    (gauges.len() == written.len().max(1)).then_some(gauges).ok_or_else(|| Error::custom(form))
+}

@@ -1,0 +1,147 @@
+//! One gauge under one rule: what each of its records shows, and whether it is alive.
+
+use tidewatch_proof::{LogTime, Payload};
+
+use crate::calm::Calm;
+use crate::flood::Detector;
+use crate::history::{Class, History};
+use crate::window::Sample;
+use crate::{Millionths, Record, Rule, SLACK_MS, Vote};
+
+/// A rule remembers this many readings, in equal shares for its gauges, but within [`SHARE`] of each.
+const READINGS: usize = 1 << 20;
+const SHARE: (usize, usize) = (1 << 10, 1 << 14);
+/// Later dates are taken for this one, so that no sum of times overflows.
+const DATE_MAX: u64 = 1 << 60;
+
+pub(crate) enum Shown {
+    High(Vote),
+    Low(Vote),
+}
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Gauge {
+    history: History,
+    pub(crate) detector: Detector,
+    pub(crate) calm: Calm,
+    /// Whether the log may hold records before its first.
+    is_late: bool,
+    /// The log time of its last record.
+    logged: LogTime,
+    life: Life,
+}
+
+/// What its newest reading in order shows of when it was last alive.
+#[derive(Debug, Clone, Copy, Default)]
+enum Life {
+    #[default]
+    Unheard,
+    /// That reading is dated after its log time, or has none. It is not yet known by when it was logged.
+    Unproved {
+        index: u64,
+        date: i64,
+    },
+    Misdated,
+    Heard {
+        era: u16,
+        at: i64,
+    },
+}
+
+impl Gauge {
+    pub(crate) fn new(is_late: bool) -> Self {
+        Self { is_late, ..Self::default() }
+    }
+
+    pub(crate) fn take(
+        &mut self,
+        rule: &Rule,
+        Record { index, logged, payload }: Record<'_>,
+    ) -> Option<Shown> {
+        self.enter(logged);
+        let Payload::Reading(reading) = payload else {
+            self.gap();
+            return None;
+        };
+        let measured = reading.measurements.iter().find(|it| it.kind == rule.kind)?;
+        let sample = Sample { value: Millionths::of(measured).0, index, at: date(reading.time_ms) };
+        if std::mem::take(&mut self.is_late) {
+            self.history.begin_at(millis(logged).unwrap_or(sample.at));
+            self.gap();
+        }
+        let room = (READINGS / rule.gauges.len()).clamp(SHARE.0, SHARE.1);
+        let judged = self.history.judge(sample, millis(logged), room);
+        if !rule.is_valid(measured) {
+            if judged.class != (Class::Repeat { continues: true }) {
+                self.gap();
+            }
+            return None;
+        }
+        if matches!(judged.class, Class::Sound | Class::Misdated) {
+            self.life = Life::Unproved { index, date: sample.at };
+        }
+        if judged.class == Class::Sound {
+            self.logged_by(u64::MAX, logged);
+        }
+        let high = self.detector.take(rule, &judged, self.history.sound_until);
+        let low = self.calm.take(rule, &judged, high.is_some());
+        high.map(Shown::High).or(low.map(Shown::Low))
+    }
+
+    pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
+        if let (Life::Unproved { index, date }, Some(latest)) = (self.life, millis(time))
+            && index < end
+        {
+            let heard = Life::Heard { era: time.era(), at: date.min(latest) };
+            self.life = if date <= latest + SLACK_MS { heard } else { Life::Misdated };
+        }
+    }
+
+    /// The date of its newest sound reading.
+    pub(crate) fn present(&self) -> i64 {
+        self.history.sound_until
+    }
+
+    pub(crate) fn is_low_at(&self, rule: &Rule, time_ms: u64) -> bool {
+        self.calm.is_low_at(rule, date(time_ms)) && self.calm.newest_date() <= Some(self.history.sound_until)
+    }
+
+    /// Why it may be high, if it may.
+    pub(crate) fn doubt(&self, rule: &Rule, now: LogTime) -> Option<&'static str> {
+        match (self.life, millis(now)) {
+            (_, None) => {
+                Some("cannot be shown to be alive until the log has the time: are the nodes' clocks set?")
+            }
+            (Life::Unproved { .. } | Life::Misdated, _) => Some("dates its readings ahead of the log's time"),
+            (Life::Heard { era, at }, Some(ms)) if era == now.era() && ms - at <= rule.silent_after_ms => {
+                (!self.calm.is_low_at(rule, at))
+                    .then_some("has too few readings in order to show that it is low")
+            }
+            _ => Some("has no recent reading"),
+        }
+    }
+
+    /// When log time is set back, or begins before the dates that stood in for it, nothing earlier can be timed.
+    fn enter(&mut self, logged: LogTime) {
+        let is_before = millis(logged).is_some_and(|now| now + SLACK_MS < self.history.sound_until);
+        if logged.era() != self.logged.era() || is_before {
+            self.calm = Calm::default();
+            self.calm.gap(millis(logged).unwrap_or(0));
+            self.history.sound_until = 0;
+        }
+        self.logged = logged;
+    }
+
+    fn gap(&mut self) {
+        self.calm.gap(millis(self.logged).unwrap_or(self.history.sound_until));
+        self.detector.follows_gap = true;
+    }
+}
+
+fn date(time_ms: u64) -> i64 {
+    time_ms.min(DATE_MAX) as i64
+}
+
+fn millis(time: LogTime) -> Option<i64> {
+    time.unix_ms().map(date)
+}

@@ -1,0 +1,291 @@
+//! One rule over its gauges: its answer, and its alerts and all-clears.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidewatch_proof::{LogTime, Payload, SensorId};
+
+use crate::gauge::{Gauge, Shown};
+use crate::{Flood, Millionths, Rule};
+
+/// The most readings that an alert cites.
+pub const EVIDENCE_MAX: usize = 128;
+/// The most alerts that one all-clear names.
+const RAISED_MAX: usize = 64;
+
+/// A gauge's entry at its place in the log. The rules need nothing else.
+#[derive(Debug, Clone, Copy)]
+pub struct Record<'a> {
+    /// Its index.
+    pub index: u64,
+    /// Its log time, if it has one.
+    pub logged: LogTime,
+    /// What the gauge signed.
+    pub payload: &'a Payload,
+}
+
+/// A rule has begun to hold, or has ceased to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Alert {
+    /// The gauge whose own alert it is, or `None` if the rule is one of agreement.
+    pub gauge: Option<SensorId>,
+    /// The reading that tipped it.
+    pub at: Moment,
+    /// For an all-clear: the alerts that it ends. An agreement that lapses into doubt and holds again has several.
+    pub clears: Vec<Moment>,
+    /// The gauges concerned, each with the figure that was tested.
+    pub gauges: Vec<(SensorId, Millionths)>,
+    /// The indices of the readings behind it, that of `at` first.
+    pub evidence: Vec<u64>,
+}
+
+/// A reading's place in the log, and its date.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Moment {
+    /// The index.
+    pub index: u64,
+    /// Milliseconds since 1970.
+    pub time_ms: u64,
+}
+
+/// The figure with which a gauge went high.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Vote {
+    /// The figure.
+    pub figure: Millionths,
+    /// The indices of the readings behind it.
+    pub evidence: Vec<u64>,
+}
+
+/// What a rule has told its gates and written in its documents. It can rest on readings of any age.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// The gauges that have gone above the threshold, and are not known to have come down.
+    pub high: BTreeMap<SensorId, Vote>,
+    /// Those that have come down, and have missed no reading since.
+    pub low: BTreeSet<SensorId>,
+    /// The alerts that have had no all-clear, by [`Alert::gauge`].
+    pub raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
+    /// The all-clears that wait for log time to move on.
+    pub ending: Vec<Alert>,
+    /// The floods that have had their alerts.
+    pub floods: BTreeMap<SensorId, Vec<Flood>>,
+    /// The number of alerts and all-clears.
+    pub changes: u64,
+}
+
+/// The three states of a gate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Answer {
+    /// Recent readings show that the rule does not hold.
+    Clear,
+    /// It may hold.
+    Unknown,
+    /// It holds.
+    Alert,
+}
+
+/// What one rule says.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RuleState {
+    /// Whether it holds.
+    pub answer: Answer,
+    /// The gauges that were high when last heard from.
+    pub high: BTreeMap<String, SensorId>,
+    /// Which readings it lacks, if any.
+    pub why: Option<String>,
+    /// Its alerts and all-clears so far. A step of two or more shows that changes fell between two messages.
+    pub changes: u64,
+}
+
+/// A rule at work on the log. Its size is bounded by the number of its gauges.
+#[derive(Debug, Clone)]
+pub struct Watch {
+    rule: Rule,
+    is_late: bool,
+    gauges: BTreeMap<SensorId, Gauge>,
+    high: BTreeMap<SensorId, Vote>,
+    raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
+    changes: u64,
+    /// The log time so far, the all-clears that wait for its end, and the gauges that have come down in it.
+    time: LogTime,
+    ending: BTreeMap<Option<SensorId>, Alert>,
+    fallen: BTreeMap<SensorId, Vote>,
+}
+
+impl Alert {
+    /// Whether it ends an alert.
+    pub fn is_all_clear(&self) -> bool {
+        !self.clears.is_empty()
+    }
+}
+
+impl Watch {
+    /// For the log from the index `start` on. If that is not 0, the readings before it count as a gap.
+    pub fn new(rule: Rule, start: u64) -> Self {
+        let (gauges, high, raised, ending, fallen) = Default::default();
+        Self {
+            rule,
+            is_late: start > 0,
+            gauges,
+            high,
+            raised,
+            changes: 0,
+            time: LogTime::NONE,
+            ending,
+            fallen,
+        }
+    }
+
+    /// Its rule.
+    pub fn rule(&self) -> &Rule {
+        &self.rule
+    }
+
+    /// Takes the next record. Those of other gauges change nothing, and may be left out.
+    pub fn take(&mut self, record: Record<'_>) -> Vec<Alert> {
+        let (sensor, time_ms) = match record.payload {
+            Payload::Reading(reading) => (reading.sensor, reading.time_ms),
+            Payload::Gap(gap) => (gap.sensor, 0),
+        };
+        if !self.rule.gauges.contains_key(&sensor) {
+            return Vec::new();
+        }
+        let mut alerts = self.pass(record.logged);
+        let (subject, at) = (self.subject(sensor), Moment { index: record.index, time_ms });
+        let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(self.is_late));
+        let present = gauge.present();
+        let shown = gauge.take(&self.rule, record);
+        let is_belied = gauge.present() == present && !gauge.is_low_at(&self.rule, 0);
+        if is_belied && self.ending.remove(&subject).is_some() {
+            self.high.extend(self.fallen.remove_entry(&sensor));
+        }
+        match shown {
+            Some(Shown::High(vote)) => alerts.extend(self.go_up(sensor, at, vote)),
+            Some(Shown::Low(vote)) => self.come_down(sensor, at, vote),
+            None => {}
+        }
+        alerts.extend(self.pass(record.logged));
+        alerts
+    }
+
+    /// Takes word that log time has come this far. An all-clear waits until it has moved on, since the rest of an
+    /// upload can belie its first readings. Without log time, none waits.
+    pub fn pass(&mut self, time: LogTime) -> Vec<Alert> {
+        if std::mem::replace(&mut self.time, time) == time && time != LogTime::NONE {
+            return Vec::new();
+        }
+        self.fallen.clear();
+        let mut ending = std::mem::take(&mut self.ending);
+        ending.retain(|_, it| self.are_too_few(it.at));
+        ending.into_values().map(|it| self.end(it)).collect()
+    }
+
+    /// Takes proof that the entries before `index` were logged by `time`. Log time lags after an outage, and a new log
+    /// has none, so this can show that a reading was not misdated. It bears on no document.
+    pub fn logged_by(&mut self, index: u64, time: LogTime) {
+        for gauge in self.gauges.values_mut() {
+            gauge.logged_by(index, time);
+        }
+    }
+
+    /// What it says if the log holds no more, and the time is `now` at the latest. It is clear only if it would not
+    /// hold even if every gauge in doubt were high.
+    pub fn state(&self, now: LogTime) -> RuleState {
+        let rule = &self.rule;
+        let doubt = |id| self.gauges.get(id).map_or(Some("has no recent reading"), |it| it.doubt(rule, now));
+        let (high, others): (Vec<_>, Vec<_>) =
+            rule.gauges.iter().partition(|(id, _)| self.high.contains_key(id));
+        let doubts = Vec::from_iter(others.into_iter().filter_map(|(id, name)| Some((name, doubt(id)?))));
+        let answer = match rule.agree.unwrap_or(1) {
+            needed if high.len() >= needed => Answer::Alert,
+            needed if high.len() + doubts.len() >= needed => Answer::Unknown,
+            _ => Answer::Clear,
+        };
+        let high = high.into_iter().map(|(id, name)| (name.clone(), *id)).collect();
+        let why = doubts.first().map(|(name, why)| format!("{name} {why} ({} in doubt)", doubts.len()));
+        RuleState { answer, high, why, changes: self.changes }
+    }
+
+    /// All that reading the log again for [`Rule::reach_ms`] would not bring back.
+    pub fn standing(&self) -> Standing {
+        let low = self.gauges.iter().filter(|(_, it)| it.calm.is_low).map(|(id, _)| *id).collect();
+        let floods = self.gauges.iter().map(|(id, it)| (*id, it.detector.floods.clone()));
+        let floods = floods.filter(|(_, floods)| !floods.is_empty()).collect();
+        let ending = self.ending.values().cloned().collect();
+        Standing {
+            high: self.high.clone(),
+            low,
+            raised: self.raised.clone(),
+            ending,
+            floods,
+            changes: self.changes,
+        }
+    }
+
+    /// Takes up what stood at this point of the log, once the stretch before it has been read again.
+    pub fn resume(&mut self, mut standing: Standing) {
+        for id in standing.floods.keys() {
+            self.gauges.entry(*id).or_insert_with(|| Gauge::new(self.is_late));
+        }
+        for (id, gauge) in &mut self.gauges {
+            gauge.calm.is_low = standing.low.contains(id);
+            gauge.detector.floods = standing.floods.remove(id).unwrap_or_default();
+        }
+        self.high = standing.high;
+        self.raised = standing.raised;
+        self.ending = standing.ending.into_iter().map(|it| (it.gauge, it)).collect();
+        self.changes = standing.changes;
+    }
+
+    fn subject(&self, sensor: SensorId) -> Option<SensorId> {
+        self.rule.agree.is_none().then_some(sensor)
+    }
+
+    fn go_up(&mut self, sensor: SensorId, at: Moment, vote: Vote) -> Vec<Alert> {
+        let (gauge, is_new) = (self.subject(sensor), !self.high.contains_key(&sensor));
+        self.high.entry(sensor).or_insert(vote);
+        let surplus = self.rule.agree.map_or(Some(0), |agree| self.high.len().checked_sub(agree));
+        if !is_new || surplus != Some(0) {
+            return Vec::new();
+        }
+        let ended = self.ending.remove(&gauge).map(|it| self.end(it));
+        let raised = self.raised.entry(gauge).or_default();
+        raised.drain(..raised.len().saturating_sub(RAISED_MAX - 1));
+        raised.push(at);
+        self.changes += 1;
+        // Each gauge is cited once before any is cited twice.
+        let votes = Vec::from_iter(gauge.map_or(self.high.range(..), |own| self.high.range(own..=own)));
+        let firsts = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().take(1));
+        let rest = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().skip(1));
+        let others = firsts.chain(rest).copied().filter(|index| *index != at.index);
+        let evidence = [at.index].into_iter().chain(others).take(EVIDENCE_MAX).collect();
+        let gauges = votes.iter().map(|(id, vote)| (**id, vote.figure)).collect();
+        ended.into_iter().chain([Alert { gauge, at, clears: Vec::new(), gauges, evidence }]).collect()
+    }
+
+    fn come_down(&mut self, sensor: SensorId, at: Moment, Vote { figure, evidence }: Vote) {
+        self.fallen.extend(self.high.remove_entry(&sensor));
+        let gauge = self.subject(sensor);
+        if let Some(raised) = self.raised.get(&gauge)
+            && !self.ending.contains_key(&gauge)
+            && self.are_too_few(at)
+        {
+            let (clears, gauges) = (raised.clone(), vec![(sensor, figure)]);
+            self.ending.insert(gauge, Alert { gauge, at, clears, gauges, evidence });
+        }
+    }
+
+    /// Whether too few gauges may be high to make up an agreement.
+    fn are_too_few(&self, at: Moment) -> bool {
+        let low = || self.gauges.values().filter(|it| it.is_low_at(&self.rule, at.time_ms)).count();
+        self.rule.agree.is_none_or(|agree| self.high.len() < agree && self.rule.gauges.len() - low() < agree)
+    }
+
+    fn end(&mut self, all_clear: Alert) -> Alert {
+        self.raised.remove(&all_clear.gauge);
+        self.changes += 1;
+        all_clear
+    }
+}

@@ -1,0 +1,192 @@
+//! Values by time, in buckets, so that a figure costs the same however fast a gauge reports.
+
+use std::collections::VecDeque;
+
+use crate::{Millionths, Rule, Take};
+
+/// A window is cut into this many buckets, and so reaches back by up to a sixtieth more than its length.
+pub(crate) const BUCKETS: usize = 60;
+
+/// One reading.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Sample {
+    pub(crate) value: i64,
+    pub(crate) index: u64,
+    pub(crate) at: i64,
+}
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Series(VecDeque<Bucket>);
+
+#[derive(Debug, Clone)]
+pub(crate) struct Bucket {
+    first: Sample,
+    last: Sample,
+    /// The largest for a sum, and otherwise the lowest.
+    extreme: Sample,
+    sum: i64,
+    /// The largest rain of which it is not known whether it counts.
+    pub(crate) unsure: i64,
+    /// Whether readings were lost just before it, so that there is no telling when its rain fell.
+    pub(crate) follows_gap: bool,
+}
+
+/// The part of a series that bears on one reading's figure.
+pub(crate) struct Window<'a> {
+    rule: &'a Rule,
+    tested: Sample,
+    /// The last reading before the start.
+    before: Option<Sample>,
+    inside: std::collections::vec_deque::Iter<'a, Bucket>,
+}
+
+impl Rule {
+    pub(crate) fn bucket_ms(&self) -> i64 {
+        (self.window_ms / BUCKETS as i64).max(1)
+    }
+}
+
+impl Series {
+    pub(crate) fn add(&mut self, rule: &Rule, new: Sample) -> &mut Bucket {
+        let begins = new.at - new.at.rem_euclid(rule.bucket_ms());
+        let place = self.0.partition_point(|it| it.last.at < begins);
+        if self.0.get(place).is_none_or(|it| it.first.at >= begins + rule.bucket_ms()) {
+            self.0.insert(
+                place,
+                Bucket { first: new, last: new, extreme: new, sum: 0, unsure: 0, follows_gap: false },
+            );
+        }
+        let bucket = &mut self.0[place];
+        if new.at < bucket.first.at {
+            bucket.first = new;
+        }
+        if new.at >= bucket.last.at {
+            bucket.last = new;
+        }
+        bucket.extreme =
+            if rule.take == Take::Sum { bucket.extreme.max(new) } else { bucket.extreme.min(new) };
+        bucket.sum = bucket.sum.saturating_add(new.value);
+        bucket
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// Keeps one bucket from before `start`.
+    pub(crate) fn forget_before(&mut self, start: i64) {
+        self.0.drain(..self.0.partition_point(|it| it.last.at < start).saturating_sub(1));
+    }
+
+    /// Drops the bucket that is furthest from both times, if there are more than `room`.
+    pub(crate) fn keep_near(&mut self, times: [i64; 2], room: usize) {
+        let distance = |place: &usize| times.map(|at| self.0[*place].last.at.abs_diff(at)).into_iter().min();
+        if self.0.len() > room
+            && let Some(furthest) = (0..self.0.len()).max_by_key(distance)
+        {
+            self.0.remove(furthest);
+        }
+    }
+
+    /// Whether it may have been given this rain already.
+    pub(crate) fn may_hold(&self, rain: Sample) -> bool {
+        self.since(rain.at).next().is_some_and(|it| it.first.at <= rain.at && rain.value <= it.extreme.value)
+    }
+
+    /// The last reading of each later bucket whose figure a reading of this time bears on.
+    pub(crate) fn affected(&self, rule: &Rule, at: i64) -> impl Iterator<Item = Sample> {
+        let end = self.since(at + 1).next().map(|next| next.first.at + rule.window_ms);
+        self.since(at + 1).take_while(move |it| Some(it.first.at) <= end).map(|it| it.last)
+    }
+
+    pub(crate) fn window<'a>(&'a self, rule: &'a Rule, tested: Sample) -> Window<'a> {
+        let from = self.0.partition_point(|it| it.last.at < tested.at - rule.window_ms);
+        let to = self.0.partition_point(|it| it.first.at <= tested.at);
+        let before = from.checked_sub(1).map(|place| self.0[place].last);
+        Window { rule, tested, before, inside: self.0.range(from..to) }
+    }
+
+    /// All from `start` on, with nothing interpolated.
+    pub(crate) fn tail<'a>(&'a self, rule: &'a Rule, start: i64, tested: Sample) -> Window<'a> {
+        Window { rule, tested, before: None, inside: self.since(start) }
+    }
+
+    fn since(&self, start: i64) -> std::collections::vec_deque::Iter<'_, Bucket> {
+        self.0.range(self.0.partition_point(|it| it.last.at < start)..)
+    }
+}
+
+impl Window<'_> {
+    pub(crate) fn figure(&self) -> Millionths {
+        Millionths(match self.rule.take {
+            Take::Latest => self.tested.value,
+            Take::Rise => {
+                let lowest = self.level_at_start().unwrap_or(i64::MAX).min(self.lowest().value);
+                self.tested.value.saturating_sub(lowest)
+            }
+            Take::Sum => {
+                let sum = self.inside.clone().map(|it| it.sum).fold(0, i64::saturating_add);
+                sum.saturating_sub(self.rain_before_start().unwrap_or(0))
+            }
+        })
+    }
+
+    /// The indices of the readings behind the figure, the tested one first.
+    pub(crate) fn evidence(&self) -> Vec<u64> {
+        let cited = match (self.rule.take, self.edge()) {
+            (Take::Latest, _) => Vec::new(),
+            (Take::Rise, Some((before, next))) if self.level_at_start() < Some(self.lowest().value) => {
+                vec![before, next.first]
+            }
+            (Take::Rise, _) => vec![self.lowest()],
+            (Take::Sum, _) => self.inside.clone().map(|it| it.extreme).filter(|it| it.value != 0).collect(),
+        };
+        let others = cited.iter().map(|it| it.index).filter(|index| *index != self.tested.index);
+        [self.tested.index].into_iter().chain(others).collect()
+    }
+
+    pub(crate) fn unsure(&self) -> i64 {
+        self.inside.clone().map(|it| it.unsure).max().unwrap_or(0)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.inside.len() == 0
+    }
+
+    /// The time of the earliest reading that bears on it.
+    pub(crate) fn reaches(&self) -> i64 {
+        self.before.map_or(self.start(), |it| it.at)
+    }
+
+    fn start(&self) -> i64 {
+        self.tested.at - self.rule.window_ms
+    }
+
+    fn lowest(&self) -> Sample {
+        let levels = self.inside.clone().map(|it| it.extreme);
+        levels.filter(|it| it.at <= self.tested.at).fold(self.tested, Sample::min)
+    }
+
+    /// A slow gauge has no reading at the very start. Between the two around it, the level is taken to have moved
+    /// evenly, and the rain to have fallen evenly.
+    fn edge(&self) -> Option<(Sample, &Bucket)> {
+        self.before.zip(self.inside.clone().next()).filter(|(_, next)| next.first.at >= self.start())
+    }
+
+    fn level_at_start(&self) -> Option<i64> {
+        let (before, next) = self.edge()?;
+        Some(before.value + self.share_before_start(next.first.value.saturating_sub(before.value))?)
+    }
+
+    fn rain_before_start(&self) -> Option<i64> {
+        let (before, next) = self.edge()?;
+        let is_whole = !next.follows_gap && next.first.at - before.at <= self.rule.silent_after_ms;
+        self.share_before_start(next.first.value).filter(|_| is_whole)
+    }
+
+    fn share_before_start(&self, amount: i64) -> Option<i64> {
+        let (before, next) = self.edge()?;
+        let (outside, whole) = (self.start() - before.at, next.first.at - before.at);
+        Some((i128::from(amount) * i128::from(outside) / i128::from(whole)) as i64)
+    }
+}

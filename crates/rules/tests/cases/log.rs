@@ -1,0 +1,161 @@
+//! A log under one rule.
+
+use tidewatch_proof::{Gap, LogTime, Payload, Reading, SensorId, Valley};
+use tidewatch_rules::{Alert, Answer, Record, Rules, Watch};
+
+pub(crate) const NOW_MS: u64 = 10_000_000;
+pub(crate) const DAY_MINUTES: u64 = 24 * 60;
+pub(crate) const LEVEL: &str = "gauges = { gauge-0 = 0 }; kind = 'level'; above = 3";
+pub(crate) const RISE: &str =
+    "gauges = { gauge-0 = 0 }; kind = 'level'; take = 'rise'; window = '15m'; above = 0.5";
+pub(crate) const SUM: &str =
+    "gauges = { gauge-0 = 0 }; kind = 'rain'; take = 'sum'; window = '1h'; above = 30";
+/// The stories' times count from here.
+const START_SECONDS: u64 = 1_800_000_000;
+
+pub(crate) struct Log {
+    pub(crate) watch: Watch,
+    index: u64,
+    /// The log time in seconds. Until a story sets it, it is the latest date so far.
+    now: u64,
+    is_set: bool,
+    era: u16,
+}
+
+pub(crate) fn valley() -> Valley {
+    Valley::new([1; 32], 4, 8).expect("a sound valley")
+}
+
+pub(crate) fn one_rule(keys: &str) -> String {
+    format!("sender = 'a@b'\n[[rule]]\nname = 'r'\n{}", keys.replace("; ", "\n"))
+}
+
+impl Log {
+    pub(crate) fn new(keys: &str) -> Self {
+        Self::in_valley(&valley(), keys)
+    }
+
+    /// For a rule that watches so many gauges that it remembers only 1,024 readings of each.
+    pub(crate) fn crowded(keys: &str) -> Self {
+        let valley = Valley::new([1; 32], 4, 1_024).expect("a sound valley");
+        Self::in_valley(&valley, keys.trim_start_matches("gauges = { gauge-0 = 0 }; "))
+    }
+
+    fn in_valley(valley: &Valley, keys: &str) -> Self {
+        let rule = Rules::from_toml(&one_rule(keys), &valley.roster).expect("a sound rule").rules.remove(0);
+        Self { watch: Watch::new(rule, 0), index: 0, now: 0, is_set: false, era: 0 }
+    }
+
+    /// Appends a reading. An all-clear is let out at once, as if log time had moved on, which is the worst case.
+    pub(crate) fn read(&mut self, sensor: u32, seconds: u64, values: &str) -> Option<Alert> {
+        if !self.is_set {
+            self.now = self.now.max(seconds);
+        }
+        let mut alerts = self.append(self.time(self.now), &reading(sensor, seconds, values));
+        alerts.extend(self.watch.pass(self.time(self.now + 5)));
+        alerts.pop()
+    }
+
+    pub(crate) fn append(&mut self, logged: LogTime, payload: &Payload) -> Vec<Alert> {
+        self.index += 1;
+        self.watch.take(Record { index: self.index - 1, logged, payload })
+    }
+
+    /// `!` for an alert, `o` for an all-clear and `.` for neither, for each reading.
+    pub(crate) fn story(&mut self, readings: &[(u32, u64, &str)]) -> String {
+        let mark = |alert: Option<Alert>| alert.map_or('.', |it| if it.is_all_clear() { 'o' } else { '!' });
+        readings.iter().map(|(sensor, seconds, values)| mark(self.read(*sensor, *seconds, values))).collect()
+    }
+
+    /// The story of gauge 0's readings, each dated at a minute and with a value of the rule's kind.
+    pub(crate) fn minutes(&mut self, readings: &[(u64, f64)]) -> String {
+        let kind = self.watch.rule().kind;
+        let mark = |(minute, value): &(u64, f64)| self.story(&[(0, 60 * minute, &format!("{kind}={value}"))]);
+        readings.iter().map(mark).collect()
+    }
+
+    /// The same for readings that are each logged when they are made, by a clock that is so many minutes `ahead`.
+    pub(crate) fn live(&mut self, ahead: i64, readings: &[(u64, f64)]) -> String {
+        readings.iter().map(|it| self.at_minute(it.0.saturating_add_signed(-ahead)).minutes(&[*it])).collect()
+    }
+
+    /// Appends gauge 0's word that a reading is lost.
+    pub(crate) fn gap(&mut self) -> &mut Self {
+        self.append(self.time(self.now), &Payload::Gap(Gap { sensor: SensorId(0), from: 1, to: 1 }));
+        self
+    }
+
+    /// Sets the log time. An earlier one begins a new era.
+    pub(crate) fn at_second(&mut self, second: u64) -> &mut Self {
+        self.era += u16::from(second < self.now);
+        (self.now, self.is_set) = (second, true);
+        self
+    }
+
+    pub(crate) fn at_minute(&mut self, minute: u64) -> &mut Self {
+        self.at_second(60 * minute)
+    }
+
+    pub(crate) fn answer(&self) -> Answer {
+        self.answer_at(1_000 * self.now)
+    }
+
+    pub(crate) fn answer_at(&self, now_ms: u64) -> Answer {
+        self.watch.state(self.time(now_ms.div_ceil(1_000))).answer
+    }
+
+    pub(crate) fn time(&self, seconds: u64) -> LogTime {
+        LogTime::new(self.era, START_SECONDS + seconds).expect("a time")
+    }
+}
+
+pub(crate) fn reading(sensor: u32, seconds: u64, values: &str) -> Payload {
+    let measurements = values.split(' ').map(|value| value.parse().expect("a measurement")).collect();
+    let time_ms = seconds.saturating_add(START_SECONDS).saturating_mul(1_000);
+    Payload::Reading(Reading { sensor: SensorId(sensor), number: 1, time_ms, measurements })
+}
+
+/// Whether a dry day is ever clear, if the logger uploads this many of its last minutes every five minutes.
+pub(crate) fn is_ever_clear(keys: &str, minutes: u64) -> bool {
+    let mut log = Log::new(keys);
+    (minutes..DAY_MINUTES).step_by(5).any(|now| {
+        let upload = Vec::from_iter((now - minutes..=now).step_by(5).map(|minute| (minute, 0.0)));
+        log.at_minute(now).minutes(&upload);
+        now > 3 * 60 && log.answer() == Answer::Clear
+    })
+}
+
+/// A flood at minute 100 by a clock that is a month ahead, which is then set right.
+pub(crate) fn misdated_flood() -> Log {
+    let mut log = Log::new(LEVEL);
+    assert_eq!(log.at_minute(100).minutes(&[(90, 1.0), (30 * DAY_MINUTES, 4.0)]), ".!");
+    log
+}
+
+/// 30.2 mm from a bucket that tips four times within each timestamp.
+pub(crate) fn one_tip_too_many(log: &mut Log) -> String {
+    let dry = (0..=4).map(|quarter| (15 * quarter, 0.0));
+    log.live(0, &Vec::from_iter(dry.chain((0..151).map(|tip| (61 + tip / 4, 0.2)))))
+}
+
+/// A level every two minutes, of which far more are logged than the rules remember one by one.
+pub(crate) fn every_two_minutes(
+    minutes: std::ops::Range<u64>,
+    level: impl Fn(u64) -> f64,
+) -> Vec<(u64, f64)> {
+    minutes.step_by(2).map(|minute| (minute, level(minute))).collect()
+}
+
+/// Whether two gauges agree on a rise. Each rose out of a silence, which ended at this minute, and sends its backlog
+/// newest first.
+pub(crate) fn rises_out_of_silences_agree(ends: [u64; 2]) -> bool {
+    let mut log = Log::new(&RISE.replace("gauge-0 = 0 }", "gauge-0 = 0, gauge-1 = 1 }; agree = 2"));
+    let mut alerts = Vec::new();
+    for (gauge, end) in (0..).zip(ends) {
+        let backlog = (end..=400).rev().step_by(5).map(|minute| (minute, 3));
+        for (minute, level) in [(end - 25, 1)].into_iter().chain(backlog).chain([(401, 3)]) {
+            alerts.extend(log.read(gauge, 60 * minute, &format!("level={level}")));
+        }
+    }
+    !alerts.is_empty()
+}

@@ -1,0 +1,9 @@
+//! Stories of one rule and a few readings.
+
+mod backlogs;
+mod clocks;
+mod defaults;
+mod log;
+mod log_time;
+mod plain;
+mod repeats;

@@ -1,0 +1,148 @@
+//! A search for wrong answers under wrong clocks and repeated readings, against a model of what truly happened.
+//!
+//! `TIDEWATCH_WORLDS=2000 cargo test -p tidewatch-rules --test disorder -- --nocapture` searches 72,000 worlds, from the
+//! seed in `TIDEWATCH_FIRST_WORLD`.
+
+mod followers;
+mod world;
+
+use rand::prelude::*;
+use tidewatch_proof::{LogTime, Payload, Reading, SensorId, Valley};
+use tidewatch_rules::Answer::{Alert, Clear};
+use tidewatch_rules::{Record, Rules, Watch};
+
+use self::world::{Clock, Event, Logger, Truth, world};
+
+const LOGGERS: [Logger; 3] = [Logger::Once, Logger::History, Logger::Overlap];
+
+fn seeds() -> std::ops::Range<u64> {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().expect("a number"));
+    let first = number("TIDEWATCH_FIRST_WORLD", 0);
+    first..first + number("TIDEWATCH_WORLDS", 150)
+}
+
+/// The entries that are logged together. An outage holds them back for up to two hours.
+fn uploads<'a>(log: &'a [Event], has_outages: bool, rng: &mut StdRng) -> Vec<&'a [Event]> {
+    let mut until = 0;
+    let is_last = |event: &Event| {
+        if has_outages && until == 0 && !event.is_copy && rng.random_bool(0.02) {
+            until = event.now + rng.random_range(5..120);
+        }
+        until = if event.now < until { until } else { 0 };
+        until == 0
+    };
+    log.split_inclusive(is_last).collect()
+}
+
+fn search(clock: Clock) {
+    let roster = Valley::new([1; 32], 4, 4).expect("a sound valley").roster;
+    let (mut faults, mut answers) = (Vec::new(), [[[0u64; 3]; 2]; 2]);
+    let kinds = LOGGERS.map(|logger| [(logger, false), (logger, true)]).concat();
+    for (seed, (logger, has_outages)) in seeds().flat_map(|seed| kinds.iter().map(move |it| (seed, *it))) {
+        let ((terms, log), rng) = (world(seed, clock, logger), &mut StdRng::seed_from_u64(seed));
+        let rule = Rules::from_toml(&terms.file(), &roster).expect("a sound rule").rules.remove(0);
+        let (mut watch, mut truth) = (Watch::new(rule, 0), Truth::default());
+        let (mut answer, mut stands, mut index) = (Clear, false, 0);
+        let mut check = |is_right: bool, index, what| {
+            let place = || format!("{logger:?}, outages {has_outages}, seed {seed}, index {index}: {what}");
+            faults.extend((!is_right).then(place));
+        };
+        let mut uploads = uploads(&log, has_outages, rng).into_iter().peekable();
+        while let Some(upload) = uploads.next() {
+            let holds = upload.iter().fold(false, |_, event| truth.take(&terms, event));
+            let (last, mut upload, mut alerts) = (upload[upload.len() - 1], upload.to_vec(), Vec::new());
+            match seed / 5 % 3 {
+                1 => upload.reverse(),
+                2 => upload.shuffle(rng),
+                _ => {}
+            }
+            // Log time is up to 10 s behind, and a follower's bound on the present 5 s ahead.
+            let logged = last.time(-5 * (last.now % 3));
+            for event in upload {
+                alerts.extend(watch.take(Record { index, logged, payload: &event.payload() }));
+                index += 1;
+            }
+            if uploads.peek().is_none_or(|next| next[next.len() - 1].now > last.now) {
+                alerts.extend(watch.pass(last.time(5)));
+            }
+            stands = alerts.last().map_or(stands, |it| !it.is_all_clear());
+            answer = watch.state(last.time(5)).answer;
+            check(!holds || answer != Clear, index, "clear in a flood");
+            check(!holds || stands || alerts.is_empty(), index, "an all-clear in a flood");
+            check(answer != Alert || stands, index, "an alert with no document");
+            check(
+                !holds || answer == Alert || clock != Clock::Right || has_outages,
+                index,
+                "a flood with no alert",
+            );
+            answers[usize::from(has_outages)][usize::from(holds)][answer as usize] += 1;
+        }
+        // A clock that stays behind makes every reading look old.
+        check(answer == Clear || clock == Clock::SetBack || has_outages, index, "never clear");
+        check(!stands || has_outages, index, "no all-clear");
+    }
+    println!(
+        "{clock:?}: [clear, unknown, alert] when calm and in a flood, without and with outages: {answers:?}"
+    );
+    assert!(faults.is_empty(), "{} faults: {:#?}", faults.len(), &faults[..faults.len().min(12)]);
+    assert!(answers[0][1][Alert as usize] > 20 * seeds().count() as u64);
+}
+
+#[test]
+fn a_right_clock_gives_every_flood_its_alert_and_none_an_all_clear() {
+    search(Clock::Right);
+}
+
+#[test]
+fn a_coarse_clock_opens_no_gate_in_a_flood() {
+    search(Clock::Coarse);
+}
+
+#[test]
+fn a_clock_that_is_set_back_opens_no_gate_in_a_flood() {
+    search(Clock::SetBack);
+}
+
+#[test]
+fn a_clock_that_is_set_right_opens_no_gate_in_a_flood() {
+    search(Clock::SetRight);
+}
+
+#[test]
+fn a_clock_that_was_a_month_ahead_opens_no_gate_in_a_flood() {
+    search(Clock::MonthAhead);
+}
+
+#[test]
+fn wild_timestamps_open_no_gate_in_a_flood() {
+    search(Clock::Wild);
+}
+
+/// Whoever has a gauge's key can give any times and values.
+#[test]
+fn no_times_or_values_crash_the_rules() {
+    let roster = Valley::new([1; 32], 4, 4).unwrap().roster;
+    for seed in seeds().take(60) {
+        let file = world(seed, Clock::Right, Logger::Once).0.file() + "\nvalid = [-inf, inf]";
+        let mut watch = Watch::new(Rules::from_toml(&file, &roster).unwrap().rules.remove(0), seed % 2);
+        let (rng, mut time_ms, mut stands) = (&mut StdRng::seed_from_u64(seed), 0u64, false);
+        for index in 0..1_500 {
+            time_ms = match rng.random_range(0..200) {
+                0 => [0, u64::MAX - 3_000_000, rng.random()][rng.random_range(0..3)],
+                1..=4 => time_ms.saturating_sub(10_000 << rng.random_range(0..14)),
+                _ => time_ms.saturating_add(10_000 * rng.random_range(0..9)),
+            };
+            let values = ["0", "0", "0", "1", "-1", "3", "2147483647e127", "-2147483648e127"];
+            let value = values[rng.random_range(0..[4, 8][seed as usize / 5 % 2])];
+            let measurements = vec![format!("level={value}").parse().unwrap()];
+            let payload =
+                &Payload::Reading(Reading { sensor: SensorId(0), number: 1, time_ms, measurements });
+            let seconds = [0, 60 * index, LogTime::SECONDS_MAX, index][index as usize / 400];
+            let logged = LogTime::new((index / 1_200) as u16, seconds).unwrap_or_default();
+            for alert in watch.take(Record { index, logged, payload }) {
+                assert_eq!(alert.is_all_clear(), stands, "alerts and all-clears take turns");
+                stands = !stands;
+            }
+        }
+    }
+}

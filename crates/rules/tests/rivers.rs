@@ -1,0 +1,167 @@
+//! The example's rules on generated rivers, against a second implementation that keeps every reading.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidewatch_proof::{Gap, LogTime, Payload, Reading, SensorId, Valley};
+use tidewatch_rules::Answer::{self, Alert, Clear, Unknown};
+use tidewatch_rules::{Record, Rule, Rules, Take, Watch};
+
+/// A reading's time in milliseconds, its level, its rain, and whether the gauge lost readings just before.
+type Row = (f64, f64, f64, bool);
+
+fn log_time(time_ms: u64) -> LogTime {
+    LogTime::new(0, time_ms / 1_000).expect("a time")
+}
+
+/// One gauge's state after its newest reading, for a window of `window` milliseconds.
+fn simply(rule: &Rule, window: f64, rows: &[Row], was: Answer, down_since: &mut Option<f64>) -> Answer {
+    let (now, level, ..) = rows[rows.len() - 1];
+    let is_hole = |pair: &[Row]| pair[1].3 || pair[1].0 - pair[0].0 > rule.silent_after_ms as f64;
+    let spans = || rows.windows(2).rev().take_while(|pair| pair[1].0 >= now - window);
+    let outside = |pair: &[Row]| ((now - window - pair[0].0) / (pair[1].0 - pair[0].0)).max(0.0);
+    let rain = |pair: &[Row]| pair[1].2 * if is_hole(pair) { 1.0 } else { 1.0 - outside(pair) };
+    let figure = match rule.take {
+        Take::Latest => level,
+        Take::Rise => spans().map(|p| level - p[0].1 - (p[1].1 - p[0].1) * outside(p)).fold(0.0, f64::max),
+        Take::Sum => spans().map(rain).sum::<f64>() + if rows[0].0 >= now - window { rows[0].2 } else { 0.0 },
+    };
+    let start = now - rule.window_ms as f64;
+    let is_whole = rows[0].0 <= start && !spans().any(|pair| pair[1].0 > start && is_hole(pair));
+    let follows_on = rows.windows(2).last().is_some_and(|pair| !is_hole(pair));
+    let is_down = is_whole && figure - 1e-7 <= rule.clear().0 as f64 / 1e6;
+    *down_since = down_since.filter(|_| follows_on).or(Some(now)).filter(|_| is_down);
+    match *down_since {
+        _ if figure - 1e-7 > rule.above.0 as f64 / 1e6 => Alert,
+        Some(since) if now - since >= rule.hold_ms as f64 => Clear,
+        _ if follows_on => was,
+        _ => was.max(Unknown),
+    }
+}
+
+/// Tidal, flashy, slow or flapping; every 2 s to every 15 minutes; on time, late or with gaps.
+fn river(rng: &mut StdRng, seed: u64) -> Vec<Row> {
+    let (every, is_gappy) = ([2e3, 6e4, 9e5, 9e5, 9.05e5, 9.16e5][seed as usize / 4 % 6], seed / 24 % 2 == 1);
+    let (mut time, mut surge, phase) = (1e12, 0.0, rng.random::<f64>() * 0.5);
+    let row = |step: u32| {
+        let missed = if is_gappy && rng.random_bool(0.02) { rng.random_range(1..5) } else { 0 };
+        time += (every * (f64::from(1 + missed) + rng.random::<f64>() * 0.1 * f64::from(is_gappy))).round();
+        surge = surge * 0.95 + if rng.random_bool(0.01) { rng.random_range(0.0..3.0) } else { 0.0 };
+        let tide = 2.4 + 0.9 * (time / 7.1e6 + phase).sin();
+        let level = [tide, 1.0 + surge, 1.0 + f64::from(step) / 700.0, rng.random_range(2.2..3.2)];
+        let thousandths = |value: f64| (value * 1e3).round() / 1e3;
+        (time, thousandths(level[seed as usize % 4]), thousandths(surge * every / 1e5), missed == 1)
+    };
+    (0..2_000).map(row).collect()
+}
+
+/// Buckets let a window reach back by a sixtieth more, so the answer must lie between those for the two lengths.
+#[test]
+fn the_rules_agree_with_a_simple_implementation() {
+    let roster = Valley::new([1; 32], 4, 4).unwrap().roster;
+    let (mut seen, mut inexact) = ([[0; 3]; 4], 0);
+    for seed in 0..96 {
+        let hold = if seed < 48 { "[[rule]]" } else { "[[rule]]\nhold = '40m'" };
+        let rules = include_str!("../../../examples/rules.toml").replace("[[rule]]", hold);
+        let (rules, rng) = (Rules::from_toml(&rules, &roster).unwrap(), &mut StdRng::seed_from_u64(seed));
+        let rivers = [(); 4].map(|()| river(rng, seed));
+        let mut log = Vec::from_iter((0..4).flat_map(|gauge| (1..=2_000).map(move |count| (gauge, count))));
+        log.sort_by_key(|&(gauge, count)| rivers[gauge][count - 1].0 as u64);
+        let mut watches = Vec::from_iter(rules.rules.iter().map(|rule| Watch::new(rule.clone(), 0)));
+        let (mut heard, mut raised) = ([0; 4], BTreeMap::<_, Vec<_>>::new());
+        let (mut simple, mut answers) = ([[[(Unknown, None); 4]; 2]; 4], [Unknown; 4]);
+        for (index, (gauge, count)) in (0..).zip(log) {
+            let ((time, level, rain, is_gap), sensor) = (rivers[gauge][count - 1], SensorId(gauge as u32));
+            let values = [format!("level={level}"), format!("rain={rain}")].map(|it| it.parse().unwrap());
+            let reading = Reading { sensor, number: 2, time_ms: time as u64, measurements: values.into() };
+            let gap = is_gap.then_some(Payload::Gap(Gap { sensor, from: 1, to: 1 }));
+            heard[gauge] = reading.time_ms;
+            let (mut begins, now) = ([false; 4], log_time(reading.time_ms));
+            let payloads = Vec::from_iter(gap.into_iter().chain([Payload::Reading(reading)]));
+            for (place, watch) in watches.iter_mut().enumerate() {
+                let records = payloads.iter().map(|payload| Record { index, logged: now, payload });
+                let alerts = Vec::from_iter(records.flat_map(|record| watch.take(record)));
+                for it in alerts.into_iter().chain(watch.pass(log_time(heard[gauge] + 5_000))) {
+                    let stood = raised.entry((place, it.gauge)).or_default();
+                    if it.is_all_clear() {
+                        assert_eq!(
+                            std::mem::take(stood),
+                            it.clears,
+                            "{seed}: an alert is left without an all-clear"
+                        );
+                    } else {
+                        assert!(stood.is_empty() || it.gauge.is_none(), "{seed}: {it:?} follows {stood:?}");
+                        stood.push(it.at);
+                        begins[place] = true;
+                    }
+                }
+            }
+            for (place, rule) in rules.rules.iter().enumerate() {
+                let [least, most] = [0, 1].map(|longer| {
+                    let window = (rule.window_ms * (60 + longer as i64) / 60) as f64;
+                    let (state, down_since) = &mut simple[place][longer][gauge];
+                    *state = simply(rule, window, &rivers[gauge][..count], *state, down_since);
+                    let is_silent =
+                        |id: usize| now.unix_ms().unwrap() > heard[id] + rule.silent_after_ms as u64;
+                    let vote = |id: usize| {
+                        simple[place][longer][id].0.max([Clear, Unknown][usize::from(is_silent(id))])
+                    };
+                    let mut votes = Vec::from_iter(rule.gauges.keys().map(|id| vote(id.index())));
+                    votes.sort();
+                    votes[votes.len() - rule.agree.unwrap_or(1)]
+                });
+                let answer = watches[place].state(now).answer;
+                assert!(least <= answer && answer <= most, "{seed}, {} at {index}: {answer:?}", rule.name);
+                let stands = raised.iter().any(|((rule, _), at)| *rule == place && !at.is_empty());
+                assert!(answer == Unknown || stands == (answer == Alert), "{seed}: the documents at {index}");
+                let was = std::mem::replace(&mut answers[place], answer);
+                let has_begun = answer == Alert && was != Alert;
+                assert!(
+                    begins[place] == has_begun || begins[place] && rule.agree.is_none(),
+                    "{seed} at {index}"
+                );
+                seen[place][answer as usize] += 1;
+                inexact += u32::from(answer != least);
+            }
+        }
+    }
+    assert!(seen.as_flattened().iter().all(|count| *count > 1_000) && inexact < 3_000, "{seen:?}, {inexact}");
+}
+
+/// Two followers read one gauge. One's log has each reading once. The other's also has parts of the history again.
+#[test]
+fn history_that_is_sent_again_never_clears_what_holds() {
+    let roster = Valley::new([1; 32], 4, 4).unwrap().roster;
+    let takes =
+        ["above = 2", "above = 1.5\ntake = 'rise'\nwindow = '30m'", "above = 9\ntake = 'sum'\nwindow = '1h'"];
+    let mut floods = 0;
+    for seed in 0..3_000 {
+        let (take, hold) = (takes[seed % 3], ["", "hold = '25m'"][seed / 3 % 2]);
+        let rule = format!("name = 'r'\ngauges = {{ gauge-0 = 0 }}\nkind = 'level'\n{take}\n{hold}");
+        let rules = Rules::from_toml(&format!("sender = 'a@b'\n[[rule]]\n{rule}"), &roster).unwrap();
+        let (rng, mut history) = (&mut StdRng::seed_from_u64(seed as u64), Vec::new());
+        let [mut once, mut again] = [(); 2].map(|()| Watch::new(rules.rules[0].clone(), 0));
+        let (mut now_ms, mut index) = (1_000_000_000_000, 0);
+        for _ in 0..40 {
+            now_ms += 60_000 * rng.random_range(3..=16);
+            let level = format!("level={}", [0, 0, 1, 1, 1, 2, 2, 4][rng.random_range(0..8)]);
+            let measurements = vec![level.parse().unwrap()];
+            let reading = Reading { sensor: SensorId(0), number: 1, time_ms: now_ms, measurements };
+            history.push(Payload::Reading(reading));
+            let (newest, logged) = (history.len() - 1, log_time(now_ms));
+            once.take(Record { index, logged, payload: &history[newest] });
+            let holds = once.state(logged).answer == Alert;
+            let from = if rng.random_bool(0.15) { rng.random_range(0..=newest) } else { newest + 1 };
+            for place in [newest].into_iter().chain((from..=newest).filter(|_| rng.random_bool(0.7))) {
+                again.take(Record { index, logged, payload: &history[place] });
+                let all_clears = again.pass(log_time(now_ms + 5_000));
+                assert!(!holds || all_clears.is_empty(), "{seed}: an all-clear at {index}");
+                assert!(!holds || again.state(logged).answer != Clear, "{seed}: clear at {index}");
+                index += 1;
+            }
+            floods += u32::from(holds);
+        }
+    }
+    assert!(floods > 20_000, "{floods}");
+}
