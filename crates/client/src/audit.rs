@@ -1,11 +1,11 @@
 //! Checking whole copies of the log against the roster, and against each other.
 //!
 //! A receipt leans on the quorum for the sensors' signatures and order. An audit leans on nobody: it
-//! checks each of those, builds the tree again, and holds every copy's seal against it.
+//! checks each of those, builds the tree and the sensors' states again, and holds every copy's seal against it.
 
 use rayon::prelude::*;
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Head, NodeId, Roster, Seal, SensorId};
+use tidewatch_proof::{Entry, Head, LogState, NodeId, Roster, Seal, SensorId};
 
 use crate::api::PAGE_ENTRIES_MAX;
 use crate::{Http, HttpError, SealCache};
@@ -29,6 +29,8 @@ pub struct Pass<'a, 'b> {
     head: Head,
     frontier: Frontier,
     numbers: Vec<u64>,
+    state: LogState,
+    readings: u64,
     /// For each claim reached so far, whether this copy agrees with it.
     agreed: Vec<bool>,
     /// The entries before this were checked in another copy, if the seal's root turns out to match.
@@ -54,6 +56,9 @@ pub enum Flaw {
         /// The number that it should have followed.
         last: u64,
     },
+    /// The mark at this index does not follow from the entries before it.
+    #[error("the mark at {0} does not fit the entries before it")]
+    FalseMark(u64),
     /// Its entries are not those that its own seal covers.
     #[error("its entries do not lead to the root that its seal signs")]
     WrongRoot,
@@ -100,8 +105,16 @@ impl<'a> Audit<'a> {
         let confirmed = self.claims.iter().any(|claim| claim.confirmed && claim.head == head);
         let numbers = vec![0; self.roster.params().sensors];
         let known = if confirmed { head.size } else { 0 };
-        let mut pass =
-            Pass { audit: self, head, frontier: Frontier::default(), numbers, agreed: Vec::new(), known };
+        let mut pass = Pass {
+            audit: self,
+            head,
+            frontier: Frontier::default(),
+            numbers,
+            state: LogState::default(),
+            readings: 0,
+            agreed: Vec::new(),
+            known,
+        };
         pass.meet_claims();
         pass
     }
@@ -111,18 +124,16 @@ impl Pass<'_, '_> {
     /// Checks the next entries. A folder may hold some beyond its seal.
     pub fn feed(&mut self, entries: &[Entry]) -> Result<(), Flaw> {
         let start = self.frontier.size();
-        if start + entries.len() as u64 > self.known
-            && let Some(place) = first_forged(self.audit.roster, entries)
-        {
-            return Err(Flaw::Forged(start + place as u64));
+        let is_new = start + entries.len() as u64 > self.known;
+        if is_new && let Some(index) = first_forged(self.audit.roster, start, entries) {
+            return Err(Flaw::Forged(index));
         }
         for (index, entry) in (start..).zip(entries) {
-            let sensor = entry.sensor();
-            let last = self.numbers.get_mut(sensor.index()).ok_or(Flaw::Forged(index))?;
-            if !entry.follows(*last) {
-                return Err(Flaw::OutOfOrder { index, sensor, last: *last });
+            if entry.is_of_sensor() {
+                self.take_number(index, entry)?;
             }
-            *last = entry.number();
+            self.state.check(index, entry).map_err(|_| Flaw::FalseMark(index))?;
+            self.readings += u64::from(entry.is_reading());
             self.frontier.push(entry.leaf());
             self.meet_claims();
         }
@@ -150,6 +161,11 @@ impl Pass<'_, '_> {
         Ok(())
     }
 
+    /// How many of the entries so far were readings.
+    pub fn readings(&self) -> u64 {
+        self.readings
+    }
+
     /// Judges the copy by its own seal, and by those of all copies that are no longer.
     pub fn finish(self) -> Result<(), Flaw> {
         let met = || self.audit.claims.iter().zip(&self.agreed);
@@ -163,6 +179,16 @@ impl Pass<'_, '_> {
         Ok(())
     }
 
+    fn take_number(&mut self, index: u64, entry: &Entry) -> Result<(), Flaw> {
+        let sensor = entry.sensor();
+        let last = self.numbers.get_mut(sensor.index()).ok_or(Flaw::Forged(index))?;
+        if !entry.follows(*last) {
+            return Err(Flaw::OutOfOrder { index, sensor, last: *last });
+        }
+        *last = entry.number();
+        Ok(())
+    }
+
     fn meet_claims(&mut self) {
         let due = self.audit.claims[self.agreed.len()..].iter();
         let due = due.take_while(|claim| claim.head.size == self.frontier.size());
@@ -170,8 +196,12 @@ impl Pass<'_, '_> {
     }
 }
 
-fn first_forged(roster: &Roster, entries: &[Entry]) -> Option<usize> {
-    let batch = entries.par_chunks(BATCH_ENTRIES).position_first(|batch| !roster.check_entries(batch))?;
-    let start = batch * BATCH_ENTRIES;
-    Some(start + entries[start..].chunks(1).take_while(|entry| roster.check_entries(entry)).count())
+/// The index of the first forgery among entries that begin at the index `start`.
+fn first_forged(roster: &Roster, start: u64, entries: &[Entry]) -> Option<u64> {
+    entries.par_chunks(BATCH_ENTRIES).enumerate().find_map_first(|(place, batch)| {
+        let first = start + (place * BATCH_ENTRIES) as u64;
+        let is_signed = |(index, entry): &(u64, &[Entry])| roster.check_logged(*index, entry);
+        (!roster.check_logged(first, batch))
+            .then(|| first + (first..).zip(batch.chunks(1)).take_while(is_signed).count() as u64)
+    })
 }

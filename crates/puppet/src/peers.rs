@@ -73,9 +73,11 @@ impl Puppet {
     }
 
     /// A body that builds on the seal of the round before, and so needs no edges.
+    ///
+    /// It has no extras, so the log stays without marks, and a script can tell its heads from the entries alone.
     pub fn body(round: Round, entries: &[Entry]) -> Body {
         let edges = Edges { base: round.saturating_sub(1), links: None };
-        Body::new(edges, entries.to_vec(), true)
+        Body { extras: None, ..Body::new(edges, entries.to_vec(), true) }
     }
 
     /// A pace goes by, and the valley commits a vertex in every lane, the first with these entries. In a lane that

@@ -8,7 +8,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap};
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Hash, Head, NodeId, Payload, Round, SensorId};
+use tidewatch_proof::{Entry, Hash, Head, LogState, NodeId, Payload, Round, SensorId};
 
 use super::Verifier;
 use crate::record::{Promise, Violations};
@@ -17,6 +17,7 @@ use crate::record::{Promise, Violations};
 pub(super) struct Ledger {
     entries: Vec<Entry>,
     last_numbers: HashMap<SensorId, u64>,
+    state: LogState,
     /// The first entry seen for each sensor's number, in any log or receipt.
     numbered: HashMap<(SensorId, u64), Entry>,
     /// The root of every size that was sealed.
@@ -74,8 +75,9 @@ impl Ledger {
             let what = format!("node {node} serves {first} at index {index}, where another served {known}");
             self.violations.add(Promise::OneOrder, what);
         }
-        if !verifier.entries(fresh) {
-            let forged = fresh.iter().find(|entry| !verifier.entries(std::slice::from_ref(entry)));
+        let signed = Vec::from_iter(fresh.iter().filter(|entry| !entry.is_mark()).cloned());
+        if !verifier.entries(&signed) {
+            let forged = signed.iter().find(|entry| !verifier.entries(std::slice::from_ref(entry)));
             let what = format!("node {node} serves {} without its signature", name(forged.unwrap_or(first)));
             self.violations.add(Promise::NoForgery, what);
         }
@@ -111,9 +113,14 @@ impl Ledger {
             self.violations.add(Promise::Durable, what);
         }
         let mut prefix = Frontier::default();
+        let unmarked = self.entries.iter().take_while(|entry| !entry.is_mark()).count() as u64;
         for (&size, root) in self.roots.range(..=size) {
             for entry in &self.entries[prefix.size() as usize..size as usize] {
                 prefix.push(entry.leaf());
+            }
+            if size > unmarked && !self.entries[size as usize - 1].is_mark() {
+                self.violations
+                    .add(Promise::Certified, format!("the seal of {size} entries ends in no mark"));
             }
             if prefix.root() != *root {
                 self.violations
@@ -132,7 +139,7 @@ impl Ledger {
         // The rule is written out again here, so that a mistake in the nodes' own would show.
         let follows = match entry.payload() {
             Some(Payload::Reading(reading)) => reading.number == *last + 1,
-            None => false,
+            None => entry.is_mark() && entry.number() >= *last,
             Some(Payload::Gap(gap)) => (gap.from..=gap.to).contains(&(*last + 1)),
         };
         if !follows {
@@ -140,6 +147,9 @@ impl Ledger {
             self.violations.add(Promise::SensorOrder, what);
         }
         *last = entry.number();
+        if let Err(why) = self.state.check(index, entry) {
+            self.violations.add(Promise::NoForgery, format!("the mark at index {index} is false: {why}"));
+        }
         self.entries.push(entry.clone());
         if let Some(promised) = self.promised.remove(&index) {
             self.saved(index, &promised);
@@ -147,6 +157,9 @@ impl Ledger {
     }
 
     fn note_number(&mut self, entry: &Entry) {
+        if entry.is_mark() {
+            return;
+        }
         let first = self.numbered.entry((entry.sensor(), entry.number())).or_insert_with(|| entry.clone());
         if first.payload_bytes() != entry.payload_bytes() {
             self.violations.add(Promise::OnePayload, format!("{} has two payloads", name(entry)));
@@ -156,5 +169,8 @@ impl Ledger {
 
 /// An entry as a violation names it.
 pub(super) fn name(entry: &Entry) -> String {
-    format!("sensor {}'s number {}", entry.sensor(), entry.number())
+    match entry.is_mark() {
+        true => format!("the mark of round {}", entry.number()),
+        false => format!("sensor {}'s number {}", entry.sensor(), entry.number()),
+    }
 }

@@ -76,7 +76,8 @@ impl Search {
             while !stretch.is_empty() && started.elapsed() < SEARCH_TIME {
                 let start = stretch.end.saturating_sub(STEP_ENTRIES).max(stretch.start);
                 let Ok(excerpt) = log.range(start..stretch.end) else { break };
-                for (index, entry) in (start..).zip(&excerpt.entries) {
+                for (index, entry) in (start..).zip(&excerpt.entries).filter(|(_, entry)| entry.is_reading())
+                {
                     self.gauges[entry.sensor().index()].take_level(index, entry);
                 }
                 stretch.end = start;

@@ -1,6 +1,6 @@
 //! Which rounds are worth beginning. A round costs every node some pairings and a hundred datagrams, so it needs a reason.
 //!
-//! - **The log is busy.** A seal that adds k entries asks for the k - 1 rounds after it. Every node sees the seals, so in
+//! - **The log is busy.** A seal that adds k readings asks for the k - 1 rounds after it. Every node sees the seals, so in
 //!   a flood nothing more need be said.
 //! - **An entry waits.** Its node *calls* the next round, and shows the entry. The call spreads as a certificate does.
 //! - **Someone needs a new seal.** That is a call with no entry. Nobody can check its reason, so it is answered slowly.
@@ -26,15 +26,15 @@ pub(crate) struct Demand {
     called: Round,
     /// When the last call with an entry was made or heard.
     called_at: Time,
-    /// The size of the newest seal.
-    log_size: u64,
+    /// What the newest seal signs.
+    newest: Option<Head>,
     /// Whether a new seal has been asked of this node since its last step.
     wants_seal: bool,
 }
 
 impl Demand {
-    pub(crate) fn new(log_size: u64) -> Self {
-        Self { log_size, ..Self::default() }
+    pub(crate) fn new(newest: Option<Head>) -> Self {
+        Self { newest, ..Self::default() }
     }
 
     /// Whether rounds follow each other with no calls.
@@ -73,7 +73,10 @@ impl Demand {
 
     /// Takes a seal that is newer than all before.
     pub(crate) fn sealed(&mut self, params: &Params, head: &Head) {
-        let added = head.size.saturating_sub(std::mem::replace(&mut self.log_size, head.size));
+        let (round, size) = self.newest.replace(*head).map_or((0, 0), |before| (before.round, before.size));
+        // Any round may have ended with a mark, and a log begins with one.
+        let marks = head.round.saturating_sub(round) + u64::from(size == 0);
+        let added = head.size.saturating_sub(size).saturating_sub(marks);
         self.hurry(head.round + added.saturating_sub(1).min(unsealed_rounds_max(params)));
     }
 

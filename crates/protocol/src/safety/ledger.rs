@@ -4,12 +4,15 @@
 //! has decided, then those that are only speculative, which a later decision may undo. The tail needs no
 //! sync of its own. The journal holds the vertices and certificates that it came from, and a restart
 //! derives it again. So the log on disk holds sealed entries only, and is never cut back.
+//!
+//! A round that brings entries, nonces or a new time ends with a [`Mark`]. Each round of the tail keeps the [`LogState`]
+//! after it, and hands that to the log with its entries, so the sensors' chains are hashed here alone.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Hash, Head, Params, Round, Seal, SensorId};
+use tidewatch_proof::{Entry, Hash, Head, LogState, Mark, NonceTree, Params, Round, Seal, SensorId};
 
 use crate::Log;
 use crate::safety::dag::Dag;
@@ -38,10 +41,13 @@ pub(crate) struct Ledger {
 struct Ordered {
     kept: Lanes,
     room: Room,
+    nonces: Vec<Hash>,
+    /// All that it appends, its mark included.
     entries: Vec<Entry>,
     leaves: Vec<Hash>,
-    /// The tree after this round.
+    /// The tree and the state after this round.
     frontier: Frontier,
+    state: LogState,
     head: Head,
 }
 
@@ -50,8 +56,14 @@ pub(crate) struct Logged {
     pub(crate) round: Round,
     pub(crate) kept: Lanes,
     pub(crate) room: Room,
-    /// The size of the entries that it added.
+    /// The size of the entries that it added, without its mark.
     pub(crate) bytes: usize,
+    /// The roots of nonces that its vertices brought, as the leaves of its mark's tree.
+    #[expect(dead_code, reason = "nothing asks for a proof of freshness yet")]
+    pub(crate) nonces: Vec<Hash>,
+    /// The log's size after it.
+    #[expect(dead_code, reason = "nothing asks for a proof of freshness yet")]
+    pub(crate) size: u64,
 }
 
 /// How much room the roomiest of a round's kept vertices had left.
@@ -180,14 +192,20 @@ impl Ledger {
                 }
                 break;
             }
-            for Ordered { kept, room, entries, leaves, head, .. } in
+            for Ordered { kept, room, nonces, entries, leaves, state, head, .. } in
                 self.tail.drain(..(head.round - self.applied) as usize)
             {
-                log.append(&entries, &leaves)?;
-                entries.iter().for_each(|entry| self.last[entry.sensor().index()] = entry.number());
+                log.append_round(&entries, &leaves, state)?;
+                note_numbers(&mut self.last, &entries);
                 self.recalled.remove(&head.round);
-                let bytes = entries.iter().map(|entry| entry.bytes().len()).sum();
-                logged.push(Logged { round: head.round, kept, room, bytes });
+                logged.push(Logged {
+                    round: head.round,
+                    kept,
+                    room,
+                    bytes: carried_bytes(&entries),
+                    nonces,
+                    size: head.size,
+                });
             }
             log.publish(seal.clone())?;
             (self.applied, self.decided, self.dag_version) = (head.round, self.decided.max(head.round), None);
@@ -216,28 +234,78 @@ impl Ledger {
                 entries.push(entry.clone());
             }
         }
+        let (mut frontier, mut state) = match self.tail.back() {
+            Some(before) => (before.frontier.clone(), before.state.clone()),
+            None => (log.frontier().clone(), log.state().clone()),
+        };
+        let previous = state.mark.as_ref().map(|(_, mark)| mark);
+        if let Some(mark) = mark_of(params, round, previous, &vertices, &entries) {
+            state.end_round(frontier.size(), &mut entries, mark, &params.network);
+        }
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
-        let mut frontier = self.tail.back().map_or(log.frontier(), |ordered| &ordered.frontier).clone();
         leaves.iter().for_each(|&leaf| frontier.push(leaf));
         let head = Head { round, size: frontier.size(), root: frontier.root() };
         // Entries that the log cannot take are padding, and excuse nothing.
-        let is_busy =
-            2 * entries.iter().map(|entry| entry.bytes().len()).sum::<usize>() >= crowded_bytes(params);
+        let is_busy = 2 * carried_bytes(&entries) >= crowded_bytes(params);
         let room = |vertex: &&Vertex| {
             if is_busy && vertex.is_crowded(params) { Room::Crowded } else { Room::Plenty }
         };
         let room = vertices.iter().map(room).max().unwrap_or(Room::NoVertex);
-        self.tail.push_back(Ordered { kept, room, entries, leaves, frontier, head });
+        let nonces = nonces_of(&vertices);
+        self.tail.push_back(Ordered { kept, room, nonces, entries, leaves, frontier, state, head });
         true
     }
 
     fn undo_from(&mut self, round: Round) {
         self.tail.truncate((round - self.applied - 1) as usize);
         self.last_speculated.clone_from(&self.last);
-        for entry in self.tail.iter().flat_map(|ordered| &ordered.entries) {
-            self.last_speculated[entry.sensor().index()] = entry.number();
+        for ordered in &self.tail {
+            note_numbers(&mut self.last_speculated, &ordered.entries);
         }
     }
+}
+
+/// The mark of a round that keeps these vertices and takes these entries from them, unless it brings nothing.
+/// [`LogState::end_round`] fills in the rest.
+fn mark_of(
+    params: &Params,
+    round: Round,
+    previous: Option<&Mark>,
+    vertices: &[&Vertex],
+    entries: &[Entry],
+) -> Option<Mark> {
+    let extras = || vertices.iter().filter_map(|vertex| vertex.body.extras.as_ref());
+    // A release without marks may have sealed this round, so it must come to the same head again.
+    if previous.is_none() && extras().next().is_none() {
+        return None;
+    }
+    let before = previous.map(|mark| (mark.time, mark.dated)).unwrap_or_default();
+    let (time, dated) = before;
+    let nonces = NonceTree::new(nonces_of(vertices));
+    let is_news = !entries.is_empty() || nonces.is_some() || (time, dated) != before;
+    is_news.then(|| Mark {
+        round,
+        time,
+        dated,
+        roster: previous.map_or(params.network, |mark| mark.roster),
+        nonces: nonces.map(|tree| tree.root()).unwrap_or_default(),
+        ..Mark::default()
+    })
+}
+
+fn nonces_of(vertices: &[&Vertex]) -> Vec<Hash> {
+    vertices.iter().filter_map(|vertex| vertex.body.extras.as_ref()?.nonces).collect()
+}
+
+fn note_numbers(last: &mut [u64], entries: &[Entry]) {
+    for entry in entries.iter().filter(|entry| entry.is_of_sensor()) {
+        last[entry.sensor().index()] = entry.number();
+    }
+}
+
+/// The size of those of a round's entries that came in vertices.
+fn carried_bytes(entries: &[Entry]) -> usize {
+    entries.iter().filter(|entry| !entry.is_mark()).map(|entry| entry.bytes().len()).sum()
 }
 
 /// A round's entries in the log's order. The sort is stable, so ties go to the earlier slot.

@@ -61,7 +61,9 @@ fn the_remaining_nodes_put_together_a_sealed_round_that_none_of_them_has_whole()
         v.submit(authors[0], Vec::from_iter(reading(0, number, 2, 0)));
         v.run(Time::from_millis(200));
     }
-    let is_stuck = |&node: &NodeId| v.status(node).is_some_and(|it| (it.log_size, it.sealed_size) == (0, 2));
+    let marks = 3;
+    let is_stuck =
+        |&node: &NodeId| v.status(node).is_some_and(|it| (it.log_size, it.sealed_size) == (0, 2 + marks));
     assert!(v.correct[..2].iter().all(is_stuck));
 
     assert!(recover(&mut v, 2));

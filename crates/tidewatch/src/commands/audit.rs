@@ -15,7 +15,7 @@ use tidewatch_store::{FolderDisk, Inspection};
 use super::connect::block_on;
 use crate::output::say;
 
-/// Check whole copies of the log: every signature, each sensor's order, the tree and the seal
+/// Check whole copies of the log: every signature, each sensor's order, the marks, the tree and the seal
 ///
 /// Several copies must also be prefixes of one log. A folder is read as of its last checkpoint and is
 /// not changed, so its node may be running.
@@ -76,7 +76,7 @@ impl Args {
             let outcome = check(audit.begin(head), source, &http, &seals, &bar).await;
             bar.finish_and_clear();
             passed += usize::from(outcome.is_ok());
-            self.report(&name, &outcome.map(|()| head))?;
+            self.report(&name, &outcome.map(|readings| (head, readings)))?;
         }
         ensure!(passed == total, "{} of {total} copies failed the audit", total - passed);
         if total > 1 && !self.json {
@@ -85,14 +85,19 @@ impl Args {
         Ok(())
     }
 
-    fn report(&self, name: &str, outcome: &anyhow::Result<Head>) -> io::Result<()> {
+    fn report(&self, name: &str, outcome: &anyhow::Result<(Head, u64)>) -> io::Result<()> {
         let line = match (outcome, self.json) {
-            (Ok(head), true) => json!({ "copy": name, "sound": true, "head": head }).to_string(),
+            (Ok((head, readings)), true) => {
+                json!({ "copy": name, "sound": true, "head": head, "readings": readings }).to_string()
+            }
             (Err(flaw), true) => {
                 json!({ "copy": name, "sound": false, "flaw": format!("{flaw:#}") }).to_string()
             }
-            (Ok(head), false) => {
-                format!("{name}: sound, {} entries sealed by round {}", head.size, head.round)
+            (Ok((head, readings)), false) => {
+                format!(
+                    "{name}: sound, {} entries sealed by round {}, {readings} readings among them",
+                    head.size, head.round
+                )
             }
             (Err(flaw), false) => format!("{name}: FAILED: {flaw:#}"),
         };
@@ -111,13 +116,14 @@ fn open_folder(folder: &Path, roster: &Roster) -> anyhow::Result<(Source, Seal)>
     Ok((Source::Folder(Box::new(inspection)), seal))
 }
 
+/// Returns the number of readings.
 async fn check(
     mut pass: Pass<'_, '_>,
     source: Source,
     http: &Http,
     seals: &SealCache,
     bar: &ProgressBar,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<u64> {
     let mut damaged_cells = 0;
     match source {
         Source::Node(node) => pass.fetch(http, seals, node, |entries| bar.inc(entries)).await?,
@@ -136,10 +142,11 @@ async fn check(
             damaged_cells = inspection.damaged_cells();
         }
     }
+    let readings = pass.readings();
     pass.finish()?;
     ensure!(
         damaged_cells == 0,
         "{damaged_cells} cells of its index are damaged, but no entry; a running node rebuilds them"
     );
-    Ok(())
+    Ok(readings)
 }

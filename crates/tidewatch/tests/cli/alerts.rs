@@ -12,10 +12,10 @@ pub(crate) fn file_of(announcement: &str) -> String {
     format!("alerts/{}.xml", announcement.split([' ', ':']).nth(1).expect("an identifier"))
 }
 
-/// In the order of their identifiers, since one rule's alerts do not wait for another's.
+/// In the order of their indices, since one rule's alerts do not wait for another's.
 fn alerts(follower: &Program) -> Vec<String> {
     let mut alerts: Vec<_> = follower.lines().into_iter().filter(|line| line.starts_with("ALERT")).collect();
-    alerts.sort();
+    alerts.sort_by_key(|line| line.split('-').nth(2).and_then(|index| index.parse::<u64>().ok()));
     alerts
 }
 
@@ -27,24 +27,27 @@ fn a_restarted_follower_raises_the_same_alerts_as_one_that_never_stopped() {
     for (sensor, level) in [(0, "2.4"), (0, "2.6"), (1, "3.1")] {
         site.submit(sensor, &format!("level={level}"));
     }
-    before.indices_up_to(2);
+    before.places_up_to(&site, 2);
     before.stop();
     // Each of these means what it does only to a follower that remembers the first three.
     for (sensor, level) in [(0, "2.7"), (2, "3.2"), (0, "2.2")] {
         site.submit(sensor, &format!("level={level}"));
     }
     let mut after = site.spawn(resumable);
-    assert_eq!(after.indices_up_to(5), [3, 4, 5]);
+    assert_eq!(after.places_up_to(&site, 5), [3, 4, 5]);
     after.stop();
     // The lists below are sorted, so only this shows that an alert comes before its all-clear.
-    steady.wait_for("-1-ford-high:");
+    steady.wait_for(&format!("-{}-ford-high:", site.index(1)));
     steady.wait_for("All clear");
     steady.stop();
 
     let raised = alerts(&steady);
     assert_eq!([alerts(&before), alerts(&after)].concat(), raised);
-    let ends = raised.iter().zip(["-1-ford-high:", "-4-close-the-gate:", "-5-ford-high:"]);
-    assert!(raised.len() == 3 && ends.clone().all(|(line, end)| line.contains(end)), "{raised:#?}");
+    let ends = raised.iter().zip(
+        [(1, "ford-high"), (4, "close-the-gate"), (5, "ford-high")]
+            .map(|(place, rule)| format!("-{}-{rule}:", site.index(place))),
+    );
+    assert!(raised.len() == 3 && ends.clone().all(|(line, end)| line.contains(&end)), "{raised:#?}");
     let verdict = site.run(&format!("verify --rules rules.toml {}", file_of(&raised[1])), "");
     assert!(verdict.contains("level=3.1") && verdict.contains("level=3.2"), "{verdict}");
 
@@ -65,16 +68,16 @@ fn a_restarted_follower_still_knows_each_reading_and_says_so_if_it_does_not() {
     };
     let (mut follower, flood) = (site.spawn(follow), 10..20);
     log(&Vec::from_iter((0..100).map(|hour| (hour, if flood.contains(&hour) { 4 } else { 1 }))));
-    follower.indices_up_to(99);
+    follower.places_up_to(&site, 99);
     follower.stop();
     // The clock is set back by days, into that flood, and the river is high. Then an old reading is sent again.
     log(&[(15, 3), (30, 1)]);
     let mut follower = site.spawn(follow);
-    follower.indices_up_to(101);
-    let raised = follower.wait_for("-100-ford-high:");
+    follower.places_up_to(&site, 101);
+    let raised = follower.wait_for(&format!("-{}-ford-high:", site.index(100)));
     follower.stop();
     assert!(
-        !follower.has_said("-101-ford-high:") && !follower.has_said("damaged"),
+        !follower.has_said(&format!("-{}-ford-high:", site.index(101))) && !follower.has_said("damaged"),
         "{:#?}",
         follower.lines()
     );
@@ -94,14 +97,14 @@ fn a_follower_writes_again_the_readings_that_a_shortening_of_their_file_has_lost
     let length = || fs::metadata(site.path("gate.readings")).map_or(0, |file| file.len());
     log("1700000000,1\n");
     let mut follower = site.spawn(follow);
-    follower.indices_up_to(0);
+    follower.places_up_to(&site, 0);
     follower.stop();
 
     let mut follower = site.spawn(follow);
     follower.wait_for("fresh:");
     fs::write(site.path("gate.readings"), vec![0; 1 << 17]).unwrap();
     log("1700000060,1\n");
-    follower.indices_up_to(1);
+    follower.places_up_to(&site, 1);
     eventually(|| "the file to be shortened".into(), || (length() < 1 << 17).then_some(()));
     follower.stop();
 
@@ -123,26 +126,30 @@ fn a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_ve
     };
     let mut follower = site.spawn(follow);
     log(0..105);
-    follower.indices_up_to(104);
-    follower.wait_for("-95-held:");
+    follower.places_up_to(&site, 104);
+    follower.wait_for(&format!("-{}-held:", site.index(95)));
     follower.stop();
     fs::remove_file(site.path("gate.readings")).unwrap();
     let mut follower = site.spawn(follow);
     follower.wait_for("have read the log again");
     // The logger sends its history again, and goes on.
     log(0..150);
-    assert_eq!(follower.indices_up_to(254), Vec::from_iter(105..=254));
+    assert_eq!(follower.places_up_to(&site, 254), Vec::from_iter(105..=254));
     let all_clear = follower.wait_for("-held:");
     follower.stop();
     site.run(&format!("verify --rules held.toml {}", file_of(&all_clear)), "");
-    assert!(all_clear.contains("-220-held:"), "{all_clear}");
+    assert!(all_clear.contains(&format!("-{}-held:", site.index(220))), "{all_clear}");
 
     // So short a log is read again before any new entry, unless that takes all of the head start.
     fs::remove_file(site.path("gate.readings")).unwrap();
     log(150..300);
     let started = std::time::Instant::now();
     let through = site.spawn(follow).wait_for("have read the log again");
-    assert!(through.contains("up to 255") || started.elapsed().as_secs() >= 5, "{through}");
+    let mut ends = site.index(254) + 1..=site.index(255);
+    assert!(
+        ends.any(|end| through.contains(&format!("up to {end}"))) || started.elapsed().as_secs() >= 5,
+        "{through}"
+    );
 }
 
 #[test]
@@ -158,8 +165,8 @@ fn an_all_clear_from_before_the_log_has_been_read_again_is_not_called_false() {
     };
     let mut follower = site.spawn(follow);
     log(0..105);
-    follower.indices_up_to(104);
-    follower.wait_for("-95-held:");
+    follower.places_up_to(&site, 104);
+    follower.wait_for(&format!("-{}-held:", site.index(95)));
     follower.stop();
     fs::remove_file(site.path("gate.readings")).unwrap();
     let _nodes = Liars::start(&site, 4, Lie::HoldsTheStart);
@@ -172,7 +179,7 @@ fn an_all_clear_from_before_the_log_has_been_read_again_is_not_called_false() {
     };
     let xml = site.read(&file);
     assert_eq!(verify(&xml), Some(3), "{xml}");
-    for (truth, lie) in [("(1 m)", "(2 m)"), ("-95-held,", "-999-held,")] {
+    for (truth, lie) in [("(1 m)", "(2 m)"), (&format!("-{}-held,", site.index(95)), "-999-held,")] {
         assert_eq!(verify(&xml.replace(truth, lie)), Some(1), "{lie}");
     }
 }
@@ -186,7 +193,7 @@ fn a_flood_does_not_wait_for_a_follower_to_read_the_log_again() {
     let log = |row| site.run(&format!("{GAUGE} --columns time,level"), row);
     let mut follower = site.spawn(follow);
     log("1700000000,1\n");
-    follower.indices_up_to(0);
+    follower.places_up_to(&site, 0);
     follower.stop();
     fs::remove_file(site.path("gate.readings")).unwrap();
 
@@ -194,8 +201,8 @@ fn a_flood_does_not_wait_for_a_follower_to_read_the_log_again() {
     log("1700000060,4\n");
     let mut follower = site.spawn(&format!("{follow} --roster lying.toml"));
     follower.wait_for("read the log again from 0");
-    let alert = follower.wait_for("-1-high:");
-    assert_eq!(follower.indices_up_to(1), [1]);
+    let alert = follower.wait_for(&format!("-{}-high:", site.index(1)));
+    assert_eq!(follower.places_up_to(&site, 1), [1]);
     let is_alert = |state: &String| state.contains(r#""answer":"alert""#);
     eventually(|| "`alert`".into(), || fs::read_to_string(site.path("state")).ok().filter(is_alert));
     follower.stop();
@@ -204,7 +211,10 @@ fn a_flood_does_not_wait_for_a_follower_to_read_the_log_again() {
     let mut follower = site.spawn(follow);
     follower.wait_for("have read the log again");
     log("1700000120,1\n");
-    assert!(follower.wait_for("-high:").contains("-2-high:"), "the alert went out twice");
+    assert!(
+        follower.wait_for("-high:").contains(&format!("-{}-high:", site.index(2))),
+        "the alert went out twice"
+    );
 }
 
 #[test]
@@ -233,13 +243,13 @@ fn no_entry_is_lost_when_the_broker_restarts_or_the_follower_is_killed() {
     let (gate, follow) = (broker.subscribe(), format!("follow --mqtt {} --bookmark gate", broker.address));
     let mut follower = site.spawn(&follow);
     site.submit(0, "level=1");
-    gate.indices_up_to(0);
+    gate.places_up_to(&site, 0);
 
     broker.stop();
     site.submit(1, "level=1");
     follower.wait_for("waiting for the broker");
     broker.resume();
-    gate.indices_up_to(1);
+    gate.places_up_to(&site, 1);
 
     broker.stop();
     site.submit(2, "level=1");
@@ -247,11 +257,15 @@ fn no_entry_is_lost_when_the_broker_restarts_or_the_follower_is_killed() {
     broker.resume();
     let _follower = site.spawn(&follow);
     site.submit(3, "level=1");
-    let mut seen = gate.indices_up_to(3);
+    let mut seen = gate.places_up_to(&site, 3);
     seen.sort_unstable();
     seen.dedup();
     assert_eq!(seen, [0, 1, 2, 3]);
-    assert!(gate.lines().iter().any(|line| line.starts_with(r#"tidewatch/log/3 {"index":3,"#)));
+    assert!(
+        gate.lines()
+            .iter()
+            .any(|line| line.starts_with(&format!(r#"tidewatch/log/3 {{"index":{},"#, site.index(3))))
+    );
 }
 
 #[test]

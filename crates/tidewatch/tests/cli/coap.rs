@@ -58,7 +58,7 @@ fn libcoaps_client_hands_in_readings_proves_its_address_and_gets_a_receipt() {
     let answer = || Some(post(&[], "r", &run[1..])).filter(|answer| answer.first() == Some(&2));
     let receipt = receipt(&site, run[2].clone(), &eventually(|| "a receipt".into(), answer)[1..]);
     receipt.verify(&site.valley.roster).expect("the receipt verifies");
-    assert_eq!(receipt.index, 2);
+    assert_eq!(receipt.index, site.index(2));
 
     // Each try has a new reading, whose receipt must be waited for and so comes as a separate response.
     let mut numbers = 4..;

@@ -126,14 +126,15 @@ fn an_export_that_nobody_reads_holds_up_no_alert_and_loses_no_entry() {
     let (mut follower, mut output) = Program::spawn_with_output(&mut follow);
     follower.wait_for("fresh");
     // The first runs fill the pipe, and the rest are more batches than the follower keeps in memory.
-    let last = flood(&site, 7, std::iter::repeat_n(0, 48 * RUN));
+    flood(&site, 7, std::iter::repeat_n(0, 48 * RUN));
     site.submit(0, "level=2.6");
     wait_for_file(&site, "alerts", "-ford-high.xml");
     wait_for_answer(&site, "ford-high --state state", ALERT, "gauge-0");
 
     let index = |line: String| serde_json::from_str::<Value>(&line).unwrap()["index"].as_u64().unwrap();
     let printed = BufReader::new(&mut output).lines().map_while(Result::ok).map(index);
-    assert!(printed.take(last as usize + 2).eq(0..last + 2));
+    let logged = site.readings(48 * RUN + 1);
+    assert!(printed.take(logged.len()).eq(logged.iter().map(|(index, _)| *index)));
 }
 
 #[test]
@@ -150,7 +151,7 @@ fn an_alert_that_was_not_out_at_a_stop_goes_out_after_the_restart() {
     broker.resume();
     let _follower = site.spawn(&follow);
     siren.wait_for("tidewatch/alerts/ford-high");
-    siren.indices_up_to(0);
+    siren.places_up_to(&site, 0);
 }
 
 /// `cargo test --release -p tidewatch --test cli -- --ignored --nocapture how_soon`

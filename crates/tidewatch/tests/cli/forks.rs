@@ -22,7 +22,7 @@ fn a_node_that_meets_another_log_stops_and_keeps_its_own() {
     // The last reading needs the third node's vote, whose sync takes the seal before it along.
     (0..3).for_each(|node| site.start_node(node));
     site.submit(0, "level=2");
-    site.wait_for_status(2, |node| node.status.log_size == 2);
+    site.wait_for_status(2, |node| node.status.log_size > site.index(1));
     let last_round = site.submit(1, "level=2")["seal"]["head"]["round"].as_u64();
     site.nodes.fill_with(|| None);
     for node in 0..2 {
@@ -45,5 +45,5 @@ fn a_node_that_meets_another_log_stops_and_keeps_its_own() {
         assert_eq!(site.node(2).exit_code(), Some(1));
     }
     let audit = site.run("audit node-2/data", "");
-    assert!(audit.contains("2 entries") || audit.contains("3 entries"), "{audit}");
+    assert!(audit.contains("2 readings") || audit.contains("3 readings"), "{audit}");
 }

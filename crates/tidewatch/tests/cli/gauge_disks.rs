@@ -303,7 +303,11 @@ fn a_spool_of_01c2cc0_opens_with_nothing_lost() {
     assert_eq!(waiting(&site), 100);
     site.start_all();
     let said = site.run(GAUGE, "106\n");
-    assert!(said.starts_with("saved number 6 at index 5\n") && said.lines().count() == 101, "{said}");
+    assert!(
+        said.starts_with(&format!("saved number 6 at index {}\n", site.index(5)))
+            && said.lines().count() == 101,
+        "{said}"
+    );
     let log = site.run("tail --from 0 --once --format csv", "");
     assert_eq!(Vec::from_iter(log.lines().skip(1).filter_map(|row| row.split(',').nth(6))), counted(106));
 }

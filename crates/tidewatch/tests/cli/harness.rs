@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
+use tidewatch_client::api::Page;
 use tidewatch_node::{Layout, NodeStatus, free_addresses};
-use tidewatch_proof::{NodeId, Receipt, Roster, Valley};
+use tidewatch_proof::{Entry, NodeId, Receipt, Roster, Valley};
 
 /// Long enough for any machine: it only keeps a failing test from hanging.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
@@ -103,14 +104,54 @@ impl Site {
         eventually(explain, || serde_json::from_slice(&status()).ok().filter(&wanted))
     }
 
-    /// Every node must come to serve these receipts' entries, in this order, and no others.
+    /// Every node must come to serve these receipts' entries, in this order, and no others but marks.
     pub(crate) fn wait_for_logs(&self, receipts: &[Value]) {
         let entries: Value = receipts.iter().map(|receipt| receipt["entry"].clone()).collect();
         for node in 0..self.nodes.len() {
-            self.wait_for_status(node, |node| {
-                node.status.serving && node.status.log_size >= receipts.len() as u64
-            });
-            assert_eq!(self.get(node, "/v1/log")["entries"], entries, "node {node}");
+            let read = || self.readings_at(node).filter(|logged| logged.len() >= receipts.len());
+            let logged = eventually(|| format!("node {node} to serve {entries}"), read);
+            assert_eq!(
+                Value::from_iter(logged.iter().map(|(_, entry)| json!(entry))),
+                entries,
+                "node {node}"
+            );
+        }
+    }
+
+    /// The log's readings and gaps with their indices, once some node serves at least `count` of them.
+    pub(crate) fn readings(&self, count: usize) -> Vec<(u64, Entry)> {
+        let logs = || (0..self.nodes.len()).filter_map(|node| self.readings_at(node));
+        eventually(|| format!("{count} readings"), || logs().find(|logged| logged.len() >= count))
+    }
+
+    /// The index of the reading or gap at this place among them, from 0. Marks take up the indices between.
+    pub(crate) fn index(&self, place: usize) -> u64 {
+        self.readings(place + 1)[place].0
+    }
+
+    /// The places of the readings and gaps at these indices.
+    pub(crate) fn places(&self, indices: &[u64]) -> Vec<usize> {
+        let places_at = |node| {
+            let logged = self.readings_at(node)?;
+            indices.iter().map(|index| logged.binary_search_by_key(index, |(at, _)| *at).ok()).collect()
+        };
+        eventually(|| format!("readings at {indices:?}"), || (0..self.nodes.len()).find_map(places_at))
+    }
+
+    fn readings_at(&self, node: usize) -> Option<Vec<(u64, Entry)>> {
+        let mut entries = Vec::new();
+        loop {
+            let url = format!("http://{}/v1/log?from={}", self.address(node), entries.len());
+            let request = ureq::get(url).header("cache-control", "max-stale");
+            // The node may be paused.
+            let response =
+                request.config().timeout_global(Some(Duration::from_secs(2))).build().call().ok()?;
+            let page: Page =
+                serde_json::from_reader(BufReader::new(response.into_body().into_reader())).ok()?;
+            entries.extend(page.entries);
+            if entries.len() as u64 >= page.seal.head.size {
+                return Some((0..).zip(entries).filter(|(_, entry)| entry.is_of_sensor()).collect());
+            }
         }
     }
 
@@ -251,6 +292,11 @@ impl Program {
             Some(self.lines().iter().filter_map(index).collect::<Vec<_>>()).filter(|all| all.contains(&last))
         };
         eventually(|| format!("index {last} in {:#?}", self.lines()), indices)
+    }
+
+    /// The same by their [places](Site::index).
+    pub(crate) fn places_up_to(&self, site: &Site, last: usize) -> Vec<usize> {
+        site.places(&self.indices_up_to(site.index(last)))
     }
 
     pub(crate) fn type_line(&mut self, line: &str) {

@@ -29,7 +29,7 @@ fn a_follower_leaves_a_liar_and_prints_only_the_true_log() {
         let mut follower = site.spawn(&format!("{FOLLOW} --stale-after {stale_after}"));
         let left = follower.wait_for("left node 0");
         assert!(left.contains(why), "{lie:?}: {left}");
-        follower.indices_up_to(1);
+        follower.places_up_to(&site, 1);
         follower.stop();
         let printed: Vec<_> = follower.lines().into_iter().filter(|line| line.starts_with('{')).collect();
         assert_eq!(printed, truth.lines().collect::<Vec<_>>(), "{lie:?}");
@@ -57,7 +57,7 @@ fn a_liar_cannot_choose_where_the_end_of_the_log_is() {
     let mut follower = site.spawn(&format!("{FOLLOW} --from end"));
     follower.wait_for("fresh");
     site.submit(1, "level=1");
-    assert_eq!(follower.indices_up_to(1), [1]);
+    assert_eq!(follower.places_up_to(&site, 1), [1]);
 }
 
 #[test]

@@ -14,7 +14,8 @@ fn a_receipt_verifies_offline_and_no_doctored_one_does() {
     site.submit(0, "level=1.0");
     let (other, receipt) = (site.submit(1, "level=9.9"), site.submit(0, "level=1.250 rain=0.2"));
     let csv = site.run("tail --once --from 0 --sensor 0 --format csv", "");
-    assert_eq!(csv.lines().map(|row| &row[..5]).collect::<Vec<_>>(), ["index", "0,0,g", "2,0,g", "2,0,g"]);
+    let indices = csv.lines().skip(1).map(|row| row.split_once(",0,g").unwrap().0.parse().unwrap());
+    assert_eq!((&csv[..6], site.places(&Vec::from_iter(indices))), ("index,", vec![0, 2, 2]));
     assert_eq!(site.run("tail --once -n 2", "").lines().count(), 2);
 
     site.nodes.clear();
@@ -70,16 +71,19 @@ fn saved_waiting_and_refused_are_told_apart() {
         format!("submit --entry {}", hex::encode(secrets[key].sign(&network, &reading).unwrap().bytes()))
     };
     for _ in 0..2 {
-        assert!(site.run(&submit(0, 1, "level=1"), "").contains("\"index\":0"));
+        assert!(site.run(&submit(0, 1, "level=1"), "").contains(&format!("\"index\":{},", site.index(0))));
     }
-    assert!(site.fail(&submit(0, 1, "level=2"), "").contains("something else for this number, at index 0"));
+    assert!(
+        site.fail(&submit(0, 1, "level=2"), "")
+            .contains(&format!("something else for this number, at index {}", site.index(0)))
+    );
     assert!(site.fail(&submit(1, 2, "level=2"), "").contains("not signed with the key"));
 
     (site.nodes[0], site.nodes[1]) = (None, None);
     assert!(site.fail(&format!("{} --timeout 2s", submit(0, 2, "level=2")), "").contains("still waiting"));
     assert!(site.fail("submit --key sensors/1.key level=1", "").contains("nothing was signed"));
     site.start_node(1);
-    assert!(site.run(&submit(0, 2, "level=2"), "").contains("\"index\":1"));
+    assert!(site.run(&submit(0, 2, "level=2"), "").contains(&format!("\"index\":{},", site.index(1))));
 }
 
 #[test]
@@ -87,11 +91,11 @@ fn submit_and_tail_get_past_a_paused_node_and_a_dead_one() {
     let mut site = Site::start();
     let tail = site.spawn("tail --node 0 --from 0 --json");
     site.submit(0, "level=1");
-    tail.indices_up_to(0);
+    tail.places_up_to(&site, 0);
     site.nodes[0].as_ref().unwrap().signal(Signal::STOP);
     site.submit(0, "level=2");
-    tail.indices_up_to(1);
+    tail.places_up_to(&site, 1);
     site.nodes[0] = None;
     site.submit(0, "level=3");
-    assert_eq!(tail.indices_up_to(2), [0, 1, 2]);
+    assert_eq!(tail.places_up_to(&site, 2), [0, 1, 2]);
 }

@@ -30,8 +30,9 @@ fn mend_each_other(rotten_pieces: [&[usize]; 4]) {
     site.write("levels", &lines);
     let mut gauge = site.command("gauge --key sensors/0.key --spool spool");
     assert!(gauge.stdin(fs::File::open(site.path("levels")).unwrap()).output().unwrap().status.success());
+    let last = site.index(entries - 1);
     for node in 0..4 {
-        site.wait_for_status(node, |node| node.status.log_size == entries);
+        site.wait_for_status(node, |node| node.status.log_size > last);
     }
     (0..4).for_each(|node| site.node(node).stop());
 

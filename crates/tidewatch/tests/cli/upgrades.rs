@@ -35,7 +35,7 @@ pub(crate) fn unpack(archive: &str) -> Site {
 fn assert_each_log_holds(site: &Site, entries: usize) {
     for node in 0..4 {
         let verdict = site.run(&format!("audit node-{node}/data"), "");
-        assert!(verdict.contains(&format!("sound, {entries} entries")), "{verdict}");
+        assert!(verdict.contains(&format!(", {entries} readings")), "{verdict}");
     }
 }
 
@@ -55,7 +55,7 @@ fn the_folders_of_01c2cc0_open_with_the_readings_that_only_their_journals_hold()
     let receipts = site.read("receipts");
     assert_eq!(receipts.lines().count(), 5);
     for node in 0..4 {
-        site.wait_for_status(node, |node| node.condition == Condition::Healthy && node.status.log_size == 15);
+        site.wait_for_status(node, |node| node.condition == Condition::Healthy && node.status.log_size >= 15);
         assert!(!site.node(node).has_said("lost"), "{:#?}", site.node(node).lines());
         for receipt in receipts.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
             assert_eq!(
@@ -64,7 +64,7 @@ fn the_folders_of_01c2cc0_open_with_the_readings_that_only_their_journals_hold()
             );
         }
     }
-    assert_eq!(site.submit(0, "level=6")["index"], 15);
+    assert_eq!(site.submit(0, "level=6")["index"], site.index(15));
 }
 
 /// The datagram is one that node 1 sent while it ran `01c2cc0`.
