@@ -14,6 +14,8 @@ const CONDITIONS = {
   asking: ["warn", "Waiting for a quorum"],
   catching_up: ["warn", "Catching up"],
   rejoining: ["warn", "Rejoining"],
+  joining: ["warn", "Joining the valley"],
+  left: ["warn", "This node has left the valley"],
 };
 
 export function showBanner({ condition, status, unheardMs }) {
@@ -39,7 +41,7 @@ export function summary(view) {
   return () => {
     const { status } = view;
     write("#valley", status.valley);
-    write("#viewpoint", `as node ${status.node} sees it · up ${duration(status.uptime_ms)} · version ${status.version}`);
+    write("#viewpoint", `as node ${status.node ?? "-"} sees it · up ${duration(status.uptime_ms)} · version ${status.version}`);
     showLog(view);
     showMargin(view);
     showWaits(view);

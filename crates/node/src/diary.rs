@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::Params;
 use tidewatch_protocol::{Engine, Phase, Time};
 use tracing::level_filters::LevelFilter;
 use tracing::{error, info, warn};
 
 use crate::Condition;
 use crate::condition::STALE_MS;
+use crate::place::Place;
 use crate::strangers::Strangers;
 
 /// How often an unwell node looks at its condition.
@@ -34,7 +34,6 @@ pub fn init_logging(json: bool) {
 }
 
 pub(crate) struct Diary {
-    params: Params,
     sealed_at: Time,
     looked_at: Time,
     written_at: Time,
@@ -44,8 +43,8 @@ pub(crate) struct Diary {
 }
 
 impl Diary {
-    pub(crate) fn new(params: Params, now: Time) -> Self {
-        Self { params, sealed_at: now, looked_at: now, written_at: now, written: None, strangers_at: now }
+    pub(crate) fn new(now: Time) -> Self {
+        Self { sealed_at: now, looked_at: now, written_at: now, written: None, strangers_at: now }
     }
 
     pub(crate) fn note_seal(&mut self, now: Time) {
@@ -53,13 +52,13 @@ impl Diary {
     }
 
     /// Warns of peers that seem to hold another roster or run another version, even if this node is healthy without them.
-    pub(crate) fn warn_of(&mut self, strangers: &Strangers, now: Time, engine: &dyn Engine) {
+    pub(crate) fn warn_of(&mut self, strangers: &Strangers, now: Time, engine: &dyn Engine, place: &Place) {
         if now < self.strangers_at {
             return;
         }
         self.strangers_at = now + LOOK_EVERY;
         if strangers.are_about(now)
-            && let Some(sentence) = strangers.explain(&engine.status(now), &self.params, now)
+            && let Some(sentence) = strangers.explain(&engine.status(now), &place.standing, now)
         {
             self.strangers_at = now + REMINDER_EVERY;
             warn!("{sentence}");
@@ -67,7 +66,7 @@ impl Diary {
     }
 
     /// Cheap enough for every step: a node that is well is seldom asked for its status.
-    pub(crate) fn keep(&mut self, now: Time, engine: &dyn Engine) {
+    pub(crate) fn keep(&mut self, now: Time, engine: &dyn Engine, place: &Place) {
         let view = engine.view(now);
         let fresh = now.saturating_sub(self.sealed_at).max(view.lag) < Duration::from_millis(STALE_MS);
         let well = fresh && view.phase == Phase::Serving && self.written == Some(Condition::Healthy);
@@ -77,7 +76,7 @@ impl Diary {
         self.looked_at = now;
 
         let status = engine.status(now);
-        let condition = Condition::of(&status, &self.params);
+        let (condition, sentence) = place.condition(&status);
         let unchanged = self.written == Some(condition);
         let every = if condition == Condition::CatchingUp { PROGRESS_EVERY } else { REMINDER_EVERY };
         if unchanged && (condition == Condition::Healthy || now < self.written_at + every) {
@@ -85,7 +84,6 @@ impl Diary {
         }
         (self.written, self.written_at) = (Some(condition), now);
 
-        let sentence = condition.explain(&status, &self.params);
         match condition {
             Condition::JournalsLost => error!("{sentence}"),
             Condition::Stale | Condition::DiskStuck => warn!("{sentence}"),

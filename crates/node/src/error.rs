@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use tidewatch_protocol::epoch::Outdated;
 use tidewatch_protocol::{Fork, Impasse};
 
 /// A result with this crate's error.
@@ -28,7 +29,9 @@ pub enum Error {
     #[error(transparent)]
     Roster(#[from] tidewatch_proof::Error),
     /// The roster does not list the node's key.
-    #[error("the roster has no node with this key: check that `roster` and `secret` belong to one valley")]
+    #[error(
+        "the roster has no node with this key: check that `roster` and `secret` belong to one valley. A node that is yet to join needs `udp` in its config"
+    )]
     NotInRoster,
     /// An address cannot be listened on.
     #[error(
@@ -64,6 +67,11 @@ pub enum Error {
          If there is no other disk, see \"Lost journals\" in docs/operating.md."
     )]
     Impasse(Impasse),
+    /// The valley has moved on to a roster that this program cannot follow.
+    #[error(
+        "the node has stopped, because {0}. Install the release that the authority has chosen, and start it again"
+    )]
+    Outdated(Outdated),
     /// The system refused a thread, a descriptor or the like.
     #[error("the system refused the node what it needs: {0}")]
     System(io::Error),
@@ -72,7 +80,8 @@ pub enum Error {
 impl Error {
     /// Why the protocol could not go on.
     pub(crate) fn halt(error: io::Error) -> Self {
-        let other = |error: io::Error| error.downcast().map_or_else(Self::Disk, Self::Impasse);
+        let rest = |error: io::Error| error.downcast().map_or_else(Self::Disk, Self::Outdated);
+        let other = |error: io::Error| error.downcast().map_or_else(rest, Self::Impasse);
         error.downcast().map_or_else(other, |fork| Self::Fork(Box::new(fork)))
     }
 

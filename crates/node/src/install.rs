@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
-    Authority, Holder, NodeId, NodeRecord, Roster, RosterFile, SensorRecord, redact, secret_file,
+    Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, redact, secret_file,
 };
 use tidewatch_store::{FolderDisk, Owner, Store};
 
@@ -85,10 +85,10 @@ pub fn remember_roster(roster: &Roster, path: &Path) -> Result<()> {
 
 /// Declares that this node has never voted. Without this, an empty folder counts as a lost journal.
 pub fn first_boot(node: &Node) -> Result<()> {
-    first_journal(&node.roster, node.me, &node.config.data)
+    first_journal(&node.roster, &node.secret.public(), &node.config.data)
 }
 
-pub(crate) fn first_journal(roster: &Roster, id: NodeId, data: &Path) -> Result<()> {
+pub(crate) fn first_journal(roster: &Roster, keys: &NodePublic, data: &Path) -> Result<()> {
     let disk = FolderDisk::open(data).map_err(Error::Named)?;
-    Store::create(disk, Owner::of(roster, id)).map(drop).map_err(Error::file(data))
+    Store::create(disk, Owner::with_keys(roster, keys)).map(drop).map_err(Error::file(data))
 }

@@ -80,7 +80,7 @@ impl Layout {
         fs::create_dir_all(&folder).map_err(Error::file(&folder))?;
         secret_file::create(&folder.join(&config.secret), &secret.seed()).map_err(Error::Named)?;
         config.save(&self.config(id))?;
-        install::first_journal(roster, id, &self.data(id))
+        install::first_journal(roster, &secret.public(), &self.data(id))
     }
 
     /// Writes a sensor's secret.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewatch_proof::{NodeId, Params};
-use tidewatch_protocol::{Status, Time, link};
+use tidewatch_protocol::{Standing, Status, Time, link};
 
 /// Junk names nodes at random, so it takes this many failures in one name, with no long pause among them.
 const FAILURES_MIN: u32 = 5;
@@ -56,18 +56,24 @@ impl Strangers {
     }
 
     /// What the operator should be told, if anything.
-    pub(crate) fn explain(&self, status: &Status, params: &Params, now: Time) -> Option<String> {
+    pub(crate) fn explain(&self, status: &Status, standing: &Standing, now: Time) -> Option<String> {
+        let params = standing.roster.params();
+        let seat = |peer: NodeId| standing.directory.peers().get(peer.index())?.seat;
         let is_unheard = |node: &NodeId| !status.live.contains(node);
         let of_version = |is_meant: fn(u8) -> bool, which: &str| {
             let peers = self.other_versions(now).filter(|&(_, version)| is_meant(version));
-            let who = name(peers.map(|(peer, _)| peer).filter(is_unheard))?;
+            let who = name(peers.filter_map(|(peer, _)| seat(peer)).filter(is_unheard))?;
             Some(format!(
                 "Datagrams from {who} are from {which} version of Tidewatch, which cannot work with this one (wire \
                  version {}): see \"Upgrades and changes\" in docs/operating.md.",
                 link::VERSION
             ))
         };
-        let of_roster = name(self.suspects(now).filter(is_unheard)).map(|who| {
+        // Only a node of the first roster can be told by what it signs as.
+        let suspects = self
+            .suspects(now)
+            .filter_map(|it| if standing.directory.is_founder(it) { seat(it) } else { Some(it) });
+        let of_roster = name(suspects.filter(is_unheard)).map(|who| {
             format!(
                 "Datagrams from {who} do not authenticate, so their sender probably holds another roster: \
                  `tidewatch roster check` must print the network {} there too.",

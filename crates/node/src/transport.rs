@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use nix::sys::socket::{MsgFlags, MultiHeaders, recvmmsg};
 use rustix::io::Errno;
 use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg, sockopt};
-use tidewatch_proof::NodeId;
+use tidewatch_proof::{Directory, NodeId};
 use tidewatch_protocol::Time;
 
 /// Longer datagrams are cut to this, and then fail their link tag. It is a little more than the
@@ -25,6 +25,9 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 pub trait Transport {
     /// Queues a datagram.
     fn send(&mut self, now: Time, to: NodeId, datagram: &[u8]);
+
+    /// Numbers the peers as this directory does from now on.
+    fn set_directory(&mut self, directory: &Directory);
 
     /// Sends what is queued.
     fn flush(&mut self, now: Time);
@@ -53,7 +56,7 @@ pub struct Udp {
 }
 
 impl Udp {
-    /// Listens at `address`, and sends to `peers`, which are in the roster's order.
+    /// Listens at `address`, and sends to `peers`, which are in the directory's order.
     pub fn bind(address: SocketAddr, peers: Vec<SocketAddr>) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
         socket.set_nonblocking(true)?;
@@ -110,6 +113,10 @@ impl Transport for Udp {
         if self.queue.len() == BATCH {
             self.flush(now);
         }
+    }
+
+    fn set_directory(&mut self, directory: &Directory) {
+        self.peers = directory.peers().iter().map(|peer| peer.record.udp).collect();
     }
 
     fn flush(&mut self, _: Time) {

@@ -83,7 +83,7 @@ fn votes(valley: &Valley) {
         time(&format!("check a sum of {count} votes, from {up} nodes"), 299, 1, check);
     }
     time("derive a link's secret", 999, 1, || {
-        valley.nodes[0].shared_secret(&valley.roster, NodeId(1)) != [0; 32]
+        valley.nodes[0].shared_secret(&valley.roster.nodes()[1].keys) != [0; 32]
     });
 }
 

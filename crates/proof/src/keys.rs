@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Hash, NodeId, Payload, Result, Roster, VoteSignature, bls, entry};
+use crate::{Entry, Hash, Payload, Result, VoteSignature, bls, entry};
 
 /// A sensor's Ed25519 secret.
 #[derive(Clone)]
@@ -98,9 +98,9 @@ impl NodeSecret {
     /// What only this node and `peer` can compute. Derive keys from it; it is not one itself.
     ///
     /// # Panics
-    /// If `peer` is not in the roster.
-    pub fn shared_secret(&self, roster: &Roster, peer: NodeId) -> [u8; 32] {
-        let shared = roster.node_key(peer).and_then(|key| key.agree(self.identity.to_scalar_bytes()));
-        shared.expect("the peer is in the roster, whose keys are sound")
+    /// If `peer` has a key that no sound roster could hold.
+    pub fn shared_secret(&self, peer: &NodePublic) -> [u8; 32] {
+        let shared = tidewatch_ed25519::Key::new(peer.key).agree(self.identity.to_scalar_bytes());
+        shared.expect("the peer is in a roster, whose keys are sound")
     }
 }

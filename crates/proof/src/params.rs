@@ -1,6 +1,6 @@
 //! The few numbers that all of a valley's nodes must agree on.
 
-use crate::{Hash, Round};
+use crate::{Hash, Round, SensorId};
 
 /// A round's bits above these count the epochs before its own.
 const ROUND_BITS: u32 = 40;
@@ -63,6 +63,11 @@ impl Params {
     /// Whether a round is one of this epoch's.
     pub fn has_round(&self, round: Round) -> bool {
         round > self.base() && epoch_of(round) == self.epoch
+    }
+
+    /// Whether a vertex may carry entries of this writer.
+    pub fn has_writer(&self, writer: SensorId) -> bool {
+        writer.index() < self.sensors || writer == SensorId::AUTHORITY
     }
 
     /// What a node signs to say `body`, so that it means nothing under another tag, network or set of nodes.

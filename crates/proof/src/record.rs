@@ -103,7 +103,8 @@ impl SensorRecord {
         self.status == SensorStatus::Active
     }
 
-    pub(crate) fn active_key(&self) -> Option<SensorPublic> {
+    /// Its key, if it may write.
+    pub fn active_key(&self) -> Option<SensorPublic> {
         self.is_active().then_some(self.key)
     }
 

@@ -9,9 +9,9 @@ use tidewatch_ed25519::{self as ed25519, Claim};
 
 use crate::epoch::Past;
 use crate::{
-    Authority, Closing, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature, Order, Params,
-    Purpose, Result, RosterFile, SensorId, SensorPublic, SensorRecord, Signers, Successor, Transition,
-    VoteSignature, bls, entry,
+    Authority, Closing, Directory, Entry, Error, Hash, NodeId, NodePublic, NodeRecord, NodeSignature, Order,
+    Params, Purpose, Result, RosterFile, SensorId, SensorPublic, SensorRecord, Signers, Successor,
+    Transition, VoteSignature, bls, entry,
 };
 
 /// A sound list of a valley's nodes and sensors: the one thing that a verifier must trust.
@@ -24,6 +24,7 @@ pub struct Roster {
     params: Params,
     hash: Hash,
     pub(crate) past: Past,
+    directory: Arc<Directory>,
     pub(crate) vote_keys: Arc<VoteKeys>,
     node_keys: Vec<ed25519::Key>,
     sensor_keys: Vec<ed25519::Key>,
@@ -83,19 +84,40 @@ impl Roster {
     /// The same, for a caller that has checked the closing's signatures itself.
     pub fn follow_verified(&self, transition: &Transition) -> Result<Self> {
         let ordered = transition.closing.verify_path(self.params.epoch)?.terms;
-        if ordered.text != transition.text.id() {
-            return Err(Error::ForgedOrder);
-        }
-        let Successor { file, params, terms } = Successor::new(self, &transition.text)?;
-        if terms != ordered {
-            return Err(Error::ForgedOrder);
-        }
+        Ok(self.succeeded_by(Successor::ordered(self, &transition.text, ordered)?, transition))
+    }
+
+    /// The same, for a caller that has also worked out what the transition's text leads to.
+    ///
+    /// # Panics
+    /// If that is not what the closing's order names.
+    pub fn succeeded_by(
+        &self,
+        Successor { file, params, terms }: Successor,
+        transition: &Transition,
+    ) -> Self {
+        assert_eq!(Order::of(&transition.closing.order).map(|order| order.terms), Some(terms));
         let past = Past::after(self, transition.clone(), &file);
-        let mut next = Self { hash: terms.roster, past, ..Self::assemble(file, params) };
+        let mut next = Self { hash: terms.roster, past, ..Self::assemble(file, params, &self.directory) };
         if params.seated_in == self.params.seated_in {
             next.vote_keys = self.vote_keys.clone();
         }
-        Ok(next)
+        next
+    }
+
+    /// The valley's first roster.
+    pub fn first(&self) -> Self {
+        match (&self.past.first, self.past.epoch(1)) {
+            (Some(file), Some(ended)) => {
+                Self::assemble(RosterFile::clone(file), ended.params, &Directory::default())
+            }
+            _ => self.clone(),
+        }
+    }
+
+    /// The same first roster under another id, for a simulation whose signatures are stand-ins.
+    pub fn with_params(self, params: Params) -> Self {
+        Self::assemble(self.file, params, &Directory::default())
     }
 
     /// Checks what a memo does not cover: the authority, and the changes at the file's end.
@@ -115,15 +137,16 @@ impl Roster {
     /// For keys that were checked before, or have just been made from their secrets.
     pub(crate) fn with_sound_keys(file: RosterFile) -> Result<Self> {
         let params = file.params()?;
-        Ok(Self::assemble(file, params))
+        Ok(Self::assemble(file, params, &Directory::default()))
     }
 
-    fn assemble(file: RosterFile, params: Params) -> Self {
+    fn assemble(file: RosterFile, params: Params, before: &Directory) -> Self {
         let bytes = file.nodes.iter().map(|node| node.keys.vote_key).collect();
         Self {
             params,
             hash: params.network,
             past: Past::default(),
+            directory: Arc::new(before.seating(&file.nodes)),
             vote_keys: Arc::new(VoteKeys { bytes, decoded: OnceLock::new() }),
             node_keys: file.nodes.iter().map(|node| ed25519::Key::new(node.keys.key)).collect(),
             sensor_keys: file.sensors.iter().map(|sensor| ed25519::Key::new(sensor.key.0)).collect(),
@@ -131,7 +154,7 @@ impl Roster {
         }
     }
 
-    /// The same valley with each node's UDP address and HTTP URL replaced. No signature covers those.
+    /// The same first roster with each node's UDP address and HTTP URL replaced. No signature covers those.
     pub fn with_addresses(
         mut self,
         mut address: impl FnMut(NodeId) -> (std::net::SocketAddr, String),
@@ -139,6 +162,8 @@ impl Roster {
         for (node, id) in self.file.nodes.iter_mut().zip(0..) {
             (node.udp, node.http) = address(NodeId(id));
         }
+        assert_eq!(self.params.epoch, 1, "later addresses come from changes");
+        self.directory = Arc::new(Directory::default().seating(&self.file.nodes));
         self
     }
 
@@ -191,6 +216,11 @@ impl Roster {
     /// The nodes, by id.
     pub fn nodes(&self) -> &[NodeRecord] {
         &self.file.nodes
+    }
+
+    /// The nodes of this and all earlier epochs.
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
     }
 
     /// The sensors, by id.

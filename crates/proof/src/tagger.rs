@@ -24,6 +24,15 @@ impl Tagger {
         Self { roster, secret, public: Key::public_for_agreement(secret), shared: HashMap::new() }
     }
 
+    /// Goes on under a later roster, with the same secret, so that gauges keep their tags.
+    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        if !Arc::ptr_eq(&self.roster, &roster) {
+            let key = |roster: &Roster, sensor| roster.sensor(sensor)?.active_key();
+            self.shared.retain(|&sensor, _| key(&self.roster, sensor) == key(&roster, sensor));
+            self.roster = roster;
+        }
+    }
+
     /// What a gauge needs, beside its own secret, to make the same tags.
     pub fn public(&self) -> [u8; 32] {
         self.public

@@ -128,8 +128,8 @@ fn node_signatures_and_shared_secrets_belong_to_their_nodes() {
     let Valley { roster, nodes, .. } = valley(4);
     let signature = nodes[1].sign(MESSAGE);
     assert_eq!([0, 1, 4].map(|id| roster.check_node(NodeId(id), MESSAGE, &signature)), [false, true, false]);
-    assert_eq!(nodes[0].shared_secret(&roster, NodeId(1)), nodes[1].shared_secret(&roster, NodeId(0)));
-    assert_ne!(nodes[0].shared_secret(&roster, NodeId(1)), nodes[2].shared_secret(&roster, NodeId(1)));
+    assert_eq!(nodes[0].shared_secret(&nodes[1].public()), nodes[1].shared_secret(&nodes[0].public()));
+    assert_ne!(nodes[0].shared_secret(&nodes[1].public()), nodes[2].shared_secret(&nodes[1].public()));
 }
 
 #[test]

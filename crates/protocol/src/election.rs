@@ -35,7 +35,7 @@ impl Election {
     /// The first term of every lane, given its author.
     pub(crate) fn first(params: &Params, authors: Vec<NodeId>) -> Vec<Self> {
         let election = |(lane, author)| {
-            let office = Office { term: 0, start: 0, author: Some(author) };
+            let office = Office { term: 0, start: params.base(), author: Some(author) };
             Self {
                 params: *params,
                 lane,
@@ -72,7 +72,7 @@ impl Election {
     /// The term that a round belongs to. Rounds before the last term count as part of it, since nodes differ in how much
     /// they know of older ones.
     pub(crate) fn term_of(&self, round: Round) -> Term {
-        self.office.term - Term::from(round < self.office.start)
+        self.office.term.saturating_sub(Term::from(round < self.office.start))
     }
 
     /// Who may write in a round. A dismissed author keeps the rounds before the one that it failed.

@@ -9,7 +9,8 @@
 //! 4. `aggregation`: the votes become certificates.
 //! 5. `safety` again: each node decides alone which vertices are kept ([`order`]), and votes to seal the result.
 //!
-//! `machine` calls them in turn. `sync` brings a node back after an absence, and `peers` decides what is sent to whom,
+//! `machine` calls them in turn, and `epoch` starts a machine for each roster.
+//! `sync` brings a node back after an absence, and `peers` decides what is sent to whom,
 //! and how fast. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
 //! need in order to speak it.
 
@@ -18,6 +19,7 @@ mod broadcast;
 mod context;
 pub mod election;
 mod engine;
+pub mod epoch;
 mod health;
 mod keys;
 mod liveness;
@@ -37,4 +39,4 @@ pub use machine::Machine;
 pub use peers::schedule;
 pub use safety::order;
 pub use storage::*;
-pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, link, message, vertex, vote};
+pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, envelope, link, message, vertex, vote};

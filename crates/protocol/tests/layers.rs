@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each module may import only those before it.
-const LAYERS: [&str; 17] = [
+const LAYERS: [&str; 18] = [
     "tuning",
     "keys",
     "storage",
@@ -25,6 +25,7 @@ const LAYERS: [&str; 17] = [
     "sync",
     "health",
     "machine",
+    "epoch",
 ];
 
 #[test]

@@ -162,7 +162,7 @@ impl Puppet {
 
     /// Hands the node an input, and steps it.
     pub fn handle(&mut self, input: Input) {
-        self.node.iter_mut().for_each(|node| node.handle(self.now, input));
+        self.node.iter_mut().for_each(|node| node.handle(self.now, input.clone()));
         self.step();
     }
 

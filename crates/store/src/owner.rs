@@ -3,7 +3,7 @@
 use std::fmt;
 
 use borsh::BorshDeserialize;
-use tidewatch_proof::{Hash, NodeId, Params, Roster};
+use tidewatch_proof::{Hash, NodeId, NodePublic, Params, Roster};
 
 /// A node, by what stays the same when the roster changes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,8 +22,14 @@ impl Owner {
     /// # Panics
     /// If the roster has no such node.
     pub fn of(roster: &Roster, node: NodeId) -> Self {
-        let (params, key) = (roster.params(), roster.nodes()[node.index()].keys.key);
-        Self { network: params.network, key, first_place: (params.epoch == 1).then_some(node) }
+        Self::with_keys(roster, &roster.nodes()[node.index()].keys)
+    }
+
+    /// The node that has these keys, which need not be in the roster.
+    pub fn with_keys(roster: &Roster, keys: &NodePublic) -> Self {
+        let first_place =
+            roster.directory().find(keys).filter(|&number| roster.directory().is_founder(number));
+        Self { network: roster.params().network, key: keys.key, first_place }
     }
 
     /// A node of a simulation or a test, which has a number in place of a key.

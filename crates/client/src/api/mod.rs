@@ -8,9 +8,11 @@
 //! Only what comes with a seal and a proof can be checked. The rest is one node's word, and says so.
 
 mod read;
+mod roster;
 mod submit;
 
 pub use read::*;
+pub use roster::*;
 pub use submit::*;
 
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,16 @@ pub mod path {
     pub const FRESH: &str = "/v2/fresh";
     /// The same for clients that know nothing of `voted`, for a [`FreshV1`](super::FreshV1).
     pub const FRESH_V1: &str = "/v1/fresh";
+    /// `GET` a [`RosterStatus`](super::RosterStatus). The four paths below are answered in every condition too.
+    pub const ROSTER: &str = "/v1/roster";
+    /// `GET` the [`Transition`](tidewatch_proof::Transition) that ended an epoch; 404 if the node knows of none.
+    pub const CHANGE: &str = "/v1/roster/changes/{epoch}";
+    /// `POST` the transition that ends the node's epoch, for a `RosterStatus`.
+    pub const CHANGES: &str = "/v1/roster/changes";
+    /// `POST` a [`Staging`](tidewatch_proof::Staging), for a `RosterStatus`.
+    pub const STAGED: &str = "/v1/roster/staged";
+    /// `POST` an [`OrderSubmission`](super::OrderSubmission), for a `RosterStatus`.
+    pub const ORDER: &str = "/v1/roster/order";
     /// `GET` a [`Status`](super::Status), among the further fields that a node shows to its operator.
     pub const STATUS: &str = "/v1/status";
 }

@@ -195,7 +195,7 @@ impl Engine for Twin {
     }
 
     fn handle(&mut self, now: Time, input: Input) {
-        self.copies.iter_mut().for_each(|copy| copy.handle(now, input));
+        self.copies.iter_mut().for_each(|copy| copy.handle(now, input.clone()));
     }
 
     fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewatch_client::SealCache;
-use tidewatch_proof::{Entry, NodeId, Params, Payload, Valley};
+use tidewatch_proof::{Entry, NodeId, Params, Payload, Roster, Valley};
 use tidewatch_protocol::{Keys, RosterKeys};
 
 use super::stand_in::{StandIn, StandInKeys};
@@ -15,6 +15,7 @@ const WELL_FORMED: &str = "the load signs only well-formed payloads";
 
 pub(super) struct Signatures {
     pub(super) params: Params,
+    pub(super) roster: Arc<Roster>,
     pub(super) nodes: Vec<Arc<dyn Keys>>,
     pub(super) sensors: Sign,
     pub(super) clients: Arc<dyn tidewatch_client::Verifier>,
@@ -36,6 +37,7 @@ impl Signatures {
         };
         Ok(Self {
             params,
+            roster: roster.clone(),
             nodes: nodes
                 .into_iter()
                 .map(|secret| Arc::new(RosterKeys::new(roster.clone(), secret)) as _)
@@ -46,7 +48,7 @@ impl Signatures {
         })
     }
 
-    pub(super) fn stand_in(scenario: &Scenario) -> Self {
+    pub(super) fn stand_in(scenario: &Scenario) -> tidewatch_proof::Result<Self> {
         let params = Params {
             network: scenario.key_seed(),
             epoch: 1,
@@ -58,12 +60,14 @@ impl Signatures {
         };
         let public = StandIn::new(params);
         let keys = |me| Arc::new(StandInKeys { public: public.clone(), me: NodeId(me) }) as _;
-        Self {
+        let roster = Valley::new(scenario.key_seed(), params.nodes, params.sensors)?.roster;
+        Ok(Self {
             params,
+            roster: Arc::new(roster.with_params(params)),
             nodes: (0..scenario.nodes as u16).map(keys).collect(),
             sensors: Arc::new(|payload| StandIn::sign_entry(payload).expect(WELL_FORMED)),
             clients: Arc::new(public.clone()),
             checker: Arc::new(public),
-        }
+        })
     }
 }

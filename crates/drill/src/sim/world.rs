@@ -72,7 +72,7 @@ impl World {
         let signatures = if options.real_signatures {
             Signatures::real(scenario)?
         } else {
-            Signatures::stand_in(scenario)
+            Signatures::stand_in(scenario)?
         };
         Self::with(scenario, options, Plan::new(scenario, Some(signatures.params)), signatures)
     }
@@ -90,14 +90,22 @@ impl World {
         let network = Arc::new(Network::new(scenario));
         let band = Arc::new(Band::new(scenario, plan.acts()));
         let mailboxes: Mailboxes = everyone().map(|_| Default::default()).collect();
-        let Signatures { params, nodes: keys, sensors: sign, clients, checker: verifier } = signatures;
+        let Signatures { params, roster, nodes: keys, sensors: sign, clients, checker: verifier } =
+            signatures;
         let radios = Radios::new(scenario, sign.clone(), clients.clone());
         let mut sites = Vec::with_capacity(scenario.nodes);
         for (node, keys) in everyone().zip(keys) {
             let mut post = Post::new(scenario, node, network.clone(), mailboxes.clone());
             post.tracing = (options.breakdown && !is_liar(node)).then(|| band.clone());
-            let mut host =
-                Host::new(scenario, options, params, node, keys, plan.liars()[node.index()], band.clone())?;
+            let mut host = Host::new(
+                scenario,
+                options,
+                roster.clone(),
+                node,
+                keys,
+                plan.liars()[node.index()],
+                band.clone(),
+            )?;
             host.is_read =
                 !is_liar(node) && (scenario.nodes <= ALL_READ_NODES_MAX || watched.contains(&node));
             host.start(Duration::ZERO, &mut post);

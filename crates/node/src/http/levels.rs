@@ -55,6 +55,11 @@ impl Search {
         Self { gauges: vec![Gauge::default(); sensors], size: 0, unswept: Vec::new() }
     }
 
+    /// Takes in the gauges that have been enrolled since.
+    pub(super) fn grow(&mut self, sensors: usize) {
+        self.gauges.resize(sensors.max(self.gauges.len()), Gauge::default());
+    }
+
     /// Goes on for a moment, and gives what has been found for each gauge.
     pub(super) fn update(&mut self, log: &Reader) -> Vec<Option<Level>> {
         // The size is taken first, so that the gauges' last entries cover it.

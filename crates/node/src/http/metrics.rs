@@ -42,7 +42,10 @@ pub(super) async fn metrics(State(api): State<Arc<Api>>, _: NoQuery) -> Result<i
 }
 
 fn labelled(registry: &mut Registry, api: &Api, status: &NodeStatus) {
-    let identity = [("node", api.me.to_string()), ("version", status.version.clone())];
+    let identity = [
+        ("node", status.status.node.map_or(String::new(), |id| id.to_string())),
+        ("version", status.version.clone()),
+    ];
     registry.register("node", "Which node this is", Info::new(identity));
 
     let conditions = Family::<_, Gauge>::default();

@@ -82,8 +82,9 @@ pub(super) fn routes() -> Router<Arc<Api>> {
 }
 
 async fn valley(State(api): State<Arc<Api>>) -> Response {
-    let nodes = api.roster.nodes().iter().map(|node| (node.http.as_str(), node.km)).collect();
-    let sensors = api.roster.sensors().iter().map(|sensor| (sensor.name.as_str(), sensor.km)).collect();
+    let roster = api.roster();
+    let nodes = roster.nodes().iter().map(|node| (node.http.as_str(), node.km)).collect();
+    let sensors = roster.sensors().iter().map(|sensor| (sensor.name.as_str(), sensor.km)).collect();
     Json(Valley { nodes, sensors }).into_response()
 }
 
@@ -92,6 +93,7 @@ async fn levels(State(api): State<Arc<Api>>, recency: Recency) -> Answer<Levels>
     api.on_disk(|api| {
         // The work is done on a copy, so that a read that hangs holds up no other request.
         let mut search = api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        search.grow(api.roster().sensors().len());
         let sensors = search.update(&api.log);
         *api.levels.lock().unwrap_or_else(PoisonError::into_inner) = search;
         Ok(Json(Levels { sensors }))

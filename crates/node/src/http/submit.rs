@@ -78,7 +78,7 @@ async fn read_entries(body: Body, patience: Duration) -> Result<Vec<Entry>, Fail
     let too_slow = |_| Failure::passing(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
     let malformed = |problem: String| Failure::lasting(StatusCode::BAD_REQUEST, problem);
 
-    let bytes = timeout(patience, copy_body(body)).await.map_err(too_slow)??;
+    let bytes = timeout(patience, copy_body(body, BODY_BYTES_MAX)).await.map_err(too_slow)??;
     let Submission { entries } =
         serde_json::from_slice(&bytes).map_err(|error| malformed(error.to_string()))?;
     if !(1..=RUN_ENTRIES_MAX).contains(&entries.len()) {
@@ -88,12 +88,12 @@ async fn read_entries(body: Body, patience: Duration) -> Result<Vec<Entry>, Fail
 }
 
 /// Each piece of a body pins the whole buffer that it was read into, so none is kept.
-async fn copy_body(body: Body) -> Result<Vec<u8>, Failure> {
+pub(super) async fn copy_body(body: Body, bytes_max: usize) -> Result<Vec<u8>, Failure> {
     let (mut pieces, mut bytes) = (body.into_data_stream(), Vec::new());
     while let Some(piece) = pieces.next().await {
         let piece = piece.map_err(|error| Failure::lasting(StatusCode::BAD_REQUEST, error))?;
-        if bytes.len() + piece.len() > BODY_BYTES_MAX {
-            let problem = format!("a body holds {BODY_BYTES_MAX} bytes at most");
+        if bytes.len() + piece.len() > bytes_max {
+            let problem = format!("a body holds {bytes_max} bytes at most");
             return Err(Failure::lasting(StatusCode::PAYLOAD_TOO_LARGE, problem));
         }
         bytes.extend_from_slice(&piece);

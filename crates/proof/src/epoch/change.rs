@@ -11,6 +11,9 @@ use crate::{
     SensorId, SensorRecord, Terms, redact,
 };
 
+/// A [`Directory`](crate::Directory) numbers nodes in 16 bits, and needs room for those of staged changes too.
+const NODES_EVER_MAX: usize = 30_000;
+
 /// What a change's text says. All that it leaves out stays as it is.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -125,6 +128,10 @@ impl Successor {
         if change.roster != roster.hash() {
             return Err(Error::Change("it was made for another valley".into()));
         }
+        if !change.nodes.is_empty() && roster.directory().peers().len() + change.nodes.len() > NODES_EVER_MAX
+        {
+            return Err(Error::Change(format!("one log can have had at most {NODES_EVER_MAX} nodes")));
+        }
         let file = change.apply(roster.file().clone()).map_err(Error::Change)?;
         let are_nodes_same = file.nodes.iter().map(|it| it.keys).eq(roster.nodes().iter().map(|it| it.keys));
         let seated_in = if are_nodes_same { old.seated_in } else { file.epoch };
@@ -146,6 +153,14 @@ impl Successor {
         ];
         let hash = Sha256::digest(tagged("tidewatch/2/roster", &fields)).into();
         Ok(Self { file, params, terms: Terms { epoch: old.epoch, roster: hash, text: text.id() } })
+    }
+
+    /// The same, if it is what these terms say.
+    pub fn ordered(roster: &Roster, text: &ChangeText, terms: Terms) -> Result<Self> {
+        if terms.text != text.id() {
+            return Err(Error::ForgedOrder);
+        }
+        Some(Self::new(roster, text)?).filter(|successor| successor.terms == terms).ok_or(Error::ForgedOrder)
     }
 }
 

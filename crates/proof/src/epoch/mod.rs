@@ -6,14 +6,18 @@
 
 mod authority;
 mod change;
+mod directory;
 mod order;
 mod past;
+mod staging;
 mod text;
 mod transition;
 
 pub use authority::{Authority, Holder, HolderSecret};
 pub use change::{Change, Successor};
+pub use directory::{Directory, Peer};
 pub use order::{Order, Purpose, Terms};
 pub(crate) use past::Past;
+pub use staging::{Staged, Staging};
 pub use text::{ChangeText, TextId};
 pub use transition::{Closing, Transition};

@@ -12,10 +12,10 @@ impl Machine {
     /// Checks an entry, and answers for getting it to the log.
     pub(super) fn take_up(&mut self, entry: Entry) -> Result<(), Refusal> {
         let sensor = entry.sensor();
-        if sensor.index() >= self.cx.params.sensors {
+        if !self.cx.params.has_writer(sensor) {
             return Err(Refusal::UnknownSensor);
         }
-        let last = self.storage.last_number(sensor);
+        let last = self.storage.last_number(sensor).max(self.ledger.last(sensor));
         let admitted = self.mempool.admits(&entry, last);
         // A client sends again what was refused, so a node that is short of time must refuse cheaply.
         if entry.number() > last && admitted == Err(Refusal::Overloaded) {
@@ -67,7 +67,7 @@ impl Machine {
             return Ok(());
         }
         if let Some(entry) = &entry {
-            if entry.sensor().index() >= self.cx.params.sensors {
+            if !self.cx.params.has_writer(entry.sensor()) {
                 return Err(Rejected::Forged);
             }
             let last = self.ledger.last(entry.sensor());
@@ -112,7 +112,7 @@ impl Machine {
     }
 
     pub(super) fn on_plea(&mut self, entry: Entry) -> Result<(), Rejected> {
-        if entry.sensor().index() >= self.cx.params.sensors {
+        if !self.cx.params.has_writer(entry.sensor()) {
             return Err(Rejected::Forged);
         }
         let is_next = entry.follows(self.ledger.last(entry.sensor()));

@@ -30,6 +30,10 @@ enum Errand {
 }
 
 impl Reads {
+    pub(super) fn is_idle(&self) -> bool {
+        self.errands.is_empty()
+    }
+
     fn has_room(&self, peer: NodeId) -> bool {
         self.errands.iter().filter(|errand| errand.key().0 == peer).count() < PEER_READS_MAX
     }

@@ -63,6 +63,11 @@ impl Run {
         self.has_mine
     }
 
+    /// The entries that this node answers for.
+    pub(crate) fn mine(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().filter(|held| held.is_mine).map(|held| &held.entry)
+    }
+
     /// The entry that is held in this one's place.
     pub(crate) fn rival(&self, entry: &Entry) -> Option<&Entry> {
         self.entries.get(&key(entry)).map(|held| &held.entry)

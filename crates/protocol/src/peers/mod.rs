@@ -58,6 +58,17 @@ impl Peers {
         }
     }
 
+    /// Takes over what the last epoch knew. `seats` has each node's id there. A newcomer counts as just heard.
+    pub(crate) fn inherit(&mut self, old: &Self, seats: &[Option<NodeId>], now: Time) {
+        for (at, seat) in seats.iter().enumerate() {
+            self.heard_at[at] = seat.map_or(Some(now), |id| old.heard_at[id.index()]);
+            self.banned_until[at] = seat.map_or(Time::ZERO, |id| old.banned_until[id.index()]);
+        }
+        if let Some(since) = old.stale_before {
+            self.pass_over_silent_since(since, now);
+        }
+    }
+
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
         (self.heard_at[peer.index()], self.has_deserted[peer.index()]) = (Some(now), false);
     }

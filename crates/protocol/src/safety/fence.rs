@@ -73,6 +73,20 @@ impl Restart {
         }
     }
 
+    /// Does without a fence, for a node that has been running since before its epoch began, after `base`.
+    pub(crate) fn waive(&mut self, base: Round) {
+        assert!(
+            self.horizon.is_none() && self.is_covered_by(base),
+            "only a node with nothing to forget needs no fence"
+        );
+        self.horizon = Some(base);
+    }
+
+    /// The round above which the node had cast no vote when it started, once that is known.
+    pub(crate) fn horizon(&self) -> Option<Round> {
+        self.horizon
+    }
+
     /// Takes the journal's word for the votes that it holds. What it has lost stays fenced.
     pub(crate) fn lift(&mut self) {
         assert!(self.horizon.is_some(), "a fence is lifted only after it was set");

@@ -2,6 +2,7 @@
 
 pub mod coding;
 mod delta;
+pub mod envelope;
 pub(crate) mod erasure;
 pub mod link;
 pub mod message;

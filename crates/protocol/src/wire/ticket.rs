@@ -53,6 +53,9 @@ pub struct Office {
     pub author: Option<NodeId>,
 }
 
+/// Each epoch counts its terms from 0, so a ticket names it, or the last epoch's winners would win again. Journals hold
+/// tickets of the first epoch that name none.
 fn message(params: &Params, lane: Lane, term: Term) -> Vec<u8> {
-    params.message("ticket", &encode(&(lane, term)))
+    let epoch = if params.epoch > 1 { encode(&params.epoch) } else { Vec::new() };
+    params.message("ticket", &[encode(&(lane, term)), epoch].concat())
 }

@@ -114,13 +114,13 @@ impl Statement {
     pub(crate) fn fits(&self, params: &Params) -> bool {
         match self {
             Self::Slots { round, choices, .. } => {
-                (1..ROUND_MAX).contains(round)
+                params.has_round(*round)
                     && choices.is_sorted_by(|a, b| a.0 < b.0)
                     && choices.last().is_some_and(|&(lane, _)| lane < params.lanes)
             }
-            Self::Seal(head) => (1..ROUND_MAX).contains(&head.round),
+            Self::Seal(head) => params.has_round(head.round),
             Self::Timeout { lane, term, round } => {
-                *lane < params.lanes && *term < Term::MAX && (1..ROUND_MAX).contains(round)
+                *lane < params.lanes && *term < Term::MAX && params.has_round(*round)
             }
         }
     }

@@ -50,9 +50,10 @@ impl Args {
         let node = Node::load(config)?;
         install::first_boot(&node)?;
         if self.json {
-            say(json!({ "node": node.me, "data": node.config.data.display().to_string() }))?;
+            say(json!({ "node": node.id(), "data": node.config.data.display().to_string() }))?;
         } else {
-            say(format!("Node {} of {} is ready for its first start.", node.me, node.roster.name()))?;
+            let who = node.id().map_or("A new node".into(), |id| format!("Node {id}"));
+            say(format!("{who} of {} is ready for its first start.", node.roster.name()))?;
         }
         Ok(())
     }

@@ -17,8 +17,8 @@ impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         tidewatch_node::init_logging(self.json);
         let node = Node::load(&self.config)?;
-        let transport = node.bind()?;
         let (engine, log) = node.start(node.disk()?)?;
+        let transport = node.bind()?;
         Ok(node.run(Parts::new(Box::new(transport), engine, log))?)
     }
 }

@@ -68,9 +68,9 @@ async fn ask(urls: Vec<String>, network: Option<Hash>) -> Vec<Asked> {
         let status = http.get(NodeId(0), path::STATUS).await.and_then(|status: NodeStatus| {
             let node = status.status.node;
             // With a network, the URLs are those of its roster, in order.
-            if network.is_some() && node.index() != id {
+            if let Some(node) = node.filter(|node| network.is_some() && node.index() != id) {
                 return Err(HttpError::Connection(format!(
-                    "it is node {node}, where the roster has node {id}"
+                    "it is node {node}, where the roster has node {id}. If nodes have left, run `tidewatch roster update`"
                 )));
             }
             Ok(status)
@@ -90,7 +90,7 @@ fn as_json((url, status): &Asked) -> String {
 fn in_full(status: &NodeStatus) -> Vec<String> {
     let NodeStatus { protocol, disk, .. } = status;
     let mut lines = vec![
-        format!("Node {} of {}: {}", status.status.node, status.valley, status.condition.name()),
+        format!("Node {} of {}: {}", seat(status.status.node), status.valley, status.condition.name()),
         status.summary.clone(),
         String::new(),
         format!("log       {} entries, and {} waiting", protocol.log_size, protocol.waiting),
@@ -130,7 +130,7 @@ fn as_table(asked: &[Asked]) -> Vec<String> {
     let rows = asked.iter().map(|(url, status)| match status {
         Ok(NodeStatus { status, condition, margin, summary, .. }) => format!(
             "{url:width$}  {:>4}  {:13}  {:>11}  {:>6.1} s  {margin:>+6}{}",
-            status.node.0,
+            seat(status.node),
             condition.name(),
             status.log_size,
             status.seal_age_ms as f64 / 1000.0,
@@ -140,6 +140,10 @@ fn as_table(asked: &[Asked]) -> Vec<String> {
         Err(error) => format!("{url:width$}     -  no answer: {error}"),
     });
     std::iter::once(header).chain(rows).collect()
+}
+
+fn seat(node: Option<NodeId>) -> String {
+    node.map_or("-".into(), |node| node.to_string())
 }
 
 fn list(ids: &[impl ToString]) -> String {

@@ -19,7 +19,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewatch_node::{Clock, Node, Parts};
+use tidewatch_node::{Clock, Node, Parts, Wrap};
 use tidewatch_proof::NodeId;
 use tidewatch_store::{Disk, FolderDisk, TearableDisk};
 use tokio::sync::watch;
@@ -88,17 +88,19 @@ pub fn main() -> Result<()> {
     let (meter, mark) = (Arc::new(Meter::default()), Mark::start());
     let part: Part = read_line()?;
     let mut node = Node::load(&part.config)?;
+    let me = node.id().context("a drill's node is in its roster")?;
     node.config.udp = Some(node.config.http);
 
     let (network, shim_network) = watch::channel(Network::new(&part.scenario));
     let (clock, cue) = (node.clock.clone(), Cue::default());
-    let levers = Levers { me: node.me, network, faults: watch::Sender::default(), clock, cue: cue.clone() };
+    let levers = Levers { me, network, faults: watch::Sender::default(), clock, cue: cue.clone() };
     levers.pull(&read_line()?);
-    let shim = Shim::new(node.bind()?, node.me, &part, shim_network, meter.clone())?;
+    let shim = Shim::new(node.bind()?, me, &part, shim_network, meter.clone())?;
 
     let (inner, faults) = (open_disk(&part.scenario, &node.config.data)?, levers.faults.subscribe());
-    let (engine, log) = node.start(Faulty { inner, me: node.me, faults, meter: meter.clone() })?;
-    let engine = liars::wrap(engine, &node.setup(), &Arc::new(Band::new(&part.scenario, part.acts)), &cue);
+    let (band, liars_cue) = (Arc::new(Band::new(&part.scenario, part.acts)), cue.clone());
+    let wrap: Wrap = Box::new(move |engine, setup, _| liars::wrap(engine, setup, &band, &liars_cue));
+    let (engine, log) = node.start_wrapped(Faulty { inner, me, faults, meter: meter.clone() }, wrap)?;
 
     thread::spawn(move || beat(&meter, mark, &cue));
     thread::spawn(move || {

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{NodeId, Params};
-use tidewatch_protocol::{Keys, Machine, Setup, Status};
+use tidewatch_proof::{NodeId, Params, Roster};
+use tidewatch_protocol::epoch::{self, Identity, Member};
+use tidewatch_protocol::{Engine, Keys, Setup, Status};
 use tidewatch_store::{Counts, MemoryDisk, OpenError, Owner, Store};
 
 use self::conduct::Conduct;
@@ -52,6 +53,7 @@ pub(super) struct Host {
     pub(super) is_read: bool,
     me: NodeId,
     params: Params,
+    roster: Arc<Roster>,
     /// When the load starts.
     origin: Duration,
     meter: Arc<Meter>,
@@ -72,18 +74,35 @@ pub(super) struct Host {
     reported: (Duration, Duration, u64),
 }
 
+/// Gives each epoch's machine its keys, and its act if it lies.
+struct Cast {
+    meter: Arc<Meter>,
+    band: Arc<Band>,
+    cue: Cue,
+}
+
+impl epoch::Host for Cast {
+    fn keys(&mut self, _: &Arc<Roster>) -> Arc<dyn Keys> {
+        self.meter.clone()
+    }
+
+    fn wrap(&mut self, engine: Box<dyn Engine>, setup: &Setup, _: &Roster) -> Box<dyn Engine> {
+        liars::wrap(engine, setup, &self.band, &self.cue)
+    }
+}
+
 impl Host {
     /// A machine after `init`, with its node not yet started.
     pub(super) fn new(
         scenario: &Scenario,
         options: &Options,
-        params: Params,
+        roster: Arc<Roster>,
         me: NodeId,
         keys: Arc<dyn Keys>,
         liar: Option<Liar>,
         band: Arc<Band>,
     ) -> Result<Self, OpenError> {
-        let disk = MemoryDisk::new();
+        let (disk, params) = (MemoryDisk::new(), roster.params());
         Store::create(disk.clone(), Owner::numbered(&params, me))?;
         Ok(Self {
             disk,
@@ -94,6 +113,7 @@ impl Host {
             is_read: false,
             me,
             params,
+            roster,
             origin: options.warm_up,
             meter: Arc::new(Meter::new(keys, options.cpu_factor)),
             uplink: Uplink::new(scenario, me, 0),
@@ -297,11 +317,21 @@ impl Host {
         let (preparer, segments) = Syncer::new();
         let store = store.with_runners(syncs, checkpoints, segments);
         let log = store.reader();
-        let (params, me, keys) = (self.params, self.me, self.meter.clone());
-        let setup = Setup { params, me, keys, entropy: self.rng.random(), trust_lost_journal: false };
-        let engine = Box::new(Machine::start(setup.clone(), Box::new(store), recovered, now)?);
-        let engine = liars::wrap(engine, &setup, &self.band, &self.cue);
-        Ok(Process::new(engine, log, [journal, checkpointer, preparer], &params, now))
+        let (changer, changes) = Syncer::new();
+        let identity = Identity {
+            roster: self.roster.clone(),
+            public: self.roster.nodes()[self.me.index()].keys,
+            host: Box::new(Cast {
+                meter: self.meter.clone(),
+                band: self.band.clone(),
+                cue: self.cue.clone(),
+            }),
+            entropy: self.rng.random(),
+            trust_lost_journal: false,
+        };
+        let engine =
+            Box::new(Member::start(identity, store.into_disk(recovered, Some(Box::new(changes)))?, now)?);
+        Ok(Process::new(engine, log, [journal, checkpointer, preparer, changer], &self.params, now))
     }
 
     /// A disk error stops the node. That is wrong only if nothing was wrong with the disk.

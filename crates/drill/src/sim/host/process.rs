@@ -33,7 +33,7 @@ pub(super) struct Process {
     desk: Desk,
     coap: Coap,
     inputs: Vec<Input>,
-    syncers: [Syncer; 3],
+    syncers: [Syncer; 4],
     /// When one of them ended a job that the engine has not heard of. That cuts its rest short.
     synced_at: Duration,
     /// When it has something to do, and the earliest that it may step again.
@@ -53,7 +53,7 @@ impl Process {
     pub(super) fn new(
         engine: Box<dyn Engine>,
         log: Reader,
-        syncers: [Syncer; 3],
+        syncers: [Syncer; 4],
         params: &Params,
         now: Duration,
     ) -> Self {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::Wire;
+use tidewatch_protocol::envelope::Envelope;
 use tidewatch_protocol::link::OVERHEAD_BYTES;
 use tidewatch_protocol::message::Message;
 
@@ -61,7 +62,8 @@ impl Wire for Line<'_> {
         self.meter.charge_datagram();
         self.sent.bytes += (payload.len() + OVERHEAD_BYTES) as u64;
         self.sent.packets += 1;
-        let mut rest = payload;
+        let mut rest =
+            if let Ok(Envelope::Messages(_, messages)) = Envelope::open(payload) { messages } else { &[] };
         while let before @ 1.. = rest.len()
             && let Ok(message) = Message::deserialize(&mut rest)
         {

@@ -1,0 +1,167 @@
+//! The routes by which the roster is followed and changed. They are answered in every condition.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use serde::de::DeserializeOwned;
+use tidewatch_client::api::{BODY_BYTES_MAX, OrderSubmission, Problem, RosterStatus, path};
+use tidewatch_proof::{ChangeText, Error, Order, Purpose, Roster, Staging, Transition};
+use tidewatch_protocol::{Input, Refusal, Standing};
+use tokio::time::timeout;
+
+use super::Api;
+use super::failure::{Answer, Failure, NoQuery};
+use super::submit::copy_body;
+use crate::bridge::Request;
+use crate::heap;
+
+/// JSON doubles a text's quotes, tabs and line ends.
+const CHANGE_BYTES_MAX: usize = 2 * ChangeText::BYTES_MAX + BODY_BYTES_MAX;
+/// How long an answer waits for a change to reach the disk.
+const SAVE_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Where the node stands among the rosters
+#[utoipa::path(get, path = path::ROSTER, tag = "roster", responses(
+    (status = 200, description = "Its word on that", body = RosterStatus),
+))]
+pub(super) async fn roster_status(State(api): State<Arc<Api>>, _: NoQuery) -> Json<RosterStatus> {
+    Json(api.roster_status())
+}
+
+/// What ended an epoch
+///
+/// The change, and the proof that it is in force. It can be checked against that epoch's roster.
+#[utoipa::path(get, path = path::CHANGE, tag = "roster", params(("epoch" = u32, Path)), responses(
+    (status = 200, description = "The transition to the next roster", body = Transition),
+    (status = 404, description = "As far as this node knows, the epoch has not ended", body = Problem),
+))]
+pub(super) async fn change(
+    State(api): State<Arc<Api>>,
+    epoch: Result<Path<u32>, PathRejection>,
+    _: NoQuery,
+) -> Answer<Transition> {
+    let open = || Failure::passing(StatusCode::NOT_FOUND, "this node knows of no end to that epoch");
+    api.roster().transition(epoch?.0).cloned().map(Json).ok_or_else(open)
+}
+
+/// Show the node the end of its epoch
+///
+/// For a node that is yet to join, or that has slept until all the peers that it knew had left.
+#[utoipa::path(post, path = path::CHANGES, tag = "roster", request_body = Transition, responses(
+    (status = 200, description = "Where it stands now", body = RosterStatus),
+    (status = 422, description = "The transition does not end the node's epoch", body = Problem),
+))]
+pub(super) async fn follow_change(
+    State(api): State<Arc<Api>>,
+    _: NoQuery,
+    body: Body,
+) -> Answer<RosterStatus> {
+    let check = |roster: &Roster, transition: Transition| match transition.closing.verify(roster)? {
+        terms if terms.text == transition.text.id() => Ok((terms.epoch, Arc::new(transition))),
+        _ => Err(Error::ForgedOrder),
+    };
+    let (epoch, transition) = api.checked(body, CHANGE_BYTES_MAX, check).await?;
+    api.hand_over(Input::Follow(transition), |standing| standing.roster.params().epoch > epoch).await
+}
+
+/// Stage a change
+///
+/// The node checks the authority's permit and the change, and keeps them on its disk. Nothing is in force yet.
+#[utoipa::path(post, path = path::STAGED, tag = "roster", request_body = Staging, responses(
+    (status = 200, description = "Where it stands now. `staged` names the change once it is durable", body = RosterStatus),
+    (status = 422, description = "The change is stale, unsound or short of signatures", body = Problem),
+))]
+pub(super) async fn stage(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> Answer<RosterStatus> {
+    let known = api.bridge.place().standing.staged.clone();
+    // Anyone who has seen a permit can send it again, and a large change takes a second to check.
+    let check = move |roster: &Roster, staging: Staging| match Order::of(&staging.permit) {
+        Some(permit) if known.contains(&permit.terms.roster) => Ok(None),
+        _ => Ok(Some(Arc::new(staging.verify(roster)?))),
+    };
+    let Some(staged) = api.checked(body, CHANGE_BYTES_MAX, check).await? else {
+        return Ok(Json(api.roster_status()));
+    };
+    let terms = staged.successor.terms;
+    let is_saved =
+        |it: &Standing| it.staged.contains(&terms.roster) || it.roster.params().epoch > terms.epoch;
+    api.hand_over(Input::Stage(staged), is_saved).await
+}
+
+/// Hand in the order for a staged change
+///
+/// Handing it in again is harmless. It is in force once the node's `epoch` has moved on.
+#[utoipa::path(post, path = path::ORDER, tag = "roster", request_body = OrderSubmission, responses(
+    (status = 200, description = "The order is on its way to the log", body = RosterStatus),
+    (status = 409, description = "The change is not staged at this node", body = Problem),
+    (status = 422, description = "The order is stale, forged or short of signatures", body = Problem),
+    (status = 503, description = "The node is starting, catching up or too busy", body = Problem),
+))]
+pub(super) async fn order(State(api): State<Arc<Api>>, _: NoQuery, body: Body) -> Answer<RosterStatus> {
+    let check = |roster: &Roster, OrderSubmission { order: entry }| {
+        let order = Order::of(&entry).ok_or(Error::ForgedOrder)?;
+        order.verify(roster, Purpose::Enact).map(|()| (order.terms.roster, entry))
+    };
+    let (next, entry) = api.checked(body, BODY_BYTES_MAX, check).await?;
+    if !api.bridge.place().standing.staged.contains(&next) {
+        return Err(Failure::passing(StatusCode::CONFLICT, "this node has not staged the change"));
+    }
+    match api.bridge.ask(|reply| Request::Submit(vec![entry], None, reply)).await.ok_or_else(Failure::busy)?[..]
+    {
+        [Err(refusal)] if refusal != Refusal::AlreadyLogged => Err(Failure::unavailable(refusal)),
+        _ => Ok(Json(api.roster_status())),
+    }
+}
+
+impl Api {
+    fn roster_status(&self) -> RosterStatus {
+        let place = self.bridge.place();
+        let Standing { roster, staged, is_prepared, .. } = &place.standing;
+        RosterStatus {
+            epoch: roster.params().epoch,
+            roster: roster.hash(),
+            key: place.key,
+            node: place.seat(),
+            staged: staged.clone(),
+            serving: self.bridge.is_serving(),
+            prepared: *is_prepared,
+            log_size: self.log.size(),
+            damaged_pieces: self.log.health().damaged_pieces,
+        }
+    }
+
+    /// Reads a body, and checks it against the roster where the pairings hold up no other client.
+    async fn checked<T: DeserializeOwned, U: Send + 'static>(
+        self: &Arc<Self>,
+        body: Body,
+        bytes_max: usize,
+        check: impl FnOnce(&Roster, T) -> Result<U, Error> + Send + 'static,
+    ) -> Result<U, Failure> {
+        let too_slow = |_| Failure::passing(StatusCode::REQUEST_TIMEOUT, "the body came too slowly");
+        let bytes =
+            timeout(self.limits.idle() * 3 / 4, copy_body(body, bytes_max)).await.map_err(too_slow)??;
+        // The node keeps what passes, so the client does not pay for it.
+        self.on_disk(move |api| {
+            heap::uncharged(|| {
+                let value = serde_json::from_slice(&bytes)
+                    .map_err(|why| Failure::lasting(StatusCode::BAD_REQUEST, why))?;
+                check(&api.roster(), value)
+                    .map_err(|why| Failure::lasting(StatusCode::UNPROCESSABLE_ENTITY, why))
+            })
+        })
+        .await
+    }
+
+    async fn hand_over(&self, input: Input, is_done: impl Fn(&Standing) -> bool) -> Answer<RosterStatus> {
+        let mut places = self.bridge.place.subscribe();
+        let handed = timeout(SAVE_TIME_MAX, self.bridge.ask(|reply| Request::Handle(input, reply))).await;
+        handed.ok().flatten().ok_or_else(Failure::busy)?;
+        // The answer tells how far it has come.
+        let _ = timeout(SAVE_TIME_MAX, places.wait_for(|place| is_done(&place.standing))).await;
+        Ok(Json(self.roster_status()))
+    }
+}

@@ -1,0 +1,183 @@
+//! Getting subjects from peers. Each comes whole from one peer, so a false one has an author. The most urgent is asked
+//! of a further peer whenever it is late, so a liar can only delay it a little.
+
+use std::collections::BTreeMap;
+
+use tidewatch_proof::NodeId;
+
+use super::Post;
+use crate::Time;
+use crate::tuning::*;
+use crate::wire::envelope::{Letter, Part, Subject};
+
+pub(super) struct Downloads {
+    active: Vec<Download>,
+    sources: BTreeMap<NodeId, Source>,
+    /// How many subjects may be on their way at once.
+    width: usize,
+    /// How long a first part, and a whole subject, have lately taken.
+    round_trip: Time,
+    duration: Time,
+}
+
+struct Download {
+    subject: Subject,
+    peer: NodeId,
+    parts: Vec<Option<Vec<u8>>>,
+    began_at: Time,
+    heard_at: Time,
+    ask_at: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Source {
+    /// Whether it has been given up or overtaken since it last served a subject.
+    has_failed: bool,
+    asked_at: Time,
+    free_at: Time,
+}
+
+impl Default for Downloads {
+    fn default() -> Self {
+        Self {
+            active: Vec::new(),
+            sources: BTreeMap::new(),
+            width: 4,
+            round_trip: Time::ZERO,
+            duration: Time::ZERO,
+        }
+    }
+}
+
+impl Downloads {
+    /// Asks for the first of the `wanted` subjects, and gives up any that is not among them. `holders` may have them.
+    pub(super) fn step(
+        &mut self,
+        post: &mut Post,
+        wanted: &[Subject],
+        holders: impl Fn(Subject) -> Vec<NodeId>,
+    ) {
+        let now = post.now;
+        self.active.retain(|download| wanted.contains(&download.subject));
+        let is_over = |it: &mut Download| {
+            post.is_due((it.heard_at + DOWNLOAD_SILENCE_MAX).min(it.began_at + DOWNLOAD_TIME_MAX))
+        };
+        for failed in Vec::from_iter(self.active.extract_if(.., is_over)) {
+            self.rest(failed.peer, now + DAWDLER_REST);
+        }
+        for (place, &subject) in wanted.iter().enumerate() {
+            let copies = || self.active.iter().filter(|download| download.subject == subject);
+            let is_urgent = place == 0
+                || !matches!(subject, Subject::Piece { .. })
+                || !matches!(wanted[place - 1], Subject::Piece { .. });
+            let is_due = match copies().map(|download| download.began_at).max() {
+                None => {
+                    is_urgent && !matches!(subject, Subject::Text { .. }) || self.active.len() < self.width
+                }
+                Some(at) => {
+                    is_urgent && copies().count() < DOWNLOAD_COPIES_MAX && post.is_due(at + self.hedge())
+                }
+            };
+            if is_due {
+                self.begin(post, subject, &holders(subject));
+            }
+        }
+        let retry = self.retry();
+        for download in &mut self.active {
+            download.ask(post, retry);
+        }
+    }
+
+    /// Returns a subject's bytes once they are whole. They are unchecked.
+    pub(super) fn on_part(&mut self, now: Time, from: NodeId, part: Part) -> Option<Vec<u8>> {
+        let at = self.active.iter().position(|it| (it.peer, it.subject) == (from, part.subject))?;
+        let (retry, download) = (self.retry(), &mut self.active[at]);
+        if part.index >= part.count || u32::from(part.count) > u128::BITS {
+            self.active.remove(at);
+            self.sources.entry(from).or_default().free_at = now + DECLINER_REST;
+            return None;
+        }
+        let took = now - download.began_at;
+        if download.parts.is_empty() {
+            self.round_trip = blend(self.round_trip, took);
+        }
+        download.parts.resize(part.count.into(), None);
+        if download.parts[usize::from(part.index)].replace(part.bytes).is_none() {
+            download.heard_at = now;
+            download.ask_at = now + retry;
+        }
+        if download.parts.contains(&None) {
+            return None;
+        }
+        let parts = self.active.remove(at).parts;
+        if parts.len() > 1 {
+            self.duration = blend(self.duration, took);
+            let is_quick = took < DOWNLOAD_TIME_USUAL + self.round_trip;
+            self.width = (if is_quick { self.width + 1 } else { self.width - 1 }).clamp(1, DOWNLOADS_MAX);
+        }
+        for overtaken in self.active.extract_if(.., |it| it.subject == part.subject) {
+            self.sources.entry(overtaken.peer).or_default().has_failed |= now - overtaken.began_at > took;
+        }
+        self.sources.entry(from).or_default().has_failed = false;
+        Some(Vec::from_iter(parts.into_iter().flatten()).concat())
+    }
+
+    /// Leaves a peer alone until then, and prefers others afterwards.
+    pub(super) fn rest(&mut self, peer: NodeId, until: Time) {
+        self.active.retain(|download| download.peer != peer);
+        let source = self.sources.entry(peer).or_default();
+        source.has_failed = true;
+        source.free_at = source.free_at.max(until);
+    }
+
+    fn begin(&mut self, post: &mut Post, subject: Subject, holders: &[NodeId]) {
+        let source = |peer| self.sources.get(&peer).copied().unwrap_or_default();
+        let asked = |peer| self.active.iter().filter(move |download| download.peer == peer);
+        let is_free = |&peer: &NodeId| {
+            let room = if source(peer).has_failed { 1 } else { PEER_UPLOADS_MAX };
+            asked(peer).count() < room
+                && asked(peer).all(|it| it.subject != subject)
+                && post.is_due(source(peer).free_at)
+        };
+        let rank = |&peer: &NodeId| (source(peer).has_failed, source(peer).asked_at);
+        if let Some(peer) = holders.iter().copied().filter(is_free).min_by_key(rank) {
+            let now = post.now;
+            self.sources.entry(peer).or_default().asked_at = now;
+            self.active.push(Download {
+                subject,
+                peer,
+                parts: Vec::new(),
+                began_at: now,
+                heard_at: now,
+                ask_at: now,
+            });
+        }
+    }
+
+    fn retry(&self) -> Time {
+        (self.round_trip * 2).max(DOWNLOAD_RETRY_MIN)
+    }
+
+    fn hedge(&self) -> Time {
+        (self.duration.max(self.round_trip) * 2).max(DOWNLOAD_HEDGE_MIN)
+    }
+}
+
+impl Download {
+    fn ask(&mut self, post: &mut Post, retry: Time) {
+        if post.is_due(self.ask_at) {
+            let held = self.parts.iter().enumerate().filter(|(_, part)| part.is_some());
+            post.send(
+                self.peer,
+                Letter::Ask(self.subject, held.fold(u128::MAX, |wanted, (index, _)| wanted ^ 1 << index)),
+            );
+            self.ask_at = post.now + retry.max((post.now - self.heard_at) / 2);
+            post.is_due(self.ask_at);
+        }
+    }
+}
+
+/// A moving average that one dawdling peer can raise only a little.
+fn blend(usual: Time, sample: Time) -> Time {
+    (usual * 3 + sample.min(usual * 2 + DOWNLOAD_HEDGE_MIN)) / 4
+}

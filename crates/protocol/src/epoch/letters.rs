@@ -1,0 +1,180 @@
+//! What a node says and hears outside its epoch's own messages.
+
+use std::io;
+
+use tidewatch_proof::{NodeId, Peer, Seal, epoch_of};
+
+use super::learner::piece_end;
+use super::upload::Request;
+use super::{Member, Post, Role};
+use crate::tuning::*;
+use crate::wire::envelope::{Letter, Subject};
+use crate::wire::message::encode;
+use crate::wire::vote::Certificate;
+use crate::{Read, Rejected, Time};
+
+impl Member {
+    fn peer(&self, number: NodeId) -> Result<&Peer, Rejected> {
+        self.chain.directory().peers().get(number.index()).ok_or(Rejected::Unauthentic)
+    }
+
+    pub(super) fn on_messages(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        epoch: u32,
+        messages: &[u8],
+    ) -> Result<(), Rejected> {
+        let (sender, key) = self.peer(from).map(|peer| (peer.seat, peer.record.keys.key))?;
+        if epoch < self.chain.open_epoch() {
+            self.survey.on_stale(now, from);
+            return Ok(());
+        }
+        if let (Some(Role::Seated(seat)), true) = (&mut self.role, epoch == self.chain.epoch()) {
+            return seat.engine.receive(now, sender.ok_or(Rejected::Unauthentic)?, messages);
+        }
+        self.survey.on_claim(now, from, epoch);
+        if epoch <= self.chain.epoch() + 1 {
+            let room = (EARLY_DATAGRAMS / self.chain.roster().params().nodes).max(PEER_EARLY_DATAGRAMS_MIN);
+            let early = self.early.entry(key).or_default();
+            if early.len() < room {
+                early.push((epoch, messages.to_vec()));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_letter(&mut self, now: Time, from: NodeId, letter: Letter) -> Result<(), Rejected> {
+        let &Peer { seat, is_awaited, .. } = self.peer(from)?;
+        match letter {
+            Letter::Ping(nonce) => self.survey.on_ping(from, nonce),
+            Letter::Pong { nonce, epoch, height } => {
+                self.survey.on_claim(now, from, epoch);
+                if let Some((seat, height)) = seat.zip(height).filter(|_| self.running().is_none()) {
+                    self.survey.on_height(&self.chain.roster().params(), seat, nonce, height);
+                }
+            }
+            // A retired key gets the changes that show it to be retired, and no history.
+            Letter::Ask(Subject::Piece { .. }, _) if seat.is_none() && !is_awaited => {
+                return Err(Rejected::OverBudget);
+            }
+            Letter::Ask(subject, wanted) => self.uploads.on_ask(Request { from, subject, wanted })?,
+            Letter::Part(part) => {
+                let subject = part.subject;
+                if self
+                    .downloads
+                    .on_part(now, from, part)
+                    .is_some_and(|bytes| !self.take(now, subject, &bytes))
+                {
+                    self.downloads.rest(from, now + FORGER_REST);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks and uses a whole subject. Returns false if it is false.
+    fn take(&mut self, now: Time, subject: Subject, bytes: &[u8]) -> bool {
+        let params = self.chain.roster().params();
+        match (subject, &mut self.role) {
+            (Subject::Closing(epoch) | Subject::Text { epoch, .. }, _) if epoch != params.epoch => true,
+            (Subject::Closing(_), _) => {
+                borsh::from_slice(bytes).is_ok_and(|closing| self.chain.close(closing, &*self.keys))
+            }
+            (Subject::Text { first, .. }, _) => self.chain.add_text(first, bytes),
+            (Subject::Piece { start, size }, Some(Role::Learner(learner))) => {
+                learner.add_piece(start, size, bytes)
+            }
+            (Subject::Seal, Some(Role::Learner(learner))) => {
+                let Ok(seal) = borsh::from_slice::<Seal>(bytes) else { return false };
+                self.follow_at = now + PING_PAUSE;
+                if params.has_round(seal.head.round) {
+                    if Certificate::verify(seal.clone().into(), &params, &*self.keys).is_err() {
+                        return false;
+                    }
+                    learner.aim(&seal);
+                }
+                true
+            }
+            (Subject::Piece { .. } | Subject::Seal, _) => true,
+        }
+    }
+
+    /// Answers peers, and asks them for what the node lacks.
+    pub(super) fn correspond(&mut self, post: &mut Post) -> io::Result<()> {
+        let seat = self.running();
+        let height = seat.and_then(|seat| seat.machine().height());
+        let rate = seat.map_or(IDLE_UPLOAD_RATE, |seat| seat.machine().send_rate() * UPLOAD_SHARE);
+        let mut wanted = Vec::from_iter(self.chain.missing_text());
+        if seat.is_none() {
+            let (directory, me) = (self.chain.directory(), self.me);
+            let is_needed = me
+                .map(|me| &directory.peers()[me.index()])
+                .is_some_and(|it| it.seat.is_some() || it.is_awaited);
+            if is_needed && matches!(self.role, Some(Role::Learner(_))) || !wanted.is_empty() {
+                self.survey.ping(post, directory, me);
+            }
+            if is_needed {
+                self.want_log(post, &mut wanted);
+            }
+        }
+        let (now, epoch) = (post.now, self.chain.epoch());
+        if self.chain.closing().is_none() && self.survey.is_claimed(now, epoch + 1) {
+            wanted.insert(0, Subject::Closing(epoch));
+        }
+        let target = if let Some(Role::Learner(learner)) = &self.role { learner.target() } else { None };
+        let log_epoch = target.map_or(epoch, |seal| epoch_of(seal.head.round));
+        self.downloads.step(post, &wanted, |subject| match subject {
+            Subject::Closing(epoch) | Subject::Text { epoch, .. } => self.survey.reached(now, epoch + 1),
+            Subject::Seal | Subject::Piece { .. } => self.survey.reached(now, log_epoch),
+        });
+        self.survey.answer(post, self.chain.open_epoch(), height);
+        self.upload(post, rate)
+    }
+
+    /// Has a learner copy the log up to the last closing. A newcomer then follows it until the next.
+    fn want_log(&mut self, post: &mut Post, wanted: &mut Vec<Subject>) {
+        let Some(Role::Learner(learner)) = &mut self.role else { return };
+        let closed = self.chain.closing().map(|closing| &closing.mark.seal).or(self.chain.opening_seal());
+        match closed.filter(|seal| !learner.holds(seal)) {
+            Some(seal) if learner.target() != Some(seal) => {
+                learner.aim(seal);
+                post.wake = post.now;
+            }
+            None if self.chain.roster().find_node(&self.public).is_none()
+                && learner.target().is_none()
+                && post.is_due(self.follow_at) =>
+            {
+                wanted.push(Subject::Seal);
+            }
+            _ => {}
+        }
+        wanted.extend(learner.missing());
+    }
+
+    fn upload(&mut self, post: &mut Post, rate: f64) -> io::Result<()> {
+        while let Some(subject) = self.uploads.step(post, rate, !self.chain.is_saving()) {
+            match subject {
+                Subject::Piece { start, size } => {
+                    self.disk.begin_read(start..piece_end(start).min(size), size)?;
+                    if self.disk.poll()? {
+                        self.end_read();
+                    }
+                }
+                Subject::Seal => self.uploads.answer(self.with_log(|log| log.seal().map(encode))),
+                Subject::Closing(_) | Subject::Text { .. } => self.uploads.answer(self.chain.serve(subject)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands on the piece that was being read, if one was. The disk must be free.
+    pub(super) fn end_read(&mut self) {
+        if self.uploads.is_reading() {
+            let Read::Proved(entries, proof) = self.disk.take_read() else {
+                return self.uploads.answer(None);
+            };
+            self.uploads.answer(Some(encode(&(entries, proof))));
+        }
+    }
+}

@@ -1,0 +1,425 @@
+//! A node across the changes of its roster. `docs/rosters.md` has the safety argument.
+//!
+//! A [`Machine`] lives for one epoch, and a [`Member`] has one rule for starting it: **a node takes its seat once the
+//! roster is on its disk, and its log durably holds the closing before it.** At any other time it is a learner. So a
+//! newcomer, a node that was a round behind at the edge, and one that slept through many edges all take the same path.
+//!
+//! At a closing, from its own log or from a peer, the node stops its machine, checkpoints all that it may have signed
+//! for, gets the change's text, and saves the transition. A power cut before that leaves it in the old epoch, with its journal.
+
+mod chain;
+mod download;
+mod learner;
+mod letters;
+mod seat;
+mod survey;
+mod upload;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewatch_proof::{Entry, NodeId, NodePublic, Roster, Round, SensorRecord, epoch_of};
+
+use self::chain::{Chain, Saved};
+use self::download::Downloads;
+use self::learner::Learner;
+use self::seat::{EpochWire, Seat};
+use self::survey::Survey;
+use self::upload::Uploads;
+use crate::machine::edge::{Legacy, closing_mark};
+use crate::tuning::CROSSING_SERVES_FOR;
+use crate::wire::envelope::{Envelope, Letter};
+use crate::{
+    Changes, Engine, EpochStorage, Input, Keys, Log, Machine, Phase, Recovered, Refusal, Rejected, Setup,
+    Standing, Status, Storage, Time, View, Wire,
+};
+
+/// The protocol that this program speaks. A node does not vote under a roster that names another.
+pub const PROTOCOL: u16 = 1;
+
+/// A roster is in force that this program cannot work under. [`Engine::step`] fails with this inside its error.
+#[derive(Debug, thiserror::Error)]
+#[error("it cannot work under the valley's newest roster: {0}")]
+pub struct Outdated(String);
+
+/// What a node's host does for it in each epoch.
+pub trait Host: Send {
+    /// The node's keys under a roster, in which it may have no seat.
+    fn keys(&mut self, roster: &Arc<Roster>) -> Arc<dyn Keys>;
+
+    /// Lets a drill put a liar around an epoch's machine.
+    fn wrap(&mut self, engine: Box<dyn Engine>, _setup: &Setup, _roster: &Roster) -> Box<dyn Engine> {
+        engine
+    }
+}
+
+/// All that a node is given at its start, apart from its disk.
+pub struct Identity {
+    /// Any roster of its valley.
+    pub roster: Arc<Roster>,
+    /// Its public keys.
+    pub public: NodePublic,
+    /// Its host.
+    pub host: Box<dyn Host>,
+    /// See [`Setup::entropy`].
+    pub entropy: [u8; 32],
+    /// See [`Setup::trust_lost_journal`].
+    pub trust_lost_journal: bool,
+}
+
+/// A node's disk, and what was found on it.
+pub struct Disk {
+    /// Its journal and log.
+    pub storage: Box<dyn Storage + Send>,
+    /// What the journal held.
+    pub recovered: Recovered,
+    /// Its roster's changes.
+    pub epochs: Box<dyn EpochStorage>,
+    /// What those were.
+    pub changes: Changes,
+}
+
+/// A correct node, in any epoch. It names peers by their numbers in [`Standing::directory`], and its [`Status`] by their
+/// ids in [`Standing::roster`].
+pub struct Member {
+    public: NodePublic,
+    /// Its own number in the directory.
+    me: Option<NodeId>,
+    host: Box<dyn Host>,
+    keys: Arc<dyn Keys>,
+    entropy: [u8; 32],
+    trust_lost_journal: bool,
+    disk: Box<dyn EpochStorage>,
+    chain: Chain,
+    /// `None` only after an error.
+    role: Option<Role>,
+    /// Whether a quorum has shown that an epoch which has since ended was still open after this node's start.
+    is_witness: bool,
+    survey: Survey,
+    downloads: Downloads,
+    uploads: Uploads,
+    /// What has come for an epoch whose machine is about to start, by the sender's key.
+    early: BTreeMap<[u8; 32], Vec<(u32, Vec<u8>)>>,
+    /// When a learner next asks how far the log has come.
+    follow_at: Time,
+    /// What the host was last told of [`Standing::is_prepared`], unless it must be told again anyway.
+    announced: Option<bool>,
+    is_stopping: bool,
+    wake: Time,
+}
+
+enum Role {
+    Seated(Seat),
+    Learner(Box<Learner>),
+}
+
+/// The time, and the way out for letters, during one step.
+struct Post<'a> {
+    now: Time,
+    wake: Time,
+    /// How many peers the host can name. One whose staging was dropped may still be owed a letter.
+    peers: usize,
+    me: Option<NodeId>,
+    wire: &'a mut dyn Wire,
+}
+
+impl Post<'_> {
+    /// Whether a moment has come. If not, the node will be stepped when it does.
+    fn is_due(&mut self, at: Time) -> bool {
+        if at > self.now {
+            self.wake = self.wake.min(at);
+        }
+        at <= self.now
+    }
+
+    fn send(&mut self, to: NodeId, letter: Letter) {
+        if to.index() < self.peers && Some(to) != self.me {
+            self.wire.send(to, &Envelope::Letter(letter).encode());
+        }
+    }
+}
+
+impl Member {
+    /// Starts a node from what its disk holds.
+    pub fn start(identity: Identity, disk: Disk, now: Time) -> io::Result<Self> {
+        let Identity { roster, public, mut host, entropy, trust_lost_journal } = identity;
+        let chain = Chain::recover(roster, disk.changes)?;
+        let mut rng = ChaCha8Rng::from_seed(blake3::derive_key("tidewatch/2/survey", &entropy));
+        let learner = Learner::new(Legacy::new(disk.storage, disk.recovered), now)?;
+        let mut member = Self {
+            me: chain.directory().find(&public),
+            keys: host.keys(chain.roster()),
+            role: Some(Role::Learner(Box::new(learner))),
+            disk: disk.epochs,
+            is_witness: false,
+            survey: Survey::new(rng.random(), rng.random::<u16>().into()),
+            downloads: Downloads::default(),
+            uploads: Uploads::default(),
+            early: BTreeMap::new(),
+            follow_at: now,
+            announced: None,
+            is_stopping: false,
+            wake: now,
+            public,
+            host,
+            entropy,
+            trust_lost_journal,
+            chain,
+        };
+        member.take_seat(now)?;
+        Ok(member)
+    }
+
+    /// Where it stands among the rosters. [`Wire::note_standing`] tells of each change.
+    pub fn standing(&self) -> Standing {
+        Standing {
+            roster: self.chain.roster().clone(),
+            directory: self.chain.directory().clone(),
+            staged: self.chain.staged(),
+            is_prepared: self.is_prepared(),
+        }
+    }
+
+    fn with_log<T>(&self, look: impl FnOnce(&dyn Log) -> Option<T>) -> Option<T> {
+        match self.role.as_ref()? {
+            Role::Seated(seat) => look(seat.machine().log()),
+            Role::Learner(learner) => look(learner.log()),
+        }
+    }
+
+    /// The machine, unless its epoch has closed.
+    fn running(&self) -> Option<&Seat> {
+        if let Some(Role::Seated(seat @ Seat { closed_at: None, .. })) = &self.role {
+            Some(seat)
+        } else {
+            None
+        }
+    }
+
+    /// A round of this epoch above which nothing had been sealed when the node started.
+    fn horizon(&self) -> Option<Round> {
+        match &self.role {
+            Some(Role::Seated(seat)) => seat.machine().horizon().or(self.survey.horizon()),
+            _ => self.survey.horizon(),
+        }
+    }
+
+    fn is_prepared(&self) -> bool {
+        let logged = || self.with_log(|log| Some(log.seal()?.head.round));
+        self.is_witness || self.horizon().is_some_and(|horizon| Some(horizon) <= logged())
+    }
+
+    /// Starts the machine of the roster's epoch, if the node has a seat there and its disk is ready.
+    fn take_seat(&mut self, now: Time) -> io::Result<()> {
+        let Some(Role::Learner(learner)) = &self.role else { return Ok(()) };
+        let (roster, params) = (self.chain.roster(), self.chain.roster().params());
+        let is_ready = learner.is_durable()
+            && learner.epoch() <= params.epoch
+            && self.chain.opening_seal().is_none_or(|seal| learner.holds(seal))
+            && (self.chain.closing().is_none() || learner.has_journal_of(params.epoch));
+        let Some(me) = roster.find_node(&self.public).filter(|_| is_ready) else { return Ok(()) };
+        if roster.file().protocol != PROTOCOL {
+            let named = roster.file().protocol;
+            let why = format!("it names protocol {named}, and this program speaks {PROTOCOL}");
+            return Err(io::Error::other(Outdated(why)));
+        }
+        let Some(Role::Learner(learner)) = self.role.take() else { return Ok(()) };
+        let (keys, entropy, trust_lost_journal) = (self.keys.clone(), self.entropy, self.trust_lost_journal);
+        let setup = Setup { params, me, keys, entropy, trust_lost_journal };
+        self.entropy = blake3::derive_key("tidewatch/2/next-entropy", &entropy);
+        let machine =
+            Machine::start_after(&self.chain.opening(self.is_witness), setup.clone(), learner.legacy, now)?;
+        self.role = Some(Role::Seated(Seat::new(machine, |engine| self.host.wrap(engine, &setup, roster))));
+        let mut early = std::mem::take(&mut self.early);
+        for (from, peer) in self.chain.directory().clone().iter() {
+            for (epoch, messages) in early.remove(&peer.record.keys.key).unwrap_or_default() {
+                // The machine bans a forger itself, and nothing else is owed to whoever sent these.
+                _ = self.on_messages(now, from, epoch, &messages);
+            }
+        }
+        Ok(())
+    }
+
+    /// Steps the machine or the learner, and has the machine conclude once its epoch has closed.
+    fn work(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
+        self.chain.take_supplied(&*self.keys);
+        if let Some(Role::Learner(learner)) = &mut self.role {
+            let has_seat = self.chain.roster().find_node(&self.public).is_some();
+            let is_level = |it: &Learner| self.chain.opening_seal().is_none_or(|seal| it.holds(seal));
+            learner.step(now, |it| self.is_stopping || has_seat && is_level(it))?;
+            if !self.is_stopping {
+                self.take_seat(now)?;
+            }
+        }
+        if let (Some(Role::Seated(seat)), None) = (&mut self.role, self.chain.closing()) {
+            let (epoch, seated) = (self.chain.epoch(), self.chain.directory().seated());
+            seat.engine.step(now, &mut EpochWire { wire, epoch, seated })?;
+        }
+        let params = self.chain.roster().params();
+        if self.chain.closing().is_none()
+            && self.with_log(|log| closing_mark(&params, log).map(drop)).is_some()
+            && let Some(closing) = self.disk.closing()
+        {
+            self.chain.close_from_log(closing);
+        }
+        if let (Some(Role::Seated(seat)), Some(closing)) = (&mut self.role, self.chain.closing()) {
+            seat.closed_at.get_or_insert(now);
+            let has_concluded = seat.machine().conclude(now, &closing.mark.seal)?;
+            seat.has_concluded = has_concluded;
+        }
+        Ok(())
+    }
+
+    /// Keeps the chain's writes going. Returns whether the node has just left its epoch.
+    fn save(&mut self, now: Time) -> io::Result<bool> {
+        while self.disk.poll()? {
+            self.end_read();
+            if let Some(saved) = self.chain.end_save() {
+                self.announced = None;
+                self.me = self.chain.directory().find(&self.public);
+                if let Saved::After(old) = saved {
+                    self.leave(now, &old)?;
+                    return Ok(true);
+                }
+            }
+            let may_leave = match &self.role {
+                Some(Role::Seated(seat)) => seat.has_concluded,
+                _ => true,
+            };
+            self.chain.begin_save(&mut *self.disk, may_leave)?;
+            if !self.chain.is_saving() {
+                break;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Turns the node into a learner under the roster that has just replaced `old`.
+    fn leave(&mut self, now: Time, old: &Roster) -> io::Result<()> {
+        let (roster, horizon) = (self.chain.roster().clone(), self.horizon());
+        let closed_in = roster.transition(old.params().epoch).map(|transition| transition.closing.round());
+        assert!(
+            horizon.is_none_or(|round| epoch_of(round) >= old.params().epoch),
+            "a horizon holds for one epoch"
+        );
+        self.is_witness |= horizon.is_some() && horizon < closed_in;
+        let mut learner = match self.role.take() {
+            Some(Role::Seated(seat)) => Box::new(Learner::after(seat.into_machine().into_legacy(), now)),
+            Some(Role::Learner(mut learner)) => {
+                learner.legacy.estimates = None;
+                learner
+            }
+            None => return Err(io::Error::other("the node was stepped after an error")),
+        };
+        // A node that was not told of the authority took the order for a forgery, and has banned correct peers.
+        learner.legacy.estimates.take_if(|_| old.authority().is_none());
+        let key =
+            |roster: &Roster, entry: &Entry| roster.sensor(entry.sensor()).and_then(SensorRecord::active_key);
+        learner
+            .legacy
+            .waiting
+            .retain(|entry| key(old, entry).is_some_and(|old| Some(old) == key(&roster, entry)));
+        self.role = Some(Role::Learner(learner));
+        self.keys = self.host.keys(&roster);
+        self.survey.begin_epoch();
+        Ok(())
+    }
+
+    fn announce(&mut self, wire: &mut dyn Wire) {
+        let is_prepared = self.is_prepared();
+        if self.announced.replace(is_prepared) != Some(is_prepared) {
+            wire.note_standing(&self.standing());
+        }
+    }
+
+    /// A closed machine knows nothing of later epochs, so its word that it is level holds only for a moment.
+    fn phase(&self, now: Time, own: Phase) -> Phase {
+        let Some(Role::Seated(seat)) = &self.role else { return Phase::CatchingUp };
+        let (Some(at), Some(closing)) = (seat.closed_at, self.chain.closing()) else { return own };
+        let is_level =
+            seat.machine().log().frontier().size() == closing.size() && now < at + CROSSING_SERVES_FOR;
+        if is_level { own } else { Phase::CatchingUp }
+    }
+}
+
+impl Engine for Member {
+    fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
+        if from.index() >= self.chain.directory().peers().len() {
+            return Err(Rejected::Unauthentic);
+        }
+        match Envelope::open(payload)? {
+            Envelope::Messages(epoch, messages) => self.on_messages(now, from, epoch, messages),
+            Envelope::Letter(letter) => self.on_letter(now, from, letter),
+        }
+    }
+
+    fn submit(&mut self, now: Time, entries: Vec<Entry>) -> Vec<Result<(), Refusal>> {
+        match &mut self.role {
+            Some(Role::Seated(seat)) => seat.engine.submit(now, entries),
+            _ => vec![Err(Refusal::NotReady); entries.len()],
+        }
+    }
+
+    fn handle(&mut self, now: Time, input: Input) {
+        self.is_stopping |= matches!(input, Input::Stop);
+        match (input, &mut self.role) {
+            (Input::Stage(staged), _) => {
+                self.chain.stage(staged);
+                self.wake = now;
+            }
+            (Input::Follow(transition), _) => {
+                self.chain.supply(transition);
+                self.wake = now;
+            }
+            (input, Some(Role::Seated(seat))) => seat.engine.handle(now, input),
+            _ => {}
+        }
+    }
+
+    fn step(&mut self, now: Time, wire: &mut dyn Wire) -> io::Result<()> {
+        self.announce(wire);
+        loop {
+            self.work(now, wire)?;
+            let has_left = self.save(now)?;
+            self.announce(wire);
+            if !has_left {
+                break;
+            }
+        }
+        let peers = self.chain.directory().peers().len();
+        let mut post = Post { now, wake: Time::MAX, peers, me: self.me, wire };
+        if let Some(Role::Seated(Seat { closed_at: Some(at), .. })) = self.role {
+            post.is_due(at + CROSSING_SERVES_FOR);
+        }
+        if !self.is_stopping {
+            self.correspond(&mut post)?;
+        }
+        self.wake = post.wake;
+        Ok(())
+    }
+
+    fn deadline(&self) -> Time {
+        self.running().map_or(Time::MAX, |seat| seat.engine.deadline()).min(self.wake)
+    }
+
+    fn view(&self, now: Time) -> View {
+        let view = match &self.role {
+            Some(Role::Seated(seat)) => seat.engine.view(now),
+            Some(Role::Learner(learner)) => View { is_stopped: learner.is_durable(), ..View::default() },
+            None => View::default(),
+        };
+        View { phase: self.phase(now, view.phase), is_stopped: view.is_stopped && self.is_stopping, ..view }
+    }
+
+    fn status(&self, now: Time) -> Status {
+        let status = match &self.role {
+            Some(Role::Seated(seat)) => seat.engine.status(now),
+            Some(Role::Learner(learner)) => learner.status(),
+            None => Status::default(),
+        };
+        Status { phase: self.phase(now, status.phase), ..status }
+    }
+}

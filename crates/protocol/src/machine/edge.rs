@@ -1,0 +1,219 @@
+//! A machine's two ends: how it starts after a closing, and what it leaves to the next.
+
+use std::io;
+
+use tidewatch_proof::{Entry, Mark, NodeId, Params, Round, Seal, epoch_of};
+
+use super::{Life, Machine};
+use crate::context::Context;
+use crate::liveness::demand::Demand;
+use crate::peers::schedule::first_authors;
+use crate::safety::order::OVERLAP;
+use crate::safety::wal::{Memory, Record};
+use crate::wire::message::encode;
+use crate::{Log, Phase, Recovered, Setup, Storage, Time};
+
+/// What a machine is told of the epochs before its own.
+#[derive(Default)]
+pub(crate) struct Opening {
+    /// The round that closed each.
+    pub(crate) closed_in: Vec<Round>,
+    /// The hint of the last closing mark.
+    pub(crate) hint: Vec<u8>,
+    /// For each node of this epoch, its id in the last.
+    pub(crate) seats: Vec<Option<NodeId>>,
+    /// Whether this process was running before one of them closed, and so has seen all its own later votes.
+    pub(crate) is_witness: bool,
+}
+
+/// What a node has between two machines.
+pub(crate) struct Legacy {
+    pub(crate) storage: Box<dyn Storage + Send>,
+    /// All that its journal holds for the next machine.
+    pub(crate) recovered: Recovered,
+    /// The entries that it answers for. Whoever changes the roster must drop those whose keys no longer hold.
+    pub(crate) waiting: Vec<Entry>,
+    /// What the last machine learned of its link and its peers, for the very next epoch only.
+    pub(crate) estimates: Option<Box<Estimates>>,
+}
+
+pub(crate) struct Estimates {
+    cx: Context,
+}
+
+impl Opening {
+    /// The authors of the closing round keep their lanes, if they are still nodes. A public draw would hand a third of
+    /// the lanes back to the dead and to liars.
+    fn first_authors(&self, params: &Params) -> Vec<NodeId> {
+        let seat = |old| self.seats.iter().position(|&it| it == Some(NodeId(u16::from_le_bytes(old))));
+        let hinted = self.hint.as_chunks().0.iter().take(params.lanes.into());
+        let kept = Vec::from_iter(hinted.map(|&old| seat(old).map(|at| NodeId(at as u16))));
+        let drawn = first_authors(params);
+        let mut free = drawn.iter().copied().filter(|&node| !kept.contains(&Some(node)));
+        let author = |lane| kept.get(lane).copied().flatten().or_else(|| free.next()).unwrap_or(drawn[lane]);
+        (0..drawn.len()).map(author).collect()
+    }
+
+    /// What a journal can speak for in this epoch. A fence that reaches an earlier epoch's closing round does not show
+    /// that the next had not begun.
+    fn memory(&self, memory: Memory, base: Round) -> Memory {
+        match memory {
+            Memory::Above(fence) if fence >= base => memory,
+            _ if self.is_witness => Memory::Above(base),
+            Memory::Above(fence) if fence < self.closed_in[epoch_of(fence) as usize - 1] => {
+                Memory::Above(base)
+            }
+            _ => Memory::Lost,
+        }
+    }
+
+    /// The journal without its earlier epochs.
+    fn sift(&self, setup: &Setup, recovered: Recovered) -> io::Result<Recovered> {
+        let ((mut memory, records), mut kept) = (super::open_journal(recovered), Vec::new());
+        for bytes in records {
+            match Record::decode(&bytes)? {
+                Record::Memory(newer) => memory = newer,
+                // A ticket names no round, so only its signature tells its epoch.
+                Record::Ticket(ticket) if ticket.verify(&setup.params, &*setup.keys).is_err() => {}
+                record if round_of(&record).is_some_and(|round| !setup.params.has_round(round)) => {}
+                _ => kept.push(bytes),
+            }
+        }
+        kept.push(encode(&Record::Memory(self.memory(memory, setup.params.base()))));
+        Ok(Recovered::Sound(kept))
+    }
+}
+
+impl Legacy {
+    pub(crate) fn new(storage: Box<dyn Storage + Send>, recovered: Recovered) -> Self {
+        Self { storage, recovered, waiting: Vec::new(), estimates: None }
+    }
+
+    /// The newest epoch that the journal speaks of. A machine of an earlier one would drop its votes there.
+    pub(crate) fn journal_epoch(&self) -> io::Result<u32> {
+        let Recovered::Sound(records) = &self.recovered else { return Ok(1) };
+        records
+            .iter()
+            .try_fold(1, |epoch, bytes| Ok(round_of(&Record::decode(bytes)?).map_or(1, epoch_of).max(epoch)))
+    }
+}
+
+impl Machine {
+    /// Starts a node in any epoch. Its log must hold the last closing.
+    pub(crate) fn start_after(
+        opening: &Opening,
+        setup: Setup,
+        legacy: Legacy,
+        now: Time,
+    ) -> io::Result<Self> {
+        let Legacy { storage, recovered, waiting, estimates } = legacy;
+        if opening.closed_in.is_empty() {
+            return Self::start(setup, storage, recovered, now);
+        }
+        let (base, recovered) = (setup.params.base(), opening.sift(&setup, recovered)?);
+        let mut machine =
+            Self::start_with(opening.first_authors(&setup.params), setup, storage, recovered, now)?;
+        if machine.dag.seal().is_none() {
+            machine.demand = Demand::new(machine.storage.frontier().size());
+            machine.demand.hurry(base + OVERLAP);
+        }
+        if opening.is_witness && machine.rejoin.restart().is_covered_by(base) {
+            machine.rejoin.waive(base);
+        }
+        if let Some(estimates) = estimates {
+            machine.inherit(*estimates, &opening.seats);
+        }
+        for entry in waiting {
+            machine.verified.insert(&entry);
+            // The closing round may have logged it.
+            _ = machine.take_up(entry);
+        }
+        Ok(machine)
+    }
+
+    fn inherit(&mut self, Estimates { cx: old }: Estimates, seats: &[Option<NodeId>]) {
+        self.cx.timers.inherit(&old.timers);
+        self.cx.peers.inherit(&old.peers, seats, self.cx.now);
+        self.cx.congestion = old.congestion;
+        self.cx.wariness = old.wariness;
+        self.cx.lossy = old.lossy;
+        if old.is_busy {
+            self.demand.hurry(self.cx.params.base() + 2 * OVERLAP);
+        }
+    }
+
+    /// Takes the seal of a checked closing, and works towards a clean stop. Call it in place of each step, until it is true.
+    ///
+    /// The next machine cannot derive entries from this one's journal. So all that this node may have signed for
+    /// goes into a checkpoint first.
+    pub(crate) fn conclude(&mut self, now: Time, seal: &Seal) -> io::Result<bool> {
+        self.cx.now = now;
+        if self.life != Life::Stopped {
+            self.order()?;
+            if seal.head.round > self.ledger.applied() {
+                self.ledger.apply(&mut *self.storage, std::iter::once(seal))?;
+                self.seals.prune(&self.ledger);
+            }
+            self.close()?;
+        }
+        // The store takes one read at a time, and would hand this one to the next machine.
+        self.read_for_peers()?;
+        self.cx.wal.poll(&mut *self.storage)?;
+        Ok(self.life == Life::Stopped && self.cx.wal.syncing().is_none() && self.reads.is_idle())
+    }
+
+    /// Ends a machine that has concluded.
+    pub(crate) fn into_legacy(self) -> Legacy {
+        assert!(self.life == Life::Stopped, "a machine ends only once its log is durable");
+        Legacy {
+            recovered: Recovered::Sound(vec![encode(&Record::Memory(self.rejoin.restart().memory()))]),
+            waiting: self.mempool.runs().flat_map(|(_, run)| run.mine()).cloned().collect(),
+            storage: self.storage,
+            estimates: Some(Box::new(Estimates { cx: self.cx })),
+        }
+    }
+
+    pub(crate) fn log(&self) -> &dyn Log {
+        &*self.storage
+    }
+
+    /// The round above which nothing had been sealed when this node's process began, once a quorum has shown that.
+    pub(crate) fn horizon(&self) -> Option<Round> {
+        self.rejoin.restart().horizon()
+    }
+
+    /// What it would answer to a hello, if that answer would count.
+    pub(crate) fn height(&self) -> Option<Round> {
+        let counts = self.rejoin.is_sound() && self.rejoin.phase() == Phase::Serving;
+        counts.then(|| self.pace.entered().max(self.dag.top()))
+    }
+
+    /// The bytes a second that its link is thought to bear.
+    pub(crate) fn send_rate(&self) -> f64 {
+        self.cx.congestion.rate()
+    }
+
+    /// Whether the seal that ended a loss may have come after the close, so that the next epoch finds the node lost.
+    pub(super) fn may_stay_lost(&self) -> bool {
+        let params = &self.cx.params;
+        let open = closing_mark(params, self.log()).map_or(self.ledger.applied(), |mark| mark.round - 1);
+        !self.rejoin.restart().is_covered_by(open.max(params.base()))
+    }
+}
+
+/// The log's last mark, if that ends this epoch.
+pub(crate) fn closing_mark<'a>(params: &Params, log: &'a dyn Log) -> Option<&'a Mark> {
+    let (_, mark) = log.state().mark.as_ref()?;
+    (mark.is_closing && params.has_round(mark.round)).then_some(mark)
+}
+
+fn round_of(record: &Record) -> Option<Round> {
+    match record {
+        Record::Vote(_, slot, _) => Some(slot.round),
+        Record::Vertex(vertex) => Some(vertex.header().slot.round),
+        Record::Certificate(aggregate) => Some(aggregate.statement.topic().round()),
+        Record::Head(head) => Some(head.round),
+        Record::Kept(round, _) | Record::Memory(Memory::Above(round)) => Some(*round),
+        Record::Memory(Memory::Lost) | Record::Ticket(_) | Record::Fork(..) => None,
+    }
+}

@@ -1,0 +1,50 @@
+//! The edge between two epochs, and nodes without a seat.
+
+use std::time::Duration;
+
+/// A node that has ended an epoch goes on answering clients for this long, while it gets ready for the next.
+pub(crate) const CROSSING_SERVES_FOR: Duration = Duration::from_secs(1);
+
+/// The datagrams of the next epoch that a node keeps meanwhile. Peers share them equally, and each has at least a few.
+pub(crate) const EARLY_DATAGRAMS: usize = 1024;
+pub(crate) const PEER_EARLY_DATAGRAMS_MIN: usize = 4;
+
+/// A node that is not voting asks this many peers where they stand, this often.
+pub(crate) const PINGS_MAX: usize = 64;
+pub(crate) const PING_PAUSE: Duration = Duration::from_millis(250);
+
+/// A peer that speaks of an epoch that has ended is told so at most this often.
+pub(crate) const TELLING_PAUSE: Duration = Duration::from_millis(20);
+
+/// A peer is asked for what it has claimed to hold within this time.
+pub(crate) const CLAIM_LIFE: Duration = Duration::from_secs(10);
+
+/// The least wait before a request is repeated, and before it goes to another peer as well.
+pub(crate) const DOWNLOAD_RETRY_MIN: Duration = Duration::from_millis(40);
+pub(crate) const DOWNLOAD_HEDGE_MIN: Duration = Duration::from_millis(100);
+
+/// The peers that are asked for one thing at once.
+pub(crate) const DOWNLOAD_COPIES_MAX: usize = 4;
+
+/// A peer is given up after this much silence, or this much time in all.
+pub(crate) const DOWNLOAD_SILENCE_MAX: Duration = Duration::from_secs(2);
+pub(crate) const DOWNLOAD_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// More pieces are asked for at once while each takes less than this, up to a limit.
+pub(crate) const DOWNLOAD_TIME_USUAL: Duration = Duration::from_millis(300);
+pub(crate) const DOWNLOADS_MAX: usize = 64;
+
+/// How long a peer is left alone after it has declined, has been given up, or has sent what is false.
+pub(crate) const DECLINER_REST: Duration = Duration::from_millis(50);
+pub(crate) const DAWDLER_REST: Duration = Duration::from_secs(2);
+pub(crate) const FORGER_REST: Duration = Duration::from_secs(60);
+
+/// The requests of one peer that a node queues.
+pub(crate) const PEER_UPLOADS_MAX: usize = 4;
+
+/// The part of a voting node's sending rate that its uploads may take, and how far ahead of that they may run.
+pub(crate) const UPLOAD_SHARE: f64 = 0.25;
+pub(crate) const UPLOAD_BURST: Duration = Duration::from_millis(5);
+
+/// The bytes a second that a node uploads while it does not vote, and so has no measure of its link.
+pub(crate) const IDLE_UPLOAD_RATE: f64 = 1e6;
