@@ -114,7 +114,7 @@ impl Machine {
         let mut machine =
             Self::start_with(opening.first_authors(&setup.params), setup, storage, recovered, now)?;
         if machine.dag.seal().is_none() {
-            machine.demand = Demand::new(machine.storage.frontier().size());
+            machine.demand = Demand::new(machine.storage.seal().map(|seal| seal.head));
             machine.demand.hurry(base + OVERLAP);
         }
         if opening.is_witness && machine.rejoin.restart().is_covered_by(base) {
