@@ -6,10 +6,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde_json::{Value, json};
-use tidewatch_proof::{Entry, Payload, Reading, Roster, SensorId};
+use tidewatch_proof::{Entry, Kind, Payload, Reading, Roster, SensorId};
 
 /// The last millisecond of the year 9999. A sensor can sign a later time, which no date format can write.
 pub(crate) const TIME_MS_MAX: u64 = 253_402_300_799_999;
+/// SenML takes an earlier time, before July 1978, as one from now.
+const SENML_TIME_MS_MIN: u64 = 1_000 << 28;
 const CSV_HEADER: [&str; 8] = ["index", "sensor", "gauge", "number", "time", "kind", "value", "unit"];
 
 /// A way to write entries.
@@ -118,8 +120,10 @@ impl<'a> Logged<'a> {
 
     /// A gap is one row of kind `gap`, whose value is the first number that it covers.
     fn csv(&self) -> io::Result<Vec<u8>> {
-        let (index, sensor, gauge, number) =
-            (self.index, self.entry.sensor(), self.gauge(), self.entry.number());
+        let (index, sensor, number) = (self.index, self.entry.sensor(), self.entry.number());
+        // A spreadsheet would run such a name as a formula.
+        let guard = if self.gauge().trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+        let gauge = &format!("{guard}{}", self.gauge());
         let mut rows = csv::Writer::from_writer(Vec::new());
         match self.payload() {
             Payload::Gap(gap) => rows.serialize((index, sensor, gauge, number, "", "gap", gap.from, ""))?,
@@ -137,8 +141,7 @@ impl<'a> Logged<'a> {
 
     /// The index and the number are records like the measurements, since SenML has no other place for them.
     fn senml(&self) -> Value {
-        let name = |c: char| if c.is_ascii_alphanumeric() || "-._".contains(c) { c } else { '_' };
-        let base = format!("tidewatch:{}:", self.gauge().chars().map(name).collect::<String>());
+        let base = self.senml_name();
         let mut pack = vec![
             json!({ "bn": base, "n": "index", "v": self.index }),
             json!({ "n": "number", "v": self.entry.number() }),
@@ -146,15 +149,45 @@ impl<'a> Logged<'a> {
         match self.payload() {
             Payload::Gap(gap) => pack.push(json!({ "n": "gap_from", "v": gap.from })),
             Payload::Reading(reading) => {
-                pack[0]["bt"] = json!(reading.time_ms as f64 / 1000.0);
-                for measured in &reading.measurements {
-                    let mut record = json!({ "n": measured.kind.to_string(), "v": measured.to_f64() });
-                    measured.kind.unit().into_iter().for_each(|unit| record["u"] = json!(unit));
+                if (SENML_TIME_MS_MIN..=TIME_MS_MAX).contains(&reading.time_ms) {
+                    pack[0]["bt"] = json!(reading.time_ms as f64 / 1000.0);
+                } else {
+                    // A pack with no time is of the present, so these must not pass for the gauge's values.
+                    pack[0]["bn"] = json!(base + "misdated:");
+                    pack.push(json!({ "n": "time", "vs": timestamp(reading.time_ms) }));
+                }
+                for (place, measured) in reading.measurements.iter().enumerate() {
+                    let kind = measured.kind;
+                    let name = match reading.measurements[..place].iter().filter(|it| it.kind == kind).count()
+                    {
+                        0 => kind.to_string(),
+                        earlier => format!("{kind}.{}", earlier + 1),
+                    };
+                    let mut record = json!({ "n": name, "v": measured.to_f64() });
+                    if let Some(unit) = kind.unit() {
+                        record["u"] = json!(unit);
+                    }
+                    // The millimetre is a secondary unit, which RFC 9100 has a pack declare.
+                    if kind == Kind::RAIN {
+                        pack[0]["bver"] = json!(26);
+                    }
                     pack.push(record);
                 }
             }
         }
         pack.into()
+    }
+
+    /// SenML allows few characters. A gauge whose name then looks like another's has its id added.
+    fn senml_name(&self) -> String {
+        let plain = |c: char| if c.is_ascii_alphanumeric() || "-._".contains(c) { c } else { '_' };
+        let (name, own) = (String::from_iter(self.gauge().chars().map(plain)), self.sensor());
+        let mut others = self.roster.sensors().iter().map(|it| &it.name).enumerate();
+        let is_taken = name != self.gauge()
+            && others.any(|(id, other)| {
+                *other == name || id < own.index() && other.chars().map(plain).eq(name.chars())
+            });
+        if is_taken { format!("tidewatch:{name}/{own}:") } else { format!("tidewatch:{name}:") }
     }
 
     fn payload(&self) -> Payload {

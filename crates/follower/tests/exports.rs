@@ -1,0 +1,105 @@
+//! The exports, for odd names, times and values too.
+
+use serde_json::{Value, json};
+use tidewatch_follower::export::{Format, Logged};
+use tidewatch_proof::{Entry, Gap, Payload, Reading, SensorId, Valley};
+
+const NOW_MS: u64 = 1_800_000_000_000;
+
+fn reading(sensor: u32, time_ms: u64, values: &str) -> Payload {
+    let measurements = values.split(' ').map(|value| value.parse().expect("a measurement")).collect();
+    Payload::Reading(Reading { sensor: SensorId(sensor), number: 1, time_ms, measurements })
+}
+
+fn export(format: Format, payloads: &[Payload]) -> String {
+    let valley = Valley::with([1; 32], 4, 8, |file| {
+        for (sensor, name) in file.sensors[4..].iter_mut().zip(["Mill, \"upper\"", "=1+1", "上流", "下流"])
+        {
+            sensor.name = name.into();
+        }
+    });
+    let (roster, mut out) = (valley.expect("a sound valley").roster, Vec::new());
+    format.write_header(&mut out).expect("room");
+    for (index, payload) in (70..).zip(payloads) {
+        let entry = Entry::new(payload, [0; 64]).expect("an entry");
+        format.write(&mut out, Logged::new(&roster, index, &entry).expect("a sensor's")).expect("room");
+    }
+    String::from_utf8(out).expect("text")
+}
+
+fn pack(payload: Payload) -> Value {
+    serde_json::from_str(&export(Format::Senml, &[payload])).expect("JSON")
+}
+
+#[test]
+fn every_export_carries_the_index_and_survives_odd_names() {
+    let log = [
+        reading(4, NOW_MS, "level=1.250 kind200=-3"),
+        Payload::Gap(Gap { sensor: SensorId(0), from: 2, to: 5 }),
+    ];
+    let all = [Format::Text, Format::Json, Format::Csv, Format::Senml].map(|format| export(format, &log));
+    assert_eq!(all.join("\n"), include_str!("exports.txt"));
+}
+
+#[test]
+fn a_time_past_the_year_9999_is_exported_as_its_milliseconds() {
+    for (time_ms, time) in [
+        (253_402_300_799_000, "9999-12-31T23:59:59.000Z"),
+        (253_402_300_800_000, "253402300800000"),
+        (u64::MAX, "18446744073709551615"),
+    ] {
+        for format in [Format::Text, Format::Json, Format::Csv] {
+            assert!(
+                export(format, &[reading(0, time_ms, "level=1")]).contains(time),
+                "{format:?} lacks {time}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_largest_and_the_finest_values_are_exported_exactly() {
+    for value in ["2147483647e127", "-2147483648e127", "1e-128", "0e127"] {
+        let (log, number) = ([reading(0, NOW_MS, &format!("level={value}"))], value.parse::<f64>());
+        for (format, before) in
+            [(Format::Csv, "level,"), (Format::Json, "\"value\":"), (Format::Senml, "\"v\":")]
+        {
+            let text = export(format, &log);
+            assert_eq!(
+                text.rsplit_once(before).unwrap().1.split([',', '}']).next().unwrap().parse(),
+                number,
+                "{text}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_name_is_no_formula_in_csv_and_is_no_other_gauges_in_senml() {
+    assert!(
+        export(Format::Csv, &[reading(5, NOW_MS, "level=-1")])
+            .ends_with(",'=1+1,1,2027-01-15T08:00:00.000Z,level,-1,m\n")
+    );
+    let names = [6, 7].map(|sensor| pack(reading(sensor, NOW_MS, "level=1"))[0]["bn"].clone());
+    assert_eq!(names, ["tidewatch:__:", "tidewatch:__/7:"]);
+}
+
+#[test]
+fn senml_declares_millimetres_and_gives_no_name_twice() {
+    let pack = pack(reading(0, NOW_MS, "level=1 level=2 rain=3"));
+    assert_eq!(
+        json!([pack[0]["bver"], pack[2]["n"], pack[3]["n"], pack[4]["u"]]),
+        json!([26, "level", "level.2", "mm"])
+    );
+}
+
+#[test]
+fn senml_passes_no_reading_from_a_clock_that_was_never_set_off_as_one_from_now() {
+    for (time_ms, time) in [(0, "1970-01-01T00:00:00.000Z"), (u64::MAX, "18446744073709551615")] {
+        let pack = pack(reading(0, time_ms, "level=1"));
+        assert_eq!(
+            json!([pack[0]["bn"], pack[0]["bt"], pack[2]["vs"]]),
+            json!(["tidewatch:gauge-0:misdated:", null, time])
+        );
+    }
+}
