@@ -30,7 +30,7 @@ function concerns({ status: { protocol, disk, margin }, nodes, gauges, isStale }
     protocol.journal_lost && ["bad", "This node lost its journal", "For now it counts as a faulty node."],
     disk.damaged_pieces > 0 && ["bad", "This node's log is damaged", `${count(disk.damaged_pieces)} of its pieces must be fetched again.`],
     listed(margin > 0 ? "warn" : "bad", nodesThatAre("silent"), "node", "silent"),
-    listed("bad", gaugesThatAre("silent"), "gauge", "silent for over a minute"),
+    listed("bad", gaugesThatAre("silent"), "gauge", "silent"),
     listed("warn", gaugesThatAre("late"), "gauge", "late"),
     listed("warn", gaugesThatAre("none"), "gauge", "with no reading"),
   ];

@@ -42,7 +42,9 @@ export function chart(view) {
   return () => {
     const { chosen, readings } = view;
     if (!chosen) return;
-    const newest = readings.at(-1);
+    // The last reading may be a backfilled one.
+    const last = readings.at(-1);
+    const newest = (last?.time_ms < chosen.time && readings.findLast((one) => one.time_ms === chosen.time)) || last;
     write("#gauge-name", `${chosen.name} · km ${chosen.km.toFixed(1)}`);
     const figures = newest?.measurements.map((one) => `${kind(one.kind)[0]} ${amount(one)} ${kind(one.kind)[1]}`);
     const words = newest && [...figures, `number ${count(newest.number)}`, ago(view.now - newest.time_ms)].join(" · ");
@@ -54,6 +56,7 @@ export function chart(view) {
       const one = measurements.find((one) => one.kind === shown);
       return one ? [[time_ms, amount(one)]] : [];
     });
+    points.sort(([a], [b]) => a - b);
     unit = kind(shown)[1];
     repaint();
   };

@@ -57,8 +57,11 @@ async function askStatus() {
 /** A hidden page asks only for the status, which its tab's title shows. */
 async function askReadings() {
   if (document.hidden) return;
-  const { sensors } = await get("page/levels.json");
-  view.gauges.forEach((gauge) => ([gauge.time, gauge.level] = sensors[gauge.id] ?? [null, null]));
+  const { sensors, intervals } = await get("page/levels.json");
+  for (const gauge of view.gauges) {
+    [gauge.time, gauge.level] = sensors[gauge.id] ?? [null, null];
+    gauge.interval = intervals[gauge.id];
+  }
   show();
   if (view.chosen) await askChart(view.chosen);
   else if (view.highest) choose(view.highest);

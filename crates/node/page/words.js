@@ -1,8 +1,10 @@
 // Figures as people read them. Text from the roster or a node only ever reaches the page as text.
 
-/** A gauge reports every 2 s, and a reading is saved within 3 s. */
+/** What a reading may be overdue by: once past its own time, and once past that of the next. */
 const LATE_MS = 10_000;
 const SILENT_MS = 60_000;
+/** A gauge is taken to report this often until the node has seen how often it does. */
+const USUAL_INTERVAL_S = 900;
 
 export const $ = (selector) => document.querySelector(selector);
 export const count = (number) => Math.round(number).toLocaleString("en");
@@ -22,8 +24,8 @@ export const ago = (ms) => (ms < -1000 ? `dated ${duration(-ms)} ahead` : `${dur
 /** A reading dated far ahead counts as old: a wrong clock must not make a dead gauge look alive. */
 export function freshness(gauge) {
   if (gauge.time === null) return "none";
-  const off = Math.abs(gauge.age);
-  return off < LATE_MS ? "fresh" : off < SILENT_MS ? "late" : "silent";
+  const [off, interval] = [Math.abs(gauge.age), gauge.age < 0 ? 0 : 1000 * (gauge.interval ?? USUAL_INTERVAL_S)];
+  return off < 1.2 * interval + LATE_MS ? "fresh" : off < 2 * interval + SILENT_MS ? "late" : "silent";
 }
 
 /** The first few, and how many more. */

@@ -242,6 +242,11 @@ impl Entry {
         }))
     }
 
+    /// A reading's date, without the cost of decoding it.
+    pub fn time_ms(&self) -> Option<u64> {
+        self.is_reading().then(|| u64::from_le_bytes(self.field(SECOND_AT)))
+    }
+
     /// The reading, if it is one.
     pub fn reading(&self) -> Option<Reading> {
         match self.payload()? {

@@ -60,13 +60,19 @@ impl Search {
         self.gauges.resize(sensors.max(self.gauges.len()), Gauge::default());
     }
 
-    /// Goes on for a moment, and gives what has been found for each gauge.
-    pub(super) fn update(&mut self, log: &Reader) -> Vec<Option<Level>> {
+    /// Goes on for a moment, and gives what has been found for each gauge, and each one's interval.
+    pub(super) fn update(&mut self, log: &Reader) -> (Vec<Option<Level>>, Vec<Option<u32>>) {
         // The size is taken first, so that the gauges' last entries cover it.
         let size = log.size();
         step_back(&mut self.gauges, log);
         self.sweep(log, size);
-        self.gauges.iter().map(|gauge| gauge.newest).collect()
+        let shown = |(sensor, gauge): (_, &Gauge)| {
+            let (overtaken, interval_s) = log.newest_and_interval(SensorId(sensor));
+            let overtaken = overtaken.as_ref().and_then(time_and_level);
+            let is_better = has_level(&overtaken) || !has_level(&gauge.newest);
+            (overtaken.filter(|_| is_better).or(gauge.newest), interval_s)
+        };
+        (0..).zip(&self.gauges).map(shown).unzip()
     }
 
     fn sweep(&mut self, log: &Reader, size: u64) {

@@ -48,6 +48,8 @@ struct Valley<'a> {
 struct Levels {
     /// For each sensor: its newest level and that reading's time, or else the time of its newest reading.
     sensors: Vec<Option<Level>>,
+    /// For each sensor: the usual seconds between its readings, once that is known.
+    intervals: Vec<Option<u32>>,
 }
 
 /// Routes for the page's scripts, styles and icon.
@@ -94,9 +96,9 @@ async fn levels(State(api): State<Arc<Api>>, recency: Recency) -> Answer<Levels>
         // The work is done on a copy, so that a read that hangs holds up no other request.
         let mut search = api.levels.lock().unwrap_or_else(PoisonError::into_inner).clone();
         search.grow(api.roster().sensors().len());
-        let sensors = search.update(&api.log);
+        let (sensors, intervals) = search.update(&api.log);
         *api.levels.lock().unwrap_or_else(PoisonError::into_inner) = search;
-        Ok(Json(Levels { sensors }))
+        Ok(Json(Levels { sensors, intervals }))
     })
     .await
 }

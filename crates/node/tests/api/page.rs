@@ -21,7 +21,7 @@ fn every_file_of_the_page_is_built_in() {
 fn levels_come_from_the_sealed_log_and_only_while_serving() {
     let rig = Rig::serving();
     rig.submit(&[rig.reading(1, 1, 1250)], 30_000);
-    let expected = json!({ "sensors": [null, [1, 1.25], null] });
+    let expected = json!({ "sensors": [null, [1, 1.25], null], "intervals": [null, null, null] });
     assert_eq!(decode::<Value>(rig.get("/page/levels.json")), (200, expected));
 
     rig.script().status.phase = Phase::CatchingUp;

@@ -6,6 +6,7 @@
 //! peers and put back where it was.
 
 mod checkpoint;
+mod dates;
 mod index;
 mod inspection;
 mod layout;

@@ -12,7 +12,7 @@ import time
 
 import pytest
 from conftest import eventually, running
-from playwright.sync_api import expect
+from playwright.sync_api import Page, expect
 
 NODES, GAUGES = 1000, 4000
 SILENT_GAUGE, FLOODED_GAUGE = 1234, 3456
@@ -98,7 +98,7 @@ def serve_levels(route):
     sensors = [[int(now * 1000), round(2 + math.sin(id / 300 - now / 3), 3)] for id in range(GAUGES)]
     sensors[SILENT_GAUGE][0] -= 3_600_000
     sensors[FLOODED_GAUGE][1] = 2e30
-    route.fulfill(json={"sensors": sensors})
+    route.fulfill(json={"sensors": sensors, "intervals": [2] * GAUGES})
 
 
 @pytest.fixture
@@ -151,7 +151,7 @@ def test_a_name_is_shown_and_never_run(page, node):
 
 
 def test_one_gauge_in_4000_can_be_seen_and_chosen(flood):
-    expect(flood.locator("#concerns")).to_contain_text(f"1 gauge silent for over a minutegauge-{SILENT_GAUGE}")
+    expect(flood.locator("#concerns")).to_contain_text(f"1 gauge silentgauge-{SILENT_GAUGE}")
     expect(flood.locator("#node-counts .silent b")).to_have_text("249")
     expect(flood.locator("#highest")).to_contain_text(f"gauge-{FLOODED_GAUGE}")
     river = flood.locator("#river")
@@ -166,11 +166,21 @@ def test_one_gauge_in_4000_can_be_seen_and_chosen(flood):
 def test_the_figures_agree_with_the_picture(flood):
     sensors = [[int(time.time() * 1000), 0.8]] * GAUGES
     sensors[FLOODED_GAUGE] = [int(time.time() * 1000) - 600_000, 4.2]
-    flood.route("**/page/levels.json", lambda route: route.fulfill(json={"sensors": sensors}))
+    levels = {"sensors": sensors, "intervals": [2] * GAUGES}
+    flood.route("**/page/levels.json", lambda route: route.fulfill(json=levels))
     expect(flood.locator("#highest")).to_have_text(f"Highest: 4.20 m at gauge-{FLOODED_GAUGE}, 10 min ago")
     expect(flood.locator("#margin .note")).to_contain_text("746 of 1,000 vote")
     expect(flood.locator("#node-counts .signing b")).to_have_text("746")
     expect(flood.locator("#node-counts .heard b")).to_have_text("0")
+
+
+def test_a_gauge_is_judged_by_its_own_interval(flood: Page) -> None:
+    minutes_and_intervals = [(14, 900), (14, None), (20, 900), (32, 900), (5, 2)]
+    sensors = [[int(time.time() * 1000) - 60_000 * minutes, 1] for minutes, _ in minutes_and_intervals]
+    levels = {"sensors": sensors, "intervals": [interval for _, interval in minutes_and_intervals]}
+    flood.route("**/page/levels.json", lambda route: route.fulfill(json=levels))
+    expect(flood.locator("#gauges b")).to_have_text("2")
+    expect(flood.locator("#gauges .note")).to_contain_text("1 late · 2 silent")
 
 
 def test_a_frame_costs_less_than_a_shape_for_each_gauge(flood):
