@@ -29,7 +29,8 @@ use self::learner::Learner;
 use self::seat::{EpochWire, Seat};
 use self::survey::Survey;
 use self::upload::Uploads;
-use crate::machine::edge::{Legacy, closing_mark};
+use crate::machine::edge::Legacy;
+use crate::safety::ledger::closing_mark;
 use crate::tuning::CROSSING_SERVES_FOR;
 use crate::wire::envelope::{Envelope, Letter};
 use crate::{

@@ -2,12 +2,13 @@
 
 use std::io;
 
-use tidewatch_proof::{Entry, Mark, NodeId, Params, Round, Seal, epoch_of};
+use tidewatch_proof::{Entry, NodeId, Params, Round, Seal, epoch_of};
 
 use super::{Life, Machine};
 use crate::context::Context;
 use crate::liveness::demand::Demand;
 use crate::peers::schedule::first_authors;
+use crate::safety::ledger::closing_mark;
 use crate::safety::order::OVERLAP;
 use crate::safety::wal::{Memory, Record};
 use crate::wire::message::encode;
@@ -199,12 +200,6 @@ impl Machine {
         let open = closing_mark(params, self.log()).map_or(self.ledger.applied(), |mark| mark.round - 1);
         !self.rejoin.restart().is_covered_by(open.max(params.base()))
     }
-}
-
-/// The log's last mark, if that ends this epoch.
-pub(crate) fn closing_mark<'a>(params: &Params, log: &'a dyn Log) -> Option<&'a Mark> {
-    let (_, mark) = log.state().mark.as_ref()?;
-    (mark.is_closing && params.has_round(mark.round)).then_some(mark)
 }
 
 fn round_of(record: &Record) -> Option<Round> {

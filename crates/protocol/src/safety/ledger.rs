@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Hash, Head, LogState, Mark, NonceTree, Params, Round, Seal, SensorId};
+use tidewatch_proof::{Entry, Hash, Head, LogState, Mark, NonceTree, Order, Params, Round, Seal, SensorId};
 
 use crate::Log;
 use crate::safety::dag::Dag;
@@ -22,19 +22,45 @@ use crate::wire::vertex::{Vertex, sort_key};
 use crate::wire::vote::{Lanes, Slot};
 
 pub(crate) struct Ledger {
-    /// The round of the log's own seal.
+    /// The round of the log's own seal, or the one before the epoch's first.
     applied: Round,
     /// The round up to which the tail is decided.
     decided: Round,
     tail: VecDeque<Ordered>,
-    /// Each sensor's last number in the log, and after the tail.
-    last: Vec<u64>,
-    last_speculated: Vec<u64>,
+    /// Each writer's last number in the log, and after the tail.
+    last: Numbers,
+    last_speculated: Numbers,
     /// The lanes kept in rounds that were sealed before a restart, and then lost from the log.
     recalled: BTreeMap<Round, Lanes>,
     /// Whether the log can only go on by fetching: it stands between two seals, or the tail is wrong.
     needs_sync: bool,
     dag_version: Option<u64>,
+}
+
+/// Each writer's last number.
+#[derive(Clone)]
+struct Numbers {
+    sensors: Vec<u64>,
+    /// The authority's, which is the last epoch that it has ended.
+    orders: u64,
+}
+
+impl Numbers {
+    fn get(&self, writer: SensorId) -> Option<u64> {
+        if writer == SensorId::AUTHORITY {
+            Some(self.orders)
+        } else {
+            self.sensors.get(writer.index()).copied()
+        }
+    }
+
+    fn note(&mut self, entry: &Entry) {
+        match entry.sensor() {
+            SensorId::LEDGER => {}
+            SensorId::AUTHORITY => self.orders = entry.number(),
+            sensor => self.sensors[sensor.index()] = entry.number(),
+        }
+    }
 }
 
 /// One round of the tail.
@@ -77,9 +103,11 @@ pub(crate) enum Room {
 impl Ledger {
     pub(crate) fn new(params: &Params, log: &dyn Log) -> Self {
         let head = log.seal().map(|seal| seal.head);
-        let applied = head.map_or(0, |head| head.round);
-        let last: Vec<_> =
-            (0..params.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect();
+        let applied = head.map_or(0, |head| head.round).max(params.base());
+        let last = Numbers {
+            sensors: (0..params.sensors as u32).map(|sensor| log.last_number(SensorId(sensor))).collect(),
+            orders: u64::from(params.epoch) - u64::from(closing_mark(params, log).is_none()),
+        };
         Self {
             applied,
             decided: applied,
@@ -109,17 +137,17 @@ impl Ledger {
 
     /// A sensor's last number in the log.
     pub(crate) fn last(&self, sensor: SensorId) -> u64 {
-        self.last[sensor.index()]
+        self.last.get(sensor).expect("the writer is in the roster")
     }
 
     /// Whether the log holds an entry's number already. The entry may be unchecked.
     pub(crate) fn has_passed(&self, entry: &Entry) -> bool {
-        self.last.get(entry.sensor().index()).is_some_and(|&last| entry.number() <= last)
+        self.last.get(entry.sensor()).is_some_and(|last| entry.number() <= last)
     }
 
     /// A sensor's last number after the tail.
     pub(crate) fn last_speculated(&self, sensor: SensorId) -> u64 {
-        self.last_speculated[sensor.index()]
+        self.last_speculated.get(sensor).expect("the writer is in the roster")
     }
 
     /// The log's head after a round of the tail.
@@ -196,7 +224,7 @@ impl Ledger {
                 self.tail.drain(..(head.round - self.applied) as usize)
             {
                 log.append_round(&entries, &leaves, state)?;
-                note_numbers(&mut self.last, &entries);
+                entries.iter().for_each(|entry| self.last.note(entry));
                 self.recalled.remove(&head.round);
                 logged.push(Logged {
                     round: head.round,
@@ -221,16 +249,18 @@ impl Ledger {
     fn extend(&mut self, params: &Params, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
         let round = self.speculated() + 1;
         let lanes = lane_order(round, params.lanes).filter(|lane| kept >> lane & 1 == 1);
-        let Some(vertices) =
+        let Some(mut vertices) =
             lanes.map(|lane| dag.certified_vertex(Slot { round, lane })).collect::<Option<Vec<_>>>()
         else {
             return false;
         };
+        // The rounds after an order go on, as anchors and for their seals, but they append nothing.
+        let is_open = self.last_speculated.orders < params.epoch.into();
+        vertices.retain(|_| is_open);
         let mut entries = Vec::new();
         for entry in in_order(vertices.iter().flat_map(|vertex| &vertex.body.entries)) {
-            let last = &mut self.last_speculated[entry.sensor().index()];
-            if entry.follows(*last) {
-                *last = entry.number();
+            if entry.follows(self.last_speculated(entry.sensor())) {
+                self.last_speculated.note(entry);
                 entries.push(entry.clone());
             }
         }
@@ -239,7 +269,7 @@ impl Ledger {
             None => (log.frontier().clone(), log.state().clone()),
         };
         let previous = state.mark.as_ref().map(|(_, mark)| mark);
-        if let Some(mark) = mark_of(params, round, previous, &vertices, &entries) {
+        if is_open && let Some(mark) = mark_of(params, round, previous, &vertices, &entries) {
             state.end_round(frontier.size(), &mut entries, mark, &params.network);
         }
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
@@ -260,7 +290,7 @@ impl Ledger {
         self.tail.truncate((round - self.applied - 1) as usize);
         self.last_speculated.clone_from(&self.last);
         for ordered in &self.tail {
-            note_numbers(&mut self.last_speculated, &ordered.entries);
+            ordered.entries.iter().for_each(|entry| self.last_speculated.note(entry));
         }
     }
 }
@@ -275,8 +305,10 @@ fn mark_of(
     entries: &[Entry],
 ) -> Option<Mark> {
     let extras = || vertices.iter().filter_map(|vertex| vertex.body.extras.as_ref());
+    // An order sorts after every sensor's entry.
+    let order = entries.last().and_then(Order::of);
     // A release without marks may have sealed this round, so it must come to the same head again.
-    if previous.is_none() && extras().next().is_none() {
+    if previous.is_none() && order.is_none() && extras().next().is_none() {
         return None;
     }
     let before = previous.map(|mark| (mark.time, mark.dated)).unwrap_or_default();
@@ -287,7 +319,9 @@ fn mark_of(
         round,
         time,
         dated,
-        roster: previous.map_or(params.network, |mark| mark.roster),
+        is_closing: order.is_some(),
+        roster: order.map_or(previous.map_or(params.network, |mark| mark.roster), |order| order.terms.roster),
+        hint: order.map_or(Vec::new(), |_| authors_of(params, vertices)),
         nonces: nonces.map(|tree| tree.root()).unwrap_or_default(),
         ..Mark::default()
     })
@@ -297,10 +331,16 @@ fn nonces_of(vertices: &[&Vertex]) -> Vec<Hash> {
     vertices.iter().filter_map(|vertex| vertex.body.extras.as_ref()?.nonces).collect()
 }
 
-fn note_numbers(last: &mut [u64], entries: &[Entry]) {
-    for entry in entries.iter().filter(|entry| entry.is_of_sensor()) {
-        last[entry.sensor().index()] = entry.number();
-    }
+/// Each lane's author as two bytes, or 0xffff where no vertex was kept. The next epoch begins with them.
+fn authors_of(params: &Params, vertices: &[&Vertex]) -> Vec<u8> {
+    let header = |lane| vertices.iter().map(|vertex| vertex.header()).find(|header| header.slot.lane == lane);
+    (0..params.lanes).flat_map(|lane| header(lane).map_or(u16::MAX, |it| it.author.0).to_le_bytes()).collect()
+}
+
+/// The log's last mark, if that ends this epoch.
+pub(crate) fn closing_mark<'a>(params: &Params, log: &'a dyn Log) -> Option<&'a Mark> {
+    let (_, mark) = log.state().mark.as_ref()?;
+    (mark.is_closing && params.has_round(mark.round)).then_some(mark)
 }
 
 /// The size of those of a round's entries that came in vertices.
