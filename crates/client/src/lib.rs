@@ -15,6 +15,7 @@ mod leads;
 mod panel;
 mod policy;
 mod reader;
+pub mod roster;
 mod sensor;
 mod steady;
 mod verify;

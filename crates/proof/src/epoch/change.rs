@@ -63,6 +63,41 @@ impl Change {
         Self { epoch, roster: roster.hash(), authority, ..Self::default() }
     }
 
+    /// The change that leads from a roster to `wanted`, but for the order of the nodes. A newcomer takes the id of the
+    /// nearest leaver, so that other ids shift only if the valley shrinks.
+    pub fn between(roster: &Roster, wanted: &RosterFile) -> Self {
+        let (old, mut change) = (roster.file(), Self::to(roster));
+        let mut newcomers = Vec::from_iter(&wanted.nodes);
+        for (id, node) in (0..).map(NodeId).zip(&old.nodes) {
+            match newcomers.iter().position(|it| it.keys.key == node.keys.key).map(|at| newcomers.remove(at))
+            {
+                Some(kept) if kept == node => {}
+                Some(kept) => _ = change.nodes.insert(id, kept.clone()),
+                None => _ = change.leavers.insert(id),
+            }
+        }
+        let mut free_ids = (old.nodes.len() as u16..).map(NodeId);
+        for node in newcomers {
+            let distance = |id: &NodeId| (old.nodes[id.index()].km - node.km).abs();
+            let vacant = change.leavers.iter().copied().min_by(|a, b| distance(a).total_cmp(&distance(b)));
+            let id = vacant.and_then(|id| change.leavers.take(&id)).or_else(|| free_ids.next());
+            change.nodes.extend(id.map(|id| (id, node.clone())));
+        }
+        let sensors = (0..).map(SensorId).zip(wanted.sensors.iter().cloned());
+        Self {
+            protocol: Some(wanted.protocol).filter(|&it| it != old.protocol),
+            lanes: Some(wanted.lanes).filter(|&it| it != old.lanes),
+            pace_ms: Some(wanted.pace_ms).filter(|&it| it != old.pace_ms),
+            retention: wanted.retention.filter(|_| wanted.retention != old.retention),
+            authority: wanted
+                .authority
+                .clone()
+                .filter(|_| old.epoch == 1 || wanted.authority != old.authority),
+            sensors: sensors.filter(|(id, sensor)| old.sensors.get(id.index()) != Some(sensor)).collect(),
+            ..change
+        }
+    }
+
     /// Reads a text, and checks nothing more.
     pub fn from_text(text: &ChangeText) -> Result<Self> {
         redact::from_toml(text.as_str()).map_err(Error::Change)

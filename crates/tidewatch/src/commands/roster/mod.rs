@@ -1,13 +1,18 @@
+mod change_file;
+mod enact;
+mod propose;
+mod words;
+
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use tidewatch_node::install;
 use tidewatch_proof::{Authority, Roster, RosterFile};
 
 use crate::output::say;
 
-/// Put a roster together from devices' public parts, or check one
+/// Make or check a roster, or change that of a running valley
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(subcommand)]
@@ -42,6 +47,29 @@ enum Action {
         #[arg(long, conflicts_with = "json")]
         gauges: bool,
     },
+    #[command(flatten)]
+    Propose(propose::Proposal),
+    #[command(flatten)]
+    Enact(enact::Enactment),
+}
+
+#[derive(clap::Args)]
+struct RosterPath {
+    /// The valley's roster
+    #[arg(long, default_value = "roster.toml", value_name = "FILE", env = "TIDEWATCH_ROSTER")]
+    roster: PathBuf,
+}
+
+impl RosterPath {
+    fn load(&self) -> anyhow::Result<Roster> {
+        Ok(Roster::load(&self.roster)?)
+    }
+
+    fn save(&self, roster: &Roster) -> anyhow::Result<()> {
+        tidewatch_disk::durable::replace_shared(&self.roster, roster.to_toml().as_bytes()).with_context(
+            || format!("cannot write roster {} to {}", roster.params().epoch, self.roster.display()),
+        )
+    }
 }
 
 /// What a roster holds apart from its devices.
@@ -64,6 +92,8 @@ pub(super) struct Settings {
 impl Args {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let (roster, path) = match self.action {
+            Action::Propose(proposal) => return proposal.run(self.json),
+            Action::Enact(enactment) => return enactment.run(self.json),
             Action::Check { roster: path, remember, gauges } => {
                 let roster = Roster::load(&path)?;
                 if remember {
@@ -89,9 +119,12 @@ impl Args {
                 (roster, out)
             }
         };
-        say(if self.json { summary(&roster, &path).to_string() } else { describe(&roster, &path) })?;
-        Ok(())
+        Ok(report(&roster, &path, self.json)?)
     }
+}
+
+fn report(roster: &Roster, path: &Path, json: bool) -> std::io::Result<()> {
+    say(if json { summary(roster, path).to_string() } else { describe(roster, path) })
 }
 
 impl Settings {
@@ -105,13 +138,14 @@ impl Settings {
 pub(super) fn describe(roster: &Roster, path: &Path) -> String {
     let params = roster.params();
     format!(
-        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nAuthority: {}\nNames: {}\nNetwork: {}",
+        "{}: {} has {} nodes and {} sensors.\nIt needs {} nodes to go on, and stays true with up to {} lying.\nRoster: {}\nAuthority: {}\nNames: {}\nNetwork: {}",
         path.display(),
         roster.name(),
         params.nodes,
         params.sensors,
         params.quorum(),
         params.faults(),
+        params.epoch,
         roster.authority().map_or("none, so this roster cannot be changed".into(), describe_authority),
         names_digest(roster),
         hex::encode(params.network)

@@ -1,0 +1,310 @@
+//! Putting a signed change in force.
+//!
+//! Nothing can undo a roster that has no working quorum. So the order stays here until enough nodes of the next roster
+//! hold the change and the log. Until then nodes see only the permit, with which they cannot end the epoch.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tidewatch_proof::{Directory, NodeId, Order, Params, Purpose, Roster, Staging};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::courier::{Parcel, Report, json};
+use super::{Next, next};
+use crate::api::{OrderSubmission, RosterStatus, path};
+use crate::{Http, HttpError};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// The pause between two looks at one node grows by this with each node, so that a large valley is not flooded.
+const PAUSE_PER_NODE: Duration = Duration::from_micros(500);
+/// A learner has caught up once it holds what the log held this long ago.
+const LEVEL_WITHIN: Duration = Duration::from_secs(2);
+/// Once enough are ready, the remaining newcomers that answer get this long to be ready too.
+const GRACE: Duration = Duration::from_secs(5);
+/// The order goes to so many more nodes this often, since a liar may sit on it.
+const ORDER_COPIES: usize = 3;
+const ORDER_PAUSE: Duration = Duration::from_millis(500);
+/// A timeout names so many of the nodes that it waited for.
+const NAMED_MAX: usize = 8;
+
+/// A change with the authority's signatures.
+#[derive(Debug, Clone)]
+pub struct SignedChange {
+    /// Its text and permit.
+    pub staging: Staging,
+    /// Its order.
+    pub order: Order,
+}
+
+/// How careful and how patient to be.
+#[derive(Debug, Clone, Copy)]
+pub struct ApplyOptions {
+    /// The nodes beyond a quorum that must be ready. The default is half of f if the nodes change, and else none.
+    pub spare: Option<usize>,
+    /// How long to go on without any progress.
+    pub patience: Duration,
+}
+
+/// What is being waited for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    /// A quorum of the present roster serves, and has the change on its disks.
+    Staging,
+    /// Enough of the next roster have the change, and have caught up.
+    CatchingUp,
+    /// The order has been handed in, and a quorum of the next roster serves under it.
+    Ordering,
+    /// Enough of the next roster hold the whole log of the nodes that have left.
+    Releasing,
+}
+
+/// How far a change has come.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Progress {
+    /// The step.
+    pub step: Step,
+    /// The nodes that have taken it.
+    pub done: usize,
+    /// How many must.
+    pub needed: usize,
+    /// The entries that the newcomers have copied between them, and would have with the whole log.
+    pub copied: (u64, u64),
+}
+
+/// Why a change was not applied to the end.
+#[derive(Debug, thiserror::Error)]
+pub enum ApplyError {
+    /// The change is stale, unsound or short of signatures.
+    #[error("the change was refused, and nothing has changed: {0}")]
+    Refused(tidewatch_proof::Error),
+    /// Too few nodes took a step.
+    #[error("{} of the {} nodes that are needed {}\n{}", .progress.done, .progress.needed, .progress.step.failure(), .laggards.join("\n"))]
+    Stuck {
+        /// How far it came.
+        progress: Progress,
+        /// Some of the nodes that it waited for, each with the reason.
+        laggards: Vec<String>,
+    },
+}
+
+struct Application<P> {
+    parcel: Arc<Parcel>,
+    directory: Directory,
+    reports: Vec<watch::Receiver<Report>>,
+    /// The numbers of the nodes before the change, and after it.
+    old: Vec<NodeId>,
+    new: Vec<NodeId>,
+    /// The log's recent sizes, oldest first.
+    sizes: VecDeque<(Instant, u64)>,
+    tasks: JoinSet<()>,
+    patience: Duration,
+    tell: P,
+}
+
+/// Puts a change in force, and returns the newest roster once the nodes that have left are no longer needed.
+/// `roster` must be the [newest](super::newest). It can be interrupted at any time, and run again.
+pub async fn apply(
+    roster: Roster,
+    change: &SignedChange,
+    options: ApplyOptions,
+    tell: impl FnMut(&Progress),
+) -> Result<Arc<Roster>, ApplyError> {
+    let (roster, terms) = (Arc::new(roster), change.order.terms);
+    let (mut directory, is_in_force) = (Directory::clone(roster.directory()), roster.hash() == terms.roster);
+    if !is_in_force {
+        change.order.verify(&roster, Purpose::Enact).map_err(ApplyError::Refused)?;
+        directory.expect(
+            &change.staging.clone().verify(&roster).map_err(ApplyError::Refused)?.successor.file.nodes,
+        );
+    }
+    let mut run = Application::start(roster, directory, change, options.patience, tell);
+    let (old, new) = (run.params(&run.old), run.params(&run.new));
+    let needed =
+        new.quorum() + options.spare.unwrap_or(if run.old == run.new { 0 } else { new.faults().div_ceil(2) });
+    let needed = needed.min(new.nodes);
+    if !is_in_force {
+        let is_staged = |it: &RosterStatus| it.staged.contains(&terms.roster) || it.epoch > terms.epoch;
+        run.wait(Step::Staging, old.quorum(), |it, _| it.serving && is_staged(it)).await?;
+        let is_ready = |it: &RosterStatus, level| {
+            is_staged(it) && (it.serving || it.node.is_none() && it.log_size >= level)
+        };
+        run.wait(Step::CatchingUp, needed, is_ready).await?;
+        run.give_grace(|it, level| it.node.is_some() || is_ready(it, level) && it.prepared).await;
+        run.wait(Step::CatchingUp, needed, is_ready).await?;
+        run.hand_in(change.order);
+    }
+    let newest = run.parcel.roster.subscribe();
+    let has_crossed =
+        |it: &RosterStatus| it.epoch.min(newest.borrow().params().epoch) > terms.epoch && it.serving;
+    run.wait(Step::Ordering, new.quorum(), |it, _| has_crossed(it)).await?;
+    if run.old.iter().any(|node| !run.new.contains(node)) {
+        run.wait(Step::Releasing, needed, |it, _| has_crossed(it) && it.damaged_pieces == 0).await?;
+    }
+    Ok(newest.borrow().clone())
+}
+
+impl<P: FnMut(&Progress)> Application<P> {
+    fn start(
+        roster: Arc<Roster>,
+        directory: Directory,
+        change: &SignedChange,
+        patience: Duration,
+        tell: P,
+    ) -> Self {
+        let terms = change.order.terms;
+        let is_in_force = roster.hash() == terms.roster;
+        let (mut old, mut new, mut reports, mut tasks) = (Vec::new(), Vec::new(), Vec::new(), JoinSet::new());
+        let http = Http::at(directory.peers().iter().map(|it| it.record.http.clone()))
+            .in_network(roster.params().network);
+        let pause = LOOK_EVERY + PAUSE_PER_NODE * roster.params().nodes as u32;
+        let parcel = Arc::new(Parcel::new(http, roster, terms.epoch, terms.roster, json(&change.staging)));
+        for (number, peer) in directory.iter() {
+            let (was, will_be) = match is_in_force {
+                true => (peer.last_seat.is_some(), peer.seat.is_some()),
+                false => (peer.seat.is_some(), peer.is_awaited),
+            };
+            old.extend(was.then_some(number));
+            new.extend(will_be.then_some(number));
+            let (report, receiver) = watch::channel(Err(HttpError::TimedOut));
+            reports.push(receiver);
+            if was || will_be {
+                tasks.spawn(parcel.clone().tend(number, peer.record.keys.key, pause, report));
+            }
+        }
+        Self { parcel, directory, reports, old, new, sizes: VecDeque::new(), tasks, patience, tell }
+    }
+
+    fn params(&self, nodes: &[NodeId]) -> Params {
+        Params { nodes: nodes.len(), ..self.parcel.roster.borrow().params() }
+    }
+
+    fn statuses(&self, nodes: &[NodeId]) -> Vec<RosterStatus> {
+        nodes.iter().filter_map(|node| self.reports[node.index()].borrow().clone().ok()).collect()
+    }
+
+    /// The size of the log a moment ago, by the word of more than f nodes, so that liars cannot raise it.
+    fn level(&mut self) -> u64 {
+        let mut sizes =
+            Vec::from_iter(self.statuses(&self.old).iter().filter(|it| it.serving).map(|it| it.log_size));
+        sizes.sort_unstable_by(|a, b| b.cmp(a));
+        let params = self.params(&self.old);
+        if sizes.len() >= params.quorum() {
+            self.sizes.push_back((Instant::now(), sizes[params.faults()]));
+        }
+        while self.sizes.get(1).is_some_and(|(at, _)| at.elapsed() >= LEVEL_WITHIN) {
+            self.sizes.pop_front();
+        }
+        self.sizes.front().map_or(u64::MAX, |&(_, size)| size)
+    }
+
+    /// Waits until so many nodes have taken a step. `has_taken` is also told the [`Self::level`].
+    async fn wait(
+        &mut self,
+        step: Step,
+        needed: usize,
+        has_taken: impl Fn(&RosterStatus, u64) -> bool,
+    ) -> Result<(), ApplyError> {
+        let nodes = if step == Step::Staging { self.old.clone() } else { self.new.clone() };
+        let (mut best, mut moved_at) = ((0, u64::MAX), Instant::now());
+        loop {
+            let (level, statuses) = (self.level(), self.statuses(&nodes));
+            let (done, waited): (Vec<_>, Vec<_>) = statuses.iter().partition(|it| has_taken(it, level));
+            let learners = waited.iter().filter(|_| level < u64::MAX);
+            let copied = learners.fold((0, 0), |sum, it| (sum.0 + it.log_size.min(level), sum.1 + level));
+            let progress = Progress { step, done: done.len(), needed, copied };
+            (self.tell)(&progress);
+            if progress.done >= needed {
+                return Ok(());
+            }
+            let lacking = Some(copied.1 - copied.0).filter(|&lacking| lacking > 0).unwrap_or(u64::MAX);
+            if progress.done > best.0 || lacking < best.1 {
+                (best, moved_at) = ((progress.done.max(best.0), lacking), Instant::now());
+            }
+            if moved_at.elapsed() >= self.patience {
+                return Err(ApplyError::Stuck {
+                    progress,
+                    laggards: self.laggards(&nodes, |it| has_taken(it, level)),
+                });
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn give_grace(&mut self, is_ready: impl Fn(&RosterStatus, u64) -> bool) {
+        let ends_at = Instant::now() + GRACE;
+        while Instant::now() < ends_at {
+            let level = self.level();
+            if self.statuses(&self.new).iter().all(|status| is_ready(status, level)) {
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Hands the order to more and more nodes, until one proves that the epoch has ended.
+    fn hand_in(&mut self, order: Order) {
+        let reports = Vec::from_iter(self.old.iter().map(|&node| (node, self.reports[node.index()].clone())));
+        let (parcel, body) = (self.parcel.clone(), json(&OrderSubmission { order: order.to_entry() }));
+        let takes = move |it: &RosterStatus| it.serving && it.staged.contains(&order.terms.roster);
+        self.tasks.spawn(async move {
+            loop {
+                let takers = reports.iter().filter(|(_, report)| report.borrow().as_ref().is_ok_and(takes));
+                let takers = takers.map(|&(node, _)| node).choose_multiple(&mut rand::rng(), ORDER_COPIES);
+                let posts = takers
+                    .into_iter()
+                    .map(|node| parcel.http.post::<RosterStatus>(node, path::ORDER, body.clone()));
+                // Only the transition shows what has come of it.
+                _ = tokio::join!(
+                    timeout(ORDER_PAUSE * 4, futures_util::future::join_all(posts)),
+                    sleep(ORDER_PAUSE)
+                );
+            }
+        });
+        let parcel = self.parcel.clone();
+        self.tasks.spawn(async move {
+            let roster = parcel.roster.borrow().clone();
+            loop {
+                sleep(LOOK_EVERY * 2).await;
+                if let Next::Roster(next) = next(&roster).await {
+                    break drop(parcel.roster.send_replace(next.into()));
+                }
+            }
+        });
+    }
+
+    fn laggards(&self, nodes: &[NodeId], has_taken: impl Fn(&RosterStatus) -> bool) -> Vec<String> {
+        let explain = |node: &NodeId| {
+            let why = match &*self.reports[node.index()].borrow() {
+                Ok(status) if has_taken(status) => return None,
+                Ok(status) if status.damaged_pieces > 0 => "it is mending its log".into(),
+                Ok(status) if status.serving => format!("it is still under roster {}", status.epoch),
+                Ok(status) => format!("it is starting or catching up, with {} entries", status.log_size),
+                Err(error) => error.to_string(),
+            };
+            let record = &self.directory.peers()[node.index()].record;
+            Some(format!("  {} at {}: {why}", record.name.as_deref().unwrap_or("the node"), record.http))
+        };
+        nodes.iter().filter_map(explain).take(NAMED_MAX).collect()
+    }
+}
+
+impl Step {
+    fn failure(self) -> &'static str {
+        match self {
+            Self::Staging => "serve and have taken the change. Nothing has changed.",
+            Self::CatchingUp => {
+                "for the next roster are ready, so it would have no quorum, or too little to spare. Nothing has changed."
+            }
+            Self::Ordering => {
+                "serve under the next roster. The order has been handed in, so apply the change again to see it through."
+            }
+            Self::Releasing => {
+                "hold the whole log. The change is in force, but keep the nodes that have left running, and apply it again."
+            }
+        }
+    }
+}

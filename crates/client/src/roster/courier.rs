@@ -1,0 +1,90 @@
+//! One node's part in a change: it is shown the transitions that it lacks, is given the change, and is watched.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewatch_proof::{Hash, NodeId, Roster};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::api::{RosterStatus, path};
+use crate::{Http, HttpError};
+
+/// The nodes that are sent a change at once, and how long each may take over it.
+const UPLOADS_MAX: usize = 64;
+const UPLOAD_TIME_MIN: Duration = Duration::from_secs(5);
+const UPLOAD_BYTES_PER_MS_MIN: usize = 50;
+
+/// A node's last word, or why there is none.
+pub(super) type Report = Result<RosterStatus, HttpError>;
+
+/// What the couriers of all nodes share.
+pub(super) struct Parcel {
+    pub(super) http: Http,
+    /// The newest roster that is known to be in force.
+    pub(super) roster: watch::Sender<Arc<Roster>>,
+    /// The epoch that the change ends, the hash that it leads to, and its staging as JSON.
+    epoch: u32,
+    next: Hash,
+    staging: Bytes,
+    uploads: Semaphore,
+}
+
+impl Parcel {
+    pub(super) fn new(http: Http, roster: Arc<Roster>, epoch: u32, next: Hash, staging: Bytes) -> Self {
+        Self {
+            http,
+            roster: watch::Sender::new(roster),
+            epoch,
+            next,
+            staging,
+            uploads: Semaphore::new(UPLOADS_MAX),
+        }
+    }
+
+    /// Tends the node that has this key for ever, with a pause between two looks.
+    pub(super) async fn tend(
+        self: Arc<Self>,
+        node: NodeId,
+        key: [u8; 32],
+        pause: Duration,
+        report: watch::Sender<Report>,
+    ) {
+        loop {
+            _ = report.send_replace(self.visit(node, key).await);
+            sleep(pause).await;
+        }
+    }
+
+    async fn visit(&self, node: NodeId, key: [u8; 32]) -> Report {
+        let (mut status, roster) = (self.http.roster_status(node).await?, self.roster.borrow().clone());
+        if status.key != key {
+            return Err(HttpError::Connection("a node with another key answers there".into()));
+        }
+        // One that serves is about to cross by itself.
+        while !status.serving
+            && let Some(transition) = roster.transition(status.epoch)
+        {
+            let before = status.epoch;
+            status = self.upload(node, path::CHANGES, json(transition)).await?;
+            if status.epoch <= before {
+                break;
+            }
+        }
+        if status.epoch == self.epoch && !status.staged.contains(&self.next) {
+            return self.upload(node, path::STAGED, self.staging.clone()).await;
+        }
+        Ok(status)
+    }
+
+    async fn upload(&self, node: NodeId, path: &str, body: Bytes) -> Report {
+        let _turn = self.uploads.acquire().await;
+        let patience = UPLOAD_TIME_MIN + Duration::from_millis((body.len() / UPLOAD_BYTES_PER_MS_MIN) as u64);
+        timeout(patience, self.http.post(node, path, body)).await.map_err(|_| HttpError::TimedOut)?
+    }
+}
+
+pub(super) fn json(value: &impl serde::Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("the API's types have a form in JSON").into()
+}

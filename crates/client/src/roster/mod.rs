@@ -1,0 +1,70 @@
+//! Following a roster's changes, and putting one in force.
+
+mod apply;
+mod courier;
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use rand::seq::SliceRandom;
+use tidewatch_proof::{NodeId, Roster, Transition};
+use tokio::time::timeout;
+
+pub use self::apply::{ApplyError, ApplyOptions, Progress, SignedChange, Step, apply};
+use crate::api::path;
+use crate::{Http, HttpError};
+
+/// The nodes that are asked for a transition at once. Each may send megabytes.
+const ASKED_AT_ONCE: usize = 16;
+/// How long a node gets to say that it knows of a change, before another is asked in its place.
+const STATUS_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// What the nodes of a roster say of its end.
+#[derive(Debug)]
+pub enum Next {
+    /// This roster has replaced it, which one of them has proved.
+    Roster(Box<Roster>),
+    /// So many said that they know of no later one. If they are a quorum, there was none a moment ago.
+    Unknown {
+        /// How many.
+        witnesses: usize,
+    },
+}
+
+/// Asks a roster's nodes for the roster that follows it. No liar can lead this astray.
+pub async fn next(roster: &Roster) -> Next {
+    let params = roster.params();
+    let http = &Http::at(roster.nodes().iter().map(|node| node.http.clone())).in_network(params.network);
+    let mut nodes = Vec::from_iter((0..params.nodes as u16).map(NodeId));
+    nodes.shuffle(&mut rand::rng());
+    let ask = |node| async move {
+        let status =
+            timeout(STATUS_TIME_MAX, http.roster_status(node)).await.map_err(|_| HttpError::TimedOut)??;
+        if status.epoch <= params.epoch {
+            return Ok(None);
+        }
+        http.get::<Transition>(node, &path::CHANGE.replace("{epoch}", &params.epoch.to_string()))
+            .await
+            .map(Some)
+    };
+    let (mut answers, mut witnesses) = (stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE), 0);
+    while witnesses < params.quorum()
+        && let Some(answer) = answers.next().await
+    {
+        witnesses += usize::from(matches!(answer, Ok(None)));
+        if let Some(next) = answer.ok().flatten().and_then(|transition| roster.follow(&transition).ok()) {
+            return Next::Roster(Box::new(next));
+        }
+    }
+    Next::Unknown { witnesses }
+}
+
+/// Walks to the newest roster that can be had. Also returns how many of its nodes know of no later one.
+pub async fn newest(mut roster: Roster) -> (Roster, usize) {
+    loop {
+        match next(&roster).await {
+            Next::Roster(next) => roster = *next,
+            Next::Unknown { witnesses } => return (roster, witnesses),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The file that goes from holder to holder: a change's text, and the signatures so far.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use tidewatch_client::roster::SignedChange;
+use tidewatch_proof::{
+    ChangeText, Error, HolderSecret, Order, Purpose, Roster, Staging, Successor, Terms, VoteSignature, redact,
+};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ChangeFile {
+    pub(super) text: ChangeText,
+    #[serde(rename = "signature", default, skip_serializing_if = "Vec::is_empty")]
+    signatures: Vec<Signature>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Signature {
+    /// The holder's place in the authority.
+    holder: usize,
+    stage: VoteSignature,
+    enact: VoteSignature,
+}
+
+impl ChangeFile {
+    pub(super) fn new(text: ChangeText) -> Self {
+        Self { text, signatures: Vec::new() }
+    }
+
+    pub(super) fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        redact::from_toml(&text).map_err(|why| anyhow!("{} is not a change: {why}", path.display()))
+    }
+
+    pub(super) fn save(&self, path: &Path) -> anyhow::Result<()> {
+        tidewatch_disk::durable::replace(path, toml::to_string(self)?.as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub(super) fn is_signed(&self) -> bool {
+        !self.signatures.is_empty()
+    }
+
+    /// What it leads to from this roster, or why it does not fit there.
+    pub(super) fn successor(&self, roster: &Roster) -> anyhow::Result<Successor> {
+        Successor::new(roster, &self.text).map_err(|why| match why {
+            Error::OtherEpoch { named, present } if named > present => {
+                anyhow!("{why}: get the newer roster, by `tidewatch roster update` or from whoever made the change")
+            }
+            Error::OtherEpoch { named, .. } if roster.transition(named).is_some_and(|it| it.text == self.text) => {
+                anyhow!("the change has been applied already, and made roster {}", named + 1)
+            }
+            Error::OtherEpoch { .. } => anyhow!("the change is stale: {why}. Delete it, and make it again"),
+            _ => why.into(),
+        })
+    }
+
+    pub(super) fn sign(&mut self, roster: &Roster, terms: &Terms, holder: usize, secret: &HolderSecret) {
+        let sign = |purpose| secret.sign(&roster.params().network, purpose, terms);
+        self.signatures.retain(|signature| signature.holder != holder);
+        self.signatures.push(Signature { holder, stage: sign(Purpose::Stage), enact: sign(Purpose::Enact) });
+    }
+
+    /// Takes the signatures of another holder's copy.
+    pub(super) fn merge(&mut self, copy: Self) -> anyhow::Result<()> {
+        ensure!(copy.text == self.text, "the files are not copies of one change");
+        self.signatures.extend(copy.signatures);
+        Ok(())
+    }
+
+    /// Drops the signatures that are not for these terms, as after an edit. Returns the names of those who have signed.
+    pub(super) fn check_signatures(&mut self, roster: &Roster, terms: Terms) -> anyhow::Result<Vec<String>> {
+        let (authority, network) = (roster.authority().ok_or(Error::NoAuthority)?, roster.params().network);
+        self.signatures.retain(|it| {
+            [(Purpose::Stage, it.stage), (Purpose::Enact, it.enact)].into_iter().all(
+                |(purpose, signature)| {
+                    Order::sum(terms, [(it.holder, signature)])
+                        .is_some_and(|order| authority.has_signed(&network, purpose, &order))
+                },
+            )
+        });
+        let signers = authority.holders.iter().enumerate();
+        let signers = signers.filter(|(place, _)| self.signatures.iter().any(|it| it.holder == *place));
+        Ok(signers.map(|(_, holder)| holder.name.clone()).collect())
+    }
+
+    /// The sums of its signatures, if it has any.
+    pub(super) fn signed(&self, terms: Terms) -> Option<SignedChange> {
+        let sum = |part: fn(&Signature) -> VoteSignature| {
+            Order::sum(terms, self.signatures.iter().map(|it| (it.holder, part(it))))
+        };
+        let staging = Staging { text: self.text.clone(), permit: sum(|it| it.stage)?.to_entry() };
+        Some(SignedChange { staging, order: sum(|it| it.enact)? })
+    }
+}

@@ -1,0 +1,259 @@
+//! The commands that take a change from its file into force, and a roster's file forward.
+
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use indicatif::ProgressBar;
+use serde_json::json;
+use tidewatch_client::roster::{self, ApplyOptions, Progress, Step};
+use tidewatch_proof::{Error, HolderSecret, Order, Roster, RosterFile, Successor, secret_file};
+
+use super::change_file::ChangeFile;
+use super::{RosterPath, propose, words};
+use crate::commands::connect::block_on;
+use crate::output::{say, warn};
+
+#[derive(clap::Subcommand)]
+pub(super) enum Enactment {
+    /// Say in plain words what a change does, and who has signed it
+    Show {
+        /// The change
+        #[arg(default_value = "change.toml")]
+        change: PathBuf,
+        #[command(flatten)]
+        roster: RosterPath,
+    },
+    /// Show a change, and add a holder's signature to it. This needs no network
+    Sign(Sign),
+    /// Put a signed change in force, and bring the roster's file up to date. It is safe to run again
+    Apply(Apply),
+    /// Bring a roster's file up to date, from any of its nodes that still runs
+    Update {
+        #[command(flatten)]
+        roster: RosterPath,
+    },
+    /// Give an authority to a roster that has none. Every node must then be started with the new file
+    Adopt {
+        /// The public parts that `tidewatch keygen holder` printed
+        #[arg(required = true, value_name = "PART")]
+        parts: Vec<PathBuf>,
+        /// How many of them must sign a change [default: a majority]
+        #[arg(long)]
+        threshold: Option<u8>,
+        #[command(flatten)]
+        roster: RosterPath,
+    },
+}
+
+#[derive(clap::Args)]
+pub(super) struct Sign {
+    /// The change
+    #[arg(default_value = "change.toml")]
+    change: PathBuf,
+    /// The holder's secret key
+    #[arg(long, default_value = "holder.key", value_name = "FILE")]
+    key: PathBuf,
+    /// Sign without being asked
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    roster: RosterPath,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Apply {
+    /// The change, or the copies of it that holders have signed apart
+    #[arg(default_value = "change.toml", value_name = "CHANGE")]
+    copies: Vec<PathBuf>,
+    /// The nodes beyond a quorum of the next roster that must be ready [default: half of those that may fail, if the
+    /// nodes change]
+    #[arg(long, value_name = "COUNT")]
+    spare: Option<usize>,
+    /// Give up after this long without progress
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    roster: RosterPath,
+}
+
+impl Enactment {
+    pub(super) fn run(self, json: bool) -> anyhow::Result<()> {
+        match self {
+            Self::Show { change, roster } => {
+                let (roster, mut file) = (roster.load()?, ChangeFile::load(&change)?);
+                describe(&roster, &file.successor(&roster)?, &mut file, &change, json)
+            }
+            Self::Sign(sign) => sign.run(json),
+            Self::Apply(apply) => block_on(apply.run(json)),
+            Self::Update { roster: path } => block_on(async {
+                let (roster, witnesses) = update(&path).await?;
+                let (epoch, quorum) = (roster.params().epoch, roster.params().quorum());
+                ensure!(
+                    witnesses >= quorum,
+                    "the file has roster {epoch}, which may not be the newest: {witnesses} of its nodes answered, and {quorum} are needed"
+                );
+                Ok(super::report(&roster, &path.roster, json)?)
+            }),
+            Self::Adopt { parts, threshold, roster: path } => {
+                let roster = path.load()?;
+                ensure!(
+                    roster.authority().is_none(),
+                    "the roster has an authority, which alone can name another"
+                );
+                let authority = Some(propose::authority(&parts, threshold)?);
+                let roster = Roster::new(RosterFile { authority, ..roster.file().clone() })?;
+                path.save(&roster)?;
+                Ok(super::report(&roster, &path.roster, json)?)
+            }
+        }
+    }
+}
+
+impl Sign {
+    fn run(self, json: bool) -> anyhow::Result<()> {
+        let (roster, mut file) = (self.roster.load()?, ChangeFile::load(&self.change)?);
+        let (successor, secret) =
+            (file.successor(&roster)?, HolderSecret::from_seed(secret_file::read(&self.key)?));
+        let authority = roster.authority().ok_or(Error::NoAuthority)?;
+        let holder = authority
+            .find(&secret)
+            .with_context(|| format!("{} is no key of this roster's authority", self.key.display()))?;
+        if !self.yes {
+            ensure!(
+                io::stdin().is_terminal(),
+                "read the change with `tidewatch roster show`, and then give --yes"
+            );
+            warn(explain(&roster, &successor, &self.change));
+            warn(format!("Sign this as {:?}? Type yes:", authority.holders[holder].name));
+            let answer = io::stdin().lines().next().transpose()?;
+            ensure!(answer.is_some_and(|answer| answer.trim() == "yes"), "nothing was signed");
+        }
+        file.sign(&roster, &successor.terms, holder, &secret);
+        file.save(&self.change)?;
+        if self.yes || json {
+            return describe(&roster, &successor, &mut file, &self.change, json);
+        }
+        Ok(say(tally(&roster, &file.check_signatures(&roster, successor.terms)?))?)
+    }
+}
+
+impl Apply {
+    async fn run(self, json: bool) -> anyhow::Result<()> {
+        let mut file = ChangeFile::load(&self.copies[0])?;
+        for copy in &self.copies[1..] {
+            file.merge(ChangeFile::load(copy)?)?;
+        }
+        let (roster, _) = update(&self.roster).await?;
+        let last = roster.transitions().next_back().filter(|last| last.text == file.text);
+        let terms = match last.and_then(|last| Order::of(&last.closing.order)) {
+            Some(order) => order.terms,
+            None => {
+                let terms = file.successor(&roster)?.terms;
+                file.check_signatures(&roster, terms).map(|_| terms)?
+            }
+        };
+        let change =
+            file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?;
+        let (options, spinner) =
+            (ApplyOptions { spare: self.spare, patience: self.timeout }, ProgressBar::new_spinner());
+        let mut told = None;
+        let tell = |progress: &Progress| {
+            spinner.set_message(progress_line(progress));
+            if progress.done >= progress.needed && told.replace(progress.step) != Some(progress.step) {
+                spinner.suspend(|| warn(progress_line(progress)));
+            }
+        };
+        let applied = roster::apply(roster, &change, options, tell).await;
+        spinner.finish_and_clear();
+        let roster = applied?;
+        self.roster.save(&roster)?;
+        Ok(announce(&roster, json)?)
+    }
+}
+
+/// The newest roster that can be had, which is saved, and how many of its nodes know of no later one.
+async fn update(path: &RosterPath) -> anyhow::Result<(Roster, usize)> {
+    let roster = path.load()?;
+    let before = roster.hash();
+    let (roster, witnesses) = roster::newest(roster).await;
+    if roster.hash() != before {
+        path.save(&roster)?;
+    }
+    Ok((roster, witnesses))
+}
+
+fn progress_line(&Progress { step, done, needed, copied: (copied, whole) }: &Progress) -> String {
+    let what = match step {
+        Step::Staging => "have the change",
+        Step::CatchingUp => "of the next roster are ready",
+        Step::Ordering => "serve under the next roster",
+        Step::Releasing => "hold the whole log",
+    };
+    let copying = (done < needed && copied < whole)
+        .then(|| format!(" The rest have {}% of the log.", 100 * u128::from(copied) / u128::from(whole)));
+    format!("{done} nodes {what}, and {needed} are needed.{}", copying.unwrap_or_default())
+}
+
+fn announce(roster: &Roster, json: bool) -> io::Result<()> {
+    let (epoch, first_index) = (roster.params().epoch, roster.first_index());
+    let leavers = roster.directory().peers().iter().filter(|peer| peer.seat.is_none());
+    let leavers = Vec::from_iter(leavers.filter_map(|peer| Some((peer.last_seat?, &peer.record))));
+    if json {
+        let released = Vec::from_iter(leavers.iter().map(|(_, record)| record));
+        return say(json!({ "epoch": epoch, "first_index": first_index, "released": released }));
+    }
+    say(format!("Roster {epoch} is in force from index {first_index}."))?;
+    leavers.iter().try_for_each(|(id, record)| {
+        say(format!(
+            "The old {}, at {}, is released: stop it, and destroy its key.",
+            words::node_name(id.index(), record),
+            record.udp
+        ))
+    })
+}
+
+/// Prints what a change does, and who has signed it.
+pub(super) fn describe(
+    roster: &Roster,
+    next: &Successor,
+    file: &mut ChangeFile,
+    path: &Path,
+    json: bool,
+) -> anyhow::Result<()> {
+    let signers = file.check_signatures(roster, next.terms)?;
+    if json {
+        say(json!({
+            "change": path.display().to_string(),
+            "epoch": next.params.epoch,
+            "hash": hex::encode(next.terms.roster),
+            "effects": words::effects(roster, next),
+            "signers": signers,
+            "threshold": roster.authority().map(|authority| authority.threshold),
+        }))?;
+    } else {
+        say(format!("{}\n{}", explain(roster, next, path), tally(roster, &signers)))?;
+    }
+    Ok(())
+}
+
+fn explain(roster: &Roster, next: &Successor, path: &Path) -> String {
+    let effects: String = words::effects(roster, next).iter().map(|line| format!("  {line}\n")).collect();
+    format!(
+        "{} leads from roster {} of {:?} to roster {}:\n{effects}Network: {}\nNext roster: {}",
+        path.display(),
+        roster.params().epoch,
+        roster.name(),
+        next.params.epoch,
+        hex::encode(roster.params().network),
+        hex::encode(next.terms.roster)
+    )
+}
+
+fn tally(roster: &Roster, signers: &[String]) -> String {
+    let (count, threshold) = (signers.len(), roster.authority().map_or(0, |it| usize::from(it.threshold)));
+    let names = if signers.is_empty() { String::new() } else { format!(" ({})", signers.join(", ")) };
+    let next = if count < threshold { "sign" } else { "apply" };
+    format!("Signatures: {count} of {threshold}{names}. Next: `tidewatch roster {next}`.")
+}

@@ -1,0 +1,275 @@
+//! The commands that write a change. Each adds to the same file, until someone has signed it.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use tidewatch_node::install::PublicPart;
+use tidewatch_proof::{
+    Authority, Change, Error, NodeRecord, Params, Roster, RosterFile, SensorStatus, redact,
+};
+
+use super::change_file::ChangeFile;
+use super::{RosterPath, enact};
+
+#[derive(clap::Subcommand)]
+pub(super) enum Proposal {
+    /// Propose to enrol gauges, or to add nodes
+    Add {
+        /// The public parts that `tidewatch keygen` printed. A file may hold many
+        #[arg(required = true, value_name = "PART")]
+        parts: Vec<PathBuf>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Propose to revoke gauges, so that their keys log nothing more
+    Revoke {
+        /// Their names or ids
+        #[arg(required = true, value_name = "GAUGE")]
+        gauges: Vec<String>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Propose new keys for gauges or nodes. A gauge keeps its id and its numbers, and may log again if it was revoked
+    Rekey {
+        /// New public parts, with the names of the devices that they are for
+        #[arg(required = true, value_name = "PART")]
+        parts: Vec<PathBuf>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Propose to remove nodes
+    Remove {
+        /// Their names, or their ids in the present roster
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<String>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Propose to name or move a node
+    SetNode(NodeEdit),
+    /// Propose to change what the roster says of a gauge
+    SetGauge(GaugeEdit),
+    /// Propose to hand the authority to other keys
+    SetAuthority {
+        /// The public parts of all its holders, including those who stay
+        #[arg(required = true, value_name = "PART")]
+        parts: Vec<PathBuf>,
+        /// How many of them must sign a change [default: a majority]
+        #[arg(long)]
+        threshold: Option<u8>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+}
+
+#[derive(clap::Args)]
+pub(super) struct Draft {
+    #[command(flatten)]
+    roster: RosterPath,
+    /// The change to begin, or to add to
+    #[arg(long, default_value = "change.toml", value_name = "FILE")]
+    change: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub(super) struct NodeEdit {
+    /// Its name, or its id in the present roster
+    node: String,
+    /// What people call it
+    #[arg(long)]
+    name: Option<String>,
+    /// Where its peers reach it
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    udp: Option<SocketAddr>,
+    /// Where clients reach it
+    #[arg(long, value_name = "URL")]
+    http: Option<String>,
+    /// How far down the river it stands
+    #[arg(long)]
+    km: Option<f64>,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+#[derive(clap::Args)]
+pub(super) struct GaugeEdit {
+    /// Its name or id
+    gauge: String,
+    /// What people call it. Rules that choose it by name must follow
+    #[arg(long)]
+    name: Option<String>,
+    /// How far down the river it stands
+    #[arg(long)]
+    km: Option<f64>,
+    /// Degrees north, in WGS 84
+    #[arg(long, requires = "longitude", allow_negative_numbers = true)]
+    latitude: Option<f64>,
+    /// Degrees east
+    #[arg(long, requires = "latitude", allow_negative_numbers = true)]
+    longitude: Option<f64>,
+    /// How many seconds apart its readings are expected
+    #[arg(long)]
+    period_s: Option<NonZeroU32>,
+    /// How many entries an hour it is entitled to
+    #[arg(long)]
+    allowance: Option<NonZeroU32>,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+impl Proposal {
+    pub(super) fn run(self, json: bool) -> anyhow::Result<()> {
+        match &self {
+            Self::Add { parts, draft } => draft.edit(json, |_, wanted| {
+                let PublicPart { nodes, sensors, .. } = devices(parts)?;
+                wanted.nodes.extend(nodes);
+                wanted.sensors.extend(sensors);
+                Ok(())
+            }),
+            Self::Revoke { gauges, draft } => draft.edit(json, |_, wanted| {
+                for name in gauges {
+                    let id = find_gauge(wanted, name)?;
+                    wanted.sensors[id].status = SensorStatus::Revoked;
+                }
+                Ok(())
+            }),
+            Self::Rekey { parts, draft } => draft.edit(json, |_, wanted| rekey(wanted, devices(parts)?)),
+            Self::Remove { nodes, draft } => draft.edit(json, |roster, wanted| {
+                for name in nodes {
+                    wanted.nodes.remove(find_node(roster, wanted, name)?);
+                }
+                Ok(())
+            }),
+            Self::SetNode(edit) => edit.draft.edit(json, |roster, wanted| edit.apply(roster, wanted)),
+            Self::SetGauge(edit) => edit.draft.edit(json, |_, wanted| edit.apply(wanted)),
+            Self::SetAuthority { parts, threshold, draft } => draft.edit(json, |_, wanted| {
+                wanted.authority = Some(authority(parts, *threshold)?);
+                Ok(())
+            }),
+        }
+    }
+}
+
+impl Draft {
+    fn edit(
+        &self,
+        json: bool,
+        edit: impl FnOnce(&Roster, &mut RosterFile) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let roster = self.roster.load()?;
+        roster.authority().ok_or(Error::NoAuthority)?;
+        let mut wanted = self.so_far(&roster)?;
+        let size = wanted.nodes.len();
+        edit(&roster, &mut wanted)?;
+        // A valley that has the usual lanes and pace for its size keeps to those as it grows.
+        if (wanted.lanes, wanted.pace_ms) == (Params::default_lanes(size), Params::default_pace_ms(size)) {
+            wanted.lanes = Params::default_lanes(wanted.nodes.len());
+            wanted.pace_ms = Params::default_pace_ms(wanted.nodes.len());
+        }
+        ensure!(
+            wanted.nodes.len() >= Params::NODES_MIN,
+            "a valley needs {} nodes: add the new ones first",
+            Params::NODES_MIN
+        );
+        ensure!(wanted != *roster.file(), "that would change nothing");
+        let mut file = ChangeFile::new(Change::between(&roster, &wanted).to_text()?);
+        let successor = file.successor(&roster)?;
+        file.save(&self.change)?;
+        enact::describe(&roster, &successor, &mut file, &self.change, json)
+    }
+
+    /// The roster that the file leads to. A change that has been applied has had its day, and is replaced.
+    fn so_far(&self, roster: &Roster) -> anyhow::Result<RosterFile> {
+        let file = self.change.exists().then(|| ChangeFile::load(&self.change)).transpose()?;
+        let Some(file) = file.filter(|file| roster.transitions().all(|it| it.text != file.text)) else {
+            return Ok(roster.file().clone());
+        };
+        let path = self.change.display();
+        let successor = file.successor(roster).with_context(|| path.to_string())?;
+        ensure!(
+            !file.is_signed(),
+            "{path} has been signed: apply it or delete it first, or give another --change"
+        );
+        Ok(RosterFile { epoch: roster.file().epoch, ..successor.file })
+    }
+}
+
+impl NodeEdit {
+    fn apply(&self, roster: &Roster, wanted: &mut RosterFile) -> anyhow::Result<()> {
+        let id = find_node(roster, wanted, &self.node)?;
+        let node = &mut wanted.nodes[id];
+        node.name = self.name.clone().or(node.name.take());
+        node.udp = self.udp.unwrap_or(node.udp);
+        node.http = self.http.clone().unwrap_or(node.http.clone());
+        node.km = self.km.unwrap_or(node.km);
+        Ok(())
+    }
+}
+
+impl GaugeEdit {
+    fn apply(&self, wanted: &mut RosterFile) -> anyhow::Result<()> {
+        let id = find_gauge(wanted, &self.gauge)?;
+        let gauge = &mut wanted.sensors[id];
+        gauge.name = self.name.clone().unwrap_or(gauge.name.clone());
+        gauge.km = self.km.unwrap_or(gauge.km);
+        gauge.latitude = self.latitude.or(gauge.latitude);
+        gauge.longitude = self.longitude.or(gauge.longitude);
+        gauge.period_s = self.period_s.or(gauge.period_s);
+        gauge.allowance = self.allowance.or(gauge.allowance);
+        Ok(())
+    }
+}
+
+pub(super) fn authority(parts: &[PathBuf], threshold: Option<u8>) -> anyhow::Result<Authority> {
+    let PublicPart { nodes, sensors, holders } = PublicPart::read(parts)?;
+    ensure!(nodes.is_empty() && sensors.is_empty(), "give only parts that `tidewatch keygen holder` printed");
+    Ok(Authority::new(holders, threshold))
+}
+
+fn devices(parts: &[PathBuf]) -> anyhow::Result<PublicPart> {
+    let part = PublicPart::read(parts)?;
+    ensure!(part.holders.is_empty(), "holders are changed by `tidewatch roster set-authority`");
+    Ok(part)
+}
+
+/// A node with a new key is a new node, so it takes the part's addresses too.
+fn rekey(wanted: &mut RosterFile, PublicPart { nodes, sensors, .. }: PublicPart) -> anyhow::Result<()> {
+    let ids: HashMap<_, _> =
+        wanted.sensors.iter().enumerate().map(|(id, it)| (it.name.clone(), id)).collect();
+    for part in sensors {
+        let id = *ids
+            .get(&part.name)
+            .with_context(|| format!("the roster has no gauge {}", redact::quoted(&part.name)))?;
+        wanted.sensors[id].key = part.key;
+        wanted.sensors[id].status = SensorStatus::Active;
+    }
+    for part in nodes {
+        let Some(node) = wanted.nodes.iter_mut().find(|node| node.name.is_some() && node.name == part.name)
+        else {
+            bail!(
+                "no node has the name in that part: use `tidewatch roster add`, and `remove` the old node by its id"
+            );
+        };
+        *node = NodeRecord { km: node.km, ..part };
+    }
+    Ok(())
+}
+
+fn find_gauge(file: &RosterFile, name: &str) -> anyhow::Result<usize> {
+    let named = file.sensors.iter().position(|sensor| sensor.name == name);
+    choose("gauge", name, named, name.parse().ok().filter(|&id| id < file.sensors.len()))
+}
+
+fn find_node(roster: &Roster, file: &RosterFile, name: &str) -> anyhow::Result<usize> {
+    let named = file.nodes.iter().position(|node| node.name.as_deref() == Some(name));
+    let keys = name.parse().ok().and_then(|id: usize| roster.nodes().get(id)).map(|node| node.keys);
+    choose("node", name, named, file.nodes.iter().position(|node| Some(node.keys) == keys))
+}
+
+/// Stations are often named by numbers, so a name comes before an id. The change's words show both.
+fn choose(what: &str, name: &str, named: Option<usize>, numbered: Option<usize>) -> anyhow::Result<usize> {
+    named.or(numbered).with_context(|| format!("the roster has no {what} {}", redact::quoted(name)))
+}

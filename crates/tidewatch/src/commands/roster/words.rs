@@ -1,0 +1,144 @@
+//! What a change does, in plain words. They come from comparing the two rosters, so no text can hide an effect.
+
+use std::fmt::Display;
+
+use tidewatch_proof::{Authority, NodeRecord, Roster, RosterFile, SensorRecord, SensorRole, Successor};
+
+/// One sentence for each effect, the gravest first.
+pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
+    let (old, new) = (roster.file(), &next.file);
+    let mut lines = Vec::new();
+    if let Some(authority) = new.authority.as_ref().filter(|_| new.authority != old.authority) {
+        lines.push(format!("HANDS THE AUTHORITY to {}.", holders(authority)));
+    }
+    lines.extend(
+        differences(&settings(old), &settings(new)).map(|what| format!("Changes the valley's {what}.")),
+    );
+    nodes(old, new, &mut lines);
+    if next.params.seated_in != roster.params().seated_in {
+        let (before, after) = (roster.params(), next.params);
+        lines.push(format!(
+            "The valley then has {} nodes, needs {} to go on, and stays true with up to {} lying. Now that is {}, {} and {}.",
+            after.nodes, after.quorum(), after.faults(), before.nodes, before.quorum(), before.faults()
+        ));
+    }
+    for (id, sensor) in new.sensors.iter().enumerate().filter(|&(id, it)| old.sensors.get(id) != Some(it)) {
+        let who = format!("gauge {id}, {:?}", sensor.name);
+        let Some(before) = old.sensors.get(id) else {
+            let revoked = if sensor.is_active() { "" } else { ", as revoked" };
+            lines.push(format!(
+                "Enrols {who}{revoked}: key {}, {}.",
+                short(&sensor.key.0),
+                listed(&sensor_facts(sensor)[1..])
+            ));
+            continue;
+        };
+        if before.key != sensor.key {
+            lines.push(format!(
+                "Gives {who}, the new key {}. Its old key logs nothing more.",
+                short(&sensor.key.0)
+            ));
+        }
+        match (before.is_active(), sensor.is_active()) {
+            (true, false) => lines.push(format!(
+                "Revokes {who}. Its key logs nothing more, and what it has logged stays valid."
+            )),
+            (false, true) => lines.push(format!("Lets {who}, log again.")),
+            _ => {}
+        }
+        lines.extend(
+            differences(&sensor_facts(before), &sensor_facts(sensor))
+                .map(|what| format!("Changes, for {who}, its {what}.")),
+        );
+    }
+    lines
+}
+
+pub(super) fn node_name(id: usize, node: &NodeRecord) -> String {
+    node.name.as_ref().map_or(format!("node {id}"), |name| format!("node {id}, {name:?}"))
+}
+
+fn nodes(old: &RosterFile, new: &RosterFile, lines: &mut Vec<String>) {
+    let find = |file: &RosterFile, node: &NodeRecord| file.nodes.iter().position(|it| it.keys == node.keys);
+    for (id, node) in old.nodes.iter().enumerate().filter(|(_, node)| find(new, node).is_none()) {
+        lines.push(format!("Removes {}, at {}.", node_name(id, node), node.udp));
+    }
+    let mut renumbered = 0;
+    for (id, node) in new.nodes.iter().enumerate() {
+        let who = node_name(id, node);
+        let Some(was) = find(old, node) else {
+            let keys = format!("key {}, vote key {}", short(&node.keys.key), short(&node.keys.vote_key));
+            lines.push(format!("Adds {who}: {keys}, {}.", listed(&node_facts(node)[1..])));
+            continue;
+        };
+        renumbered += usize::from(was != id);
+        lines.extend(
+            differences(&node_facts(&old.nodes[was]), &node_facts(node))
+                .map(|what| format!("Changes, for {who}, its {what}.")),
+        );
+    }
+    if renumbered > 0 {
+        lines.push(format!("Gives {renumbered} of the nodes that stay another id."));
+    }
+}
+
+type Fact = (&'static str, Option<String>);
+
+fn fact(name: &'static str, value: Option<impl Display>) -> Fact {
+    (name, value.map(|value| value.to_string()))
+}
+
+fn settings(file: &RosterFile) -> [Fact; 4] {
+    let retention =
+        file.retention.map(|it| format!("{} days, and {} archived copies", it.keep_days, it.copies));
+    [
+        fact("protocol", Some(file.protocol)),
+        fact("lanes", Some(file.lanes)),
+        fact("pace", Some(format!("{} ms", file.pace_ms))),
+        fact("retention", retention),
+    ]
+}
+
+fn node_facts(NodeRecord { name, keys: _, udp, http, km }: &NodeRecord) -> [Fact; 4] {
+    let name = name.as_ref().map(|name| format!("{name:?}"));
+    [
+        fact("name", name),
+        fact("address", Some(udp)),
+        fact("URL", Some(http.escape_debug())),
+        fact("km", Some(km)),
+    ]
+}
+
+fn sensor_facts(sensor: &SensorRecord) -> [Fact; 6] {
+    let SensorRecord { key: _, status: _, name, km, role, latitude, longitude, period_s, allowance } = sensor;
+    [
+        fact("name", Some(format!("{name:?}"))),
+        fact("km", Some(km)),
+        fact("role", (*role == SensorRole::Archive).then_some("archive")),
+        fact("place", latitude.zip(*longitude).map(|(north, east)| format!("{north} N {east} E"))),
+        fact("period", period_s.map(|seconds| format!("{seconds} s"))),
+        fact("allowance", allowance.map(|entries| format!("{entries} an hour"))),
+    ]
+}
+
+fn listed(facts: &[Fact]) -> String {
+    Vec::from_iter(facts.iter().filter_map(|(name, value)| Some(format!("{name} {}", value.as_ref()?))))
+        .join(", ")
+}
+
+fn differences(old: &[Fact], new: &[Fact]) -> impl Iterator<Item = String> {
+    old.iter().zip(new).filter(|(old, new)| old != new).map(|((name, old), (_, new))| {
+        format!("{name} from {} to {}", old.as_deref().unwrap_or("none"), new.as_deref().unwrap_or("none"))
+    })
+}
+
+fn holders(authority: &Authority) -> String {
+    let each =
+        authority.holders.iter().map(|holder| format!("{:?} (key {})", holder.name, short(&holder.key)));
+    format!("any {} of {}", authority.threshold, Vec::from_iter(each).join(", "))
+}
+
+/// Enough of a key that nobody can make another which begins the same.
+fn short(key: &[u8]) -> String {
+    hex::encode(&key[..12])
+}

@@ -1,0 +1,230 @@
+//! Changes of the roster on a running valley. Most run the commands of `docs/rosters.md` as they stand there.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tidewatch_node::install::PublicPart;
+use tidewatch_node::{Condition, NodeStatus, free_addresses};
+use tidewatch_proof::{Receipt, Roster, SensorId, SensorRecord, Valley, secret_file};
+
+use crate::harness::{Program, Site, eventually};
+
+const GUIDE: &str = include_str!("../../../../docs/rosters.md");
+
+/// Runs one block of commands from a section of the guide. A node that it starts gets a free port.
+pub(crate) fn follow_guide(site: &mut Site, section: &str, block: usize) -> String {
+    let (_, section) = GUIDE.split_once(&format!("\n## {section}\n")).expect("the guide has that section");
+    let block = section.split("```sh\n").nth(block + 1).and_then(|rest| rest.split("```").next());
+    let address = free_addresses(1).expect("a free port")[0].to_string();
+    let mut said = String::new();
+    for line in block.expect("the section has that block").lines() {
+        let line = line.replace("127.0.0.1:7711", &address).replace("127.0.0.1:7712", &address);
+        let script = line.trim_end_matches('&').replacen("tidewatch ", "exec \"$0\" ", 1);
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_tidewatch")]).current_dir(site.path(""));
+        if line.ends_with('&') {
+            site.nodes.push(Some(Program::spawn(&mut command)));
+        } else {
+            let output = command.output().expect("a shell");
+            assert!(
+                output.status.success(),
+                "{line}: {}\n{}",
+                String::from_utf8_lossy(&output.stderr),
+                diaries(site)
+            );
+            said += &String::from_utf8_lossy(&output.stdout);
+        }
+    }
+    said
+}
+
+fn diaries(site: &Site) -> String {
+    Vec::from_iter(site.nodes.iter().flatten().map(|node| node.lines().join("\n"))).join("\n\n")
+}
+
+fn pilot() -> Site {
+    let mut site = Site::laid_out();
+    site.write("first.toml", &site.read("roster.toml"));
+    follow_guide(&mut site, "A valley that has no authority", 0);
+    // The nodes keep the first roster, so they know of changes only through their own disks and their peers.
+    site.write("nodes.toml", &site.read("roster.toml"));
+    for config in (0..4).map(|node| format!("node-{node}/node.toml")) {
+        site.write(&config, &site.read(&config).replace("roster.toml", "nodes.toml"));
+    }
+    site.start_all();
+    site
+}
+
+fn enact(site: &Site, proposal: &str) -> String {
+    site.run(&format!("roster {proposal}"), "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    let output = site.output("roster apply", "");
+    assert!(output.status.success(), "{}\n{}", String::from_utf8_lossy(&output.stderr), diaries(site));
+    String::from_utf8_lossy(&output.stdout).into()
+}
+
+/// Makes the folder `node-ID` and the part `node-ID.toml` of a node that is yet to join.
+fn prepare_newcomer(site: &mut Site) -> u16 {
+    let (id, address) = (site.nodes.len() as u16, free_addresses(1).expect("a free port")[0]);
+    std::fs::create_dir(site.path(&format!("node-{id}"))).expect("a folder");
+    let config = format!("roster = '../nodes.toml'\nhttp = '{address}'\nudp = '{address}'");
+    site.write(&format!("node-{id}/node.toml"), &config);
+    let part = site
+        .run(&format!("keygen node --key node-{id}/node.key --udp {address} --http http://{address}"), "");
+    site.write(&format!("node-{id}.toml"), &part);
+    site.run(&format!("init --config node-{id}/node.toml"), "");
+    site.nodes.push(None);
+    id
+}
+
+fn roster(site: &Site) -> Roster {
+    Roster::load(&site.path("roster.toml")).expect("a sound roster")
+}
+
+/// Every node of the newest roster must become healthy under it, and serve these receipts' entries at their indices.
+fn check_everywhere(site: &Site, receipts: &[Value]) {
+    let roster = roster(site);
+    for node in roster.nodes() {
+        let get = |path: String| -> Option<Value> {
+            serde_json::from_reader(
+                ureq::get(format!("{}{path}", node.http)).call().ok()?.into_body().into_reader(),
+            )
+            .ok()
+        };
+        let is_well =
+            |it: &NodeStatus| it.condition == Condition::Healthy && it.epoch == roster.params().epoch;
+        let status = || serde_json::from_value(get("/v1/status".into())?).ok().filter(is_well);
+        assert_eq!(eventually(|| format!("{}:\n{}", node.http, diaries(site)), status).protocol.banned, []);
+        for receipt in receipts {
+            let served =
+                eventually(|| "a receipt".into(), || get(format!("/v1/receipts/{}", receipt["index"])));
+            assert_eq!(served["entry"], receipt["entry"]);
+            for receipt in [receipt.clone(), served] {
+                serde_json::from_value::<Receipt>(receipt)
+                    .expect("a receipt")
+                    .verify(&roster)
+                    .expect("it holds");
+            }
+        }
+    }
+}
+
+#[test]
+fn gauges_are_enrolled_revoked_and_rekeyed_as_the_guide_says() {
+    let mut site = pilot();
+    let before = site.submit(3, "level=1.0");
+    assert!(follow_guide(&mut site, "A new gauge", 0).contains("Enrols gauge 8, \"culvert\""));
+    assert!(follow_guide(&mut site, "A stolen gauge", 0).contains("Roster 3 is in force from index"));
+    site.fail("submit --roster first.toml --timeout 5s --key sensors/3.key level=9.9", "");
+    follow_guide(&mut site, "A stolen gauge", 1);
+    site.fail("submit --roster first.toml --timeout 5s --key sensors/3.key level=9.9", "");
+    check_everywhere(&site, &[before]);
+    assert_eq!(site.get(0, "/v1/sensors/3")["last"], 2);
+
+    site.run("roster update --roster first.toml", "");
+    assert_eq!(Roster::load(&site.path("first.toml")).expect("a sound roster").hash(), roster(&site).hash());
+}
+
+#[test]
+fn a_pilot_grows_and_a_drowned_node_is_replaced_as_the_guide_says() {
+    let mut site = pilot();
+    let mut receipts = vec![site.submit(0, "level=1.0")];
+    assert!(follow_guide(&mut site, "A growing pilot", 0).contains("then has 5 nodes, needs 4"));
+    receipts.push(site.submit(0, "level=1.1"));
+    site.nodes[2] = None;
+    assert!(follow_guide(&mut site, "A drowned node", 0).contains("The old node 2"));
+    receipts.push(site.submit(0, "level=1.2"));
+    check_everywhere(&site, &receipts);
+
+    // The quorum now needs both newcomers.
+    site.nodes[0] = None;
+    site.submit(0, "level=1.3");
+}
+
+#[test]
+fn a_change_that_is_unsigned_edited_stale_or_unworkable_is_refused() {
+    let mut site = pilot();
+    site.run("roster revoke gauge-1 --change stale.toml", "");
+    assert!(site.fail("roster apply stale.toml", "").contains("nobody has signed"));
+    assert!(site.fail("roster sign stale.toml --key holder-0.key", "").contains("give --yes"));
+    site.run("roster sign stale.toml --key holder-0.key --yes", "");
+    site.write("edited.toml", &site.read("stale.toml").replace("gauge-1", "gauge-one"));
+    assert!(site.fail("roster apply edited.toml", "").contains("nobody has signed"));
+
+    assert!(follow_guide(&mut site, "New holders", 0).contains("HANDS THE AUTHORITY to any 2 of"));
+    site.write("replayed.toml", &site.read("change.toml"));
+    assert!(site.fail("roster apply stale.toml", "").contains("stale"));
+    site.run("roster revoke gauge-2", "");
+    site.write("copy.toml", &site.read("change.toml").replace('\n', "\r\n"));
+    assert!(
+        site.fail("roster sign --key holder-0.key --yes", "").contains("no key of this roster's authority")
+    );
+    site.run("roster sign --key safe.key --yes", "");
+    assert!(site.fail("roster apply change.toml change.toml", "").contains("1 of the 2 signatures"));
+    site.run("roster sign copy.toml --key county.key --yes", "");
+    let applied = site.run("roster apply change.toml copy.toml", "");
+    assert_eq!(site.run("roster apply change.toml copy.toml", ""), applied);
+    assert!(site.fail("roster apply replayed.toml", "").contains("applied already"));
+
+    let absent = [(); 3].map(|()| format!("node-{}.toml", prepare_newcomer(&mut site)));
+    site.run(&format!("roster add {}", absent.join(" ")), "");
+    for key in ["safe", "county"] {
+        site.run(&format!("roster sign --key {key}.key --yes"), "");
+    }
+    assert!(site.fail("roster apply --timeout 5s", "").contains("4 of the 6 nodes"));
+    assert_eq!(roster(&site).params().epoch, 3);
+    check_everywhere(&site, &[site.submit(1, "level=1.0")]);
+}
+
+#[test]
+fn sleepers_and_blank_disks_cross_many_edges_and_a_blackout_loses_nothing() {
+    let mut site = pilot();
+    let secrets = Vec::from_iter((0..3000).map(|id| Valley::sensor_secret(&[7; 32], SensorId(id))));
+    let records = secrets
+        .iter()
+        .zip(0..)
+        .map(|(it, km)| SensorRecord::new(it.public(), format!("new-{km}"), f64::from(km)));
+    site.write("many.toml", &PublicPart { sensors: records.collect(), ..PublicPart::default() }.to_toml());
+    secret_file::create(&site.path("sensors/3007.key"), &secrets[2999].seed()).expect("a new file");
+
+    site.node(3).signal(Signal::STOP);
+    let mut receipts = Vec::new();
+    for proposal in ["add many.toml", "revoke new-1 new-2", "set-gauge 0 --period-s 60"] {
+        enact(&site, proposal);
+        receipts.push(site.submit(3007, "level=1.0"));
+    }
+    site.node(3).signal(Signal::CONT);
+    check_everywhere(&site, &receipts);
+
+    site.nodes[1] = None;
+    std::fs::remove_dir_all(site.path("node-1/data")).expect("it is there");
+    site.start_node(1);
+    check_everywhere(&site, &receipts);
+
+    enact(&site, "revoke gauge-5");
+    site.nodes.fill_with(|| None);
+    site.write("node-2/data/change.00000002", "rot");
+    site.start_all();
+    receipts.push(site.submit(3007, "level=1.1"));
+    check_everywhere(&site, &receipts);
+}
+
+#[test]
+fn every_node_is_replaced_at_once_by_newcomers_that_have_only_the_first_roster() {
+    let mut site = pilot();
+    let mut receipts = vec![site.submit(0, "level=1.0")];
+    enact(&site, "revoke gauge-5");
+    for _ in 0..7 {
+        let id = prepare_newcomer(&mut site);
+        site.start_node(id);
+        site.run(&format!("roster add node-{id}.toml"), "");
+    }
+    assert_eq!(enact(&site, "remove 0 1 2 3").matches("is released").count(), 4);
+    site.wait_for_status(0, |status| status.condition == Condition::Left);
+    (0..4).for_each(|node| site.node(node).stop());
+    receipts.push(site.submit(0, "level=1.1"));
+    enact(&site, "remove 0 2 4");
+    receipts.push(site.submit(0, "level=1.2"));
+    check_everywhere(&site, &receipts);
+}
