@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
+use jiff::Timestamp;
 use tidewatch_client::{ReadError, Trouble};
 use tidewatch_proof::Receipt;
 
@@ -24,16 +25,20 @@ pub enum Notice {
         /// What is wrong with it.
         why: BadInput,
     },
-    /// Skipped rows are kept in this file. It is said once, and again if they go to another.
+    /// Skipped rows are kept in this file. It is said once.
     Kept(PathBuf),
-    /// That file takes no more, for this reason.
-    NotKept(PathBuf, String),
+    /// That file has had its share of the disk.
+    NotKept(PathBuf),
     /// So many lines of a file were read at an earlier start, and are passed over.
     Resumed(u64),
-    /// This file of rows that waited for their numbers has a bad sector. It is kept, and tried again at each start.
+    /// This file or port cannot be opened, for this reason. The gauge keeps trying.
+    Absent(PathBuf, String),
+    /// This followed file has been emptied or replaced, and no copy of what it held lies beside it.
+    Replaced(PathBuf),
+    /// This file of an earlier release's spool has a bad sector. The rest of it is imported.
     Unread(PathBuf),
-    /// The spool ends within the slot of this number, after a power cut or damage.
-    CutShort(u64),
+    /// A row with this time has come again, and is not logged again. It is said once.
+    Repeated(Timestamp),
     /// The spool is new, and the valley has not yet said which number comes next.
     Asking(ReadError),
     /// No receipt has come for a while.
@@ -45,11 +50,9 @@ pub enum Notice {
         /// What the client last ran into.
         trouble: Option<Trouble>,
     },
-    /// The disk is full, and rows that have been taken from the input wait in memory.
+    /// The disk or the spool is full, and rows wait to be stored.
     NoRoom,
-    /// The gauge's place in its input cannot be written down, so it reads no further.
-    NoBookmark,
-    /// So many readings without a receipt were in a file of the spool that is cut short or removed.
+    /// So many readings without a receipt are damaged in the spool, and the log has gone past their numbers.
     Gone(u64),
     /// The spool has lost these numbers, so a gap goes in their place.
     Lost {
@@ -78,18 +81,21 @@ impl fmt::Display for Notice {
             Self::BrokerLost(why) => write!(f, "the broker cannot be reached, and is being retried: {why}"),
             Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
             Self::Kept(path) => write!(f, "rows that cannot be signed are kept in {}", path.display()),
-            Self::NotKept(path, why) => {
+            Self::NotKept(path) => {
+                let why = "it has had its share of the free room, so move it away";
                 write!(f, "rows that cannot be signed are NOT kept in {} for now: {why}", path.display())
             }
             Self::Resumed(lines) => {
                 write!(f, "going on after line {lines}, up to which this file was read before")
             }
+            Self::Absent(path, why) => write!(f, "waiting for {}: {why}", path.display()),
+            Self::Replaced(path) => {
+                write!(f, "{} was emptied or replaced, and is read from its beginning", path.display())
+            }
             Self::Unread(path) => {
-                write!(f, "{} has a bad sector: its rows are tried again at each start", path.display())
+                write!(f, "{} has a bad sector, whose rows are not imported", path.display())
             }
-            Self::CutShort(number) => {
-                write!(f, "the spool is cut short at number {number}: any readings behind that are missing")
-            }
+            Self::Repeated(time) => write!(f, "passing over rows that came before, such as that of {time}"),
             Self::Asking(error) => {
                 let why = "the spool is new, so nothing is signed until the valley gives the last number";
                 write!(f, "{why}: {error}")
@@ -99,14 +105,8 @@ impl fmt::Display for Notice {
                 write!(f, "{waiting} waiting on disk{unread}")?;
                 trouble.map_or(Ok(()), |trouble| write!(f, ": {trouble}"))
             }
-            Self::NoRoom => {
-                write!(f, "the disk is full, and rows wait in memory and in the spool's reserve: make room")
-            }
-            Self::NoBookmark => write!(f, "the spool's file input takes no write, so input is left unread"),
-            Self::Gone(count) => write!(
-                f,
-                "a file of the spool is cut short or removed, and {count} readings without a receipt are gone with it"
-            ),
+            Self::NoRoom => write!(f, "the disk or the spool is full, and rows wait to be stored: make room"),
+            Self::Gone(count) => write!(f, "{count} readings without a receipt are damaged in the spool"),
             Self::Lost { from, to } => {
                 write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")
             }

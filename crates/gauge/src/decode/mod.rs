@@ -213,7 +213,7 @@ impl Pass<'_> {
 }
 
 /// A hash that is stored, and so must never change.
-fn digest(parts: &[&[u8]]) -> u64 {
+pub(crate) fn digest(parts: &[&[u8]]) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for part in parts {
         hasher.update(&(part.len() as u64).to_le_bytes()).update(part);

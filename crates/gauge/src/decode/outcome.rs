@@ -89,9 +89,17 @@ pub enum BadInput {
     /// A serial port was opened while it was being sent, or just before. Or the last gauge's place is lost.
     #[error("it came as the gauge started, so its beginning may be missing")]
     Headless,
-    /// An earlier gauge read it from a port, and the spool does not show whether that gauge stored it.
-    #[error("an earlier gauge read it just before it ended, and may not have stored it")]
+    /// An earlier gauge took it from a pipe or port and could not store it, and that gauge read its input otherwise.
+    #[error(
+        "an earlier gauge read it and could not store it, and its declaration or counter has changed since"
+    )]
     Orphaned,
+    /// A port gave it while nothing had room for it.
+    #[error("they were dropped, since the spool was full and a port cannot wait")]
+    Dropped,
+    /// It has a time of its own, for which the spool cannot say what it has logged.
+    #[error("the spool no longer knows which rows of that time it has logged, so this one might be doubled")]
+    Forgotten,
     /// It was stored as it came, and fails its checksum.
     #[error("it is damaged on the disk, so its rows may be missing from the log")]
     Damaged,

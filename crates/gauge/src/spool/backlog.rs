@@ -1,40 +1,70 @@
 //! A look into a spool from outside, which takes no lock and writes nothing.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::{fmt, io};
 
 use jiff::Timestamp;
 use serde::Serialize;
-use tidewatch_proof::Reading;
+use tidewatch_disk::FolderDisk;
+use tidewatch_proof::{Reading, SensorId};
 
-use super::unnumbered::Unnumbered;
-use super::{Reserve, Segments, count_above, read_note, settled};
+use super::mirror::Mirror;
+use super::state::State;
+use super::{Imported, with_hint};
+use crate::decode::Sample;
+use crate::migrate::Old;
+use crate::source::intake;
 
 const LISTED_MAX: usize = 10;
 
-/// What waits in a spool. A running gauge may be a second further on.
-#[derive(Debug, Serialize)]
+/// What waits in a spool. A running gauge may be a moment further on.
+#[derive(Debug, Default, Serialize)]
 pub struct Backlog {
     /// How many readings have no receipt.
     pub waiting: u64,
-    /// How many more are in the reserve, where rows go that cannot be stored at once.
+    /// How many more lines have been read from a pipe or port, and could not be stored yet.
     pub reserved: u64,
-    /// The oldest few of them.
+    /// The oldest few readings, of those that have numbers.
     pub oldest: Vec<Reading>,
 }
 
 impl Backlog {
-    /// Looks into the spool in `folder`.
+    /// Looks into the spool in `folder`, which may be of an earlier release.
     pub fn read(folder: &Path) -> io::Result<Self> {
-        let (segments, noted) = (Segments::list(folder)?, read_note(folder)?);
-        let (unnumbered, reserved) = (Unnumbered::read(folder)?.count(), Reserve::count(folder)?);
-        if noted.is_none() && segments.end().is_none() && unnumbered + reserved == 0 {
+        let (mut mirror, found) = Mirror::open(Arc::new(FolderDisk::read_only(folder)?), false)?;
+        let state = found.root.map(|root| State::load(&mut mirror, &root, false)).transpose()?.flatten();
+        let old = Old::read(folder)?;
+        if state.is_none() && old.is_none() {
             return Err(io::Error::other("no gauge has kept anything there"));
         }
-        let settled = settled(noted.as_ref(), &segments);
-        let reading = |number| segments.read(number).ok()??.reading();
-        let oldest = segments.above(settled).flatten().take(LISTED_MAX).filter_map(reading).collect();
-        Ok(Self { waiting: count_above(settled, &segments) + unnumbered, reserved, oldest })
+        let state = with_hint(state.unwrap_or_default(), &mirror);
+        let reserved = intake::count_lines(folder, state.hot.id, state.hot.reads);
+        let mut backlog = Self { waiting: state.hot.queue.waiting(), reserved, oldest: Vec::new() };
+        for (row, number) in state.hot.queue.rows().take(LISTED_MAX) {
+            if let Some(row) = state.rows_from(&mirror, row).unwrap_or_default().into_iter().next() {
+                backlog.list(SensorId(state.hot.sensor), number, row.0.sample);
+            }
+        }
+        if let Some(old) = old {
+            for item in old.items(state.hot.imported.clone()) {
+                match item.what {
+                    Imported::Signed(number, row) => {
+                        backlog.waiting += 1;
+                        backlog.list(old.owner().map_or(SensorId(0), |owner| owner.1), number, row.sample);
+                    }
+                    Imported::Message(message) => backlog.waiting += message.rows.rows.len() as u64,
+                    Imported::Logged(_) | Imported::Used(_) => {}
+                }
+            }
+        }
+        Ok(backlog)
+    }
+
+    fn list(&mut self, sensor: SensorId, number: u64, Sample { time_ms, measurements }: Sample) {
+        if self.oldest.len() < LISTED_MAX && !measurements.is_empty() {
+            self.oldest.push(Reading { sensor, number, time_ms, measurements });
+        }
     }
 }
 

@@ -65,6 +65,7 @@ fn a_restarted_follower_still_knows_each_reading_and_says_so_if_it_does_not() {
     let log = |rows: &[(u64, u32)]| {
         let rows = rows.iter().map(|(hour, level)| format!("{},{level}\n", 1_700_000_000 + 3_600 * hour));
         site.run(&format!("{GAUGE} --columns time,level"), &String::from_iter(rows));
+        fs::remove_dir_all(site.path("spool")).expect("with it, no row would be logged again");
     };
     let (mut follower, flood) = (site.spawn(follow), 10..20);
     log(&Vec::from_iter((0..100).map(|hour| (hour, if flood.contains(&hour) { 4 } else { 1 }))));
@@ -123,6 +124,7 @@ fn a_follower_that_lost_its_readings_reads_the_log_again_and_its_all_clear_is_ve
         let level = |step| if (95..100).contains(&step) { 4 } else { 1 };
         let rows = steps.map(|step| format!("{},{}\n", 1_700_000_000 + 120 * step, level(step)));
         site.run(&format!("{GAUGE} --columns time,level"), &String::from_iter(rows));
+        fs::remove_dir_all(site.path("spool")).expect("with it, no row would be logged again");
     };
     let mut follower = site.spawn(follow);
     log(0..105);
@@ -162,6 +164,7 @@ fn an_all_clear_from_before_the_log_has_been_read_again_is_not_called_false() {
         let level = |step| if (95..100).contains(&step) { 4 } else { 1 };
         let rows = steps.map(|step| format!("{},{}\n", 1_700_000_000 + 120 * step, level(step)));
         site.run(&format!("{GAUGE} --columns time,level"), &String::from_iter(rows));
+        fs::remove_dir_all(site.path("spool")).expect("with it, no row would be logged again");
     };
     let mut follower = site.spawn(follow);
     log(0..105);

@@ -2,11 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use rustix::process::Signal;
 
+use crate::bad_disk::{Fault, KILLED, PAGES, heads, on_bad_disk};
 use crate::gauges::{GAUGE, counted, listening, logged, logged_before_a_mark};
 use crate::harness::{PATIENCE, Program, Site, eventually};
 use crate::mosquitto::Mosquitto;
@@ -15,7 +16,7 @@ const PUBACK: u8 = 4;
 const SUBSCRIBE: u8 = 8;
 const UNSUBSCRIBE: u8 = 10;
 const PINGREQ: u8 = 12;
-const TIP: &str = "time=1800000000,rain=1";
+const TIP: &str = "rain=1";
 
 /// One connection to a broker that does just as the test says.
 struct Scripted(TcpStream);
@@ -83,8 +84,8 @@ impl Scripted {
 
 /// Has a last message saved, and gives what was logged before it.
 fn logged_in_all(site: &Site, broker: &mut Scripted, gauge: &mut Program) -> Vec<String> {
-    broker.deliver(99, false, "9999");
-    let all = || Some(logged(site, 1)).filter(|all| all.last().is_some_and(|last| last == "9999"));
+    broker.deliver(99, false, "5999");
+    let all = || Some(logged(site, 1)).filter(|all| all.last().is_some_and(|last| last == "5999"));
     let mut all = eventually(|| format!("the last message: {:#?}", gauge.lines()), all);
     all.pop();
     all
@@ -159,47 +160,67 @@ fn a_gauge_that_is_stopped_waits_until_the_broker_has_its_acknowledgements() {
     assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
 }
 
-/// What is logged if a message's last two slots are cut off, and the broker sends it again.
-fn logged_after_a_cut(was_noted: bool) -> Vec<String> {
-    let mut site = Site::start();
-    let (listener, command) = Scripted::listen(&site);
-    site.nodes.fill_with(|| None);
-    let note = site.read("spool/progress");
-    let gauge = site.spawn(&command);
-    Scripted::accept(&listener).deliver(1, false, "1\n2\n3");
-    drop(gauge);
-    let segment = site.path("spool/00000000000000000001.entries");
-    let slots = fs::read(&segment).expect("it is there");
-    fs::write(segment, &slots[..slots.len() / 3]).expect("room on the disk");
-    if !was_noted {
-        site.write("spool/progress", &note);
-    }
-    site.start_all();
+/// Has the spool note that the broker's session holds this topic.
+fn take_topic(site: &Site, topic: &str) {
     let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
-    let address = listener.local_addr().expect("it is bound");
-    let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {address} --topic t"));
-    let mut broker = Scripted::accept(&listener);
-    broker.deliver(1, true, "1\n2\n3");
-    logged_in_all(&site, &mut broker, &mut gauge)
+    let _gauge = site
+        .spawn(&format!("{GAUGE} --mqtt {} --topic {topic}", listener.local_addr().expect("it is bound")));
+    Scripted::accept(&listener);
 }
 
-/// A write is torn only before its sync, and is noted only after that.
 #[test]
-fn the_rows_of_a_message_that_a_power_cut_tore_are_each_logged_once() {
-    assert_eq!(logged_after_a_cut(false), counted(3));
+fn a_dated_message_is_logged_once_however_it_comes_again() {
+    let site = Site::start();
+    let (listener, command) = Scripted::listen(&site);
+    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, "time=1700000000,rain=1");
+    broker.confirm();
+    broker.deliver(2, false, "time=1700000000,rain=1");
+    drop(gauge);
+    let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.deliver(1, false, "time=1700000000,rain=1");
+    broker.deliver(2, true, "time=1700000001,rain=1");
+    assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), ["1"; 2]);
 }
 
-/// Their first numbers may have been sent, and are not used again.
 #[test]
-fn the_rows_of_a_message_that_were_cut_off_after_their_sync_are_each_logged_once_behind_a_gap() {
-    assert_eq!(logged_after_a_cut(true), ["1", "gap 2-3", "2", "3"]);
+fn the_rows_of_a_message_whose_commit_was_torn_are_each_logged_once() {
+    for steps in 0..4 {
+        let site = Site::start();
+        let (listener, command) = Scripted::listen(&site);
+        let (mut gauge, mut broker) =
+            (Program::spawn(&mut on_bad_disk(&site, &command)), Scripted::accept(&listener));
+        Fault::Kill("spool/pages", steps).set(&site);
+        broker.publish(1, false, &counted(40).join("\n"));
+        assert_eq!(gauge.exit_code(), KILLED);
+        let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+        broker.deliver(1, true, &counted(40).join("\n"));
+        assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(40));
+    }
+}
+
+#[test]
+fn the_rows_of_a_message_that_were_cut_off_after_their_sync_are_each_logged_once() {
+    for file in PAGES {
+        let mut site = Site::start();
+        let (listener, command) = Scripted::listen(&site);
+        site.nodes.fill_with(|| None);
+        let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+        broker.deliver(1, false, "1\n2\n3");
+        drop(gauge);
+        site.write(file, "");
+        site.start_all();
+        let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+        broker.deliver(1, true, "1\n2\n3");
+        assert_eq!(logged_in_all(&site, &mut broker, &mut gauge), counted(3));
+    }
 }
 
 #[test]
 fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
-    site.write("spool/topic", "+");
+    take_topic(&site, "+");
     for id in 1..=2 {
         let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
         assert!(broker.expect(UNSUBSCRIBE).ends_with(b"+"));
@@ -207,10 +228,14 @@ fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
         // If it outlived the broker, it would connect again, and the next accept would get that dead connection.
         drop(gauge);
     }
-    let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    let (gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     broker.confirm();
-    let is_noted = || fs::read_to_string(site.path("spool/topic")).is_ok_and(|topic| topic == "t");
-    eventually(|| "the new topic to be noted".into(), || is_noted().then_some(()));
+    broker.deliver(3, false, "1");
+    drop(gauge);
+    // The change is noted as done, so the next request to leave is the one that follows an acknowledgement.
+    let (_gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
+    broker.publish(4, false, "1");
+    assert!(broker.expect(UNSUBSCRIBE).ends_with(b"/acknowledged"));
 }
 
 #[test]
@@ -218,7 +243,7 @@ fn an_earlier_topic_is_left_after_the_new_one_is_taken_even_through_a_kill() {
 fn known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
-    site.write("spool/topic", "+");
+    take_topic(&site, "+");
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     // The broker has yet to read the request to leave, so it sends a copy for each topic.
     broker.deliver(1, false, TIP);
@@ -232,7 +257,7 @@ fn known_issue_a_message_in_the_instant_of_a_change_of_topic_is_logged_twice() {
 fn known_issue_a_broker_that_never_lets_the_earlier_topic_be_left_has_messages_logged_twice() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
-    site.write("spool/topic", "+");
+    take_topic(&site, "+");
     let (mut gauge, mut broker) = (site.spawn(&command), Scripted::accept(&listener));
     // All that the gauge asks before its first acknowledgement is done long before the tip.
     broker.publish(1, false, "# no reading");
@@ -258,7 +283,7 @@ fn known_issue_a_broker_that_never_lets_the_earlier_topic_be_left_has_messages_l
 fn a_change_of_topic_asks_for_no_earlier_topic_and_drops_no_message() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
-    site.write("spool/topic", "+");
+    take_topic(&site, "+");
     let mut gauge = site.spawn(&command);
     // The first connection breaks with both requests unanswered, and they must not come twice on the next.
     let connect = || {
@@ -283,7 +308,7 @@ fn a_change_of_topic_asks_for_no_earlier_topic_and_drops_no_message() {
 fn a_topic_that_was_taken_just_before_a_kill_is_left_at_the_next_change() {
     let site = Site::start();
     let (listener, command) = Scripted::listen(&site);
-    site.write("spool/topic", "t");
+    take_topic(&site, "t");
     let gauge = site.spawn(&command.replace("--topic t", "--topic +"));
     let mut broker = Scripted::accept(&listener);
     broker.expect(UNSUBSCRIBE);
@@ -377,13 +402,12 @@ fn a_backlog_of_equal_messages_without_a_time_is_logged_once_through_stops_and_k
     site.run(GAUGE, "");
     listening(&site, &broker, "weir").stop();
     site.write("tips", &"rain=1\n".repeat(200));
-    let stored =
-        || fs::metadata(site.path("spool/00000000000000000001.entries")).map_or(0, |file| file.len());
+    let stored = || heads(&site);
     for is_clean in [true, false, true, false] {
         broker.publish_lines("weir", &site.path("tips"));
         let before = stored();
         let mut gauge = site.spawn(&format!("{GAUGE} --mqtt {} --topic weir", broker.address));
-        eventually(|| "a message to be stored".into(), || (stored() > before).then_some(()));
+        eventually(|| "a message to be stored".into(), || (stored() != before).then_some(()));
         if is_clean {
             gauge.stop();
         }
@@ -414,5 +438,5 @@ fn a_message_that_fits_an_earlier_topic_too_is_logged_once() {
     let _gauge = listening(&site, &broker, "weir");
     broker.publish("weir", "1", &[]);
     assert_eq!(logged_before_a_mark(&site, &broker), 1);
-    assert_eq!(logged(&site, 2), ["1", "9999"]);
+    assert_eq!(logged(&site, 2), ["1", "5999"]);
 }

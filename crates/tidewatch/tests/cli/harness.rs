@@ -330,6 +330,10 @@ impl Program {
         assert!(self.exit_code() == Some(1) && self.has_said("skipped 1 of"), "{:#?}", self.lines());
     }
 
+    pub(crate) fn has_ended(&mut self) -> bool {
+        self.child.try_wait().expect("it is ours").is_some()
+    }
+
     /// Waits for the process to end, and for the last of its lines.
     pub(crate) fn exit_code(&mut self) -> Option<i32> {
         let status = eventually(|| "a process to end".into(), || self.child.try_wait().expect("it is ours"));

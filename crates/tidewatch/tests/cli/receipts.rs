@@ -4,9 +4,18 @@ use rustix::process::Signal;
 use serde_json::json;
 use tidewatch_proof::{Payload, Reading, SensorId, Valley};
 
-use crate::gauge_lines::HANGING_SYNC;
 use crate::harness::{Program, Site, eventually};
 use crate::hoarders::{reading, submission};
+
+/// Stands in for a disk whose syncs hang for as long as the file `hang` exists.
+const HANGING_SYNC: &str = r#"
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    while (access("hang", F_OK) == 0) usleep(10000);
+    return syscall(SYS_fdatasync, file);
+}
+"#;
 
 #[test]
 fn a_receipt_verifies_offline_and_no_doctored_one_does() {

@@ -28,7 +28,7 @@ fn mend_each_other(rotten_pieces: [&[usize]; 4]) {
     let (mut site, entries) = (Site::start(), 4 * 512);
     let lines = String::from_iter((0..entries).map(|value| format!("{value}\n")));
     site.write("levels", &lines);
-    let mut gauge = site.command("gauge --key sensors/0.key --spool spool");
+    let mut gauge = site.command("gauge --key sensors/0.key --spool spool --columns kind200");
     assert!(gauge.stdin(fs::File::open(site.path("levels")).unwrap()).output().unwrap().status.success());
     let last = site.index(entries - 1);
     for node in 0..4 {

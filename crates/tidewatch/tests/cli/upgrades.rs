@@ -6,6 +6,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use tidewatch_node::Condition;
+use tidewatch_proof::Roster;
 
 use crate::harness::{Site, eventually};
 
@@ -22,9 +23,11 @@ pub(crate) fn unpack(archive: &str) -> Site {
     (0..4).for_each(|node| fs::remove_dir_all(site.path(&format!("node-{node}"))).expect("it is there"));
     let unpacked = Command::new("tar").args(["-xzf", archive]).current_dir(site.path("")).status();
     assert!(unpacked.is_ok_and(|status| status.success()));
+    let roster = Roster::load(&site.path("roster.toml")).expect("a sound roster");
+    let recorded = Vec::from_iter(roster.nodes().iter().map(|node| node.udp));
     for name in (0..4).map(|node| format!("node-{node}/node.toml")).chain(["roster.toml".into()]) {
-        let readdress = |text: String, node| {
-            text.replace(&format!("127.0.0.1:2500{node}\""), &format!("{} \"", site.address(node)))
+        let readdress = |text: String, node: usize| {
+            text.replace(&format!("{}\"", recorded[node]), &format!("{} \"", site.address(node)))
         };
         // The space keeps a new address from being taken for an old one.
         site.write(&name, &(0..4).fold(site.read(&name), readdress).replace(" \"\n", "\"\n"));

@@ -90,6 +90,10 @@ impl Role {
 }
 
 impl Declaration {
+    pub(crate) fn has_counter(&self) -> bool {
+        self.values.values().any(|rule| rule.counter)
+    }
+
     /// Adds `--columns`.
     pub fn with_columns(mut self, columns: Columns) -> Result<Self, String> {
         if !self.fields.is_empty() {

@@ -1,0 +1,110 @@
+//! What a source hands to the gauge. Deliveries are committed in their order, and each one whole or not at all.
+
+use std::collections::BTreeMap;
+
+use crate::Notice;
+use crate::decode::{BadInput, Decoded, Row, SetAside};
+
+/// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
+pub(crate) const AHEAD_MAX: usize = 65_536;
+
+pub(crate) enum Delivery {
+    Message(Message),
+    /// To be committed once the source has ended, and every row has its receipt.
+    OnceSaved(Progress),
+    /// The broker will not send the messages with these packet identifiers again.
+    Forget(Box<dyn Fn(u16) -> bool + Send>),
+    Notice(Notice),
+    Failed(String),
+}
+
+/// An MQTT message, or the records of one read.
+pub(crate) struct Message {
+    /// `None` if no broker can send it again.
+    pub(crate) origin: Option<Origin>,
+    /// Whether readings are known to be missing before it.
+    pub(crate) has_gap: bool,
+    pub(crate) rows: Rows,
+    pub(crate) progress: Progress,
+    /// Called once it is durable. Only then may the source acknowledge it.
+    pub(crate) stored: Box<dyn FnOnce() + Send>,
+}
+
+#[derive(Default)]
+pub(crate) struct Rows {
+    pub(crate) rows: Vec<Row>,
+    pub(crate) skipped: Vec<Notice>,
+    /// What was skipped, as lines for the spool's file of them.
+    pub(crate) kept: String,
+}
+
+/// How a broker's message is known if it comes again.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Origin {
+    /// The packet identifier, which a broker uses again once it has the acknowledgement.
+    pub(crate) id: u16,
+    /// Of its bytes.
+    pub(crate) digest: u64,
+    /// Whether the broker may have sent it before.
+    pub(crate) is_repeat: bool,
+}
+
+/// The parts of [`Saved`] that change with a message.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Progress {
+    /// An input, and its cursor unless it has ended.
+    pub(crate) cursor: Option<(u64, Option<Vec<u8>>)>,
+    pub(crate) reads: Option<u64>,
+    pub(crate) decoder: Option<Vec<u8>>,
+    pub(crate) session: Option<Vec<u8>>,
+}
+
+/// What the spool keeps for its sources, without looking into it.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Saved {
+    /// What tells this spool from any other.
+    pub(crate) spool: u64,
+    /// By a digest of each input's name.
+    pub(crate) cursors: BTreeMap<u64, Vec<u8>>,
+    /// How many reads of pipes, sockets and ports are stored.
+    pub(crate) reads: u64,
+    pub(crate) decoder: Vec<u8>,
+    /// What the broker's session holds.
+    pub(crate) session: Vec<u8>,
+}
+
+impl Delivery {
+    pub(crate) fn message(&self) -> Option<&Message> {
+        match self {
+            Self::Message(message) => Some(message),
+            _ => None,
+        }
+    }
+}
+
+impl Message {
+    pub(crate) fn new(rows: Rows, progress: Progress) -> Self {
+        Self { origin: None, has_gap: false, rows, progress, stored: Box::new(|| ()) }
+    }
+}
+
+impl Rows {
+    pub(crate) fn add(&mut self, place: impl Fn() -> String, decoded: Decoded) {
+        self.rows.extend(decoded.rows);
+        for SetAside { why, kept } in decoded.set_aside {
+            self.kept += &kept;
+            self.skipped.push(Notice::Skipped { place: place(), why });
+        }
+    }
+
+    /// Sets bytes aside as a comment, so that no gauge reads them.
+    pub(crate) fn skip(&mut self, place: &str, why: BadInput, bytes: &[u8], now_ms: u64) {
+        let set_aside = vec![SetAside::whole(why, bytes, now_ms)];
+        self.add(|| place.into(), Decoded { rows: Vec::new(), set_aside });
+    }
+
+    /// What it counts for against [`AHEAD_MAX`].
+    pub(crate) fn weight(&self) -> usize {
+        (self.rows.len() + self.skipped.len()).clamp(1, AHEAD_MAX)
+    }
+}

@@ -1,0 +1,118 @@
+//! The way from the spool to the valley: rows are signed, handed in, and settled in their order.
+
+use std::time::Duration;
+
+use futures_util::{FutureExt, StreamExt};
+use tidewatch_client::Refused;
+use tidewatch_proof::{Gap, Payload, Reading, Receipt};
+use tokio::time::Instant;
+
+use crate::decode::Sample;
+use crate::spool::{Held, Loss, is_full, is_unreadable};
+use crate::{Error, Gauge, Notice};
+
+/// The most entries in memory, on their way to the valley: enough for the client's widest window.
+const IN_FLIGHT_MAX: usize = 2048;
+/// How long a page is read again before it counts as damaged. A gap cannot be taken back.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What came of handing something in. A gap over numbers that the log has is not sent, and has no result.
+pub(crate) type Outcome = (Held, Option<Result<Receipt, Refused>>);
+
+impl Gauge {
+    /// Tops up what is in flight from the spool.
+    pub(crate) async fn hand_in(&mut self) -> Result<(), Error> {
+        loop {
+            let limit = (IN_FLIGHT_MAX - self.in_flight.len() - self.outcomes.len()) as u64;
+            let gives_up = self.unreadable_since.is_some_and(|since| since.elapsed() >= READ_PATIENCE);
+            let all = match self.with_spool(move |spool| spool.hand_out(limit, gives_up)).await {
+                Err(error) if is_unreadable(&error) && !gives_up => {
+                    self.unreadable_since.get_or_insert_with(Instant::now);
+                    return Ok(());
+                }
+                Err(error) if is_full(&error) => return Ok(()),
+                all => all?,
+            };
+            self.unreadable_since = None;
+            let is_all =
+                all.is_empty() || all.len() as u64 == limit || self.counts.handed == self.counts.waiting;
+            all.into_iter().try_for_each(|held| self.submit(held))?;
+            if is_all {
+                return Ok(());
+            }
+        }
+    }
+
+    fn submit(&mut self, held: Held) -> Result<(), Error> {
+        let (sensor, logged) = (self.sensor, self.counts.logged);
+        let payload = match held.clone() {
+            Held::Reading { number, sample: Sample { time_ms, measurements } } => {
+                Payload::Reading(Reading { sensor, number, time_ms, measurements })
+            }
+            Held::Gap { from, to, loss } => {
+                if loss != Loss::Earlier {
+                    (self.tell)(if to <= logged {
+                        Notice::Gone(to - from + 1)
+                    } else {
+                        Notice::Lost { from, to }
+                    });
+                }
+                if to <= logged {
+                    self.in_flight.push_back(std::future::ready((held, None)).boxed());
+                    return Ok(());
+                }
+                Payload::Gap(Gap { sensor, from: from.max(logged + 1), to })
+            }
+        };
+        let entry = self.secret.sign(&self.network, &payload)?;
+        let (pending, reader, asking) =
+            (self.client.submit(entry.clone()), self.reader.clone(), self.asking.clone());
+        self.in_flight.push_back(Box::pin(async move {
+            let result = pending.await;
+            let _turn = if result.is_err() { Some(asking.lock().await) } else { None };
+            match reader.confirm(&entry, result).await {
+                // It was logged under the sensor's earlier key.
+                Err(Refused::NumberTaken(receipt)) if receipt.entry.payload() == Some(payload) => {
+                    (held, Some(Ok(*receipt)))
+                }
+                result => (held, Some(result)),
+            }
+        }));
+        Ok(())
+    }
+
+    /// Settles all that has an outcome. A reading that needs a new number holds up the rest while the disk refuses that.
+    pub(crate) async fn settle(&mut self) -> Result<(), Error> {
+        self.outcomes.extend(std::iter::from_fn(|| self.in_flight.next().now_or_never().flatten()));
+        while let Some((held, result)) = self.outcomes.pop_front() {
+            match (&held, result) {
+                (_, Some(Ok(receipt))) => (self.tell)(Notice::Saved(Box::new(receipt))),
+                // What the spool lost had reached the log after all.
+                (_, None) | (Held::Gap { .. }, Some(Err(Refused::NumberTaken(_)))) => {}
+                (&Held::Reading { number, .. }, result @ Some(Err(Refused::NumberTaken(_)))) => {
+                    match self.renumber(number).await {
+                        Err(error) if is_full(&error) => {
+                            self.outcomes.push_front((held, result));
+                            break;
+                        }
+                        to => (self.tell)(Notice::Renumbered { from: number, to: to? }),
+                    }
+                    continue;
+                }
+                (&(Held::Reading { number, .. } | Held::Gap { to: number, .. }), Some(Err(refused))) => {
+                    return Err(Error::Refused(number, refused));
+                }
+            }
+            self.spool.lock().settle(&held);
+        }
+        Ok(())
+    }
+
+    async fn renumber(&mut self, number: u64) -> std::io::Result<u64> {
+        if number > self.spool.lock().counts().logged {
+            let logged = self.ask_known_number().await.max(number);
+            self.with_spool(move |spool| spool.learn(logged)).await?;
+        }
+        self.with_spool(crate::Spool::renumber).await
+    }
+}

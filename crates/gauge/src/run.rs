@@ -1,0 +1,238 @@
+//! The gauge's loop. It wakes for input, for receipts and while something is held up, and otherwise does nothing.
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::{FutureExt, StreamExt};
+use tidewatch_client::ReadError;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use crate::decode::Declaration;
+use crate::delivery::{Delivery, Message, Progress, Rows};
+use crate::source::{Outlet, Source, Start};
+use crate::spool::{Spool, is_full, skipped};
+use crate::{Error, Gauge, Notice, migrate};
+
+/// The most deliveries that share a commit.
+const DELIVERIES_MAX: usize = 256;
+/// The rows for which room is taken in advance: 22 hours at one every 2 s, or one read of an input that can wait.
+const RESERVE_ROWS: (u32, u32) = (40_960, 2048);
+/// How long a gauge that has a spool waits to hear its last number, before it goes by the spool.
+const ASK_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a new spool waits between two tries.
+const ASK_PAUSE: Duration = Duration::from_millis(500);
+/// How long a source has, after a stop, to finish what it has begun.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// How often a disk that is full, or fails to read, is tried again.
+const RETRY_PERIOD: Duration = Duration::from_secs(1);
+/// How often pages that were passed over are read again, and refused rows look for room.
+const TEND_PERIOD: Duration = Duration::from_secs(60);
+/// A gauge says that it is held up after the first of these, and again after each second.
+const HELD_UP: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
+
+/// The gauge's end of its source.
+struct Inlet {
+    deliveries: Receiver<Delivery>,
+    is_open: bool,
+    /// Whether the gauge may give up on a full disk.
+    can_wait: bool,
+    /// What has been delivered and is not stored yet, and why not.
+    held: Vec<Delivery>,
+    no_room: Option<io::Error>,
+    once_saved: Option<Progress>,
+}
+
+impl Gauge {
+    /// Runs until the source has ended and all is saved, or until `stop`. Killing it is safe too.
+    pub async fn run(
+        mut self,
+        source: Source,
+        declaration: Declaration,
+        stop: impl Future<Output = ()>,
+    ) -> Result<(), Error> {
+        if source.is_file(&self.folder.join(skipped::FILE)) {
+            return Err(Error::Source(
+                "the gauge adds to this very file, so move it out of the spool first".into(),
+            ));
+        }
+        let (folder, can_wait) = (self.folder.clone(), source.can_wait());
+        let start = move |spool: &mut Spool| {
+            migrate::import(&folder, spool, &declaration)?;
+            spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
+            spool.tend();
+            io::Result::Ok(Start { declaration, saved: spool.saved(), folder })
+        };
+        let (outlet, deliveries, stop_source) = Outlet::new();
+        tokio::spawn(source.run(self.with_spool(start).await?, outlet));
+        let mut inlet =
+            Inlet { deliveries, is_open: true, can_wait, held: Vec::new(), no_room: None, once_saved: None };
+
+        let worked = self.work(&mut inlet, stop).await;
+        // A pipe usually ends with its reader, so what is in it must reach the intake even if the store has failed.
+        stop_source.send_replace(true);
+        let is_sound = !matches!(&worked, Err(Error::Spool(error)) if !is_full(error));
+        let finished = self.finish(&mut inlet, is_sound).await;
+        worked.and(finished)
+    }
+
+    async fn work(&mut self, inlet: &mut Inlet, stop: impl Future<Output = ()>) -> Result<(), Error> {
+        let (mut stop, mut asking, mut has_told) = (pin!(stop), Some(self.ask(Duration::ZERO)), false);
+        let (mut held_up_at, mut tend_at) = (Instant::now() + HELD_UP.0, Instant::now() + TEND_PERIOD);
+        let mut retry_at = Instant::now();
+        loop {
+            if asking.is_none() {
+                self.hand_in().await?;
+            }
+            let is_drained = asking.is_none() && self.counts.waiting == 0;
+            let is_idle = is_drained && inlet.no_room.is_none();
+            if is_idle && !inlet.is_open {
+                let saved = inlet.once_saved.take().map(|progress| Message::new(Rows::default(), progress));
+                inlet.held.extend(saved.map(Delivery::Message));
+                return Ok(());
+            }
+            // Outcomes are left while a reading waits for a new number, which no later row may take.
+            let is_full = inlet.no_room.is_some() || !self.outcomes.is_empty();
+            // An old spool may be a stale copy, so it gives no number while it is asking.
+            let takes_more = inlet.is_open && !is_full && (asking.is_none() || self.counts.is_new);
+            tokio::select! {
+                () = &mut stop => return Ok(()),
+                count = inlet.deliveries.recv_many(&mut inlet.held, DELIVERIES_MAX), if takes_more => {
+                    inlet.is_open = count > 0;
+                    self.take(inlet).await?;
+                }
+                Some(outcome) = self.in_flight.next() => {
+                    self.outcomes.push_back(outcome);
+                    self.settle().await?;
+                    held_up_at = Instant::now() + HELD_UP.0;
+                }
+                Some(answer) = OptionFuture::from(asking.as_mut()) => {
+                    asking = answer.is_err().then(|| self.ask(ASK_PAUSE));
+                    held_up_at = Instant::now() + HELD_UP.0;
+                    match answer {
+                        Ok(last) => self.with_spool(move |spool| spool.learn(last)).await?,
+                        Err(error) if !std::mem::replace(&mut has_told, true) => (self.tell)(Notice::Asking(error)),
+                        Err(_) => {}
+                    }
+                }
+                () = sleep_until(retry_at), if !is_idle => {
+                    retry_at = Instant::now() + RETRY_PERIOD;
+                    self.settle().await?;
+                    if self.outcomes.is_empty() {
+                        self.take(inlet).await?;
+                    }
+                    // Only handing in the backlog makes room.
+                    if let Some(error) = inlet.no_room.take_if(|_| is_drained && inlet.can_wait) {
+                        return Err(error.into());
+                    }
+                    if Instant::now() >= held_up_at {
+                        held_up_at = Instant::now() + HELD_UP.1;
+                        self.tell_held_up(is_full);
+                    }
+                }
+                () = sleep_until(tend_at), if self.counts.needs_tending => {
+                    tend_at = Instant::now() + TEND_PERIOD;
+                    self.with_spool(Spool::tend).await;
+                }
+            }
+            if is_idle {
+                held_up_at = Instant::now() + HELD_UP.0;
+                retry_at = Instant::now() + RETRY_PERIOD;
+            }
+        }
+    }
+
+    fn tell_held_up(&mut self, full: bool) {
+        (self.tell)(Notice::HeldUp {
+            waiting: self.counts.waiting,
+            full,
+            trouble: self.client.state().trouble,
+        });
+        if full {
+            (self.tell)(Notice::NoRoom);
+        }
+    }
+
+    /// Stores what the source has in hand, if the spool `is_sound`, and lets it finish its acknowledgements.
+    async fn finish(&mut self, inlet: &mut Inlet, is_sound: bool) -> Result<(), Error> {
+        let deadline = Instant::now() + STOP_PATIENCE;
+        loop {
+            if is_sound {
+                self.take(inlet).await?;
+            }
+            if inlet.can_wait && (!is_sound || inlet.no_room.is_some()) {
+                break;
+            }
+            match timeout_at(deadline, inlet.deliveries.recv_many(&mut inlet.held, usize::MAX)).await {
+                Ok(0) => break,
+                Ok(_) => {}
+                Err(_) => inlet.deliveries.close(),
+            }
+        }
+        if is_sound {
+            self.with_spool(Spool::flush).await?;
+        }
+        inlet.no_room.take().map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Stores what is held, and only then lets the source acknowledge it. What finds no room stays held.
+    async fn take(&mut self, inlet: &mut Inlet) -> Result<(), Error> {
+        inlet.no_room = None;
+        let mut count = DELIVERIES_MAX;
+        while !inlet.held.is_empty() {
+            count = count.min(inlet.held.len());
+            let held = std::mem::take(&mut inlet.held);
+            let (outcome, held) = self.with_spool(move |spool| (spool.take(&held[..count]), held)).await;
+            inlet.held = held;
+            match outcome {
+                Ok(()) => {}
+                Err(error) if !is_full(&error) => return Err(error.into()),
+                Err(_) if count > 1 => {
+                    count /= 2;
+                    continue;
+                }
+                Err(error) => {
+                    inlet.no_room = Some(error);
+                    break;
+                }
+            }
+            for delivery in inlet.held.drain(..count) {
+                match delivery {
+                    Delivery::Message(message) => {
+                        (message.stored)();
+                        message.rows.skipped.into_iter().for_each(&mut self.tell);
+                    }
+                    Delivery::OnceSaved(progress) => inlet.once_saved = Some(progress),
+                    Delivery::Notice(notice) => (self.tell)(notice),
+                    Delivery::Forget(_) => {}
+                    Delivery::Failed(why) => return Err(Error::Source(why)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A new spool may stand in for a lost one, so it gives no number until a quorum has said which was the last. An
+    /// old one asks too, but does not depend on the link being up.
+    fn ask(&self, pause: Duration) -> BoxFuture<'static, Result<u64, ReadError>> {
+        if !self.counts.is_new {
+            return self.ask_known_number().map(Ok).boxed();
+        }
+        let (reader, sensor) = (self.reader.clone(), self.sensor);
+        Box::pin(async move {
+            sleep(pause).await;
+            Ok(reader.last(sensor).await?.map_or(0, |receipt| receipt.entry.number()))
+        })
+    }
+
+    /// The last number that some node can show in good time, or else 0.
+    pub(crate) fn ask_known_number(&self) -> impl Future<Output = u64> + use<> {
+        let (reader, sensor) = (self.reader.clone(), self.sensor);
+        async move {
+            let answer = timeout(ASK_PATIENCE, reader.last_known(sensor)).await;
+            answer.ok().and_then(Result::ok).flatten().map_or(0, |receipt| receipt.entry.number())
+        }
+    }
+}

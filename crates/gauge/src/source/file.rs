@@ -1,0 +1,221 @@
+//! Regular files. A file keeps its bytes, so its cursor is only a position, with a hash that shows whether it still holds.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+
+use super::cursor::{Cursor, FilePlace, Identity, Place, input_id, modified};
+use super::lines::{Line, Lines};
+use super::{Outlet, name_of};
+use crate::decode::Declaration;
+use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
+use crate::{Notice, blocking, now_ms};
+
+/// What one message is made of, unless a record is longer. A disk that is nearly full may have room for no more.
+const READ_BYTES: usize = 4096;
+/// The most rows that are read ahead, and so share a commit.
+pub(super) const BATCH_ROWS: usize = 8192;
+/// So many of the first and the last bytes that were read are checked again with each read.
+const WINDOW_BYTES: u64 = 1024;
+/// A run of so many zeros is a hole, as a power cut leaves, or a logger whose file was emptied under it.
+const HOLE_BYTES_MIN: usize = 4;
+
+pub(super) struct OpenFile {
+    pub(super) file: File,
+    pub(super) place: FilePlace,
+    windows: [Vec<u8>; 2],
+    /// What the last read found behind the last whole record.
+    pub(super) rest: Vec<u8>,
+}
+
+pub(super) enum Next {
+    Rows(Rows),
+    End,
+    /// It no longer begins with what was read.
+    Changed,
+}
+
+impl OpenFile {
+    pub(super) fn from(file: File, start: u64) -> io::Result<Self> {
+        Self::at(file, FilePlace { start, position: start, ..FilePlace::default() })
+    }
+
+    pub(super) fn at(file: File, mut place: FilePlace) -> io::Result<Self> {
+        let found = file.metadata()?;
+        place.identity = Identity::of(&found);
+        place.modified = modified(&found);
+        place.is_saved = false;
+        Ok(Self { windows: windows(&file, place.position)?, file, place, rest: Vec::new() })
+    }
+
+    /// Reads the next whole records.
+    pub(super) fn next(&mut self, lines: &mut Lines) -> io::Result<Next> {
+        let (mut rows, mut wanted) = (Rows::default(), READ_BYTES);
+        loop {
+            let mut bytes = read_at(&self.file, self.place.position, wanted)?;
+            if windows(&self.file, self.place.position)? != self.windows {
+                return Ok(Next::Changed);
+            }
+            let length = match bytes.iter().take_while(|&&byte| byte == 0).count() {
+                hole @ HOLE_BYTES_MIN.. => hole,
+                hole @ 1.. if self.windows[1].ends_with(&[0; HOLE_BYTES_MIN]) => hole,
+                _ => lines.read(&bytes, false, now_ms(), &mut rows),
+            };
+            if length > 0 {
+                self.rest = bytes.split_off(length);
+                self.advance(&bytes, &rows)?;
+                self.place.lacks_newline = false;
+                return Ok(Next::Rows(rows));
+            } else if bytes.len() < wanted {
+                self.rest = bytes;
+                return Ok(Next::End);
+            }
+            wanted *= 2;
+        }
+    }
+
+    /// Deals with a last row that has no newline.
+    pub(super) fn finish(&mut self, lines: &mut Lines) -> io::Result<Rows> {
+        let (mut rows, last) = (Rows::default(), std::mem::take(&mut self.rest));
+        if read_last(lines, &last, &mut rows) {
+            self.advance(&last, &rows)?;
+            self.place.lacks_newline |= !last.is_empty();
+        }
+        Ok(rows)
+    }
+
+    /// Whether what it holds now is a beginning of what was read, as it is for a moment while it is written anew.
+    pub(super) fn may_come_back(&self) -> io::Result<bool> {
+        let is_shorter = self.file.metadata()?.len() < self.place.position;
+        Ok(is_shorter && self.windows[0].starts_with(&read_at(&self.file, 0, WINDOW_BYTES as usize)?))
+    }
+
+    pub(super) fn progress(&self, input: u64, lines: &Lines) -> Progress {
+        lines.cursor(Place::File(self.place.clone())).progress(input)
+    }
+
+    fn advance(&mut self, bytes: &[u8], rows: &Rows) -> io::Result<()> {
+        self.place.advance(bytes);
+        self.place.modified = modified(&self.file.metadata()?);
+        self.place.has_undated |= rows.rows.iter().any(|row| !row.is_dated);
+        self.place.has_refused |= !rows.skipped.is_empty();
+        let [first, last] = &mut self.windows;
+        first.extend(bytes.iter().take(WINDOW_BYTES as usize - first.len()));
+        last.extend(&bytes[bytes.len().saturating_sub(WINDOW_BYTES as usize)..]);
+        last.drain(..last.len().saturating_sub(WINDOW_BYTES as usize));
+        // If a power cut took back bytes that the cursor has passed, the file would be read again as a new one.
+        if self.place.has_undated {
+            self.file.sync_data().ok();
+        }
+        Ok(())
+    }
+}
+
+/// Reads a file that may have been added to or written anew. It goes on from its cursor only if that can lose no row.
+pub(super) async fn read_once(
+    file: File,
+    declaration: Declaration,
+    saved: Saved,
+    outlet: Outlet,
+) -> io::Result<()> {
+    let input = name_of(&file).map_or_else(rand::random, |name| input_id(&name.to_string_lossy()));
+    let mut lines = Lines::new(declaration.clone(), &saved.decoder, Line::default());
+    lines.begin();
+    // A driver's file is a new measurement each time that it is read, and shows that by a false length.
+    if file
+        .metadata()?
+        .len()
+        .checked_sub(1)
+        .map_or(Ok(true), |last| read_at(&file, last, 1).map(|it| it.is_empty()))?
+    {
+        let (bytes, mut rows) = (blocking(move || read_at(&file, 0, 1 << 20)).await?, Rows::default());
+        read_last(&mut lines, &bytes, &mut rows);
+        let progress = Progress { decoder: Some(lines.decoder.state()), ..Progress::default() };
+        outlet.send(Delivery::Message(Message::new(rows, progress))).await;
+        return Ok(());
+    }
+    let (mut open, cursor) = blocking(move || resume(file, Cursor::of(input, &saved))).await?;
+    if let Some(cursor) = cursor {
+        outlet.tell(Notice::Resumed(cursor.line.count)).await;
+        lines = Lines::new(declaration, &cursor.decoder, cursor.line);
+    }
+    while outlet.unless_stopped(outlet.ahead_at_most(BATCH_ROWS)).await.is_some() {
+        let step;
+        (step, open, lines) = blocking(move || {
+            let step = open.next(&mut lines).and_then(|next| match next {
+                Next::Rows(rows) => Ok((rows, false)),
+                Next::End => Ok((open.finish(&mut lines)?, true)),
+                Next::Changed => Err(io::Error::other("the file was written anew while it was being read")),
+            });
+            (step, open, lines)
+        })
+        .await;
+        let (rows, has_ended) = step?;
+        outlet.send(Delivery::Message(Message::new(rows, open.progress(input, &lines)))).await;
+        if has_ended {
+            // Whoever shares this opening of the file expects it to be read. The cursor holds until all is saved.
+            (&open.file).seek(SeekFrom::Start(open.place.position))?;
+            open.place.is_saved = true;
+            outlet.send(Delivery::OnceSaved(open.progress(input, &lines))).await;
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Opens the file at the cursor, and gives that back, if the rows before it are surely those that were read.
+fn resume(file: File, cursor: Option<Cursor>) -> io::Result<(OpenFile, Option<Cursor>)> {
+    let (offset, found) = ((&file).stream_position()?, file.metadata()?);
+    if let Some(Cursor { place: Place::File(place), .. }) = &cursor {
+        let is_unfinished =
+            !place.is_saved && place.identity.is_of(&found) && place.modified == modified(&found);
+        let is_shared = offset > place.start && offset <= place.position;
+        let has_longer_row = place.lacks_newline
+            && !matches!(read_at(&file, place.position, 1)?[..], [] | [b'\n' | b'\r' | 0]);
+        let is_known = is_unfinished || is_shared || !(place.has_undated || place.has_refused);
+        if is_known && offset <= place.position && !has_longer_row && begins_with(&file, place)? {
+            return Ok((OpenFile::at(file, place.clone())?, cursor));
+        }
+    }
+    Ok((OpenFile::from(file, offset)?, None))
+}
+
+/// Reads the end of a file, and tells whether all of it could be taken.
+fn read_last(lines: &mut Lines, bytes: &[u8], rows: &mut Rows) -> bool {
+    let last = &bytes[lines.read(bytes, true, now_ms(), rows)..];
+    let is_whole = last.is_empty() || lines.looks_whole(last);
+    if !is_whole {
+        lines.cut_short(last, now_ms(), rows);
+    } else if !last.is_empty() {
+        lines.record(last, now_ms(), rows);
+    }
+    is_whole
+}
+
+/// Whether the file has the very bytes that were read up to `place`.
+pub(super) fn begins_with(file: &File, place: &FilePlace) -> io::Result<bool> {
+    let mut found = FilePlace { position: place.start, ..FilePlace::default() };
+    while let bytes @ [_, ..] =
+        &read_at(file, found.position, (place.position - found.position).min(1 << 16) as usize)?[..]
+    {
+        found.advance(bytes);
+    }
+    Ok((found.position, found.hash) == (place.position, place.hash))
+}
+
+fn windows(file: &File, position: u64) -> io::Result<[Vec<u8>; 2]> {
+    let length = position.min(WINDOW_BYTES);
+    Ok([read_at(file, 0, length as usize)?, read_at(file, position - length, length as usize)?])
+}
+
+/// Fewer bytes only at the file's end.
+fn read_at(file: &File, position: u64, length: usize) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut filled) = (vec![0; length], 0);
+    while filled < length
+        && let count @ 1.. = file.read_at(&mut bytes[filled..], position + filled as u64)?
+    {
+        filled += count;
+    }
+    bytes.truncate(filled);
+    Ok(bytes)
+}

@@ -1,0 +1,158 @@
+//! Cuts an input's bytes into records for the decoder, and keeps from it those that may not be whole. It does no I/O.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::cursor::{Cursor, Place};
+use crate::decode::{BadInput, Declaration, Decoded, Decoder, Frame, LINE_BYTES_MAX, Record};
+use crate::delivery::Rows;
+
+#[derive(Clone)]
+pub(crate) struct Lines {
+    pub(crate) decoder: Decoder,
+    pub(crate) line: Line,
+    /// The time of the last row that was set aside.
+    refused_ms: u64,
+}
+
+/// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Line {
+    /// How many lines have ended.
+    pub(crate) count: u64,
+    pub(crate) is_after_return: bool,
+    pub(crate) doubt: Doubt,
+    /// How the last line with a row in it ended.
+    pub(crate) ending: Ending,
+    /// How many of the next rows an earlier release has stored without taking them from the input.
+    pub(crate) rows_stored: u32,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Doubt {
+    #[default]
+    None,
+    /// Its beginning may be missing.
+    Headless,
+    /// A part of its middle may be missing.
+    Torn,
+    /// It is the rest of one that was too long.
+    Rest,
+}
+
+/// How many decimals a line's last number has, or else how many digits. A number that is cut short has fewer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Ending {
+    #[default]
+    NoNumber,
+    Digits(u8),
+    Decimals(u8),
+}
+
+impl Lines {
+    pub(crate) fn new(declaration: Declaration, decoder: &[u8], line: Line) -> Self {
+        Self { decoder: Decoder::new(declaration, decoder), line, refused_ms: 0 }
+    }
+
+    pub(crate) fn cursor(&self, place: Place) -> Cursor {
+        Cursor { place, line: self.line.clone(), decoder: self.decoder.state() }
+    }
+
+    /// The next byte is the first of a file or pipe.
+    pub(super) fn begin(&mut self) {
+        self.decoder.begin();
+        self.line = Line::default();
+    }
+
+    /// Decodes the whole records that `bytes` begins with, and gives their length.
+    pub(crate) fn read(&mut self, bytes: &[u8], has_ended: bool, now_ms: u64, rows: &mut Rows) -> usize {
+        let mut rest = bytes;
+        loop {
+            let length = match self.decoder.frame(rest, has_ended) {
+                Frame::Incomplete => return bytes.len() - rest.len(),
+                Frame::Record(length) => {
+                    self.record(&rest[..length], now_ms, rows);
+                    length
+                }
+                Frame::TooLong => {
+                    if std::mem::replace(&mut self.line.doubt, Doubt::Rest) != Doubt::Rest {
+                        rows.skip(&self.place(), BadInput::TooLong, rest, now_ms);
+                    }
+                    LINE_BYTES_MAX
+                }
+            };
+            rest = &rest[length..];
+        }
+    }
+
+    /// Whether a file's last row, which has no newline, ends as the row before it did. What is left of `12.52` may
+    /// be `1`, while a logger is writing or after a download broke off.
+    pub(super) fn looks_whole(&self, last: &[u8]) -> bool {
+        !last.ends_with(b".") && Ending::of(last) >= self.line.ending
+    }
+
+    /// Sets aside the end of an input, unless it holds no value.
+    pub(super) fn cut_short(&self, last: &[u8], now_ms: u64, rows: &mut Rows) {
+        let decoded = self.decoder.clone().decode(Record::line(last, now_ms));
+        if self.line.doubt != Doubt::Rest && !(decoded.rows.is_empty() && decoded.set_aside.is_empty()) {
+            rows.skip(&self.place(), BadInput::CutShort, last, now_ms);
+        }
+    }
+
+    pub(super) fn record(&mut self, bytes: &[u8], now_ms: u64, rows: &mut Rows) {
+        match std::mem::take(&mut self.line.doubt) {
+            Doubt::Rest => {}
+            Doubt::Torn => rows.skip(&self.place(), BadInput::Torn, bytes, now_ms),
+            Doubt::Headless if self.decoder.may_misread_tail(bytes) => {
+                rows.skip(&self.place(), BadInput::Headless, bytes, now_ms);
+            }
+            Doubt::Headless | Doubt::None => {
+                let mut decoded = self.decode(bytes, now_ms);
+                if !decoded.rows.is_empty() {
+                    self.line.ending = Ending::of(bytes);
+                }
+                let stored = decoded.rows.len().min(self.line.rows_stored as usize);
+                decoded.rows.drain(..stored);
+                self.line.rows_stored -= stored as u32;
+                rows.add(|| self.place(), decoded);
+            }
+        }
+        for &byte in bytes.iter().filter(|&&byte| byte != 0) {
+            self.line.count += u64::from(byte == b'\r' || byte == b'\n' && !self.line.is_after_return);
+            self.line.is_after_return = byte == b'\r';
+        }
+    }
+
+    /// Each row that is set aside gets a millisecond of its own. That becomes its time when it is given to a gauge
+    /// again, and two tips of a bucket must not then be taken for one.
+    fn decode(&mut self, bytes: &[u8], now_ms: u64) -> Decoded {
+        let before = (now_ms <= self.refused_ms).then(|| self.decoder.clone());
+        let mut decoded = self.decoder.decode(Record::line(bytes, now_ms));
+        if decoded.set_aside.iter().any(|it| !it.kept.is_empty() && !it.kept.starts_with('#')) {
+            self.refused_ms = now_ms.max(self.refused_ms + 1);
+            if let Some(before) = before {
+                self.decoder = before;
+                decoded = self.decoder.decode(Record::line(bytes, self.refused_ms));
+            }
+        }
+        decoded
+    }
+
+    fn place(&self) -> String {
+        format!("line {}", self.line.count + 1)
+    }
+}
+
+impl Ending {
+    fn of(line: &[u8]) -> Self {
+        // In UTF-16, every other byte is 0.
+        let mut backwards =
+            line.iter().rev().filter(|&&byte| byte != 0).skip_while(|byte| byte.is_ascii_whitespace());
+        let digits = backwards.clone().take_while(|byte| byte.is_ascii_digit()).take(u8::MAX.into()).count();
+        let is_point = |&byte: &u8| byte == b'.' || byte == b',' && line.iter().any(|it| b";\t".contains(it));
+        match digits {
+            0 => Self::NoNumber,
+            _ if backwards.nth(digits).is_some_and(is_point) => Self::Decimals(digits as u8),
+            _ => Self::Digits(digits as u8),
+        }
+    }
+}

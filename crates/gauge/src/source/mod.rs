@@ -1,0 +1,142 @@
+//! Where a gauge's values come from. A source hands over rows together with its cursor, and knows nothing of the store.
+
+mod cursor;
+mod file;
+mod follow;
+pub(crate) mod intake;
+mod lines;
+mod outlet;
+mod pump;
+mod reads;
+mod rotation;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod unread;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+pub(crate) use self::cursor::{FilePlace, Identity, Place, boot, input_id};
+use self::follow::Follower;
+pub(crate) use self::lines::{Doubt, Line, Lines};
+pub(crate) use self::outlet::Outlet;
+use self::pump::Pump;
+use self::reads::Reads;
+use self::stream::Stream;
+use crate::decode::Declaration;
+use crate::delivery::{Delivery, Saved};
+use crate::{Subscription, mqtt};
+
+/// A gauge's input.
+pub enum Source {
+    /// A file, pipe, socket or port that is open already, as standard input is. It is read to its end.
+    Open(File),
+    /// The same by its name.
+    File {
+        /// Where it is.
+        path: PathBuf,
+        /// Whether its logger only ever adds to it. It is then read as a followed file is, but only to its present end.
+        is_growing: bool,
+    },
+    /// A file or named pipe that is read without end, through rotation and truncation.
+    Follow(PathBuf),
+    /// A serial port, which is opened again whenever it has been unplugged.
+    Port {
+        /// Where it is.
+        path: PathBuf,
+        /// Its speed, if that is to be set.
+        baud: Option<u32>,
+    },
+    /// The messages of an MQTT topic, without end.
+    Mqtt(Subscription),
+}
+
+/// What a source starts with.
+pub(crate) struct Start {
+    pub(crate) declaration: Declaration,
+    pub(crate) saved: Saved,
+    /// Where the intake is kept.
+    pub(crate) folder: PathBuf,
+}
+
+impl Source {
+    /// Whether the gauge may give up on a full disk: the input keeps its rows, and nobody relies on its being followed.
+    pub(crate) fn can_wait(&self) -> bool {
+        match self {
+            Self::Open(_) | Self::File { .. } => self.metadata().is_some_and(|it| it.is_file()),
+            Self::Follow(_) | Self::Port { .. } => false,
+            Self::Mqtt(_) => true,
+        }
+    }
+
+    pub(crate) fn is_file(&self, path: &Path) -> bool {
+        let both = self.metadata().zip(path.metadata().ok());
+        both.is_some_and(|(own, other)| (own.dev(), own.ino()) == (other.dev(), other.ino()))
+    }
+
+    fn metadata(&self) -> Option<fs::Metadata> {
+        match self {
+            Self::Open(file) => file.metadata().ok(),
+            Self::File { path, .. } | Self::Follow(path) | Self::Port { path, .. } => path.metadata().ok(),
+            Self::Mqtt(_) => None,
+        }
+    }
+
+    /// Delivers until the input ends or the outlet is stopped.
+    pub(crate) async fn run(self, start: Start, outlet: Outlet) {
+        if let Err(error) = self.deliver(start, outlet.clone()).await {
+            outlet.send(Delivery::Failed(error.to_string())).await;
+        }
+    }
+
+    async fn deliver(self, Start { declaration, saved, folder }: Start, outlet: Outlet) -> io::Result<()> {
+        // What an earlier gauge took from a pipe or port comes first, whatever this one reads.
+        let pump = Pump::resume(&folder, Reads::new(declaration.clone(), saved), outlet.clone()).await;
+        let kind = self.metadata().map(|it| it.file_type());
+        let source = match self {
+            // As a writer too, so that the pipe does not end each time that its logger closes it.
+            Self::Follow(path) if kind.is_some_and(|kind| kind.is_fifo()) => {
+                Self::Open(File::options().read(true).write(true).open(&path).map_err(about(&path))?)
+            }
+            Self::Follow(path) if kind.is_some_and(|kind| kind.is_char_device()) => {
+                Self::Port { path, baud: None }
+            }
+            Self::File { path, is_growing } if !is_growing || !kind.is_some_and(|kind| kind.is_file()) => {
+                Self::Open(crate::blocking(move || File::open(&path).map_err(about(&path))).await?)
+            }
+            source => source,
+        };
+        match source {
+            Self::Port { path, baud } => pump.read_port(&path, baud).await,
+            Self::Open(input) if !input.metadata()?.is_file() => pump.read_to_end(Stream::new(input)?).await,
+            source => {
+                let Some(saved) = pump.finish().await else { return Ok(()) };
+                match source {
+                    Self::Open(input) => file::read_once(input, declaration, saved, outlet).await,
+                    Self::File { path, .. } => {
+                        Follower::new(&path, declaration, &saved)?.run(outlet, false).await
+                    }
+                    Self::Follow(path) => Follower::new(&path, declaration, &saved)?.run(outlet, true).await,
+                    Self::Mqtt(subscription) => {
+                        mqtt::listen(subscription, declaration, saved, outlet.gauge, outlet.stop).await;
+                        Ok(())
+                    }
+                    Self::Port { .. } => unreachable!("it is read above"),
+                }
+            }
+        }
+    }
+}
+
+/// A path, or a name such as `pipe:[1234]`.
+fn name_of(input: &File) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/self/fd/{}", input.as_raw_fd())).ok()
+}
+
+fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,203 @@
+//! Moves a stream's bytes through the intake to the gauge.
+//!
+//! A read usually waits until the one before it is stored. If that takes long, the stream is read on, or its rows would
+//! get the time at which the gauge came to them. Once the intake is full too, a pipe holds its logger back. A port
+//! cannot, so its bytes are then dropped and counted.
+
+use std::io::{self, ErrorKind, Read as _};
+use std::path::Path;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use rustix::io::Errno;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::intake::{Intake, Joint};
+use super::reads::Reads;
+use super::stream::Stream;
+use super::unread::Unread;
+use super::{Outlet, about};
+use crate::decode::BadInput;
+use crate::delivery::{AHEAD_MAX, Delivery, Message, Progress, Rows, Saved};
+use crate::{Notice, blocking, now_ms};
+
+/// The least and the most that one read asks for. It asks for more while a long record is coming.
+const READ_BYTES: (usize, usize) = (4096, 64 << 10);
+/// How long a stream is left unread while the gauge stores nothing.
+const STORE_PATIENCE: Duration = Duration::from_millis(200);
+const REOPEN_PAUSE: Duration = Duration::from_millis(500);
+
+pub(super) struct Pump {
+    intake: Intake,
+    reads: Reads,
+    outlet: Outlet,
+    /// Since when some read has been waiting to be stored.
+    busy_since: Instant,
+    syncing: Option<JoinHandle<()>>,
+    is_synced: bool,
+    /// How many of a port's bytes have been dropped, and since when.
+    dropped: Option<(usize, Timestamp)>,
+}
+
+impl Pump {
+    /// Delivers the reads that the last gauge did not store.
+    pub(super) async fn resume(folder: &Path, mut reads: Reads, outlet: Outlet) -> Self {
+        let (folder, Saved { spool, reads: stored, .. }) = (folder.to_owned(), reads.saved.clone());
+        let (intake, found, first);
+        (intake, found, first, reads) = blocking(move || {
+            let ((intake, found, outcome), mut rows) =
+                (Intake::open(&folder, spool, stored), Rows::default());
+            if let Err(error) = outcome {
+                Unread::put_aside(&intake.path, stored);
+                reads.name_hole(&error.to_string(), &mut rows);
+            }
+            let mut first =
+                Vec::from_iter(Unread::all(&folder).iter().filter_map(|it| it.retry(&intake, &reads)));
+            first.extend((!rows.skipped.is_empty()).then(|| Message::new(rows, Progress::default())));
+            (intake, found, first, reads)
+        })
+        .await;
+        for message in first {
+            outlet.send(Delivery::Message(message)).await;
+        }
+        for read in found {
+            outlet.send(Delivery::Message(reads.decode(read))).await;
+        }
+        Self {
+            intake,
+            reads,
+            outlet,
+            busy_since: Instant::now(),
+            syncing: None,
+            is_synced: false,
+            dropped: None,
+        }
+    }
+
+    /// Waits until all is stored, and gives what the spool then has. `None` if the gauge is stopped first.
+    pub(super) async fn finish(mut self) -> Option<Saved> {
+        self.tell_dropped().await;
+        self.outlet.unless_stopped(self.outlet.ahead_at_most(0)).await;
+        if timeout(STORE_PATIENCE, self.outlet.ahead_at_most(0)).await.is_err() {
+            blocking(self.intake.syncer()).await;
+            return None;
+        }
+        self.intake.rewind();
+        Some(self.reads.saved)
+    }
+
+    pub(super) async fn read_to_end(mut self, stream: Stream) -> io::Result<()> {
+        let outcome = self.pump(stream).await;
+        self.finish().await;
+        outcome
+    }
+
+    pub(super) async fn read_port(mut self, path: &Path, baud: Option<u32>) -> io::Result<()> {
+        let mut told = String::new();
+        loop {
+            let why = match Stream::open_port(path, baud) {
+                Ok(port) => {
+                    told.clear();
+                    self.pump(port).await.map_or_else(|error| error.to_string(), |()| "it has hung up".into())
+                }
+                Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOTTY | Errno::INVAL)) => {
+                    return Err(about(path)(io::Error::other(
+                        "it is no serial port, or does not have that speed",
+                    )));
+                }
+                Err(error) => error.to_string(),
+            };
+            if !self.outlet.is_stopped() && why != told {
+                self.outlet.tell(Notice::Absent(path.into(), why.clone())).await;
+                told = why;
+            }
+            if self.outlet.unless_stopped(sleep(REOPEN_PAUSE)).await.is_none() {
+                self.finish().await;
+                return Ok(());
+            }
+        }
+    }
+
+    async fn pump(&mut self, mut stream: Stream) -> io::Result<()> {
+        let outlet = self.outlet.clone();
+        while let Some(ready) = outlet.unless_stopped(self.wait_for(&mut stream)).await {
+            ready?;
+            let cannot_wait = stream.is_device;
+            let length =
+                if outlet.ahead() < AHEAD_MAX { self.read(&mut stream, cannot_wait).await } else { Ok(None) };
+            match length {
+                Ok(Some(0)) => return Ok(()),
+                Ok(Some(_)) => {}
+                Ok(None) if stream.is_port => self.drop_bytes(&mut stream)?,
+                Ok(None) => _ = outlet.unless_stopped(timeout(REOPEN_PAUSE, outlet.ahead_at_most(0))).await,
+                Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        // A pipe usually ends with its reader, so what is in it at a stop is still taken.
+        let mut left = stream.queued_bytes();
+        while left > 0 && stream.is_ready() {
+            stream.readable().await?;
+            let Some(length @ 1..) = self.read(&mut stream, true).await? else { break };
+            left = left.saturating_sub(length);
+        }
+        Ok(())
+    }
+
+    /// Returns when it is time for the next read. Reads that are long in being stored are synced meanwhile.
+    async fn wait_for(&mut self, stream: &mut Stream) -> io::Result<()> {
+        timeout_at(self.busy_since + STORE_PATIENCE, self.outlet.ahead_at_most(0)).await.ok();
+        loop {
+            if self.outlet.ahead() == 0 {
+                self.intake.rewind();
+                self.is_synced = true;
+            } else if !self.is_synced && self.syncing.as_ref().is_none_or(JoinHandle::is_finished) {
+                self.syncing = Some(spawn_blocking(self.intake.syncer()));
+                self.is_synced = true;
+            }
+            tokio::select! {
+                biased;
+                () = self.outlet.ahead_at_most(0), if self.intake.is_used() => {}
+                ready = stream.readable() => return ready,
+                () = sleep(STORE_PATIENCE), if !self.is_synced => {}
+            }
+        }
+    }
+
+    /// Gives the read's length, or `None` if the intake has no room for one.
+    async fn read(&mut self, stream: &mut Stream, cannot_wait: bool) -> io::Result<Option<usize>> {
+        let wanted = self.reads.begun_bytes().clamp(READ_BYTES.0, READ_BYTES.1).next_power_of_two();
+        let Some(slot) = self.intake.slot(wanted, cannot_wait) else { return Ok(None) };
+        let read = self.intake.fill(slot, &stream.input, self.reads.next(stream.id, stream.joint))?;
+        stream.joint = Joint::Nothing;
+        if self.outlet.ahead() == 0 {
+            self.busy_since = Instant::now();
+        }
+        self.is_synced = false;
+        self.tell_dropped().await;
+        let length = read.bytes.len();
+        self.outlet.send(Delivery::Message(self.reads.decode(read))).await;
+        Ok(Some(length))
+    }
+
+    /// If the kernel dropped them, nothing would show where, and the halves of two rows would pass for one.
+    fn drop_bytes(&mut self, stream: &mut Stream) -> io::Result<()> {
+        let length @ 1.. = stream.input.read(&mut [0; READ_BYTES.0])? else {
+            return Err(ErrorKind::UnexpectedEof.into());
+        };
+        self.dropped.get_or_insert((0, Timestamp::now())).0 += length;
+        stream.joint = Joint::WithinRow;
+        Ok(())
+    }
+
+    async fn tell_dropped(&mut self) {
+        if let Some((bytes, since)) = self.dropped.take() {
+            let (mut rows, what) =
+                (Rows::default(), format!("{bytes} bytes from {since:.0} to {:.0}", Timestamp::now()));
+            rows.skip(&what, BadInput::Dropped, what.as_bytes(), now_ms());
+            let message = Message { has_gap: true, ..Message::new(rows, Progress::default()) };
+            self.outlet.send(Delivery::Message(message)).await;
+        }
+    }
+}

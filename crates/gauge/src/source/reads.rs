@@ -1,0 +1,105 @@
+//! Turns the reads of pipes, sockets and ports into messages. A read that is found in the intake after a kill goes the
+//! same way as a fresh one, and so gives the same rows.
+
+use super::cursor::{Cursor, Place};
+use super::intake::{About, Joint, Read};
+use super::lines::{Doubt, Line, Lines};
+use crate::decode::{BadInput, Declaration, Decoder};
+use crate::delivery::{Message, Rows, Saved};
+use crate::{digest, now_ms};
+
+pub(super) struct Reads {
+    declaration: Declaration,
+    fingerprint: u64,
+    /// As it will be once all messages so far are stored.
+    pub(super) saved: Saved,
+    /// The input of the last read, with the beginning of its next record.
+    current: Option<(u64, Lines, Vec<u8>)>,
+    /// Whether reads may be missing before the next.
+    has_hole: bool,
+    is_overtaken: bool,
+}
+
+impl Reads {
+    pub(super) fn new(declaration: Declaration, saved: Saved) -> Self {
+        let fingerprint = digest(&[&Decoder::new(declaration.clone(), &[]).state()]);
+        Self { declaration, fingerprint, saved, current: None, has_hole: false, is_overtaken: false }
+    }
+
+    /// For reads that later ones have overtaken. A counter's later values hold their rain, so they are then set aside.
+    pub(super) fn late(&self, saved: Saved) -> Self {
+        Self { is_overtaken: self.declaration.has_counter(), ..Self::new(self.declaration.clone(), saved) }
+    }
+
+    /// The label of the next read.
+    pub(super) fn next(&self, input: u64, joint: Joint) -> About {
+        About { serial: self.saved.reads, input, declaration: self.fingerprint, time_ms: now_ms(), joint }
+    }
+
+    /// How much of an unfinished record has come.
+    pub(super) fn begun_bytes(&self) -> usize {
+        self.current.as_ref().map_or(0, |(_, _, begun)| begun.len())
+    }
+
+    /// Word that the intake has lost reads, for this reason.
+    pub(super) fn name_hole(&mut self, why: &str, rows: &mut Rows) {
+        self.has_hole = true;
+        rows.skip("a part of the spool's file intake", BadInput::Damaged, why.as_bytes(), now_ms());
+    }
+
+    pub(super) fn decode(&mut self, Read { about, bytes, is_damaged }: Read) -> Message {
+        let ((mut lines, mut begun), mut rows) = (self.resume(&about), Rows::default());
+        if about.serial > self.saved.reads {
+            self.name_hole(&format!("{} reads are gone", about.serial - self.saved.reads), &mut rows);
+        }
+        let is_within_row = std::mem::take(&mut self.has_hole) || about.joint == Joint::WithinRow;
+        if !begun.is_empty() && (is_within_row || about.joint != Joint::Nothing) {
+            lines.line.doubt = lines.line.doubt.max(Doubt::Torn);
+        } else if is_within_row {
+            lines.line.doubt = lines.line.doubt.max(Doubt::Headless);
+        }
+        let has_ended = bytes.is_empty() && !is_damaged;
+        begun.extend(bytes);
+        if is_damaged || (self.is_overtaken || about.declaration != self.fingerprint) && !has_ended {
+            let why = if is_damaged { BadInput::Damaged } else { BadInput::Orphaned };
+            rows.skip("a read", why, &std::mem::take(&mut begun), about.time_ms);
+            lines.line.doubt = Doubt::Headless;
+        } else {
+            let length = lines.read(&begun, has_ended, about.time_ms, &mut rows);
+            begun.drain(..length);
+        }
+        let mut progress = lines.cursor(Place::Stream(begun.clone())).progress(about.input);
+        self.saved.reads = about.serial + 1;
+        self.saved.decoder = lines.decoder.state();
+        progress.reads = Some(self.saved.reads);
+        if has_ended {
+            // A pipe also ends if its logger dies, and what is left of `12.5` may be `1`.
+            lines.cut_short(&begun, about.time_ms, &mut rows);
+            progress.cursor = Some((about.input, None));
+            self.saved.cursors.remove(&about.input);
+        } else {
+            self.saved
+                .cursors
+                .extend(progress.cursor.clone().and_then(|(input, cursor)| Some((input, cursor?))));
+            self.current = Some((about.input, lines, begun));
+        }
+        Message::new(rows, progress)
+    }
+
+    fn resume(&mut self, about: &About) -> (Lines, Vec<u8>) {
+        if let Some((_, lines, begun)) = self.current.take().filter(|(input, ..)| *input == about.input) {
+            return (lines, begun);
+        }
+        if let Some(Cursor { place: Place::Stream(begun), line, decoder }) =
+            Cursor::of(about.input, &self.saved)
+        {
+            return (Lines::new(self.declaration.clone(), &decoder, line), begun);
+        }
+        let mut lines = Lines::new(self.declaration.clone(), &self.saved.decoder, Line::default());
+        // The logger on a port does not begin anew with the gauge.
+        if matches!(about.joint, Joint::Nothing | Joint::PipeOpened) {
+            lines.begin();
+        }
+        (lines, Vec::new())
+    }
+}

@@ -1,0 +1,301 @@
+//! Two files with the same pages, and a commit that changes them as one.
+//!
+//! The first two pages are heads, which commits overwrite in turn. Any other page is known by its checksum, is written
+//! only while the newest head does not lead to it, and is synced before a head that does. One file is synced before
+//! the other's head is touched, so a power cut tears one copy at most. Two bad copies are therefore always damage.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_disk::{Disk, DiskFile};
+
+use super::is_full;
+use crate::digest;
+
+pub(super) const FILES: [&str; 2] = ["pages-a", "pages-b"];
+pub(super) const PAGE_BYTES: usize = 4096;
+/// What a head holds behind its checksum, version and generation.
+pub(super) const ROOT_BYTES: usize = PAGE_BYTES - 17;
+const VERSION: u8 = 1;
+const HEADS: u32 = 2;
+/// The files grow by at least this much, since each growth costs the file system a write of its own.
+const STEP_PAGES: u32 = 8;
+
+/// Where a page is, and what it must hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Link {
+    slot: u32,
+    pub(super) checksum: u64,
+}
+
+pub(super) struct Mirror {
+    disk: Arc<dyn Disk>,
+    /// Whether this process may write.
+    is_own: bool,
+    generation: u64,
+    head_checksum: u64,
+    /// The slot of each page that the newest head leads to, by its checksum.
+    live: BTreeMap<u64, u32>,
+    /// How many free pages it keeps, against the day when something else fills the disk.
+    pub(super) reserve_pages: u32,
+}
+
+/// What the heads say.
+pub(super) struct Found {
+    pub(super) root: Option<Vec<u8>>,
+    /// Both copies of a head are damaged, so the last commit may be missing.
+    pub(super) may_be_old: bool,
+    /// The files differ in their heads or their lengths.
+    pub(super) is_uneven: bool,
+}
+
+/// The pages of the next commit.
+pub(super) struct Draft<'a> {
+    mirror: &'a Mirror,
+    taken: BTreeSet<u32>,
+    next_slot: u32,
+    pub(super) pages: Pages,
+}
+
+#[derive(Default)]
+pub(super) struct Pages {
+    live: BTreeMap<u64, u32>,
+    new: Vec<(u32, Vec<u8>)>,
+}
+
+impl Mirror {
+    pub(super) fn open(disk: Arc<dyn Disk>, is_own: bool) -> io::Result<(Self, Found)> {
+        let mut mirror =
+            Self { disk, is_own, generation: 0, head_checksum: 0, live: BTreeMap::new(), reserve_pages: 0 };
+        let mut sizes = [0; 2];
+        if is_own {
+            // What a killed process wrote must be durable before anything is built on it.
+            for (file, size) in mirror.files()?.iter().zip(&mut sizes) {
+                file.sync()?;
+                file.drop_cache()?;
+                *size = file.size()?;
+            }
+            mirror.disk.sync()?;
+        }
+        let (mut heads, mut is_uneven) = (Vec::new(), sizes[0] != sizes[1]);
+        for slot in 0..HEADS {
+            let copies = FILES.map(|name| mirror.read_copy(name, slot));
+            let sound = copies.iter().flatten().filter_map(|page| Some((generation_of(page)?, page.clone())));
+            match sound.max() {
+                Some((_, page)) if page[8] != VERSION => {
+                    return Err(io::Error::other("a later version of Tidewatch has written it"));
+                }
+                Some((generation, page)) => {
+                    is_uneven |= mirror.mend(slot, &page, &copies)?;
+                    heads.push((generation, page));
+                }
+                // A copy that cannot be read now may be the newest.
+                None => copies.into_iter().try_for_each(|copy| copy.map(drop))?,
+            }
+        }
+        // Nothing but an empty state is written until both heads are there.
+        let was_whole = sizes.iter().any(|&size| size > offset(HEADS));
+        let may_be_old = heads.len() < HEADS as usize && (was_whole || heads.iter().any(|head| head.0 > 1));
+        let root = heads.into_iter().max().map(|(generation, page)| {
+            mirror.generation = generation;
+            mirror.head_checksum = digest(&[&page[8..]]);
+            page[PAGE_BYTES - ROOT_BYTES..].to_vec()
+        });
+        Ok((mirror, Found { root, may_be_old, is_uneven }))
+    }
+
+    pub(super) fn disk(&self) -> &dyn Disk {
+        &*self.disk
+    }
+
+    /// How many commits there have been.
+    pub(super) fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// What tells the last commit from any other.
+    pub(super) fn head_checksum(&self) -> u64 {
+        self.head_checksum
+    }
+
+    /// Takes note of the pages that the root leads to.
+    pub(super) fn set_live(&mut self, links: &[Link]) {
+        self.live = links.iter().map(|link| (link.checksum, link.slot)).collect();
+    }
+
+    /// Reads a page, and mends a bad copy from the other. `None` if both can be read and both are damaged.
+    pub(super) fn read(&self, link: Link) -> io::Result<Option<Vec<u8>>> {
+        let copies = FILES.map(|name| self.read_copy(name, link.slot));
+        let Some(page) = copies.iter().flatten().find(|page| digest(&[page]) == link.checksum) else {
+            return copies.into_iter().try_for_each(|copy| copy.map(drop)).map(|()| None);
+        };
+        self.mend(link.slot, page, &copies).ok();
+        Ok(Some(page.clone()))
+    }
+
+    pub(super) fn draft(&self) -> Draft<'_> {
+        Draft {
+            mirror: self,
+            taken: self.live.values().copied().collect(),
+            next_slot: HEADS,
+            pages: Pages::default(),
+        }
+    }
+
+    /// How many pages the files could have if they took all free room.
+    pub(super) fn pages_possible(&self) -> io::Result<u64> {
+        let more = self.disk.free_bytes().unwrap_or(u64::MAX) / offset(FILES.len() as u32);
+        Ok(u64::from(length(&self.files()?)?) + more)
+    }
+
+    /// Makes `root` durable, with these pages or else with those of the last commit, if `slack` pages then stay free.
+    /// If the disk is full, nothing has changed. After any other error, the mirror must be opened anew.
+    pub(super) fn commit(&mut self, root: &[u8], pages: Option<Pages>, slack: u32) -> io::Result<()> {
+        let files = self.files()?;
+        let live = pages.as_ref().map_or(&self.live, |pages| &pages.live);
+        let (used, new) = (HEADS + live.len() as u32, pages.as_ref().map_or(&[][..], |pages| &pages.new));
+        let needed =
+            new.last().map_or(0, |(slot, _)| slot + 1).max(if new.is_empty() { 0 } else { used + slack });
+        grow(&files, needed)?;
+        let wanted = used + slack + self.reserve_pages;
+        if slack > 0 {
+            self.top_up(&files, used + slack).ok();
+        }
+        for file in files.iter().filter(|_| !new.is_empty()) {
+            new.iter().try_for_each(|(slot, page)| file.write_at(offset(*slot), page))?;
+            file.sync().map_err(fatal)?;
+        }
+        self.write_head(&files, root)?;
+        if let Some(pages) = pages {
+            self.live = pages.live;
+            let end = self.live.values().max().map_or(0, |last| last + 1).max(wanted + 4 * STEP_PAGES);
+            if length(&files).is_ok_and(|length| length > 2 * end) {
+                files.iter().try_for_each(|file| file.resize(offset(end))).ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the room for `slack` pages and the reserve.
+    pub(super) fn take_room(&self, slack: u32) -> io::Result<()> {
+        self.top_up(&self.files()?, HEADS + self.live.len() as u32 + slack)
+    }
+
+    /// The reserve takes no more than an eighth of the free room in each file.
+    fn top_up(&self, files: &[Arc<dyn DiskFile>; 2], needed: u32) -> io::Result<()> {
+        if length(files)? >= needed + self.reserve_pages {
+            return Ok(());
+        }
+        let share = self.disk.free_bytes().unwrap_or(u64::MAX) / 8 / PAGE_BYTES as u64;
+        grow(files, needed + u64::from(self.reserve_pages + STEP_PAGES).min(share) as u32)
+    }
+
+    fn write_head(&mut self, [first, second]: &[Arc<dyn DiskFile>; 2], root: &[u8]) -> io::Result<()> {
+        let generation = self.generation + 1;
+        let mut head = padded(&[&[0; 8][..], &[VERSION], &generation.to_le_bytes(), root].concat());
+        let checksum = digest(&[&head[8..]]);
+        head[..8].copy_from_slice(&checksum.to_le_bytes());
+        let at = offset((generation % u64::from(HEADS)) as u32);
+        first.write_at(at, &head)?;
+        first.sync().and_then(|()| second.write_at(at, &head)).and_then(|()| second.sync()).map_err(fatal)?;
+        self.generation = generation;
+        self.head_checksum = checksum;
+        Ok(())
+    }
+
+    /// They are opened for each use, so that a thousand idle gauges hold no descriptors for them.
+    fn files(&self) -> io::Result<[Arc<dyn DiskFile>; 2]> {
+        Ok([self.disk.create(FILES[0])?, self.disk.create(FILES[1])?])
+    }
+
+    /// What is cut off or removed reads as zeros.
+    fn read_copy(&self, name: &str, slot: u32) -> io::Result<Vec<u8>> {
+        let mut page = vec![0; PAGE_BYTES];
+        match self.disk.open(name)?.map(|file| file.read_at(offset(slot), &mut page)) {
+            Some(Err(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+            _ => Ok(page),
+        }
+    }
+
+    /// Overwrites each copy that is not `page`, and tells whether there was one.
+    fn mend(&self, slot: u32, page: &[u8], copies: &[io::Result<Vec<u8>>; 2]) -> io::Result<bool> {
+        let bad = copies.iter().position(|copy| !copy.as_ref().is_ok_and(|copy| copy == page));
+        if let Some(bad) = bad.filter(|_| self.is_own) {
+            let file = self.disk.create(FILES[bad])?;
+            extend(&*file, slot)?;
+            file.write_at(offset(slot), page)?;
+            file.sync()?;
+        }
+        Ok(bad.is_some())
+    }
+}
+
+impl Pages {
+    pub(super) fn count(&self) -> usize {
+        self.live.len()
+    }
+}
+
+impl Draft<'_> {
+    /// Adds a page. One that is on the disk already is not written again.
+    pub(super) fn put(&mut self, bytes: &[u8]) -> Link {
+        let page = padded(bytes);
+        let checksum = digest(&[&page]);
+        let known = self.pages.live.get(&checksum).or(self.mirror.live.get(&checksum)).copied();
+        let slot = known.unwrap_or_else(|| {
+            while !self.taken.insert(self.next_slot) {
+                self.next_slot += 1;
+            }
+            self.pages.new.push((self.next_slot, page));
+            self.next_slot
+        });
+        self.keep(Link { slot, checksum })
+    }
+
+    /// Keeps a page of the last commit.
+    pub(super) fn keep(&mut self, link: Link) -> Link {
+        self.pages.live.insert(link.checksum, link.slot);
+        link
+    }
+}
+
+fn generation_of(head: &[u8]) -> Option<u64> {
+    let (checksum, _version, generation) = <(u64, u8, u64)>::deserialize(&mut &*head).ok()?;
+    (checksum == digest(&[&head[8..]])).then_some(generation)
+}
+
+/// Page by page, so that one file does not take the room that the other needs.
+fn grow(files: &[Arc<dyn DiskFile>; 2], pages: u32) -> io::Result<()> {
+    (length(files)? + 1..=pages)
+        .try_for_each(|pages| files.iter().try_for_each(|file| extend(&**file, pages)))
+}
+
+/// With real zeros, since a hole takes no room in advance.
+fn extend(file: &dyn DiskFile, pages: u32) -> io::Result<()> {
+    let size = file.size()?;
+    match offset(pages).saturating_sub(size) {
+        0 => Ok(()),
+        more => file.write_at(size, &vec![0; more as usize]),
+    }
+}
+
+/// How many pages both files have.
+fn length([first, second]: &[Arc<dyn DiskFile>; 2]) -> io::Result<u32> {
+    Ok((first.size()?.min(second.size()?) / PAGE_BYTES as u64) as u32)
+}
+
+fn offset(slot: u32) -> u64 {
+    u64::from(slot) * PAGE_BYTES as u64
+}
+
+fn padded(bytes: &[u8]) -> Vec<u8> {
+    assert!(bytes.len() <= PAGE_BYTES, "it fits a page");
+    [bytes, &[0; PAGE_BYTES][bytes.len()..]].concat()
+}
+
+/// The commit may have been made, so it must not be tried again as one that merely found no room.
+fn fatal(error: io::Error) -> io::Error {
+    if is_full(&error) { io::Error::other(error) } else { error }
+}

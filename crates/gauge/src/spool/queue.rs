@@ -1,0 +1,104 @@
+//! Which rows wait, and which numbers they have.
+//!
+//! Rows are counted from 0 as they come, and never move. A signature follows from a row and its number, so to give a
+//! number is all that the spool has to do about signing, and it takes no room.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Rows that follow each other, with numbers that do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Run {
+    pub(super) row: u64,
+    pub(super) number: u64,
+    pub(super) count: u64,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Queue {
+    /// The rows that may have been signed, in the order in which they are handed in.
+    pub(super) numbered: VecDeque<Run>,
+    /// The rows that nobody has signed. Its end is the count of all rows so far.
+    pub(super) unnumbered: Range<u64>,
+    /// Rows that the disk failed to read. A gap has taken their numbers, but the disk may recover.
+    pub(super) unread: Vec<Run>,
+    /// The highest number that was given or is in the log. `None` until the valley has been asked.
+    pub(super) last: Option<u64>,
+    /// The log was shown to reach this number, whoever signed it.
+    pub(super) logged: u64,
+}
+
+impl Queue {
+    pub(super) fn numbered_count(&self) -> u64 {
+        self.numbered.iter().map(|run| run.count).sum()
+    }
+
+    pub(super) fn waiting(&self) -> u64 {
+        self.numbered_count() + self.unnumbered.end - self.unnumbered.start
+    }
+
+    /// Each numbered row, and its number.
+    pub(super) fn rows(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.numbered.iter().flat_map(|run| (run.row..run.row + run.count).zip(run.number..))
+    }
+
+    /// Whether any of these rows has yet to reach the log.
+    pub(super) fn needs(&self, rows: &Range<u64>) -> bool {
+        let overlaps = |start: u64, end: u64| start.max(rows.start) < end.min(rows.end);
+        overlaps(self.unnumbered.start, self.unnumbered.end)
+            || self.numbered.iter().chain(&self.unread).any(|run| overlaps(run.row, run.row + run.count))
+    }
+
+    pub(super) fn learn(&mut self, logged: u64) {
+        self.logged = self.logged.max(logged);
+        self.last = self.last.max(Some(self.logged)).max(self.rows().map(|(_, number)| number).max());
+    }
+
+    /// Gives numbers, until `limit` rows have one.
+    pub(super) fn number(&mut self, limit: u64) {
+        let count = self.waiting().min(limit).saturating_sub(self.numbered_count());
+        if let Some(last) = self.last.filter(|_| count > 0) {
+            self.push(Run { row: self.unnumbered.start, number: last + 1, count });
+            self.unnumbered.start += count;
+        }
+    }
+
+    /// Takes the first row off the queue, now that the log has reached its number.
+    pub(super) fn pop(&mut self) -> Run {
+        let first = self.numbered.pop_front().expect("only a row that was handed out is settled");
+        if first.count > 1 {
+            self.numbered.push_front(Run {
+                row: first.row + 1,
+                number: first.number + 1,
+                count: first.count - 1,
+            });
+        }
+        self.logged = self.logged.max(first.number);
+        Run { count: 1, ..first }
+    }
+
+    pub(super) fn push(&mut self, run: Run) {
+        self.last = self.last.map(|last| last.max(run.number + run.count - 1));
+        if !self.numbered.back_mut().is_some_and(|last| last.join(run)) {
+            self.numbered.push_back(run);
+        }
+    }
+
+    pub(super) fn keep_unread(&mut self, run: Run) {
+        if !self.unread.last_mut().is_some_and(|last| last.join(run)) {
+            self.unread.push(run);
+        }
+    }
+}
+
+impl Run {
+    fn join(&mut self, next: Self) -> bool {
+        let follows = (self.row + self.count, self.number + self.count) == (next.row, next.number);
+        if follows {
+            self.count += next.count;
+        }
+        follows
+    }
+}

@@ -1,0 +1,196 @@
+//! All that a spool holds, as one value, and how that lies in the head and the pages. `docs/spool.md` has the format.
+//!
+//! What changes with each reading is in the head, so that a reading which comes alone writes no other page.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::blob::{Blob, Walk};
+use super::mirror::{Draft, Mirror, ROOT_BYTES};
+use super::queue::Queue;
+use super::rows::{Leaf, Span, Stored, read_rows, write_rows};
+use crate::encode;
+
+/// The index is split behind one leaf in so many. Its checksum decides, so a change moves no other split.
+const LEAVES_PER_PART: u64 = 64;
+/// What new rows leave free in the head, for the queue to grow into.
+const HEAD_SLACK_BYTES: usize = 256;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct State {
+    pub(super) hot: Hot,
+    pub(super) cold: Arc<Cold>,
+    /// Logged rows that are to be remembered, and have lost their pages.
+    pub(super) loose: Vec<Stored>,
+}
+
+/// What can be long comes first, so that progress changes only the last pages if this outgrows the head.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Hot {
+    /// Drawn at random, to tell this spool's other files from those of any other.
+    pub(super) id: u64,
+    pub(super) network: [u8; 32],
+    pub(super) sensor: u32,
+    /// Lines on their way to the file of skipped rows, and where in it they go.
+    pub(super) refused: Vec<u8>,
+    pub(super) refused_at: u64,
+    /// The input that was read last, and its cursor.
+    pub(super) cursor: Option<(u64, Vec<u8>)>,
+    pub(super) decoder: Vec<u8>,
+    /// How many reads of pipes, sockets and ports are stored.
+    pub(super) reads: u64,
+    pub(super) session: Vec<u8>,
+    /// The digest of each message that the broker may send again, by its packet identifier.
+    pub(super) marks: BTreeMap<u16, u64>,
+    /// How many bytes of each file of an earlier release are imported, until those files are gone.
+    pub(super) imported: BTreeMap<String, u64>,
+    /// The times of all dated rows so far, and of those that are no longer remembered.
+    pub(super) dated: Option<Span>,
+    pub(super) forgotten: Option<Span>,
+    /// The newest rows.
+    #[borsh(serialize_with = "write_rows", deserialize_with = "read_rows")]
+    pub(super) tail: Vec<Stored>,
+    pub(super) queue: Queue,
+    /// The other cursors, and the parts of the index.
+    cold: Option<Blob>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Cold {
+    /// Of the other inputs, oldest first.
+    pub(super) cursors: Vec<(u64, Vec<u8>)>,
+    /// In the order of their rows.
+    pub(super) leaves: Vec<Leaf>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Root<H> {
+    Inline(H),
+    Paged(Blob),
+}
+
+impl State {
+    /// Reads what `root` leads to. `None` if too much of it is damaged. With `mends`, it reads every page.
+    pub(super) fn load(mirror: &mut Mirror, root: &[u8], mends: bool) -> io::Result<Option<Self>> {
+        let mut walk = Walk { mirror, links: Vec::new() };
+        let hot = match Root::<Hot>::deserialize(&mut &*root)? {
+            Root::Inline(hot) => Some(hot),
+            Root::Paged(blob) => walk.get(blob)?,
+        };
+        let Some(mut hot) = hot else { return Ok(None) };
+        let top = hot.cold.map_or(Ok(Some(Default::default())), |blob| walk.get::<(_, Vec<Blob>)>(blob))?;
+        let mut is_whole = top.is_some();
+        let ((cursors, parts), mut leaves) = (top.unwrap_or_default(), Vec::new());
+        for part in parts {
+            let part = walk.get::<Vec<Leaf>>(part)?;
+            is_whole &= part.is_some();
+            leaves.extend(part.unwrap_or_default());
+        }
+        if !is_whole {
+            hot.forgotten = hot.dated;
+        }
+        let mut links = walk.links;
+        links.extend(leaves.iter().map(|leaf| leaf.link));
+        for leaf in leaves.iter().filter(|_| mends) {
+            mirror.read(leaf.link).ok();
+        }
+        mirror.set_live(&links);
+        Ok(Some(Self { hot, cold: Arc::new(Cold { cursors, leaves }), loose: Vec::new() }))
+    }
+
+    /// Commits this state in place of `last`. With no `slack` to leave, it is one that only makes room.
+    pub(super) fn save(mut self, last: &Self, mirror: &mut Mirror, slack: u32) -> io::Result<Self> {
+        let is_needed = |leaf: &Leaf| leaf.dated.is_some() || self.hot.queue.needs(&leaf.rows);
+        if !self.cold.leaves.iter().all(is_needed) {
+            Arc::make_mut(&mut self.cold).leaves.retain(is_needed);
+        }
+        let is_done = |(row, at): &(&Stored, u64)| !row.0.is_dated && !self.hot.queue.needs(&(*at..at + 1));
+        let done = self.hot.tail.iter().zip(self.tail_start()..).take_while(is_done).count();
+        self.hot.tail.drain(..done);
+
+        let mut root = encode(&Root::Inline(&self.hot));
+        let is_crowded = root.len() + if slack > 0 { HEAD_SLACK_BYTES } else { 0 } > ROOT_BYTES;
+        let was_paged = borsh::object_length(&Root::Inline(&last.hot))? > ROOT_BYTES;
+        if !is_crowded && !was_paged && self.cold == last.cold {
+            return mirror.commit(&root, None, slack).map(|()| self);
+        }
+        let mut draft = mirror.draft();
+        if is_crowded && !self.hot.tail.is_empty() {
+            self.page_tail(mirror, &mut draft);
+        }
+        self.put_cold(&mut draft);
+        root = encode(&Root::Inline(&self.hot));
+        if root.len() > ROOT_BYTES {
+            root = encode(&Root::<Hot>::Paged(Blob::put(&mut draft, &self.hot)));
+        }
+        let pages = draft.pages;
+        // A commit that makes room writes the index anew, and a page or two of rows.
+        let index_pages = pages.count().saturating_sub(self.cold.leaves.len()) as u32;
+        mirror.commit(&root, Some(pages), slack.min(index_pages + 2)).map(|()| self)
+    }
+
+    pub(super) fn push(&mut self, row: Stored) {
+        self.hot.dated = Span::widen(self.hot.dated, row.date());
+        self.hot.tail.push(row);
+        self.hot.queue.unnumbered.end += 1;
+    }
+
+    /// The rows from this one to the end of its page. There are none if it is lost.
+    pub(super) fn rows_from(&self, mirror: &Mirror, row: u64) -> io::Result<Vec<Stored>> {
+        if let Some(at) = row.checked_sub(self.tail_start()) {
+            return Ok(self.hot.tail[at as usize..].to_vec());
+        }
+        let Some(leaf) = self.leaf_from(row).filter(|leaf| leaf.rows.contains(&row)) else {
+            return Ok(Vec::new());
+        };
+        Ok(leaf.read(mirror)?.map_or(Vec::new(), |mut rows| rows.split_off((row - leaf.rows.start) as usize)))
+    }
+
+    /// The first row behind this one that is in another page.
+    pub(super) fn page_end(&self, row: u64) -> u64 {
+        match self.leaf_from(row) {
+            Some(leaf) if leaf.rows.contains(&row) => leaf.rows.end,
+            Some(leaf) => leaf.rows.start,
+            None if row < self.tail_start() => self.tail_start(),
+            None => self.hot.queue.unnumbered.end,
+        }
+    }
+
+    fn leaf_from(&self, row: u64) -> Option<&Leaf> {
+        self.cold.leaves.get(self.cold.leaves.partition_point(|leaf| leaf.rows.end <= row))
+    }
+
+    fn tail_start(&self) -> u64 {
+        self.hot.queue.unnumbered.end - self.hot.tail.len() as u64
+    }
+
+    /// Moves the tail into pages. The last page is written anew with it, so that every other is full.
+    fn page_tail(&mut self, mirror: &Mirror, draft: &mut Draft<'_>) {
+        let (mut first, mut rows) = (self.tail_start(), std::mem::take(&mut self.hot.tail));
+        let leaves = &mut Arc::make_mut(&mut self.cold).leaves;
+        if let Some(last) = leaves.last().filter(|last| last.rows.end == first && !last.rows.is_empty())
+            && let Ok(Some(earlier)) = last.read(mirror)
+        {
+            first = last.rows.start;
+            rows.splice(..0, earlier);
+            leaves.pop();
+        }
+        leaves.extend(Leaf::put_all(draft, &rows, Some(first)));
+    }
+
+    fn put_cold(&mut self, draft: &mut Draft<'_>) {
+        if !self.loose.is_empty() {
+            let leaves = Leaf::put_all(draft, &std::mem::take(&mut self.loose), None);
+            Arc::make_mut(&mut self.cold).leaves.splice(..0, leaves);
+        }
+        for leaf in &self.cold.leaves {
+            draft.keep(leaf.link);
+        }
+        let parts = self.cold.leaves.split_inclusive(|leaf| leaf.link.checksum % LEAVES_PER_PART == 0);
+        let parts = Vec::from_iter(parts.map(|part| Blob::put(draft, &part)));
+        self.hot.cold = Some(Blob::put(draft, &(&self.cold.cursors, parts)));
+    }
+}

@@ -1,0 +1,147 @@
+//! The way in: what a source delivers is stored in one commit, and once.
+
+use std::io;
+use std::sync::Arc;
+
+use jiff::Timestamp;
+
+use super::dated::{self, Known, Verdict};
+use super::rows::Stored;
+use super::state::State;
+use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
+use crate::decode::{BadInput, Sample};
+use crate::delivery::{Delivery, Message, Progress};
+use crate::{Notice, now_ms};
+
+/// The most rows that wait: 46 days at one every 2 s.
+const WAITING_MAX: u64 = 2_000_000;
+/// The most inputs whose cursors are kept. The one that was read longest ago is forgotten first.
+const CURSORS_MAX: usize = 64;
+
+impl Spool {
+    /// Stores all of these deliveries. If the disk or the spool is full, it stores none.
+    pub(crate) fn take(&mut self, deliveries: &[Delivery]) -> io::Result<()> {
+        if self.counts().waiting >= WAITING_MAX {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        loop {
+            match self.take_into(self.state.clone(), deliveries, SLACK_PAGES) {
+                Err(error) if is_full(&error) && self.make_room()? => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Frees the pages of logged rows, and then those that remember them. A commit cannot use what it frees itself.
+    fn make_room(&mut self) -> io::Result<bool> {
+        let mut next = self.state.clone();
+        if next == self.committed && !dated::forget_earliest(&mut next, &self.mirror) {
+            return Ok(false);
+        }
+        self.commit(next, 0).map(|()| true)
+    }
+
+    pub(super) fn take_into(
+        &mut self,
+        mut next: State,
+        deliveries: &[Delivery],
+        slack: u32,
+    ) -> io::Result<()> {
+        let rows = deliveries.iter().filter_map(Delivery::message).flat_map(|message| &message.rows.rows);
+        let mut known = Known::about(rows, &next, &self.mirror, now_ms());
+        let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
+        for delivery in deliveries {
+            if let Delivery::Forget(is_past) = delivery {
+                next.hot.marks.retain(|&id, _| !is_past(id));
+            }
+            let Some(message) = delivery.message().filter(|message| next.mark(message)) else { continue };
+            next.advance(&message.progress);
+            refused += &message.rows.kept;
+            if message.has_gap {
+                next.push(Stored::GAP);
+            }
+            for row in &message.rows.rows {
+                match known.admit(row.clone()) {
+                    Verdict::New(row) => next.push(Stored(row)),
+                    Verdict::Stored => repeat = repeat.or(Some(time_of(&row.sample))),
+                    Verdict::Unsure(row) => notices.push(refuse_as_unsure(&row.sample, &mut refused)),
+                }
+            }
+        }
+        let left_out = self.queue_refused(&mut next, refused.as_bytes())?;
+        next.hot.queue.number(NUMBERED_MAX);
+        if next != self.state {
+            self.limit_memory(&mut next)?;
+            self.commit(next, slack)?;
+        }
+        self.keep_refused(refused.len(), left_out);
+        self.notices.extend(notices);
+        self.notices.extend(repeat.filter(|_| !self.has_told_repeat).map(Notice::Repeated));
+        self.has_told_repeat |= repeat.is_some();
+        Ok(())
+    }
+
+    /// The memory of logged rows grows into a quarter of the room at most.
+    fn limit_memory(&self, next: &mut State) -> io::Result<()> {
+        let pages = dated::remembered(next).count();
+        let has_grown = pages > dated::remembered(&self.committed).count();
+        if pages > self.remembered_pages_max || has_grown && pages as u64 > self.mirror.pages_possible()? / 4
+        {
+            let limit = self.remembered_pages_max.min(dated::remembered(&self.committed).count());
+            while dated::remembered(next).count() > limit && dated::forget_earliest(next, &self.mirror) {}
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    /// Marks a broker's message as stored. False if it was already.
+    fn mark(&mut self, Message { origin, rows, has_gap, .. }: &Message) -> bool {
+        let Some(origin) = origin else { return true };
+        if origin.is_repeat && self.hot.marks.get(&origin.id) == Some(&origin.digest) {
+            return false;
+        }
+        // Dated rows are known without a mark, which would cost a second commit when it is forgotten.
+        if !rows.rows.is_empty()
+            && rows.rows.iter().all(|row| row.is_dated)
+            && rows.kept.is_empty()
+            && !has_gap
+        {
+            self.hot.marks.remove(&origin.id);
+        } else {
+            self.hot.marks.insert(origin.id, origin.digest);
+        }
+        true
+    }
+
+    fn advance(&mut self, progress: &Progress) {
+        let hot = &mut self.hot;
+        for (kept, new) in [(&mut hot.decoder, &progress.decoder), (&mut hot.session, &progress.session)] {
+            if let Some(new) = new {
+                kept.clone_from(new);
+            }
+        }
+        hot.reads = progress.reads.unwrap_or(hot.reads);
+        let Some((input, cursor)) = &progress.cursor else { return };
+        let other = hot.cursor.take().filter(|(other, _)| other != input);
+        hot.cursor = cursor.clone().map(|cursor| (*input, cursor));
+        if other.is_some() || self.cold.cursors.iter().any(|(other, _)| other == input) {
+            let cursors = &mut Arc::make_mut(&mut self.cold).cursors;
+            cursors.retain(|(other, _)| other != input);
+            cursors.extend(other);
+            cursors.drain(..cursors.len().saturating_sub(CURSORS_MAX - 1));
+        }
+    }
+}
+
+fn time_of(sample: &Sample) -> Timestamp {
+    Timestamp::from_millisecond(sample.time_ms as i64).unwrap_or_default()
+}
+
+/// Adds the row to `kept` in the gauge's own form.
+fn refuse_as_unsure(sample: &Sample, kept: &mut String) -> Notice {
+    let time = time_of(sample);
+    let values = String::from_iter(sample.measurements.iter().map(|value| format!(",{value}")));
+    *kept += &format!("time={time:.3}{values}\n");
+    Notice::Skipped { place: format!("the row of {time}"), why: BadInput::Forgotten }
+}

@@ -1,0 +1,181 @@
+//! `tidewatch gauge` on the spools of earlier releases. `fixtures/record_spools.py` says how each of 0.1.0 was left.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::sync::Arc;
+
+use serde_json::Value;
+use tidewatch_client::Http;
+use tidewatch_proof::{NodeId, Roster, SensorId};
+
+use crate::bad_disk::{Fault, KILLED, on_bad_disk};
+use crate::gauges::{GAUGE, counted, waiting};
+use crate::harness::{Program, Site, eventually};
+use crate::upgrades::unpack;
+
+const FIRST_SPOOL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/spool-01c2cc0.tar.gz");
+const BROKER: u32 = 4;
+const FIRST_FILE: u32 = 6;
+/// The last value that each sensor was given.
+const LAST: [usize; 9] = [105, 600, 100, 500, 6, 22, 600, 600, 600];
+
+/// The valley of 0.1.0, running. Its files in shared memory get names that no other test has.
+fn released() -> Site {
+    let mut site = unpack(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/spools-c020446c.tar.gz"));
+    let names = |folder: &str| {
+        let all = fs::read_dir(site.path(folder)).expect("it is there").flatten();
+        Vec::from_iter(all.filter_map(|file| file.file_name().into_string().ok()))
+    };
+    for spool in (0..LAST.len()).map(|sensor| format!("spool-{sensor}")) {
+        for label in names(&spool).iter().filter(|name| name.starts_with("annex-")) {
+            let (old, new) =
+                (label.splitn(4, '-').last().expect("a name"), format!("0-0-{}", rand::random::<u64>()));
+            let path = site.path(&spool);
+            fs::rename(path.join(label), path.join(label.replace(old, &new))).expect("it is there");
+            for name in names("shm").iter().filter(|name| name.contains(old)) {
+                let bytes = fs::read(site.path("shm").join(name)).expect("it is there");
+                let path = format!("/dev/shm/{}", name.replace(old, &new));
+                let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+                file.and_then(|mut file| file.write_all(&bytes)).expect("room in shared memory");
+            }
+        }
+    }
+    for sensor in FIRST_FILE..LAST.len() as u32 {
+        move_bookmark(&site, &format!("spool-{sensor}/input"));
+    }
+    site.start_all();
+    site
+}
+
+/// Has it name the file where that is now, as of an earlier boot, since its inode is another.
+fn move_bookmark(site: &Site, name: &str) {
+    let mut bookmark: Value =
+        serde_json::from_str(&site.read(name).lines().nth(1).expect("a record")[16..]).expect("JSON");
+    bookmark["stream"] = site.path("rows.csv").canonicalize().expect("it is there").to_str().into();
+    bookmark["boot"] = "earlier".into();
+    let json = bookmark.to_string();
+    site.write(name, &format!("\n{}{json}\n", &blake3::hash(json.as_bytes()).to_hex()[..16]));
+}
+
+fn gauge(sensor: u32) -> String {
+    format!("gauge --key sensors/{sensor}.key --spool spool-{sensor}")
+}
+
+/// Starts a sensor's gauge on its file, if it had one, and waits for its end.
+fn go_on(site: &Site, sensor: u32) -> Program {
+    let input = File::open(site.path(if sensor >= FIRST_FILE { "rows.csv" } else { "/dev/null" }));
+    let mut gauge = Program::spawn_on(&mut on_bad_disk(site, &gauge(sensor)), input.expect("it is there"));
+    gauge.exit_code();
+    gauge
+}
+
+/// Gives the sensor one more value. The log must then have each from 1 on, once and under its own number.
+fn assert_whole(site: &Site, sensor: u32, spool: &str, last: usize) {
+    site.run(&format!("gauge --key sensors/{sensor}.key --spool {spool}"), &format!("level={}\n", last + 1));
+    let runtime = tokio::runtime::Runtime::new().expect("a runtime");
+    let (http, mut next, mut found) =
+        (Http::new(Arc::new(Roster::load(&site.path("roster.toml")).expect("a roster"))), 0, Vec::new());
+    let read_on = || {
+        let entries = runtime.block_on(http.page(NodeId(0), next, 2048)).ok()?.entries;
+        next += entries.len() as u64;
+        let own =
+            entries.iter().filter_map(|entry| entry.reading()).filter(|it| it.sensor == SensorId(sensor));
+        found.extend(own.map(|it| (it.number as usize, it.measurements[0].value as usize)));
+        found.last().filter(|(_, value)| *value > last).map(drop)
+    };
+    eventually(|| format!("the last value of sensor {sensor}"), read_on);
+    assert_eq!(found, Vec::from_iter((1..=last + 1).map(|value| (value, value))), "sensor {sensor}");
+    let known = ["intake", "lock", "pages-a", "pages-b", "roster-checked", "settled", "skipped"];
+    for file in fs::read_dir(site.path(spool)).expect("it is there").flatten() {
+        assert!(known.iter().any(|name| file.file_name() == *name), "{file:?} is left");
+    }
+}
+
+fn used_bytes(site: &Site, spool: &str) -> u64 {
+    let files = fs::read_dir(site.path(spool)).expect("it is there").flatten();
+    files.filter_map(|file| file.metadata().ok()).map(|file| 512 * file.blocks()).sum()
+}
+
+/// `fixtures/record-spool` made it.
+#[test]
+fn a_spool_of_01c2cc0_opens_with_nothing_lost() {
+    let mut site = unpack(FIRST_SPOOL);
+    assert_eq!(waiting(&site), 100);
+    site.start_all();
+    let said = site.run(GAUGE, "106\n");
+    assert!(
+        said.starts_with(&format!("saved number 6 at index {}\n", site.index(5)))
+            && said.lines().count() == 101,
+        "{said}"
+    );
+    let log = site.run("tail --from 0 --once --format csv", "");
+    assert_eq!(Vec::from_iter(log.lines().skip(1).filter_map(|row| row.split(',').nth(6))), counted(106));
+}
+
+#[test]
+fn a_spool_of_01c2cc0_is_imported_once_through_a_kill_at_each_step() {
+    let mut site = unpack(FIRST_SPOOL);
+    site.start_all();
+    let is_killed = |&steps: &u32| {
+        Fault::Kill("spool", steps).set(&site);
+        on_bad_disk(&site, GAUGE).output().unwrap().status.code() == KILLED
+    };
+    assert!((0..).take_while(is_killed).count() > 5);
+    assert_whole(&site, 0, "spool", 105);
+}
+
+#[test]
+fn the_spools_of_c020446c_open_with_nothing_lost() {
+    let site = released();
+    for (sensor, last) in (0..).zip(LAST) {
+        let backlog: Value =
+            serde_json::from_str(&site.run(&format!("backlog spool-{sensor} --json"), "")).unwrap();
+        assert!(
+            sensor >= FIRST_FILE || backlog["waiting"] == if sensor == 1 { last } else { last - 5 },
+            "{backlog}"
+        );
+        let mut gauge = go_on(&site, sensor);
+        assert_eq!(gauge.exit_code(), Some(0), "sensor {sensor}: {:#?}", gauge.lines());
+        assert_whole(&site, sensor, &format!("spool-{sensor}"), last);
+    }
+    assert!(site.read("spool-0/skipped").ends_with("depth=7\n"));
+    // That release cannot start here again, and use a number twice.
+    assert!(File::create(site.path("spool-0/lock")).is_err());
+}
+
+#[test]
+fn the_spools_of_c020446c_are_imported_once_on_a_full_disk_through_a_kill_at_each_step() {
+    let site = released();
+    for (sensor, last) in (0..).zip(LAST) {
+        let spool = format!("spool-{sensor}");
+        Fault::Quota(&spool, used_bytes(&site, &spool)).set(&site);
+        for steps in 0.. {
+            Fault::Kill(&spool, steps).set(&site);
+            let output =
+                on_bad_disk(&site, &gauge(sensor)).stdin(File::open("/dev/null").unwrap()).output().unwrap();
+            if output.status.code() != KILLED {
+                assert!(steps > 5 && output.status.success(), "sensor {sensor}: {output:?}");
+                break;
+            }
+        }
+        Fault::Kill(&spool, 0).lift(&site);
+        assert_eq!(go_on(&site, sensor).exit_code(), Some(0));
+        assert_whole(&site, sensor, &spool, last);
+    }
+}
+
+#[test]
+fn a_message_that_c020446c_had_stored_is_known_when_it_comes_again() {
+    let (site, listener) = (released(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut gauge =
+        site.spawn(&format!("{} --mqtt {} --topic t", gauge(BROKER), listener.local_addr().unwrap()));
+    let mut broker = listener.accept().unwrap().0;
+    assert!(broker.read(&mut [0; 512]).unwrap() > 0);
+    // The session is present, message 7 comes again, and message 8 is new.
+    broker.write_all(b"\x20\x03\x01\0\0\x3a\x07\0\x01t\0\x07\x006\x32\x07\0\x01t\0\x08\x007").unwrap();
+    gauge.wait_for("saved number 7 ");
+    drop(gauge);
+    assert_whole(&site, BROKER, "spool-4", 7);
+}
