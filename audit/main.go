@@ -1,30 +1,35 @@
-// The audit checks Tidewatch's promises from outside. See docs/promises.md.
+// The audit checks Tidewatch's promises from outside. See README.md.
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
 	"tidewatch/audit/check"
-	"tidewatch/audit/clients"
-	"tidewatch/audit/faults"
+	"tidewatch/audit/doctor"
+	"tidewatch/audit/plans"
 	"tidewatch/audit/record"
+	"tidewatch/audit/valley"
 )
 
 const usage = `usage:
-  audit run [OPTIONS]                  start a valley, harm it under load, and check the record; use audit/run
+  audit run [OPTIONS]                  take a valley through a plan, and judge the record; use audit/run
   audit load [OPTIONS] VALLEY RECORD   record clients against nodes that run elsewhere
   audit note RECORD KIND TEXT [NODE…]  note a fault that was made by other means
-  audit check [OPTIONS] RECORD…        check records together`
+  audit judge [-doctor] RECORD…        judge records together`
+
+const doctorHelp = "also plant lies in copies of the record, which must each be caught"
 
 func main() {
-	commands := map[string]func(*flag.FlagSet, []string) error{"run": run, "load": load, "note": note, "check": checkRecords}
+	commands := map[string]func(*flag.FlagSet, []string) error{"run": run, "load": load, "note": note, "judge": judgeFiles}
 	err := errors.New(usage)
 	if len(os.Args) > 1 && commands[os.Args[1]] != nil {
 		err = commands[os.Args[1]](flag.NewFlagSet(os.Args[1], flag.ExitOnError), os.Args[2:])
@@ -36,103 +41,87 @@ func main() {
 }
 
 func run(flags *flag.FlagSet, arguments []string) error {
-	program := flags.String("tidewatch", "tidewatch", "the program to check")
-	nodes := flags.Int("nodes", 7, "how many nodes")
-	sensors := flags.Int("sensors", 4000, "how many sensors")
-	period := flags.Duration("period", 2*time.Second, "the time between a gauge's readings")
-	hold := flags.Duration("hold", 6*time.Second, "how long each fault lasts")
-	seed := flags.Uint64("seed", 1, "draws the victims and the damage")
-	power := flags.Bool("power", false, "make every kill a power cut, and run the stages that test the syncs; needs /dev/fuse")
-	quiet := flags.Bool("quiet", false, "in place of the load, harm a valley that rests between single readings")
-	judge := judgeFlags(flags)
+	site := &valley.Site{Record: new(record.Record)}
+	flags.StringVar(&site.Program, "tidewatch", "tidewatch", "the program to check")
+	flags.StringVar(&site.Earlier, "earlier", "", "the whole path of the program that the plan upgrade begins with")
+	flags.StringVar(&site.Settings, "settings", "", "more options for 'roster assemble', such as --lanes=1")
+	var (
+		name      = flags.String("plan", "outages", strings.Join(slices.Sorted(maps.Keys(plans.All)), ", "))
+		nodes     = flags.Int("nodes", 7, "4 to 200")
+		gauges    = flags.Int("gauges", 0, "honest gauges (default: by the plan and the size)")
+		seed      = flags.Uint64("seed", 1, "draws the faults and the load")
+		spells    = flags.Int("spells", 8, "how many spells of faults chaos, lull, dry, ailing, handover and wayout have")
+		period    = flags.Duration("period", 2*time.Second, "the time between a gauge's readings in outages and power")
+		hold      = flags.Duration("hold", 6*time.Second, "how long each fault lasts in outages, power and quiet")
+		wire      = flags.Bool("wire", false, "replay datagrams, and in the plans with spells also delay them")
+		erratic   = flags.Bool("erratic", false, "slow the nodes' disks by fits and starts, and make their clocks jump about")
+		untimed   = flags.Bool("untimed", false, "leave out the promises about time, for a slow or busy machine")
+		doctoring = flags.Bool("doctor", false, doctorHelp)
+	)
 	flags.Parse(arguments)
-	unreached := []check.Promise{check.SealSynced, check.EchoSynced}
-	if *power {
-		unreached = []check.Promise{check.StopsClean}
+	plan, isKnown := plans.All[*name]
+	switch {
+	case !isKnown:
+		return fmt.Errorf("there is no plan %q", *name)
+	case *nodes < 4 || *nodes > 200 || plan.HasTwins && *nodes%3 != 1:
+		return errors.New("a valley has 4 to 200 nodes, and one with twins has 3f + 1")
+	case plan.Upgrade && site.Earlier == "":
+		return errors.New("the plan upgrade needs -earlier")
+	case *doctoring && !doctor.HasLies(*name):
+		return fmt.Errorf("no lies are planted in the plan %s", *name)
+	case *erratic && (plan.Hangs || plan.Volatile):
+		return fmt.Errorf("the plan %s has disks of its own, so it takes no -erratic", *name)
 	}
-	if *quiet {
-		unreached = append(unreached, check.StopsClean, check.GaugeKeeps, check.FollowsAll, check.SaysStale, check.SaysLag, check.TellsOnce, check.Recovers)
-	}
-	judge.required = slices.DeleteFunc(slices.Clone(check.Promises), func(p check.Promise) bool { return slices.Contains(unreached, p) })
+	setup := &plan.Setup
+	setup.Plan, setup.Size, setup.Seed, setup.PeriodMs = *name, *nodes, *seed, int(period.Milliseconds())
+	setup.Wire, setup.Erratic, setup.Untimed = *wire, *erratic, *untimed
+	setup.Gauges = cmp.Or(*gauges, setup.Gauges, plans.Gauges(setup))
 
-	folder, err := os.MkdirTemp("", "tidewatch-audit-")
+	var err error
+	if site.Folder, err = os.MkdirTemp("", "audit-"+*name+"-"); err != nil {
+		return err
+	}
+	site.Record.Add(record.Event{Kind: record.Began, Setup: setup})
+	(&plans.Run{Valley: valley.Install(setup, site), Spells: *spells, HoldMs: int(hold.Milliseconds())}).Through(plan)
+	if err := judge(site.Record.Events(), *doctoring); err != nil {
+		path := filepath.Join(site.Folder, "record.jsonl.gz")
+		return errors.Join(record.Append(path, site.Record.Events()), fmt.Errorf("%w. The record is %s", err, path))
+	}
+	return os.RemoveAll(site.Folder)
+}
+
+func judgeFiles(flags *flag.FlagSet, arguments []string) error {
+	doctoring := flags.Bool("doctor", false, doctorHelp)
+	flags.Parse(arguments)
+	events, err := record.Read(flags.Args()...)
 	if err != nil {
 		return err
 	}
-	path, valleyFolder := filepath.Join(folder, "record.jsonl"), filepath.Join(folder, "valley")
-	err = recording(path, func(out *record.Writer) error {
-		valley, err := faults.NewValley(*program, valleyFolder, *nodes, *sensors, *seed, out)
-		if err != nil {
-			return err
-		}
-		if *power {
-			valley.UseVolatileDisks()
-		}
-		load, err := clients.New(valleyFolder, out)
-		if err == nil {
-			err = valley.Run(load, *period, *hold, *quiet)
-		}
-		if closed := valley.Close(); err == nil {
-			return closed
-		}
-		return err
-	})
-	if err = errors.Join(err, judge.records(path)); err != nil {
-		return fmt.Errorf("%w\nthe record, and the nodes' folders and messages, are kept in %s", err, folder)
-	}
-	return os.RemoveAll(folder)
+	return judge(events, *doctoring)
 }
 
-func load(flags *flag.FlagSet, arguments []string) error {
-	period := flags.Duration("period", 2*time.Second, "the time between a gauge's readings")
-	length := flags.Duration("for", 3*time.Minute, "how long the gauges sign")
-	program := flags.String("tidewatch", "", "also run this program's gauge and follower, and ask what a page and a load balancer would")
-	if flags.Parse(arguments); flags.NArg() != 2 {
-		return errors.New(usage)
-	}
-	return recording(flags.Arg(1), func(out *record.Writer) error {
-		load, err := clients.New(flags.Arg(0), out)
-		if err == nil {
-			load.Start(*period)
-			if *program != "" {
-				load.StartWatchers()
-				load.StartPrograms(*program)
-			}
-			time.Sleep(*length)
-			load.Finish()
-		}
+func judge(events []record.Event, doctoring bool) error {
+	roster, setup, err := check.Premises(events)
+	if err != nil {
 		return err
-	})
-}
-
-func note(_ *flag.FlagSet, arguments []string) error {
-	if len(arguments) < 3 {
-		return errors.New(usage)
 	}
-	var nodes []int
-	for _, text := range arguments[3:] {
-		node, err := strconv.Atoi(text)
-		if err != nil {
-			return err
+	report := check.Judge(events, roster, setup)
+	broken := report.Broken()
+	if setup.Forks {
+		if !slices.Contains(broken, check.OneOrder) || !slices.Contains(broken, check.Durable) {
+			return errors.New("FAIL: f + 1 twins showed no fork, so this audit proves nothing")
 		}
-		nodes = append(nodes, node)
-	}
-	return recording(arguments[0], func(out *record.Writer) error {
-		out.Note(record.Kind(arguments[1]), arguments[2], nodes...)
+		fmt.Printf("PASS: f + 1 twins forked the log, and were caught %d times\n", report.Verdicts[check.OneOrder].Breaches)
 		return nil
-	})
-}
-
-func checkRecords(flags *flag.FlagSet, arguments []string) error {
-	judge := judgeFlags(flags)
-	flags.Parse(arguments)
-	return judge.records(flags.Args()...)
-}
-
-func recording(path string, act func(*record.Writer) error) error {
-	out, err := record.Append(path)
-	if err != nil {
-		return err
 	}
-	return errors.Join(act(out), out.Close())
+	report.Print(os.Stdout)
+	missedLies := doctoring && doctor.Try(events, roster, setup, report, os.Stdout) > 0
+	if len(broken) > 0 {
+		return fmt.Errorf("FAIL: it broke %v", broken)
+	}
+	if missedLies {
+		return errors.New("FAIL: the judge missed a planted lie")
+	}
+	fmt.Printf("PASS: all %d checks that had cases held\n", len(report.Verdicts))
+	return nil
 }

@@ -335,7 +335,7 @@ The worst stage was that with paused authors in each plain run, and that with th
 The machine was as quiet as for the runs before, so these do not show that the collapses of `b795da9` are gone from a busy one.
 
 **The audit sees little of what is new.** `fenced` cannot see a vote that leaks from behind the fence by way of a later head. That bug existed for a while, and was found by reading.
-An early 202 is checked for what it says, and not for when it comes. No client of the audit speaks CoAP. All three are now [listed as not checked](../docs/promises.md#what-the-audit-does-not-check).
+An early 202 is checked for what it says, and not for when it comes. No client of the audit speaks CoAP. All three are now [listed as not checked](../docs/promises.md).
 
 ### Readings over CoAP
 

@@ -1,7 +1,7 @@
 # Every run of the outside check
 
-[`outside-check`](../outside-check/README.md) was written, and is run, by people who wrote none of the node, and read its source only where a section says so. So each cause below is inferred from the record,
-unless a bug's own file confirms it. [The list of promises](../docs/promise-list.md) has the verdicts.
+[`outside-check`](../audit/README.md) was written, and is run, by people who wrote none of the node, and read its source only where a section says so. So each cause below is inferred from the record,
+unless a bug's own file confirms it. [The list of promises](../docs/promises.md) has the verdicts.
 
 Before it came into the project it ran 40 times at `01c2cc0`, on 4 to 130 nodes, and found O1 to O6. No run lost a saved reading, forked a log or logged a forgery.
 Two misses from those runs are still unexplained, both on full cores: 13 s without a seal on 130 resting nodes, and a p99 of 4.4 and 8.7 s on 49 nodes with twins.
@@ -317,7 +317,7 @@ Between the two commits came the poll that tells a node whether its log is curre
 
 ## At `ad12451` and after, with trials at the edges
 
-A fifth person, who wrote none of the node, repeated the check and added [trials at the edges](../outside-check/edges/README.md). They read the source where that helped to explain a breach.
+A fifth person, who wrote none of the node, repeated the check and added [trials at the edges](../audit/edges/README.md). They read the source where that helped to explain a breach.
 **63 of their 70 runs of plans passed. None lost a saved reading, forked a log or logged a forgery,** but for the control that is meant to. The trials found eight bugs, O11 to O18.
 
 Each run was made once. Up to six at a time, and the trials, shared eight cores of a machine whose load was up to 195. Only light trials ran beside the valley of 49 nodes, and none beside `rest`.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The audit](../docs/promises.md#results) left two thin margins, and no cause for either.
+[The audit](independent-check.md) left two thin margins, and no cause for either.
 
 - **A stale quorum.** After a blackout at 20% loss, five nodes of seven started, two of them 21 s behind. A new reading was saved after 4.96 s, of 5 allowed.
 - **A relief.** Two paused nodes woke just as two authors were cut off. The stage's p99 was 2.7 s, of 3 allowed.

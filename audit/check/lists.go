@@ -3,73 +3,65 @@ package check
 import (
 	"reflect"
 	"slices"
-	"strings"
 
+	"tidewatch/audit/kit"
 	"tidewatch/audit/record"
 )
 
 // listedMax is the most readings and gaps in a list of one sensor's entries.
 const listedMax = 512
 
-// checkLists holds the answers that carry no proof against the final log. Each must be just what that log gives at the
-// size that the answer names. Gaps are listed too, and do not count toward a list's limit.
-func (t *trial) checkLists() {
-	places := newPlaces(t.log)
-	upTo := func(sensor uint32, size uint64) []uint64 {
-		count, _ := slices.BinarySearch(places.bySensor[sensor], size)
-		return places.bySensor[sensor][:count]
-	}
-	for _, a := range t.answers {
-		if !a.lists() {
-			continue
+// checkList wants a list to be just what the final log gives at the size that it names.
+func (j *judge) checkList(e *event) {
+	a, sensor, before := e.Answer, int(subject(e)), uint64(parameter(e, "before"))
+	own, limit := j.entriesOf(sensor, a.Size), int(parameter(e, "limit"))
+	var isWhole bool
+	switch {
+	case limit == 0:
+		var newest []int64
+		for sensor := range j.roster.Sensors {
+			own := j.entriesOf(sensor, a.Size)
+			newest = append(newest, own[max(0, len(own)-1):]...)
 		}
-		var wanted []uint64
-		var next *uint64
-		if strings.HasSuffix(a.url.Path, "/readings") {
-			wanted, next = t.newest(upTo(uint32(a.subject()), a.Size), a.parameter("limit"))
-		} else {
-			for sensor := range t.roster.Sensors {
-				own := upTo(uint32(sensor), a.Size)
-				wanted = append(wanted, own[max(0, len(own)-1):]...)
-			}
-		}
-		readings := slices.DeleteFunc(slices.Clone(wanted), func(index uint64) bool { return t.log[index].IsGap() })
-		gaps := slices.DeleteFunc(slices.Clone(wanted), func(index uint64) bool { return !t.log[index].IsGap() })
-		truthful := t.listsJust(a, readings) && slices.EqualFunc(a.Gaps, gaps, t.isGapAt) && reflect.DeepEqual(a.Next, next)
-		t.expect(TrueLists, a.Size <= uint64(len(t.log)) && truthful, a.Event,
-			"the list of %d entries, or its `next`, is not the %d that a log of %d gives", len(a.Readings)+len(a.Gaps), len(wanted), a.Size)
+		isWhole = j.listsJust(a, newest) && a.Next == nil
+	case before == 0:
+		newest, next := j.newestOf(own, limit)
+		isWhole = j.listsJust(a, newest) && reflect.DeepEqual(a.Next, next)
+	default:
+		earlier := kit.Filter(own, func(index int64) bool { return j.log[index].IsReading() && j.log[index].Last() < before })
+		left := max(0, len(earlier)-len(a.Readings))
+		isWhole = len(a.Readings) <= limit && slices.EqualFunc(a.Readings, earlier[left:], j.isReadingAt) && (left == 0 || a.Next != nil)
 	}
+	j.expect(TrueLists, isWhole && a.Readings != nil && a.Size <= j.size(), e, "%d readings and %d gaps, or `next`, are not what a log of %d gives", len(a.Readings), len(a.Gaps), a.Size)
+	isClosed := before > 0 && j.lastNumber(sensor, a.Size) >= before-1 // Nothing can be added among the numbers that the log has passed.
+	j.expect(NotOld, a.Size >= j.current(e) || isClosed, e, "a list from a log of %d, where %d had been saved before the request", a.Size, j.current(e))
 }
 
-// newest gives the end of a sensor's entries that holds so many readings, and the number below which the rest lie.
-func (t *trial) newest(own []uint64, readings uint64) ([]uint64, *uint64) {
-	for start := len(own) - 1; start >= 0; start-- {
-		entry := t.log[own[start]]
-		if !entry.IsGap() {
+// newestOf gives the end of a sensor's entries that holds so many readings, and the number below which the rest lie.
+func (j *judge) newestOf(own []int64, readings int) ([]int64, *int64) {
+	for start, index := range slices.Backward(own) {
+		if j.log[index].IsReading() {
 			readings--
 		}
-		if number := entry.Number(); number > 1 && (readings == 0 || len(own)-start == listedMax) {
+		if number := int64(j.log[index].Last()); number > 1 && (readings == 0 || len(own)-start == listedMax) {
 			return own[start:], &number
 		}
 	}
 	return own, nil
 }
 
-func (t *trial) isGapAt(listed record.ListedGap, index uint64) bool {
-	entry, gap := t.log[index], listed.Gap
-	return listed.Index == index && gap.Sensor == entry.Sensor() && gap.From == entry.From() && gap.To == entry.Number()
+func (j *judge) listsJust(a *record.Answer, indices []int64) bool {
+	return slices.EqualFunc(a.Readings, kit.Filter(indices, func(index int64) bool { return j.log[index].IsReading() }), j.isReadingAt) &&
+		slices.EqualFunc(a.Gaps, kit.Filter(indices, func(index int64) bool { return j.log[index].IsGap() }), j.isGapAt)
 }
 
-func (t *trial) listsJust(a *answer, indices []uint64) bool {
-	if len(a.Readings) != len(indices) {
-		return false
-	}
-	for i, listed := range a.Readings {
-		entry, reading := t.log[indices[i]], listed.Reading
-		if listed.Index != indices[i] || reading.Sensor != entry.Sensor() || reading.Number != entry.Number() ||
-			reading.TimeMs != entry.TimeMs() || len(reading.Measurements) != 1 || reading.Measurements[0].Value != entry.Level() {
-			return false
-		}
-	}
-	return true
+func (j *judge) isReadingAt(listed record.ListedReading, index int64) bool {
+	entry, reading := j.log[index], listed.Reading
+	return listed.Index == index && reading.Sensor == entry.Sensor() && reading.Number == entry.Last() &&
+		reading.TimeMs == entry.TimeMs() && len(reading.Measurements) == 1 && reading.Measurements[0].Value == entry.Value()
+}
+
+func (j *judge) isGapAt(listed record.ListedGap, index int64) bool {
+	entry, gap := j.log[index], listed.Gap
+	return listed.Index == index && gap.Sensor == entry.Sensor() && gap.From == entry.First() && gap.To == entry.Last()
 }

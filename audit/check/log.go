@@ -1,155 +1,120 @@
 package check
 
 import (
-	"maps"
 	"slices"
+	"sort"
+	"sync"
 
+	"tidewatch/audit/kit"
 	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
 )
 
-func (t *trial) readFinalLogs() {
-	t.logs = make([][]proof.Entry, len(t.roster.Nodes))
-	for _, a := range t.answers {
-		for _, p := range a.placed {
-			if a.Kind == record.Final && p.index == uint64(len(t.logs[a.Node])) {
-				t.logs[a.Node] = append(t.logs[a.Node], p.entry)
-			}
-		}
-	}
-	t.log = slices.MaxFunc(t.logs, func(a, b []proof.Entry) int { return len(a) - len(b) })
-	t.tree = proof.NewTree(t.log)
-	t.figure(Durable, "%d entries in the log", len(t.log))
+// finalLog is the longest that a correct node served at the end. Everything else is held against it.
+type finalLog struct {
+	log      []proof.Entry
+	copies   map[int][]proof.Entry // each node's own
+	tree     proof.Tree
+	roots    sync.Map
+	bySensor map[int][]int64 // the indices of each sensor's entries
 }
 
-// checkDurable looks for all that was ever shown as saved: in the longest final log, and then in every node's.
-func (t *trial) checkDurable() {
-	var size uint64
-	for _, a := range t.answers {
-		if a.Kind == record.Final {
-			continue
+func (j *judge) readFinalLogs() {
+	j.copies, j.bySensor = map[int][]proof.Entry{}, map[int][]int64{}
+	for _, e := range j.all(record.Final) {
+		if e.Answer != nil && e.Answer.From == int64(len(j.copies[e.Process])) {
+			j.copies[e.Process] = append(j.copies[e.Process], e.Answer.Entries...)
 		}
-		if a.Seal != nil {
-			size = max(size, a.Seal.Head.Size)
-		}
-		for _, p := range a.placed {
-			t.expect(Durable, holds(t.log, p), a.Event, "what was saved at index %d is not there at the end", p.index)
+		if len(j.copies[e.Process]) > len(j.log) {
+			j.log = j.copies[e.Process]
 		}
 	}
-	t.expect(Durable, size <= uint64(len(t.log)), nil, "%d entries were sealed, and %d are left", size, len(t.log))
-	for node, log := range t.logs {
-		t.expect(ReachesAll, size > 0 && uint64(len(log)) >= size, nil, "node %d serves %d of %d entries", node, len(log), size)
+	j.tree = proof.NewTree(j.log)
+	for index, entry := range j.log {
+		j.bySensor[entry.Sensor()] = append(j.bySensor[entry.Sensor()], int64(index))
 	}
+	j.figure("%d nodes, %d twins, %d events, a log of %d entries", j.Size, len(j.twinnedAt), len(j.events), len(j.log))
 }
 
-// checkOneOrder holds every final log and every seal that was ever seen against one log.
-func (t *trial) checkOneOrder() {
-	for node, log := range t.logs {
-		t.expect(OneOrder, slices.Equal(log, t.log[:len(log)]), nil, "the log of node %d is no prefix of the longest", node)
+func (l *finalLog) size() int64 { return int64(len(l.log)) }
+
+func (l *finalLog) root(size int64) proof.Hex {
+	root, isKnown := l.roots.Load(size)
+	if !isKnown {
+		root = l.tree.Root(min(size, l.size()))
+		l.roots.Store(size, root)
 	}
-	heads := map[uint64]proof.Head{}
-	for _, a := range t.answers {
-		if a.Seal == nil || heads[a.Seal.Head.Round] == a.Seal.Head {
-			continue
-		}
-		head := a.Seal.Head
-		_, rival := heads[head.Round]
-		heads[head.Round] = head
-		t.expect(OneOrder, !rival, a.Event, "round %d has two heads", head.Round)
-		prefix := head.Size <= uint64(len(t.log)) && head.Root == t.tree.Root(head.Size)
-		t.expect(OneOrder, prefix, a.Event, "the head of round %d is of another log", head.Round)
-	}
-	var size uint64
-	for _, round := range slices.Sorted(maps.Keys(heads)) {
-		t.expect(OneOrder, heads[round].Size >= size, nil, "the log shrinks in round %d", round)
-		size = heads[round].Size
-	}
+	return root.(proof.Hex)
 }
 
-// checkOnePayload compares all that any node ever showed for a sensor's number.
-func (t *trial) checkOnePayload() {
-	type number struct {
-		sensor uint32
-		number uint64
-	}
-	first := map[number]placed{}
-	for _, a := range t.answers {
-		for _, p := range a.placed {
-			if p.entry.IsMark() {
-				continue
-			}
-			key := number{p.entry.Sensor(), p.entry.Number()}
-			if earlier, seen := first[key]; seen {
-				t.expect(OnePayload, earlier == p, a.Event, "two entries hold %+v", key)
-			} else {
-				first[key] = p
-			}
-		}
-	}
+func (l *finalLog) holds(index int64, entry proof.Entry) bool {
+	return index >= 0 && index < l.size() && l.log[index].Equal(entry)
 }
 
-func (t *trial) checkSensorOrder() {
-	for node, log := range t.logs {
-		last := map[uint32]uint64{}
-		for index, entry := range log {
-			t.expect(SensorOrder, entry.IsMark() || entry.Holds(last[entry.Sensor()]+1), nil, "index %d of node %d is out of its sensor's order", index, node)
-			last[entry.Sensor()] = entry.Number()
-		}
-	}
+// entriesOf gives the indices of a sensor's entries in the log of some size.
+func (l *finalLog) entriesOf(sensor int, size int64) []int64 {
+	count, _ := slices.BinarySearch(l.bySensor[sensor], size)
+	return l.bySensor[sensor][:count]
 }
 
-// checkNoForgery wants a valid signature on all that was ever served, and wants it to be one that a sensor sent.
-func (t *trial) checkNoForgery() {
-	sent := map[proof.Entry]bool{}
-	for _, event := range t.events {
-		for _, entry := range event.Sent {
-			sent[entry] = event.Kind != record.Forger
+// newest is the last of those entries. If there is none it is nil, whose number is 0.
+func (l *finalLog) newest(sensor int, size int64) proof.Entry {
+	if own := l.entriesOf(sensor, size); len(own) > 0 {
+		return l.log[own[len(own)-1]]
+	}
+	return nil
+}
+
+func (l *finalLog) lastNumber(sensor int, size int64) uint64 { return l.newest(sensor, size).Last() }
+
+// holder is the index of the first entry that covers a number, or -1.
+func (l *finalLog) holder(sensor int, number uint64) int64 {
+	own := l.bySensor[sensor]
+	if at := sort.Search(len(own), func(i int) bool { return l.log[own[i]].Last() >= number }); at < len(own) {
+		return own[at]
+	}
+	return -1
+}
+
+// nextSigned is the first index from this one on that holds a sensor's entry. A reader may pass over all before it.
+func (l *finalLog) nextSigned(index int64) int64 {
+	for index < l.size() && !l.log[index].IsOfSensor() {
+		index++
+	}
+	return index
+}
+
+// checkEntries wants each entry in its sensor's order, and to be one that the sensor really sent.
+func (j *judge) checkEntries() {
+	sent := map[string]bool{}
+	for _, e := range j.all(record.Due, record.Rival, record.Odd) {
+		for _, entry := range e.Sent {
+			sent[string(entry)] = true
 		}
 	}
-	served := slices.Clone(t.log)
-	for _, a := range t.answers {
-		for _, p := range a.placed {
-			if !holds(t.log, p) {
-				served = append(served, p.entry)
-			}
-		}
-	}
-	inParallel(len(served), func(i int) {
-		entry := served[i]
-		known := sent[entry] || entry.Sensor() == record.SpooledSensor
-		t.expect(NoForgery, entry.IsMark() || t.authentic(entry) && known, nil, "sensor %d never signed its number %d", entry.Sensor(), entry.Number())
+	inParallel(kit.Below(len(j.log)), func(index int) {
+		entry := j.log[index]
+		wasSent := sent[string(entry)] || !entry.IsOfSensor() || j.SignsUnseen(entry.Sensor())
+		j.expect(NoForgery, wasSent && j.roster.OfIndex(int64(index)).Admits(entry), nil, "no gauge signed index %d", index)
 	})
-}
-
-// checkGauges wants every honest reading saved in the end, and a saved one saved again whenever it is handed in.
-func (t *trial) checkGauges() {
-	t.saves = map[proof.Entry]int64{}
-	for _, event := range t.events {
-		for _, entry := range event.Sent {
-			if event.Kind == record.Gauge {
-				t.saves[entry] = never
+	for node, log := range j.copies {
+		last := map[int]uint64{}
+		for index, entry := range log {
+			if next := last[entry.Sensor()] + 1; entry.IsOfSensor() {
+				j.expect(SensorOrder, entry.First() <= next && next <= entry.Last(), nil, "node %d has a hole or a repeat at index %d", node, index)
+				last[entry.Sensor()] = entry.Last()
 			}
 		}
 	}
-	for _, a := range t.answers {
-		for i, outcome := range a.Outcomes {
-			final := outcome.State == "refused" && !outcome.Retry
-			switch {
-			case a.Kind == record.Replay:
-				t.expect(Idempotent, !final && (outcome.State != "saved" || holds(t.log, placed{outcome.Index, a.Sent[i]})), a.Event,
-					"a saved entry, handed in again, is %s %s", outcome.State, outcome.Reason)
-			case a.Kind == record.Gauge && outcome.State == "saved":
-				t.saves[a.Sent[i]] = min(t.saves[a.Sent[i]], a.Done)
-			case a.Kind == record.Gauge && final:
-				t.expect(Drains, false, a.Event, "an honest reading is refused for good: %s", outcome.Reason)
-			}
-		}
-	}
-	for entry, saved := range t.saves {
-		t.expect(Drains, saved != never, nil, "number %d of sensor %d was never saved", entry.Number(), entry.Sensor())
-	}
 }
 
-func holds(log []proof.Entry, p placed) bool {
-	return p.index < uint64(len(log)) && log[p.index] == p.entry
+// checkEnds wants all that was shown before the final logs were read to be in every correct node's.
+func (j *judge) checkEnds(shown int64) {
+	j.expect(Durable, shown <= j.size(), nil, "%d entries were sealed, and %d are left", shown, j.size())
+	for node := range j.Size {
+		if _, isLiar := j.twinnedAt[node]; !isLiar {
+			own := int64(len(j.copies[node]))
+			j.expect(ReachesAll, own >= max(1, shown) && j.nextSigned(own) == j.size(), nil, "node %d ends with %d of %d entries", node, own, j.size())
+		}
+	}
 }

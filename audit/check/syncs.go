@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
 )
 
@@ -13,128 +12,135 @@ import (
 type fingerprint uint64
 
 // fingerprints gives two, as a file's own framing may split one.
-func fingerprints(b proof.Bytes) (fingerprint, fingerprint) {
-	end := []byte(b[len(b)-32:])
+func fingerprints(bytes []byte) (fingerprint, fingerprint) {
+	end := bytes[len(bytes)-32:]
 	return fingerprint(binary.LittleEndian.Uint64(end)), fingerprint(binary.LittleEndian.Uint64(end[16:]))
 }
 
 // contents has the first sync of each fingerprint on one disk, from when it was last emptied.
-type contents map[fingerprint]*record.Event
+type contents map[fingerprint]*event
 
-func (c contents) firstSync(b proof.Bytes) *record.Event {
-	one, other := fingerprints(b)
-	if c[one] == nil || c[other] != nil && c[other].Done < c[one].Done {
+func (c contents) firstSync(bytes []byte) *event {
+	one, other := fingerprints(bytes)
+	if c[one] == nil || c[other] != nil && c[other].At < c[one].At {
 		return c[other]
 	}
 	return c[one]
 }
 
-func (c contents) syncedAt(b proof.Bytes) int64 {
-	if sync := c.firstSync(b); sync != nil {
-		return sync.Done
+func (c contents) syncedAt(bytes []byte) float64 {
+	if sync := c.firstSync(bytes); sync != nil {
+		return sync.At
 	}
 	return never
 }
 
 // checkSyncs holds the votes that a record shows against the syncs that volatile disks saw.
-func (t *trial) checkSyncs() {
-	if !slices.ContainsFunc(t.events, func(e record.Event) bool { return e.Kind == record.Synced }) {
+// Marks are left out, since a node derives them again from what it has synced.
+func (j *judge) checkSyncs() {
+	if !j.Volatile {
 		return
 	}
-	seals := map[proof.Seal]*answer{} // the first answer to show each
-	for _, a := range t.answers {
-		if a.Seal != nil && a.Seal.Head.Size <= uint64(len(t.log)) && (seals[*a.Seal] == nil || a.Done < seals[*a.Seal].Done) {
-			seals[*a.Seal] = a
-		}
-	}
-	sought := map[fingerprint]bool{}
-	seek := func(b proof.Bytes) {
-		one, other := fingerprints(b)
+	var firsts []*event // the first answer to show each seal
+	isShown, sought := map[string]bool{}, map[fingerprint]bool{}
+	seek := func(bytes []byte) {
+		one, other := fingerprints(bytes)
 		sought[one], sought[other] = true, true
 	}
-	for seal := range seals {
-		seek(seal.Head.Root)
+	for _, e := range j.events {
+		if a := e.Answer; a != nil && a.Seal != nil && a.Seal.Head.Size <= j.size() && !isShown[string(a.Seal.Signature)] {
+			firsts, isShown[string(a.Seal.Signature)] = append(firsts, e), true
+			seek(a.Seal.Head.Root)
+		}
 	}
-	for _, entry := range t.log {
-		seek(entry.Bytes)
+	for _, entry := range j.log {
+		if entry.IsOfSensor() {
+			seek(entry)
+		}
 	}
-	disks := make([][]contents, len(t.roster.Nodes))
-	inParallel(len(disks), func(node int) {
-		disks[node] = t.readDisks(node, sought)
-		t.checkSealVotes(node, disks[node], seals)
+	disks := make([][]contents, j.Size)
+	inParallel(j.Nodes(), func(node int) {
+		disks[node] = j.readDisks(node, sought)
+		j.checkSealVotes(node, disks[node], firsts)
 	})
-	t.checkEchoes(disks, seals)
+	j.checkEchoVotes(disks, firsts)
 }
 
 // readDisks gives the contents of each disk that a node had in turn.
-func (t *trial) readDisks(node int, sought map[fingerprint]bool) []contents {
+func (j *judge) readDisks(node int, sought map[fingerprint]bool) []contents {
 	const filterSize = 1 << 23
 	filter := make([]bool, filterSize) // Most offsets hold nothing, and the map is too slow to ask for each.
 	for print := range sought {
 		filter[print%filterSize] = true
 	}
 	disks := []contents{{}}
-	for i, event := range t.events {
-		if event.Kind == record.Empty && slices.Contains(event.Nodes, node) {
-			disks = append(disks, contents{})
-		}
-		if event.Kind != record.Synced || event.Node != node {
+	for _, e := range j.all(record.Spoil, record.Synced) {
+		if e.Process != node {
 			continue
 		}
+		if e.Kind == record.Spoil && e.Text == string(record.Empty) {
+			disks = append(disks, contents{})
+		}
 		disk := disks[len(disks)-1]
-		for bytes := event.Bytes; len(bytes) >= 8; bytes = bytes[1:] {
-			print := fingerprint(binary.LittleEndian.Uint64(bytes))
-			if filter[print%filterSize] && sought[print] && (disk[print] == nil || event.Done < disk[print].Done) {
-				disk[print] = &t.events[i]
+		for bytes := e.Bytes; len(bytes) >= 8; bytes = bytes[1:] {
+			if print := fingerprint(binary.LittleEndian.Uint64(bytes)); filter[print%filterSize] && sought[print] && disk[print] == nil {
+				disk[print] = e
 			}
 		}
 	}
 	return disks
 }
 
-// checkSealVotes wants a seal's root, and every entry under it, synced on a signer's disk before any client saw the seal.
-func (t *trial) checkSealVotes(node int, disks []contents, seals map[proof.Seal]*answer) {
-	wholeAt := make([][]int64, len(disks)) // when each disk held the log up to each size
-	for i, disk := range disks {
-		wholeAt[i] = make([]int64, len(t.log)+1)
-		for index, entry := range t.log {
-			wholeAt[i][index+1] = max(wholeAt[i][index], disk.syncedAt(entry.Bytes))
+// bySize gives, for each size of the log, the latest time that any sensor's entry up to there has.
+func (j *judge) bySize(timeOf func(entry []byte) float64) []float64 {
+	times := make([]float64, len(j.log)+1)
+	for index, entry := range j.log {
+		if times[index+1] = times[index]; entry.IsOfSensor() {
+			times[index+1] = max(times[index], timeOf(entry))
 		}
 	}
-	for seal, shown := range seals {
-		if !seal.Names(node) {
+	return times
+}
+
+// checkSealVotes wants a seal's root, and every entry under it, synced on a signer's disk before any client saw the seal.
+func (j *judge) checkSealVotes(node int, disks []contents, firsts []*event) {
+	var wholeAt [][]float64
+	for _, disk := range disks {
+		wholeAt = append(wholeAt, j.bySize(disk.syncedAt))
+	}
+	for _, e := range firsts {
+		if !e.Answer.Seal.Names(node) {
 			continue
 		}
-		var vote, entries bool
+		head, hasVote, hasEntries := e.Answer.Seal.Head, false, false
 		for i, disk := range disks {
-			vote = vote || disk.syncedAt(seal.Head.Root) <= shown.Done
-			entries = entries || wholeAt[i][seal.Head.Size] <= shown.Done
+			hasVote = hasVote || disk.syncedAt(head.Root) <= e.At
+			hasEntries = hasEntries || wholeAt[i][head.Size] <= e.At
 		}
-		t.expect(SealSynced, vote, shown.Event, "node %d signed round %d before it had synced that vote", node, seal.Head.Round)
-		t.expect(SealSynced, entries, shown.Event, "node %d signed round %d before it had synced its entries", node, seal.Head.Round)
+		j.expect(SealSynced, hasVote, e, "node %d signed round %d before it had synced that vote", node, head.Round)
+		j.expect(SealSynced, hasEntries, e, "node %d signed round %d before it had synced its entries", node, head.Round)
 	}
 }
 
-// checkEchoes sees echoes by their effect. No node knows a root before a quorum has echoed each entry under it, so a
+// checkEchoVotes sees echoes by their effect. No node knows a root before a quorum has echoed each entry under it, so a
 // quorum must have synced those entries before any node begins to sync the root.
-func (t *trial) checkEchoes(disks [][]contents, seals map[proof.Seal]*answer) {
-	echoedAt := make([]int64, len(t.log)+1) // when a quorum had synced each entry up to each size
-	times := make([]int64, len(disks))
-	for index, entry := range t.log {
+func (j *judge) checkEchoVotes(disks [][]contents, firsts []*event) {
+	times := make([]float64, len(disks))
+	echoedAt := j.bySize(func(entry []byte) float64 {
 		for node := range disks {
 			times[node] = never
 			for _, disk := range disks[node] {
-				times[node] = min(times[node], disk.syncedAt(entry.Bytes))
+				times[node] = min(times[node], disk.syncedAt(entry))
 			}
 		}
 		slices.Sort(times)
-		echoedAt[index+1] = max(echoedAt[index], times[t.roster.Quorum()-1])
-	}
-	all := slices.Concat(disks...)
-	for seal := range seals {
-		for _, disk := range all {
-			if sync := disk.firstSync(seal.Head.Root); sync != nil {
-				t.expect(EchoSynced, echoedAt[seal.Head.Size] <= sync.At, sync, "round %d was ordered before a quorum had synced its entries", seal.Head.Round)
+		return times[j.Quorum()-1]
+	})
+	for _, disk := range slices.Concat(disks...) {
+		for _, e := range firsts {
+			head := e.Answer.Seal.Head
+			if sync := disk.firstSync(head.Root); sync != nil {
+				j.expect(EchoSynced, echoedAt[head.Size] <= sync.From, sync, "round %d was ordered before a quorum had synced its entries", head.Round)
 			}
 		}
 	}

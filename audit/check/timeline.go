@@ -1,105 +1,129 @@
 package check
 
 import (
-	"math"
+	"fmt"
 	"slices"
-	"sort"
+	"strings"
 
+	"tidewatch/audit/kit"
 	"tidewatch/audit/record"
 )
 
-const never = math.MaxInt64
-
-// span is a stretch of time, in microseconds since 1970.
-type span struct{ from, to int64 }
-
-func (s span) holds(at int64) bool { return s.from <= at && at < s.to }
-
-// condition is what the notes say of one node.
-type condition struct{ up, paused, cutOff, emptied, spoiled, trusted, slow, hung bool }
-
-// mayAnswer is the most generous: where too few may, a node that starts cannot learn how far the log has come.
-func (c condition) mayAnswer() bool { return c.up && !c.paused }
-
-// mayVote is generous: where too few may, no seal can form. An emptied node waits for a quorum of others.
-func (c condition) mayVote() bool { return c.mayAnswer() && !c.emptied && !c.hung }
-
-// correct is strict: where enough are, progress is promised.
-func (c condition) correct() bool { return c.mayVote() && !c.spoiled && !c.trusted && !c.slow }
-
-// spans replays the notes, and gives the times at which a connected quorum of nodes that count is there, or is not.
-func (t *trial) spans(counts func(condition) bool, there bool) (spans []span) {
-	nodes := make([]condition, len(t.roster.Nodes))
-	open := false
-	for _, event := range t.events {
-		if event.Path != "" || event.Kind == record.Export || event.Kind == record.Synced {
-			continue
-		}
-		sides := map[bool]int{}
-		for id := range nodes {
-			if nodes[id].follow(event.Kind, slices.Contains(event.Nodes, id)); counts(nodes[id]) {
-				sides[nodes[id].cutOff]++
-			}
-		}
-		wanted := max(sides[false], sides[true]) >= t.roster.Quorum() == there
-		if wanted && !open {
-			spans = append(spans, span{event.At, never})
-		} else if open && !wanted {
-			spans[len(spans)-1].to = event.At
-		}
-		open = wanted
-	}
-	return spans
+// timeline is what was done to the valley. In its copies of the events, At is the instant that is kindest to the node:
+// just before a fault, and just after a waking.
+type timeline struct {
+	history   map[int][]*event // by process
+	weathers  []*event
+	machine   []*event
+	twinnedAt map[int]float64
+	periods   []period
+	deserts   []span // when too few nodes were up to tell a starting one how far the log had come
 }
 
-// life is the time from one start of a node to its next.
-type life struct {
+func (j *judge) readTimeline() {
+	j.history, j.twinnedAt, j.machine = map[int][]*event{}, map[int]float64{}, j.all(record.Machine)
+	early := func(e event) *event {
+		e.At = e.From
+		return &e
+	}
+	for _, e := range j.events {
+		switch e.Kind {
+		case record.Twin:
+			j.twinnedAt[e.Process] = e.From
+		case record.NewWeather:
+			j.weathers = append(j.weathers, early(*e))
+		case record.Wake:
+			j.history[e.Process] = append(j.history[e.Process], e)
+		case record.Start, record.Kill, record.Pause, record.Spoil, record.Rot, record.Fill:
+			j.history[e.Process] = append(j.history[e.Process], early(*e))
+		}
+	}
+	j.readPeriods()
+}
+
+// life is the start that a request to a process followed, or nil.
+func (t *timeline) life(p int, at float64) *event {
+	for _, e := range slices.Backward(t.history[p]) {
+		if e.At <= at && e.Kind == record.Start {
+			return e
+		}
+	}
+	return nil
+}
+
+// isOfCorrectNode says whether an event is a request to a process that was neither a twin nor the earlier program.
+func (j *judge) isOfCorrectNode(e *event) bool {
+	if e.Path == "" {
+		return false
+	}
+	at, isTwin := j.twinnedAt[e.Process%j.Size]
+	start := j.life(e.Process, e.From)
+	return (!isTwin || e.At < at) && (start == nil || start.Text != record.Earlier)
+}
+
+func (j *judge) wasServing(e *event) bool {
+	start := j.life(e.Process, e.From)
+	return start != nil && j.firstServed[start] > 0 && j.firstServed[start] < e.From && start == j.life(e.Process, e.At)
+}
+
+// isUndisturbed says whether a process was serving before a request, and was neither paused nor killed for so long.
+// For a second after a pause its socket may still be full, and the kernel drops datagrams.
+func (j *judge) isUndisturbed(e *event, ms float64) bool {
+	for _, last := range slices.Backward(j.history[e.Process]) {
+		if last.At <= e.From+ms && last.Kind != record.Rot {
+			return (last.Kind == record.Start || last.Kind == record.Wake) && last.At < e.From-kit.If(e.Coap != nil, 1000.0, 0) && j.wasServing(e)
+		}
+	}
+	return false
+}
+
+// isRotten says whether a process may have had a part of its log to mend.
+func (t *timeline) isRotten(e *event) bool {
+	return slices.ContainsFunc(t.history[e.Process], func(h *event) bool {
+		return h.At < e.At && (h.Kind == record.Rot || strings.HasPrefix(h.Text, string(record.Rotten)))
+	})
+}
+
+// weathersIn gives those that held at some instant of a span.
+func (t *timeline) weathersIn(s span) (found []*record.Weather) {
+	for i, w := range t.weathers {
+		if w.At <= s.to && (i+1 == len(t.weathers) || t.weathers[i+1].At > s.from) {
+			found = append(found, w.Weather)
+		}
+	}
+	return found
+}
+
+// anyPeriod says whether one that fits held at some instant of a span.
+func (t *timeline) anyPeriod(s span, fits func(period) bool) bool {
+	return slices.ContainsFunc(t.periods, func(p period) bool { return p.from <= s.to && p.to > s.from && fits(p) })
+}
+
+// delayMs is the longest that the wire was holding a datagram back, in the 20 s before some time.
+func (t *timeline) delayMs(at float64) (ms float64) {
+	for _, w := range t.weathersIn(span{at - 20000, at}) {
+		ms = max(ms, float64(w.LongestMs()))
+	}
+	return ms
+}
+
+// usage says how the machine was doing, once it is printed.
+type usage struct {
+	samples []*event
 	span
-	condition       // at the start
-	killed    int64 // when the life before was over
 }
 
-func (t *trial) lives(node int) (lives []life) {
-	var next life
-	for _, event := range t.events {
-		if !slices.Contains(event.Nodes, node) {
-			continue
-		}
-		if next.follow(event.Kind, true); event.Kind == record.Kill {
-			next.killed = event.At
-		} else if event.Kind == record.Start {
-			if len(lives) > 0 {
-				lives[len(lives)-1].to = event.At
-			}
-			next.span = span{event.At, never}
-			lives = append(lives, next)
+func (t *timeline) usage(from, to float64) usage { return usage{t.machine, span{from, to}} }
+
+func (u usage) String() string {
+	var worst record.Usage
+	var idleMs, allMs float64
+	for i, e := range u.samples {
+		if i > 0 && e.At >= u.from && e.From <= u.to {
+			worst = record.Usage{Load: max(worst.Load, e.Usage.Load), LateMs: max(worst.LateMs, e.Usage.LateMs), SyncMs: max(worst.SyncMs, e.Usage.SyncMs)}
+			idleMs += e.Usage.IdleMs - u.samples[i-1].Usage.IdleMs
+			allMs += e.At - u.samples[i-1].At
 		}
 	}
-	return lives
-}
-
-func lifeAt(lives []life, at int64) (life, bool) {
-	if count := sort.Search(len(lives), func(i int) bool { return lives[i].from > at }); count > 0 {
-		return lives[count-1], true
-	}
-	return life{}, false
-}
-
-func (c *condition) follow(note record.Kind, named bool) {
-	if note == record.Cut || note == record.Heal {
-		c.cutOff = named
-	}
-	if !named {
-		return
-	}
-	switch note {
-	case record.Start, record.Kill:
-		c.up, c.paused = note == record.Start, false
-	case record.Pause, record.Resume:
-		c.paused = note == record.Pause
-	case record.Slow, record.Hang, record.Quick:
-		c.slow, c.hung = note == record.Slow, note == record.Hang
-	case record.Empty, record.Spoil, record.Trust, record.Sound:
-		c.emptied, c.spoiled, c.trusted = note == record.Empty, note == record.Spoil, note == record.Trust
-	}
+	return fmt.Sprintf("load %.0f, cores %.0f%% idle, audit %.0f ms late, sync %.0f ms", worst.Load, 100*idleMs/max(1, allMs), worst.LateMs, worst.SyncMs)
 }

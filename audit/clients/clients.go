@@ -2,231 +2,130 @@
 package clients
 
 import (
-	"bytes"
-	"context"
 	"crypto/ed25519"
-	"encoding/json"
-	"fmt"
-	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
-	"os"
-	"path/filepath"
-	"sync"
 	"sync/atomic"
-	"time"
 
+	"tidewatch/audit/kit"
 	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
 )
 
-const (
-	// Patience is how long a run waits for anything that must happen in the end. It is no measure of speed.
-	Patience = 2 * time.Minute
+// Target says where the processes are.
+type Target interface {
+	HTTP(p int) string
+	UDP(p int) string
+	Coap(p int) string // empty if it has none
+	IsRunning(p int) bool
+	IsTwin(p int) bool
+	Source(client int) net.IP // nil for the machine's own address
+}
 
-	firstGauge     = record.SpooledSensor + 1
-	submitPath     = "/v1/entries?wait_ms=1000"
-	requestTimeout = 1250 * time.Millisecond
-)
-
-// Clients are all of a valley's gauges, readers and attackers.
+// Clients are all of a valley's gauges, readers and cheats.
 type Clients struct {
-	Roster *proof.Roster
-	folder string
-	keys   []ed25519.PrivateKey
-	record *record.Writer
-	http   *http.Client
+	*record.Setup
+	Target  Target
+	record  *record.Record
+	network proof.Hex
+	keys    []ed25519.PrivateKey
+	gauges  []*gauge
+	loner   *gauge
+	watcher *http.Client
 
-	writers, readers group
-	signed           []atomic.Uint64             // each gauge's last number
-	lastSave         []atomic.Int64              // when each node last saved something for a gauge
-	toReplay         atomic.Pointer[proof.Entry] // an entry that is saved
-	saved            atomic.Int64                // how many readings are
-	size             atomic.Uint64               // the longest log that any node has shown
-	signedEnd        atomic.Uint64               // the index after the last sensor's entry that any page has shown
-	round            atomic.Uint64               // the newest seal's
-	quiet            bool                        // whether readers must call no round
+	isLoading      atomic.Bool
+	stage          atomic.Int64 // rises whenever gauges should choose a new node
+	requests       atomic.Int64
+	signed, saved  atomic.Int64 // how many honest readings are
+	lastDue        atomic.Int64
+	size, round    atomic.Int64         // the most that any node has shown
+	savedEnd       atomic.Int64         // the index after the last honest reading with a receipt
+	lastSaves      []atomic.Int64       // when each process last saved something for a gauge
+	newestReceipts chan proof.Inclusion // A receipt goes there only if the chaser is free.
 }
 
-// New reads the roster and the sensors' keys from a folder that `tidewatch init` made.
-func New(folder string, out *record.Writer) (*Clients, error) {
-	text, err := os.ReadFile(filepath.Join(folder, "roster.toml"))
-	if err != nil {
-		return nil, err
-	}
-	roster, err := proof.ParseRoster(string(text))
-	if err != nil {
-		return nil, err
-	}
-	if len(roster.Sensors) <= firstGauge {
-		return nil, fmt.Errorf("the roster needs more than %d sensors", firstGauge)
-	}
-	out.Note(record.Roster, string(text))
-	c := &Clients{
-		Roster:   roster,
-		folder:   folder,
-		record:   out,
-		http:     &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 5 * time.Second}},
-		signed:   make([]atomic.Uint64, len(roster.Sensors)),
-		lastSave: make([]atomic.Int64, len(roster.Nodes)),
-	}
-	for id := range roster.Sensors {
-		path := filepath.Join(folder, "sensors", fmt.Sprintf("%d.key", id))
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		var seed proof.Bytes
-		if seed.UnmarshalText(bytes.TrimSpace(text)) != nil || len(seed) != ed25519.SeedSize {
-			return nil, fmt.Errorf("%s is not a sensor's key", path)
-		}
-		c.keys = append(c.keys, ed25519.NewKeyFromSeed([]byte(seed)))
-	}
-	return c, nil
+// New makes clients that do nothing yet.
+func New(setup *record.Setup, target Target, network proof.Hex, keys []ed25519.PrivateKey, out *record.Record) *Clients {
+	c := &Clients{Setup: setup, Target: target, record: out, network: network, keys: keys}
+	c.lastSaves, c.newestReceipts = make([]atomic.Int64, len(c.Processes())), make(chan proof.Inclusion)
+	c.watcher, c.loner = c.connect(9003), &gauge{Clients: c, sensor: record.Loner}
+	return c
 }
 
-// Start sets every client going. Each gauge signs once a period.
-func (c *Clients) Start(period time.Duration) {
-	for sensor := firstGauge; sensor < len(c.keys); sensor++ {
-		c.writers.Go(func() { c.gauge(uint32(sensor), period) })
+// Start sets every client going.
+func (c *Clients) Start() {
+	c.isLoading.Store(true)
+	c.startGauges()
+	go c.forge()
+	go c.litter()
+	go c.askLatest()
+	go kit.Each(c.Processes(), c.poll)
+	go kit.Each(c.Nodes(), c.follow)
+	if !c.Rests() || c.Balanced {
+		go kit.Each(c.Nodes(), c.balance)
+		go c.survey()
 	}
-	for sensor := range record.SpooledSensor {
-		c.writers.repeat(200*time.Millisecond, func() { c.rogue(uint32(sensor)) })
+	if c.Load == record.Resting {
+		return
 	}
-	c.writers.repeat(100*time.Millisecond, func() { c.stream() })
-	c.writers.repeat(200*time.Millisecond, c.streamPair)
-	c.startIntruders()
-	c.startReaders()
+	go c.chase()
+	for i := range c.Seldom(record.FirstCheat-record.FirstOdd, 2) {
+		go c.beOdd(record.FirstOdd + i)
+	}
+	for i := range c.Seldom(min(record.FirstHonest-record.FirstCheat, 260/c.Size), 1) {
+		go c.cheat(record.FirstCheat + i)
+	}
 }
 
-func (c *Clients) startIntruders() {
-	c.writers.repeat(50*time.Millisecond, c.forge)
-	c.writers.repeat(100*time.Millisecond, c.replay)
-	c.writers.repeat(200*time.Millisecond, c.garbage)
+// Seldom chooses between a figure for a busy valley and one for a dry day.
+func (c *Clients) Seldom(busy, dry int) int { return kit.If(c.Load == record.Dry, dry, busy) }
+
+// Scatter has the gauges take new nodes at random, so that they never learn to avoid the faulty ones.
+func (c *Clients) Scatter() { c.stage.Add(1) }
+
+// IsLoading says whether gauges still sign.
+func (c *Clients) IsLoading() bool { return c.isLoading.Load() }
+
+// StopLoading ends the signing.
+func (c *Clients) StopLoading() { c.isLoading.Store(false) }
+
+// Drain waits for the receipts of all honest readings.
+func (c *Clients) Drain() {
+	kit.Await(c.Patience(20_000), 100, func() bool { return c.saved.Load() == c.signed.Load() })
 }
 
-func (c *Clients) startReaders() {
-	for node := range c.Roster.Nodes {
-		c.readers.repeat(20*time.Millisecond, func() { c.read(node) })
-	}
-	var next uint64
-	c.readers.repeat(100*time.Millisecond, func() { next = c.follow(c.anyNode(), next) })
-}
-
-// Saved is how many readings the gauges have been told are saved.
+// Saved is how many honest readings have a receipt.
 func (c *Clients) Saved() int64 { return c.saved.Load() }
 
-// Size is the longest log that any node has shown.
-func (c *Clients) Size() uint64 { return c.size.Load() }
+// SavedEnd is the index after the last of those that came over HTTP.
+func (c *Clients) SavedEnd() int64 { return c.savedEnd.Load() }
 
-// StopWriting ends the signing, and waits for the gauges' backlogs.
-func (c *Clients) StopWriting() { c.writers.stop() }
+// Shown is the longest log that any node has shown.
+func (c *Clients) Shown() int64 { return c.size.Load() }
 
-// Finish stops every client, and then reads each node's whole log.
-func (c *Clients) Finish() {
-	c.writers.stop()
-	c.readers.stop()
-	var all sync.WaitGroup
-	for node := range c.Roster.Nodes {
-		all.Go(func() { c.readWhole(node) })
+// Round is the newest that any node has shown a seal for.
+func (c *Clients) Round() int64 { return c.round.Load() }
+
+// anyProcess draws a node, dead or alive, and one of its copies.
+func (c *Clients) anyProcess(dice *rand.Rand) int {
+	node := dice.IntN(c.Size)
+	if c.Target.IsTwin(node) && dice.IntN(2) == 0 {
+		return c.Size + node
 	}
-	all.Wait()
+	return node
 }
 
-func (c *Clients) anyNode() int { return rand.IntN(len(c.Roster.Nodes)) }
-
-func (c *Clients) sign(sensor uint32, payload []byte) proof.Entry {
-	return proof.Sign(c.keys[sensor], c.Roster.Network, payload)
+func (c *Clients) sign(sensor int, payload []byte) proof.Entry {
+	return proof.Sign(c.keys[sensor], c.network, payload)
 }
 
-func (c *Clients) submit(kind record.Kind, node int, entries ...proof.Entry) record.Body {
-	request, _ := json.Marshal(record.Body{Entries: entries})
-	return c.exchange(record.Event{Kind: kind, Node: node, Path: submitPath, Sent: entries}, request, requestTimeout)
+func level(sensor int, number uint64, value int32) []byte {
+	return proof.Reading(sensor, number, int64(record.Now()), proof.Level, value)
 }
 
-func (c *Clients) get(node int, path string) record.Body {
-	return c.exchange(record.Event{Kind: record.Reader, Node: node, Path: path}, nil, requestTimeout)
-}
-
-// exchange makes one request, a POST if it has a body, and records it whatever comes of it.
-func (c *Clients) exchange(event record.Event, request []byte, timeout time.Duration) record.Body {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	event.At = record.Now()
-	response, err := c.open(ctx, event, request)
-	var answer []byte
-	if err == nil {
-		answer, err = io.ReadAll(response.Body)
-		response.Body.Close()
-	}
-	if err != nil {
-		event.Done, event.Text = record.Now(), err.Error()
-		c.record.Write(event)
-		return record.Body{}
-	}
-	return c.answered(event, response, answer)
-}
-
-func (c *Clients) open(ctx context.Context, event record.Event, body []byte) (*http.Response, error) {
-	method := http.MethodGet
-	if body != nil {
-		method = http.MethodPost
-	}
-	request, err := http.NewRequestWithContext(ctx, method, c.Roster.Nodes[event.Node].HTTP+event.Path, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	if c.quiet {
-		request.Header.Set("Cache-Control", "max-stale") // To ask for a current answer calls a round.
-	}
-	if event.Kind == record.Streamer {
-		request.Header.Set("Accept", "application/x-ndjson")
-	}
-	return c.http.Do(request)
-}
-
-func (c *Clients) answered(event record.Event, response *http.Response, answer []byte) record.Body {
-	event.Done, event.Status, event.RetryAfter = record.Now(), response.StatusCode, response.Header.Get("Retry-After")
-	event.Network = response.Header.Get("Tidewatch-Network")
-	if event.Answer = answer; !json.Valid(answer) {
-		event.Answer, event.Text = nil, string(answer)
-	}
-	c.record.Write(event)
-	body, _ := event.Parse() // The checker reports an answer that does not parse.
-	if body.Seal != nil {
-		raise(&c.size, body.Seal.Head.Size)
-		raise(&c.round, body.Seal.Head.Round)
-	}
-	for i, entry := range body.Entries {
-		if entry.WellFormed() && !entry.IsMark() {
-			raise(&c.signedEnd, body.From+uint64(i)+1)
-		}
-	}
-	return body
-}
-
-func raise(most *atomic.Uint64, to uint64) {
+func raise(most *atomic.Int64, to int64) {
 	for old := most.Load(); old < to && !most.CompareAndSwap(old, to); {
 		old = most.Load()
 	}
-}
-
-// group is a set of clients that stop together.
-type group struct {
-	sync.WaitGroup
-	stopped atomic.Bool
-}
-
-func (g *group) repeat(pause time.Duration, act func()) {
-	g.Go(func() {
-		for ; !g.stopped.Load(); time.Sleep(pause) {
-			act()
-		}
-	})
-}
-
-func (g *group) stop() {
-	g.stopped.Store(true)
-	g.Wait()
 }

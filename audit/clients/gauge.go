@@ -2,65 +2,220 @@ package clients
 
 import (
 	"math/rand/v2"
-	"time"
+	"net/http"
+	"slices"
+	"sync"
 
+	"tidewatch/audit/kit"
 	"tidewatch/audit/proof"
 	"tidewatch/audit/record"
 )
 
-const runMax = 64
+// The most entries in one request.
+const httpRunMax, coapRunMax = 64, 11
 
-// gauge signs on a fixed timetable, so a slow valley gets no less load. A reading bears the time at which it was due.
-func (c *Clients) gauge(sensor uint32, period time.Duration) {
-	node := int(sensor) % len(c.Roster.Nodes)
-	due := record.Now() + rand.Int64N(period.Microseconds())
-	var backlog []proof.Entry
-	for {
-		stopped := c.writers.stopped.Load()
-		if stopped && (len(backlog) == 0 || record.Now()-due > Patience.Microseconds()) {
-			return
+// gauge is an honest sensor. It signs on a fixed timetable, so a slow valley gets no less load.
+type gauge struct {
+	*Clients
+	sensor  int
+	kind    byte
+	measure func() []sample
+	client  *http.Client
+	kicks   chan struct{}
+
+	lock    sync.Mutex
+	entries []proof.Entry // all that it has signed
+	settled int           // how many of those have a receipt
+}
+
+// sample is a true measurement, in thousandths. A logger may report it many times.
+type sample struct {
+	timeMs int64
+	value  int32
+}
+
+func (c *Clients) startGauges() {
+	gateway := c.Transport(9008)
+	gateway.MaxIdleConns, gateway.MaxIdleConnsPerHost = 0, 256
+	add := func(sensor int, kind byte, measure func() []sample) {
+		g := &gauge{Clients: c, sensor: sensor, kind: kind, measure: measure, client: c.connect(sensor), kicks: make(chan struct{}, 9)}
+		c.gauges = append(c.gauges, g)
+		if c.Load == record.Bulk {
+			g.client.Transport = gateway
+			go g.runPatiently()
+		} else {
+			go g.runEagerly()
 		}
-		for ; !stopped && due <= record.Now(); due += period.Microseconds() {
-			reading := proof.Reading(sensor, c.signed[sensor].Add(1), due/1000, rand.Int32N(5000))
-			backlog = append(backlog, c.sign(sensor, reading))
+	}
+	for sensor := range record.FirstHonest + c.Gauges {
+		if sensor < record.Rivers || sensor >= record.FirstHonest {
+			add(sensor, proof.Level, river(c.Dice(40000+sensor), sensor < record.Rivers))
 		}
-		if len(backlog) == 0 {
-			time.Sleep(time.Duration(due-record.Now()) * time.Microsecond)
+	}
+	for i, logger := range kit.If(c.Field, record.Loggers, nil) {
+		add(c.Sensor(logger.Name), logger.Kind, script(c.Dice(30000+i), logger))
+	}
+}
+
+// river gives a level that wanders. If it floods, it also changes sides of the rules' threshold every few seconds.
+func river(dice *rand.Rand, floods bool) func() []sample {
+	value, turn := int32(1000), 0.0
+	return func() []sample {
+		value += dice.Int32N(7) - 3
+		if floods && record.Now() > turn {
+			value, turn = kit.If[int32](value < record.FloodLevel, 5000, 1000), record.Now()+3000+12000*dice.Float64()
+		}
+		return []sample{{int64(record.Now()), value}}
+	}
+}
+
+// script gives a logger's new sample, and now and then a stretch of its history, which begins three hours ago.
+func script(dice *rand.Rand, logger record.Logger) func() []sample {
+	const hourMs = 3_600_000
+	var history []sample
+	var last sample
+	isFlood, turn := false, record.Now()+15000
+	measure := func(agoMs int64) sample {
+		last = sample{int64(record.Now()) - agoMs, logger.Next(isFlood, last.value)}
+		history = append(history, last)
+		return last
+	}
+	return func() []sample {
+		if history == nil {
+			return []sample{measure(3 * hourMs), measure(3*hourMs - 1000), measure(0)}
+		}
+		if record.Now() > turn {
+			isFlood = !isFlood
+			turn = record.Now() + kit.If(isFlood, 8000.0, 16000) + 10000*dice.Float64()
+		}
+		if int64(record.Now())-last.timeMs < 250 { // This turn is late, and each sample needs a time of its own.
+			return nil
+		}
+		samples := []sample{measure(0)}
+		if dice.IntN(kit.If(isFlood, 12, 50)) == 0 {
+			from := max(0, len(history)-1-kit.Pick(dice, 0, dice.IntN(20), dice.IntN(60), len(history)))
+			samples = append(samples, history[from:min(len(history), from+kit.Pick(dice, 1, 1, 1+dice.IntN(30)))]...)
+		}
+		return samples
+	}
+}
+
+// report signs what was due at some time.
+func (g *gauge) report(due float64) {
+	for _, s := range g.measure() {
+		g.store(record.Event{From: due}, g.kind, s)
+	}
+}
+
+func (g *gauge) store(event record.Event, kind byte, s sample) proof.Entry {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	entry := g.sign(g.sensor, proof.Reading(g.sensor, uint64(len(g.entries)+1), s.timeMs, kind, s.value))
+	event.Kind, event.Sent = record.Due, []proof.Entry{entry}
+	g.record.Add(event)
+	g.lastDue.Store(int64(record.Now()))
+	g.signed.Add(1)
+	g.entries = append(g.entries, entry)
+	return entry
+}
+
+// backlog begins with the oldest entry that has no receipt.
+func (g *gauge) backlog() []proof.Entry {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	return slices.Clip(g.entries[g.settled:])
+}
+
+func (g *gauge) newest() proof.Entry {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	return g.entries[len(g.entries)-1]
+}
+
+// settle adds the receipts to those in `held`, drops the start of the backlog that has them, and says how long that was.
+func (g *gauge) settle(held map[string]bool, outcomes []record.Outcome) (count int) {
+	for _, outcome := range outcomes {
+		if outcome.State != "saved" {
 			continue
 		}
-		saved := c.handIn(node, backlog[:min(len(backlog), runMax)])
-		if backlog = backlog[saved:]; saved == 0 {
-			var working bool
-			if node, working = c.otherNode(node); !working {
-				time.Sleep(500*time.Millisecond + rand.N(500*time.Millisecond))
-			}
-		} else if rand.IntN(8) == 0 {
-			// Wandering brings gauges back to a node that has returned, while it may still be behind.
-			node = c.anyNode()
+		held[string(outcome.Entry)] = true
+		raise(&g.savedEnd, outcome.Index+1)
+		select {
+		case g.newestReceipts <- outcome.Inclusion:
+		default:
 		}
+	}
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	for ; g.settled < len(g.entries) && held[string(g.entries[g.settled])]; g.settled++ {
+		delete(held, string(g.entries[g.settled]))
+		count++
+	}
+	g.saved.Add(int64(count))
+	return count
+}
+
+// old draws up to so many of the gauge's saved entries, of any age, in order.
+func (g *gauge) old(dice *rand.Rand, count int) (entries []proof.Entry) {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	for _, i := range slices.Sorted(slices.Values(dice.Perm(g.settled)[:min(count, g.settled)])) {
+		entries = append(entries, g.entries[i])
+	}
+	return entries
+}
+
+// Kick has one gauge report now.
+func (c *Clients) Kick(dice *rand.Rand) { kit.Pick(dice, c.gauges...).kicks <- struct{}{} }
+
+// Burst has every gauge report at once, and waits for the receipts.
+func (c *Clients) Burst() {
+	for _, g := range c.gauges {
+		g.kicks <- struct{}{}
+	}
+	kit.Sleep(500)
+	c.Drain()
+}
+
+// Lone hands one reading to one process only, until that gives its receipt.
+func (c *Clients) Lone(p int) (isSaved bool) { return c.loner.insist(p, c.loner.signLone()) }
+
+// LoneAmongForgeries is Lone for a gauge that is drawn at random. A copy with a false signature goes before the reading, and its
+// signature on the next number after it, in case the node remembers too much of either.
+func (c *Clients) LoneAmongForgeries(p int) {
+	g := c.gauges[rand.IntN(len(c.gauges))]
+	entry := g.signLone()
+	payload := []byte(entry.Payload())
+	c.submit(c.watcher, p, record.Forgery, 1000, false, c.sign(record.FirstCheat, payload))
+	g.insist(p, entry)
+	c.submit(c.watcher, p, record.Forgery, 1000, false, proof.Pack(level(g.sensor, entry.Last()+1, 1), entry[len(payload):]))
+}
+
+func (g *gauge) signLone() proof.Entry {
+	return g.store(record.Event{From: record.Now(), Text: "lone"}, proof.Level, sample{int64(record.Now()), 1})
+}
+
+func (g *gauge) insist(p int, entry proof.Entry) bool {
+	return kit.Await(g.Patience(30_000), 50, func() bool {
+		outcomes := g.submit(g.watcher, p, record.Submit, 5000, false, entry)
+		g.settle(map[string]bool{}, outcomes)
+		return len(outcomes) == 1 && outcomes[0].State == "saved"
+	})
+}
+
+// AskAgain has every gauge ask at once for 64 receipts of any age, as after an outage, until it has them all.
+func (c *Clients) AskAgain() {
+	for i, g := range c.gauges {
+		go g.askAgain(c.Dice(20000 + i))
 	}
 }
 
-// handIn says how many of the run's first entries are saved.
-func (c *Clients) handIn(node int, run []proof.Entry) int {
-	outcomes, saved := c.submit(record.Gauge, node, run...).Outcomes, 0
-	for saved < min(len(run), len(outcomes)) && outcomes[saved].State == "saved" {
-		saved++
-	}
-	if saved > 0 {
-		c.saved.Add(int64(saved))
-		c.lastSave[node].Store(record.Now())
-		c.toReplay.CompareAndSwap(nil, &run[0])
-	}
-	return saved
-}
-
-// otherNode prefers a node that has just saved another gauge's reading, and says whether it found one.
-func (c *Clients) otherNode(failed int) (node int, working bool) {
-	for _, node := range rand.Perm(len(c.Roster.Nodes)) {
-		if node != failed && record.Now()-c.lastSave[node].Load() < time.Second.Microseconds() {
-			return node, true
+func (g *gauge) askAgain(dice *rand.Rand) {
+	wanted := g.old(dice, httpRunMax)
+	g.record.Add(record.Event{Kind: record.Wanted, From: record.Now(), Sent: wanted})
+	for end := record.Now() + 20000; len(wanted) > 0 && record.Now() < end; kit.Sleep(100) {
+		for _, outcome := range g.submit(g.client, g.anyProcess(dice), record.Again, 1000, false, wanted...) {
+			wanted = slices.DeleteFunc(slices.Clone(wanted), outcome.Entry.Equal)
 		}
 	}
-	return c.anyNode(), false
 }

@@ -6,8 +6,9 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"time"
+	"sync"
 
+	"tidewatch/audit/kit"
 	"tidewatch/audit/record"
 )
 
@@ -15,25 +16,30 @@ import (
 // and sends one byte. Meanwhile others ask with a parameter that does not exist. It returns the way to stop them.
 func (c *Clients) Hoard() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var hoarders group
+	var hoarders sync.WaitGroup
+	repeat := func(pauseMs int, act func()) {
+		hoarders.Go(func() {
+			for ; ctx.Err() == nil; kit.Sleep(pauseMs) {
+				act()
+			}
+		})
+	}
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	for node, member := range c.Roster.Nodes {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: c.Target.Source(9015)}}
+	for node := range c.Size {
 		for range 8 {
 			connection := &http.Transport{Protocols: &protocols, DialContext: dialer.DialContext, MaxConnsPerHost: 1}
 			context.AfterFunc(ctx, connection.CloseIdleConnections)
 			for range 256 {
-				hoarders.repeat(time.Second, func() { dawdle(ctx, connection, member.HTTP+submitPath) })
+				repeat(1000, func() { dawdle(ctx, connection, c.Target.HTTP(node)+"/v1/entries") })
 			}
 		}
-		hoarders.repeat(200*time.Millisecond, func() {
-			c.exchange(record.Event{Kind: record.Garbage, Node: node, Path: "/v1/log?since=1"}, nil, requestTimeout)
-		})
+		repeat(200, func() { c.Ask(node, record.Garbage, "/v1/log?since=1") })
 	}
 	return func() {
 		cancel()
-		hoarders.stop()
+		hoarders.Wait()
 	}
 }
 

@@ -1,76 +1,177 @@
 package clients
 
 import (
-	"bufio"
-	"context"
+	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
+	"tidewatch/audit/kit"
 	"tidewatch/audit/record"
 )
 
-// read asks one node something, whatever state it is in, so that its first answer after a start is seen.
-func (c *Clients) read(node int) {
-	size := max(c.size.Load(), 1)
-	paths := []string{
-		fmt.Sprintf("/v%d/fresh?nonce=%x", 1+rand.IntN(2), noise(32)),
-		fmt.Sprintf("/v1/sensors/%d", rand.IntN(len(c.keys))),
-		fmt.Sprintf("/v1/receipts/%d", size-1),
-		fmt.Sprintf("/v1/receipts/%d", rand.Uint64N(size)),
-		fmt.Sprintf("/v1/log?from=%d&limit=%d", size-1, 1+rand.IntN(16)),
-		fmt.Sprintf("/v1/log?from=%d&limit=%d", rand.Uint64N(size), 1+rand.IntN(64)),
-		fmt.Sprintf("/v1/consistency?from=%d", 1+rand.Uint64N(size)),
-	}
-	if c.quiet {
-		paths = paths[1:] // A challenge calls a round.
-	}
-	c.get(node, paths[rand.IntN(len(paths))])
+type question struct {
+	kind record.Kind
+	path string
 }
 
-// StartWatchers asks every node what an operator's page and a load balancer would.
-func (c *Clients) StartWatchers() {
-	watch := func(kind record.Kind, node int, path string) {
-		c.exchange(record.Event{Kind: kind, Node: node, Path: path}, nil, requestTimeout)
-	}
-	for node := range c.Roster.Nodes {
-		c.readers.repeat(50*time.Millisecond, func() {
-			watch(record.Balancer, node, "/readyz")
-			watch(record.Viewer, node, fmt.Sprintf("/v1/sensors/%d/readings?limit=3", rand.IntN(len(c.keys))))
-		})
-	}
-	c.readers.repeat(3*time.Second, func() { watch(record.Viewer, c.anyNode(), "/v1/sensors") })
+func asking(kind record.Kind, format string, values ...any) question {
+	return question{kind, fmt.Sprintf(format, values...)}
 }
 
-// follow reads a node's stream for a few seconds, and says where the next should take over.
-func (c *Clients) follow(node int, from uint64) uint64 {
-	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
-	defer cancel()
-	event := record.Event{Kind: record.Follower, Node: node, At: record.Now(), Path: fmt.Sprintf("/v1/follow?from=%d", from)}
-	response, err := c.open(ctx, event, nil)
-	if err != nil {
-		return from
+// poll asks a process that does not serve every 10 ms or so, so as to catch its very first answer after a start.
+func (c *Clients) poll(p int) {
+	dice, client, size := c.Dice(10000+p), c.connect(9002), int64(0)
+	for ; ; kit.Sleep(max(10, c.Size/2)) {
+		if !c.Target.IsRunning(p) {
+			continue
+		}
+		q := kit.Pick(dice, c.questions(dice, size)...)
+		if answer, code := c.ask(client, p, q.kind, q.path); code == http.StatusOK && q.kind != record.Status {
+			if answer.Seal != nil {
+				size = max(size, answer.Seal.Head.Size)
+			}
+			kit.Sleep(kit.If(c.Load == record.Bulk || c.Balanced, 5, max(100, 8*c.Size)))
+		}
 	}
-	defer response.Body.Close()
-	for lines := bufio.NewReader(response.Body); ; {
-		line, err := lines.ReadBytes('\n')
+}
+
+// questions are for a process that has shown a log of this size.
+func (c *Clients) questions(dice *rand.Rand, size int64) []question {
+	sensor, newest := dice.IntN(kit.Pick(dice, record.FirstHonest+1, c.Sensors())), max(0, c.Shown()-1)
+	before := kit.Pick(dice, 1<<62, 1+dice.Int64N(300), 1+dice.Int64N(1<<26))
+	all := []question{
+		asking(record.Last, "/v1/sensors/%d", sensor),
+		asking(record.Page, "/v1/log?from=%d&limit=%d", kit.Pick(dice, dice.Int64N(size+1), newest), kit.Pick(dice, 20, 4+dice.IntN(60))),
+		asking(record.List, "/v1/sensors/%d/readings?limit=%d&before=%d", sensor, kit.Pick(dice, 1, 5, 30), before),
+		asking(record.List, "/v1/sensors/%d/readings?limit=3", sensor),
+	}
+	if size > 0 {
+		all = append(all, asking(record.Receipt, "/v1/receipts/%d", kit.Pick(dice, size-1, dice.Int64N(size), newest)),
+			asking(record.Consistency, "/v1/consistency?from=%d%s", 1+dice.Int64N(size), kit.Pick(dice, "", fmt.Sprint("&to=", size))))
+	}
+	if !c.Rests() { // Each of these calls a round.
+		all = append(all, asking(record.Status, "/v1/status"))
+		// NONCES asking(record.Nonce, "/v1/nonces/%x", noise(dice, 32)), asking(record.Last, "/v1/sensors/%d?nonce=%x", sensor, noise(dice, 32))
+	}
+	return all
+}
+
+// survey asks for every sensor's newest entry, as an operator's page does.
+func (c *Clients) survey() {
+	for dice, client := c.Dice(9016), c.connect(9016); ; kit.Sleep(3000) {
+		c.ask(client, c.anyProcess(dice), record.List, "/v1/sensors")
+	}
+}
+
+// follow streams one process's log, and after each break reads the last 100 entries again.
+func (c *Clients) follow(p int) {
+	client := &http.Client{Transport: c.Transport(9001)}
+	for next := int64(0); ; kit.Sleep(max(50, 2*c.Size)) {
+		event := record.Event{Kind: record.Stream, Process: p, From: record.Now(), Code: http.StatusOK}
+		event.Path = fmt.Sprint("/v1/follow?from=", max(0, next-100))
+		response, err := client.Get(c.Target.HTTP(p) + event.Path)
 		if err != nil {
-			return from
+			continue
 		}
 		// Each line is recorded as a request of its own, for the index at which it must start.
-		event.Path = fmt.Sprintf("/v1/follow?from=%d", from)
-		from += uint64(len(c.answered(event, response, line).Entries))
+		for line := range kit.Lines(response.Body) {
+			if event.Answer = c.parse(line); event.Answer == nil || response.StatusCode != http.StatusOK {
+				break
+			}
+			c.record.Add(event)
+			next = event.Answer.From + int64(len(event.Answer.Entries))
+			event.Path = fmt.Sprint("/v1/follow?from=", next)
+		}
+		response.Body.Close()
 	}
 }
 
-// readWhole reads a node's log from its start until it is as long as any that was seen, or patience runs out.
-func (c *Clients) readWhole(node int) {
-	deadline := time.Now().Add(Patience)
-	for from := uint64(0); from < c.size.Load() && time.Now().Before(deadline); {
-		event := record.Event{Kind: record.Final, Node: node, Path: fmt.Sprintf("/v1/log?from=%d&limit=2048", from)}
-		entries := len(c.exchange(event, nil, 10*time.Second).Entries)
-		if from += uint64(entries); entries == 0 {
-			time.Sleep(100 * time.Millisecond)
+// chase takes a receipt the moment that it comes, and asks any node for that entry, its sensor's last number, or the page from there.
+func (c *Clients) chase() {
+	dice, client := c.Dice(9007), c.connect(9007)
+	for saved := range c.newestReceipts {
+		q := kit.Pick(dice, asking(record.Receipt, "/v1/receipts/%d", saved.Index), asking(record.Last, "/v1/sensors/%d", saved.Entry.Sensor()),
+			asking(record.Page, "/v1/log?from=%d&limit=20", saved.Index))
+		go c.ask(client, c.anyProcess(dice), q.kind, q.path)
+		kit.Sleep(100)
+	}
+}
+
+// askLatest asks over CoAP for a gauge's last entry, as firmware does that has lost count.
+// That too calls a round, so a valley that nobody watches is asked only within 2 s of a reading.
+func (c *Clients) askLatest() {
+	for dice, radio := c.Dice(9006), c.newRadio(9006); c.IsLoading(); kit.Sleep(100) {
+		old := kit.Pick(dice, c.gauges...).old(dice, 1)
+		if old != nil && (c.Load != record.Resting || int64(record.Now()) < c.lastDue.Load()+2000) {
+			go radio.send(c.anyProcess(dice), record.Latest, form{path: "l", isConfirmable: dice.IntN(2) == 0}, old...)
+		}
+	}
+}
+
+func (c *Clients) balance(p int) {
+	for client := c.connect(9005); ; kit.Sleep(kit.If(c.Load == record.Busy, max(100, 8*c.Size), 50)) {
+		c.isReady(client, p)
+	}
+}
+
+// IsReady asks as a load balancer does.
+func (c *Clients) IsReady(p int) bool { return c.isReady(c.watcher, p) }
+
+// After a 200 it reads the log, so that the judge knows how long that was at most.
+func (c *Clients) isReady(client *http.Client, p int) bool {
+	_, code := c.ask(client, p, record.Ready, "/readyz")
+	if code == http.StatusOK {
+		c.ask(client, p, record.Page, "/v1/log?from=0&limit=1")
+	}
+	return code == http.StatusOK
+}
+
+// Peek asks for a process's newest seal, which calls no round. The answer has none if the process does not serve.
+func (c *Clients) Peek(p int) *record.Answer {
+	answer, _ := c.Ask(p, record.Page, "/v1/log?from=0&limit=1")
+	return answer
+}
+
+// Status is a process's own word, which serves to aim and to pace the faults. It calls a round.
+func (c *Clients) Status(p int) record.Answer {
+	answer, _ := c.Ask(p, record.Status, "/v1/status")
+	status := *answer
+	if status.Protocol == nil {
+		status.Protocol = new(record.Protocol)
+	}
+	return status
+}
+
+// HasJournal asks the metrics whether a process's journal is sound. Unlike a status, they call no round.
+func (c *Clients) HasJournal(p int) bool {
+	response, err := c.watcher.Get(c.Target.HTTP(p) + "/metrics")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return bytes.Contains(text, []byte("\ntidewatch_journal_lost 0"))
+}
+
+// AskPlainly asks for the loner's last number as a client does that has never heard of max-stale.
+func (c *Clients) AskPlainly(p int) {
+	client := &http.Client{Transport: c.watcher.Transport, Timeout: 5 * time.Second}
+	c.exchange(client, record.Event{Kind: record.Last, Process: p, Path: fmt.Sprint("/v1/sensors/", record.Loner)}, nil, false)
+}
+
+// ReadWhole reads a process's log to its end, which must not be short of `size`. It gives up after so long without a page.
+func (c *Clients) ReadWhole(p int, size int64, patienceMs int) {
+	for from, isAtEnd := int64(0), false; !isAtEnd; {
+		if !kit.Await(patienceMs, 100, func() bool {
+			page, code := c.Ask(p, record.Final, fmt.Sprintf("/v1/log?from=%d&limit=2048", from))
+			from += int64(len(page.Entries))
+			isAtEnd = code == http.StatusOK && page.Next == nil && from >= size
+			return isAtEnd || len(page.Entries) > 0
+		}) {
+			return
 		}
 	}
 }

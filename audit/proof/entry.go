@@ -1,91 +1,123 @@
 package proof
 
 import (
+	"bytes"
 	"crypto/ed25519"
-	"slices"
 
 	"github.com/hdevalence/ed25519consensus"
 )
 
-const (
-	readingTag = 1
-	gapTag     = 2
-	markTag    = 4
-	gapBytes   = 21
-)
+// An entry's first byte.
+const readingKind, gapKind, orderKind, markKind, firstSkippedKind = 1, 2, 3, 4, 128
 
-// Entry is a payload and its signature. Ask WellFormed before anything else of one that a node sent.
-type Entry struct{ Bytes }
+// The writers that are no sensors.
+const authority, Ledger = 1 << 20, 1<<20 + 1
 
-// Reading is the payload of one level, in millimetres.
-func Reading(sensor uint32, number uint64, timeMs int64, level int32) []byte {
-	const count, kind, exponent = 1, 1, 0xfd
-	payload := append(header(readingTag, sensor, number, uint64(timeMs)), count, kind, exponent)
-	return little.AppendUint32(payload, uint32(level))
+// Kinds of measurement.
+const Level, Rain = 1, 2
+
+// No entry is shorter than a gap.
+const gapBytes = 21 + ed25519.SignatureSize
+
+// Entry is a leaf of the log, or bytes that claim to be one. The fields of one that is too short read as zero.
+type Entry []byte
+
+func (e Entry) MarshalText() ([]byte, error)     { return Hex(e).MarshalText() }
+func (e *Entry) UnmarshalText(text []byte) error { return (*Hex)(e).UnmarshalText(text) }
+
+// Reading is the payload of one measurement, in thousandths.
+func Reading(sensor int, number uint64, timeMs int64, kind byte, value int32) []byte {
+	const count, exponent = 1, 0xfd
+	return Pack(byte(readingKind), uint32(sensor), number, timeMs, []byte{count, kind, exponent}, value)
 }
 
-// Gap is the payload that gives up the numbers from `from` to `to`.
-func Gap(sensor uint32, from, to uint64) []byte { return header(gapTag, sensor, from, to) }
+// Gap is the payload that gives up some numbers.
+func Gap(sensor int, first, last uint64) []byte {
+	return Pack(byte(gapKind), uint32(sensor), first, last)
+}
+
+// Message is what a sensor signs.
+func Message(network, payload []byte) []byte { return Pack(tag("tidewatch/1/entry"), network, payload) }
 
 // Sign makes an entry of a payload.
-func Sign(key ed25519.PrivateKey, network Bytes, payload []byte) Entry {
-	return Entry{Bytes(payload) + Bytes(ed25519.Sign(key, entryMessage(network, Bytes(payload))))}
+func Sign(key ed25519.PrivateKey, network, payload []byte) Entry {
+	return Pack(payload, ed25519.Sign(key, Message(network, payload)))
 }
+
+func (e Entry) at(offset int) []byte {
+	if len(e) < gapBytes {
+		return make([]byte, 8)
+	}
+	return e[offset:]
+}
+
+func (e Entry) IsReading() bool        { return e.at(0)[0] == readingKind }
+func (e Entry) IsGap() bool            { return e.at(0)[0] == gapKind }
+func (e Entry) IsOfSensor() bool       { return e.IsReading() || e.IsGap() }
+func (e Entry) Equal(other Entry) bool { return bytes.Equal(e, other) }
+func (e Entry) Sensor() int            { return int(little.Uint32(e.at(1))) }
+
+// First is the first number that the entry stands for.
+func (e Entry) First() uint64 { return little.Uint64(e.at(5)) }
+
+// Last is the last number that the entry stands for.
+func (e Entry) Last() uint64 {
+	if e.IsGap() {
+		return little.Uint64(e.at(13))
+	}
+	return e.First()
+}
+
+// TimeMs is when a reading was taken, by its sensor's clock.
+func (e Entry) TimeMs() int64 { return int64(little.Uint64(e.at(13))) }
+
+// Value is that of a reading's first measurement.
+func (e Entry) Value() int32 { return int32(little.Uint32(e.at(24))) }
+
+// Payload is a sensor's entry without its signature. It is a string, so that it can be a key.
+func (e Entry) Payload() string { return string(e[:max(0, len(e)-ed25519.SignatureSize)]) }
 
 // WellFormed says whether the bytes are exactly one entry.
 func (e Entry) WellFormed() bool {
-	length := len(e.Bytes) - ed25519.SignatureSize
-	if length < gapBytes || e.From() == 0 || e.Number() >= 1<<63 {
+	if e.First() == 0 || e.Last() >= 1<<63 {
 		return false
 	}
-	if e.IsMark() {
-		return len(e.Bytes) == gapBytes+1+int(e.Bytes[gapBytes])
+	count := int(e[21])
+	hasBody := func(shortest int) bool { return shortest <= count && count <= 160 && len(e) == 22+count }
+	switch kind := e[0]; kind {
+	case readingKind:
+		return 1 <= count && count <= 16 && len(e) == gapBytes+1+6*count
+	case gapKind:
+		return len(e) == gapBytes && e.First() <= e.Last() && e.Last()-e.First() < 1<<20
+	case orderKind:
+		return e.Sensor() == authority && e.TimeMs() == 0 && hasBody(63)
+	case markKind:
+		return e.Sensor() == Ledger && hasBody(113)
+	default:
+		return kind >= firstSkippedKind && e.Sensor() == Ledger && hasBody(63)
 	}
-	if e.IsGap() {
-		return length == gapBytes && e.From() <= e.Number() && e.Number()-e.From() < 1<<20
-	}
-	count := int(e.Bytes[gapBytes])
-	return e.Bytes[0] == readingTag && count >= 1 && count <= 16 && length == gapBytes+1+6*count
 }
 
-func (e Entry) IsMark() bool   { return e.Bytes[0] == markTag }
-func (e Entry) IsGap() bool    { return e.Bytes[0] == gapTag }
-func (e Entry) Sensor() uint32 { return little.Uint32([]byte(e.Bytes[1:5])) }
-func (e Entry) Payload() Bytes { return e.Bytes[:len(e.Bytes)-ed25519.SignatureSize] }
+// IsOrder says whether the entry is an order of the authority, which may yet be false.
+func (e Entry) IsOrder() bool { return e.at(0)[0] == orderKind && e.WellFormed() }
 
-// From is the first number that the entry stands for.
-func (e Entry) From() uint64 { return little.Uint64([]byte(e.Bytes[5:13])) }
+var checkedEntries verdicts
 
-// Number is the last number that the entry stands for.
-func (e Entry) Number() uint64 {
-	if e.IsGap() {
-		return little.Uint64([]byte(e.Bytes[13:21]))
-	}
-	return e.From()
-}
-
-// TimeMs is when a reading was signed.
-func (e Entry) TimeMs() int64 { return int64(little.Uint64([]byte(e.Bytes[13:21]))) }
-
-// Level is the value of a reading's first measurement.
-func (e Entry) Level() int32 { return int32(little.Uint32([]byte(e.Bytes[24:28]))) }
-
-// Holds says whether the entry stands for this number.
-func (e Entry) Holds(number uint64) bool { return e.From() <= number && number <= e.Number() }
-
-// Authentic says whether a sensor of the roster signed the entry, by the rules of ZIP-215.
-func (r *Roster) Authentic(e Entry) bool {
-	if !e.WellFormed() || int(e.Sensor()) >= len(r.Sensors) {
+// Authentic says whether an active sensor of the edition signed the entry, by the rules of ZIP-215.
+func (d *Edition) Authentic(e Entry) bool {
+	if !e.IsOfSensor() || !e.WellFormed() || !d.Knows(e.Sensor()) {
 		return false
 	}
-	key, signature := r.Sensors[e.Sensor()].Key, e.Bytes[len(e.Payload()):]
-	return ed25519consensus.Verify([]byte(key), entryMessage(r.Network, e.Payload()), []byte(signature))
+	return checkedEntries.of([...]any{d, string(e)}, func() bool {
+		cut := len(e) - ed25519.SignatureSize
+		return ed25519consensus.Verify([]byte(d.Sensors[e.Sensor()].Key), Message(d.Network, e[:cut]), e[cut:])
+	})
 }
 
-func header(kind byte, sensor uint32, first, second uint64) []byte {
-	return little.AppendUint64(little.AppendUint64(little.AppendUint32([]byte{kind}, sensor), first), second)
+// Knows says whether the edition has the sensor, and has not revoked it.
+func (d *Edition) Knows(sensor int) bool {
+	return sensor < len(d.Sensors) && d.Sensors[sensor].Status != "revoked"
 }
 
-func entryMessage(network, payload Bytes) []byte {
-	return slices.Concat(tag("tidewatch/1/entry"), []byte(network), []byte(payload))
-}
+// Admits says whether the entry may be in a log. A seal alone vouches for those that are no sensor's.
+func (d *Edition) Admits(e Entry) bool { return d.Authentic(e) || !e.IsOfSensor() && e.WellFormed() }

@@ -1,105 +1,103 @@
 package proof
 
-import "math/bits"
+import (
+	"bytes"
+	"math/bits"
 
-// Ties says whether a range proof ties the entries, from index `start`, to the head.
-func Ties(head Head, start uint64, entries []Entry, path []Bytes) bool {
-	end := start + uint64(len(entries))
-	if start >= end || end > head.Size {
-		return false
-	}
-	hashes := hashes{left: path}
-	var walk func(low, high uint64) Bytes
-	walk = func(low, high uint64) Bytes {
-		if high-low == 1 {
-			return leaf(entries[low-start])
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// Hash is a SHA-256.
+type Hash = tlog.Hash
+
+// hashes turns one of the wrong length into zeros, which no proof has.
+func hashes(list ...Hex) []Hash {
+	all := make([]Hash, len(list))
+	for i, h := range list {
+		if len(h) == tlog.HashSize {
+			all[i] = Hash(h)
 		}
-		middle := split(low, high)
-		switch {
+	}
+	return all
+}
+
+// Includes says whether a path ties the entry, at its index, to the head.
+func (h Head) Includes(index int64, entry Entry, path []Hex) bool {
+	return tlog.CheckRecord(hashes(path...), h.Size, hashes(h.Root)[0], index, tlog.RecordHash(entry)) == nil
+}
+
+// IncludesRange says whether a page's proof ties its entries to the head. No library has this kind of proof.
+func (h Head) IncludesRange(start int64, entries []Entry, proof []Hex) bool {
+	end, siblings, used := start+int64(len(entries)), hashes(proof...), 0
+	sibling := func() (next Hash) {
+		if used++; used <= len(siblings) {
+			next = siblings[used-1]
+		}
+		return next
+	}
+	var walk func(low, high int64) Hash
+	walk = func(low, high int64) Hash {
+		if high-low == 1 {
+			return tlog.RecordHash(entries[low-start])
+		}
+		switch middle := low + 1<<(bits.Len64(uint64(high-low-1))-1); {
 		case end <= middle:
-			left := walk(low, middle)
-			return inner(left, hashes.next())
+			return tlog.NodeHash(walk(low, middle), sibling())
 		case start >= middle:
 			right := walk(middle, high)
-			return inner(hashes.next(), right)
+			return tlog.NodeHash(sibling(), right)
+		default:
+			return tlog.NodeHash(walk(low, middle), walk(middle, high))
 		}
-		left := walk(low, middle)
-		return inner(left, walk(middle, high))
 	}
-	return walk(0, head.Size) == head.Root && !hashes.short && len(hashes.left) == 0
+	return start == end || start >= 0 && end <= h.Size && walk(0, h.Size) == hashes(h.Root)[0] && used == len(proof)
 }
 
-// Tree holds the hash of every complete subtree of a log, by height.
-type Tree [][]Bytes
+// Tree is the Merkle tree of a whole log.
+type Tree []Hash
 
-// NewTree hashes a whole log.
-func NewTree(log []Entry) Tree {
-	level := make([]Bytes, len(log))
-	for i, entry := range log {
-		level[i] = leaf(entry)
+// NewTree hashes a log.
+func NewTree(log []Entry) (t Tree) {
+	for index, entry := range log {
+		added, _ := tlog.StoredHashes(int64(index), entry, t) // Only ReadHashes could fail.
+		t = append(t, added...)
 	}
-	tree := Tree{level}
-	for len(level) > 1 {
-		above := make([]Bytes, len(level)/2)
-		for i := range above {
-			above[i] = inner(level[2*i], level[2*i+1])
+	return t
+}
+
+// ReadHashes is for tlog. Hashes beyond the log's end are zeros.
+func (t Tree) ReadHashes(places []int64) ([]Hash, error) {
+	found := make([]Hash, len(places))
+	for i, at := range places {
+		if at < int64(len(t)) {
+			found[i] = t[at]
 		}
-		tree, level = append(tree, above), above
 	}
-	return tree
+	return found, nil
 }
 
-// Root is the root of the log's first `size` entries.
-func (t Tree) Root(size uint64) Bytes {
-	if size == 0 {
-		return hash("")
+// Root is that of the log's first so many entries.
+func (t Tree) Root(size int64) Hex {
+	root, _ := tlog.TreeHash(max(0, size), t)
+	return root[:]
+}
+
+// Begins says whether the log begins with the one that the head stands for.
+func (t Tree) Begins(head Head) bool { return bytes.Equal(t.Root(head.Size), head.Root) }
+
+// Path is that of a receipt. It panics if the index is not below the size.
+func (t Tree) Path(index, size int64) (path []Hex) {
+	proof, err := tlog.ProveRecord(size, index, t)
+	if err != nil {
+		panic(err)
 	}
-	return t.subtree(0, size)
-}
-
-// Consistency is the proof of RFC 6962, section 2.1.2, for 0 < from <= to.
-func (t Tree) Consistency(from, to uint64) []Bytes {
-	var walk func(low, high uint64) []Bytes
-	walk = func(low, high uint64) []Bytes {
-		switch {
-		case from == high && low == 0:
-			return nil
-		case from == high:
-			return []Bytes{t.subtree(low, high)}
-		}
-		middle := split(low, high)
-		if from <= middle {
-			return append(walk(low, middle), t.subtree(middle, high))
-		}
-		return append(walk(middle, high), t.subtree(low, middle))
+	for _, hash := range proof {
+		path = append(path, hash[:])
 	}
-	return walk(0, to)
+	return path
 }
 
-func (t Tree) subtree(low, high uint64) Bytes {
-	if width := high - low; bits.OnesCount64(width) == 1 {
-		return t[bits.TrailingZeros64(width)][low/width]
-	}
-	middle := split(low, high)
-	return inner(t.subtree(low, middle), t.subtree(middle, high))
+// Extends says whether this is the consistency proof between two sizes of the log.
+func (t Tree) Extends(from, to int64, proof []Hex) bool {
+	return tlog.CheckTree(hashes(proof...), to, Hash(t.Root(to)), from, Hash(t.Root(from))) == nil
 }
-
-// hashes hands out a proof's hashes, and remembers if one was missing or of the wrong length.
-type hashes struct {
-	left  []Bytes
-	short bool
-}
-
-func (h *hashes) next() Bytes {
-	if len(h.left) == 0 || len(h.left[0]) != 32 {
-		h.short = true
-		return ""
-	}
-	next := h.left[0]
-	h.left = h.left[1:]
-	return next
-}
-
-func split(low, high uint64) uint64 { return low + 1<<(bits.Len64(high-low-1)-1) }
-func leaf(entry Entry) Bytes        { return hash("\x00" + entry.Bytes) }
-func inner(left, right Bytes) Bytes { return hash("\x01" + left + right) }

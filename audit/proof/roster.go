@@ -1,11 +1,7 @@
-// Package proof signs entries and verifies what nodes answer. It is written from docs/formats.md alone.
 package proof
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,78 +9,107 @@ import (
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
-// Bytes are hex in JSON and TOML. They are held in a string, so that they can be compared and be keys.
-type Bytes string
-
-func (b Bytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(b)), nil }
-
-func (b *Bytes) UnmarshalText(text []byte) error {
-	raw, err := hex.AppendDecode(nil, text)
-	*b = Bytes(raw)
-	return err
+// Roster is the first roster, which is the one thing that the checker trusts, and the editions that follow from it.
+type Roster struct {
+	*Edition // the newest
+	Editions []*Edition
+	checked  verdicts
 }
 
-// Roster is the one thing that the checker trusts.
-type Roster struct {
-	Name    string
-	Epoch   uint32
-	Lanes   uint8
-	PaceMs  uint32                `toml:"pace_ms"`
-	Nodes   []Node                `toml:"node"`
-	Sensors []struct{ Key Bytes } `toml:"sensor"`
+// Edition is the roster of one epoch.
+type Edition struct {
+	Network   Hex `toml:"-"`
+	Epoch     uint32
+	Hash      Hash     `toml:"-"`
+	Nodes     []Node   `toml:"node"`
+	Sensors   []Sensor `toml:"sensor"`
+	Authority *Authority
 
-	Network  Bytes `toml:"-"`
-	voteKeys []bls.G2Affine
+	seatedIn             uint32
+	voteKeys, holderKeys []bls.G2Affine
+	closing              *Receipt // of the mark that ended the epoch
 }
 
 // Node is one member of the roster.
 type Node struct {
-	Key, Possession Bytes
-	VoteKey         Bytes `toml:"vote_key"`
+	Key, Possession Hex
+	VoteKey         Hex `toml:"vote_key"`
 	UDP, HTTP       string
 }
 
-var little = binary.LittleEndian
+// Sensor is one gauge of the roster.
+type Sensor struct {
+	Key          Hex
+	Name, Status string
+}
 
-// ParseRoster derives the network, and refuses keys with which one node could stand for several.
+// Authority is who may change the roster.
+type Authority struct {
+	Threshold uint8
+	Holders   []struct{ Key, Possession Hex } `toml:"holder"`
+}
+
+// ParseRoster derives the network, and follows the file's changes.
 func ParseRoster(text string) (*Roster, error) {
-	r := new(Roster)
-	if _, err := toml.Decode(text, r); err != nil {
+	var file struct {
+		Edition
+		Name    string
+		Lanes   uint8
+		PaceMs  uint32   `toml:"pace_ms"`
+		Changes []change `toml:"change"`
+	}
+	if _, err := toml.Decode(text, &file); err != nil {
 		return nil, err
 	}
-	if r.Epoch != 1 {
-		return nil, fmt.Errorf("the epoch is %d, and must be 1", r.Epoch)
+	first := &file.Edition
+	if first.Epoch != 1 {
+		return nil, fmt.Errorf("the epoch is %d, and must be 1", first.Epoch)
 	}
-	identity := bytes.NewBuffer(slices.Concat(tag("tidewatch/1/network"), tag(r.Name), []byte{r.Lanes}))
-	for _, count := range []int{int(r.PaceMs), len(r.Nodes), len(r.Sensors)} {
-		identity.Write(little.AppendUint32(nil, uint32(count)))
+	identity := Pack(tag("tidewatch/1/network"), tag(file.Name), file.Lanes, file.PaceMs, uint32(len(first.Nodes)), uint32(len(first.Sensors)))
+	for _, node := range first.Nodes {
+		identity = append(append(identity, node.Key...), node.VoteKey...)
 	}
-	for id, node := range r.Nodes {
+	for _, sensor := range first.Sensors {
+		identity = append(identity, sensor.Key...)
+	}
+	first.Hash, first.seatedIn = digest(identity), 1
+	first.Network = Pack(first.Hash)
+	r, err := &Roster{Edition: first, Editions: []*Edition{first}}, first.readKeys()
+	for i := 0; err == nil && i < len(file.Changes); i++ {
+		err = r.follow(file.Changes[i])
+	}
+	return r, err
+}
+
+// readKeys refuses keys with which one signer could stand for several.
+func (d *Edition) readKeys() (err error) {
+	add := func(keys *[]bls.G2Affine, bytes, possession Hex) {
 		var key bls.G2Affine
-		_, err := key.SetBytes([]byte(node.VoteKey))
-		if err != nil || key.IsInfinity() || slices.Contains(r.voteKeys, key) ||
-			!signedBy(key, []byte(node.VoteKey), node.Possession, possessionSuite) {
-			return nil, fmt.Errorf("the vote key of node %d is unsound", id)
+		_, malformed := key.SetBytes(bytes)
+		if malformed != nil || key.IsInfinity() || slices.Contains(*keys, key) || !signedBy(key, bytes, possession, possessionSuite) {
+			err = errors.Join(err, fmt.Errorf("the key %.8x is unsound", []byte(bytes)))
 		}
-		r.voteKeys = append(r.voteKeys, key)
-		identity.WriteString(string(node.Key + node.VoteKey))
+		*keys = append(*keys, key)
 	}
-	for _, sensor := range r.Sensors {
-		identity.WriteString(string(sensor.Key))
+	for _, node := range d.Nodes {
+		add(&d.voteKeys, node.VoteKey, node.Possession)
 	}
-	r.Network = hash(Bytes(identity.String()))
-	return r, nil
+	if d.Authority != nil {
+		for _, holder := range d.Authority.Holders {
+			add(&d.holderKeys, holder.Key, holder.Possession)
+		}
+	}
+	return err
 }
 
-// Faults is how many nodes may lie.
-func (r *Roster) Faults() int { return (len(r.Nodes) - 1) / 3 }
+// OfRound is the edition that seals a round.
+func (r *Roster) OfRound(round int64) *Edition { return r.Editions[min(epochOf(round), r.Epoch)-1] }
 
-// Quorum is how many nodes must sign a seal.
-func (r *Roster) Quorum() int { return (len(r.Nodes)+r.Faults())/2 + 1 }
-
-func tag(text string) []byte { return append([]byte{byte(len(text))}, text...) }
-
-func hash(b Bytes) Bytes {
-	sum := sha256.Sum256([]byte(b))
-	return Bytes(sum[:])
+// OfIndex is the edition whose sensors may write at an index.
+func (r *Roster) OfIndex(index int64) *Edition {
+	return r.Editions[slices.IndexFunc(r.Editions, func(d *Edition) bool { return d.closing == nil || index <= d.closing.Index })]
 }
+
+func epochOf(round int64) uint32 { return uint32(max(0, round-1)>>40) + 1 }
+
+func (d *Edition) quorum() int { return (len(d.Nodes)+(len(d.Nodes)-1)/3)/2 + 1 }

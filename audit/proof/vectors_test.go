@@ -1,66 +1,142 @@
 package proof
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"os"
+	"strings"
 	"testing"
 )
 
-func TestPublishedVectors(t *testing.T) {
+func TestEntriesAreAsPublished(t *testing.T) {
+	network := publishedRoster(t).Network
+	for _, v := range vectors[struct{ Seed, Message, Entry Hex }](t, "vectors.json", "signed") {
+		if !bytes.Equal(Sign(ed25519.NewKeyFromSeed(v.Seed), network, v.Message[len(Message(network, nil)):]), v.Entry) {
+			t.Error("an entry differs")
+		}
+	}
+	for _, file := range []string{"vectors.json", "marks.json"} {
+		for _, v := range vectors[struct{ Entry Entry }](t, file, "malformed") {
+			if v.Entry.WellFormed() {
+				t.Errorf("%x passes", v.Entry)
+			}
+		}
+	}
+}
+
+func TestOnlyTrueProofsPass(t *testing.T) {
+	roster := publishedRoster(t)
+	for _, r := range vectors[Receipt](t, "vectors.json", "receipts") {
+		if !roster.Proves(r) {
+			t.Errorf("the receipt of index %d fails", r.Index)
+		}
+	}
+	for i, v := range vectors[struct{ Receipt Receipt }](t, "vectors.json", "false_receipts") {
+		if roster.Proves(v.Receipt) {
+			t.Errorf("false receipt %d passes", i)
+		}
+	}
+	type page struct {
+		From    int64
+		Entries []Entry
+		Proof   []Hex
+		Seal    Seal
+	}
+	for _, p := range vectors[page](t, "vectors.json", "pages") {
+		if head := p.Seal.Head; !head.IncludesRange(p.From, p.Entries, p.Proof) || head.IncludesRange(p.From+1, p.Entries, p.Proof) {
+			t.Errorf("the page from %d fails, or passes elsewhere", p.From)
+		}
+	}
+}
+
+func TestMarksFollowFromTheLog(t *testing.T) {
+	log, states, previous := vectors[Entry](t, "marks.json", "log"), NewStates(), int64(-1)
+	type published struct {
+		Index int64
+		Mark  struct {
+			Round, Dated int64
+			Time         LogTime
+		}
+	}
+	for _, v := range vectors[published](t, "marks.json", "marks") {
+		mark, _ := log[v.Index].Mark()
+		states.Add(previous+1, log[previous+1:v.Index], mark)
+		if mark.Round != v.Mark.Round || mark.Dated != v.Mark.Dated || mark.Time != v.Mark.Time || mark.Previous != previous {
+			t.Errorf("the mark at %d is read as %+v", v.Index, mark)
+		}
+		if states.Root() != mark.State {
+			t.Errorf("the states differ at %d", v.Index)
+		}
+		previous = v.Index
+	}
+}
+
+func TestOnlyTrueStatesAndNoncesPass(t *testing.T) {
+	roster := publishedRoster(t)
+	for i, p := range vectors[StateProof](t, "marks.json", "state_proofs") {
+		if !roster.ProvesState(p) {
+			t.Errorf("state proof %d fails", i)
+		}
+	}
+	for i, v := range vectors[struct{ Proof StateProof }](t, "marks.json", "false_state_proofs") {
+		if roster.ProvesState(v.Proof) {
+			t.Errorf("false state proof %d passes", i)
+		}
+	}
+	type published struct {
+		Nonce Hex
+		Proof Freshness
+	}
+	for key, isTrue := range map[string]bool{"proofs": true, "false_proofs": false} {
+		for i, v := range vectors[published](t, "nonces.json", key) {
+			if roster.ProvesFresh(v.Proof, v.Nonce) != isTrue {
+				t.Errorf("number %d of %s is misjudged", i, key)
+			}
+		}
+	}
+}
+
+func TestReceiptsAreJudgedAcrossEpochs(t *testing.T) {
+	text := string(read(t, "rosters.toml"))
+	roster, err := ParseRoster(text)
+	if err != nil || roster.Epoch != 4 {
+		t.Fatal(err)
+	}
+	type published struct {
+		Receipt Receipt
+		Valid   bool
+	}
+	for i, v := range vectors[published](t, "rosters.json", "receipts") {
+		if roster.Proves(v.Receipt) != v.Valid {
+			t.Errorf("receipt %d is misjudged", i)
+		}
+	}
+	for sound, forged := range map[string]string{`"culvert"`: `"culverT"`, `signers = "1f"`: `signers = "2f"`, "threshold = 2": "threshold = 4"} {
+		if _, err := ParseRoster(strings.Replace(text, sound, forged, 1)); err == nil {
+			t.Errorf("a roster with %s passes", forged)
+		}
+	}
+}
+
+func publishedRoster(t *testing.T) *Roster {
 	roster, err := ParseRoster(string(read(t, "roster.toml")))
 	if err != nil {
 		t.Fatal(err)
 	}
-	var vectors struct {
-		Network           Bytes
-		Quorum            int
-		Signed, Malformed []struct {
-			Seed, Message Bytes
-			Entry         Entry
-		}
-		Receipts      []Receipt
-		FalseReceipts []struct {
-			Receipt Receipt
-			Why     string
-		} `json:"false_receipts"`
-		Pages []struct {
-			From    uint64
-			Entries []Entry
-			Proof   []Bytes
-			Seal    Seal
-		}
-	}
-	if err := json.Unmarshal(read(t, "vectors.json"), &vectors); err != nil {
+	return roster
+}
+
+// vectors gives the list under a key, which must not be empty.
+func vectors[T any](t *testing.T, file, key string) (list []T) {
+	var all map[string]json.RawMessage
+	if err := json.Unmarshal(read(t, file), &all); err != nil {
 		t.Fatal(err)
 	}
-	expect := func(holds bool, what string) {
-		if !holds {
-			t.Error(what)
-		}
+	if err := json.Unmarshal(all[key], &list); err != nil || len(list) == 0 {
+		t.Fatalf("%s has no %s: %v", file, key, err)
 	}
-	verifies := func(r Receipt) bool {
-		return roster.Authentic(r.Entry) && Ties(r.Seal.Head, r.Index, []Entry{r.Entry}, r.Path) && roster.Certifies(r.Seal)
-	}
-	expect(roster.Network == vectors.Network && roster.Quorum() == vectors.Quorum, "the network or the quorum differs")
-	expect(len(vectors.Signed)*len(vectors.Malformed)*len(vectors.Receipts)*len(vectors.FalseReceipts)*len(vectors.Pages) > 0,
-		"a list of vectors is empty")
-	for _, v := range vectors.Signed {
-		payload := v.Message[len(entryMessage(roster.Network, "")):]
-		expect(Sign(ed25519.NewKeyFromSeed([]byte(v.Seed)), roster.Network, []byte(payload)) == v.Entry, "an entry differs")
-	}
-	for _, v := range vectors.Malformed {
-		expect(!v.Entry.WellFormed(), "a malformed entry passes")
-	}
-	for _, receipt := range vectors.Receipts {
-		expect(verifies(receipt), "a true receipt fails")
-	}
-	for _, v := range vectors.FalseReceipts {
-		expect(!verifies(v.Receipt), "a receipt passes despite "+v.Why)
-	}
-	for _, page := range vectors.Pages {
-		expect(len(page.Entries) == 0 || Ties(page.Seal.Head, page.From, page.Entries, page.Proof), "a true page fails")
-	}
+	return list
 }
 
 func read(t *testing.T, name string) []byte {

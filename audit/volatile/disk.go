@@ -27,7 +27,7 @@ const (
 type Disk struct {
 	folder string
 	node   int
-	record *record.Writer
+	record *record.Record
 
 	lock     sync.Mutex
 	unsynced map[string][]*change // by file, the oldest first
@@ -43,7 +43,7 @@ type change struct {
 }
 
 // New takes all that the folder holds as synced. It records the bytes that each later sync makes durable.
-func New(folder string, node int, out *record.Writer) *Disk {
+func New(folder string, node int, out *record.Record) *Disk {
 	return &Disk{folder: folder, node: node, record: out, unsynced: map[string][]*change{}}
 }
 
@@ -91,7 +91,7 @@ func (d *Disk) takeBack(name string, random *rand.Rand) error {
 		err = errors.Join(err, file.Truncate(c.oldSize))
 	}
 	if random.IntN(2) == 0 {
-		d.record.Note(record.Unsynced, name+" loses all", d.node)
+		d.record.Add(record.Event{Kind: record.Remark, Process: d.node, Text: "a power cut took back all of " + name})
 		return err
 	}
 	for _, c := range changes {
@@ -102,7 +102,7 @@ func (d *Disk) takeBack(name string, random *rand.Rand) error {
 			}
 		}
 	}
-	d.record.Note(record.Unsynced, name+" is torn", d.node)
+	d.record.Add(record.Event{Kind: record.Remark, Process: d.node, Text: "a power cut tore " + name})
 	d.note(name, record.Now(), changes) // Any of it may have survived, and the node may then rely on that.
 	return err
 }
@@ -148,7 +148,7 @@ func (d *Disk) sync(name string, killed <-chan struct{}) bool {
 	defer d.lock.Unlock()
 	covered := slices.Clone(d.unsynced[name])
 	for {
-		left := usual - time.Duration(record.Now()-began)*time.Microsecond
+		left := usual - time.Duration((record.Now()-began)*float64(time.Millisecond))
 		if slow, _ := filepath.Match(d.slow, name); slow {
 			left += d.delay
 		}
@@ -170,12 +170,12 @@ func (d *Disk) sync(name string, killed <-chan struct{}) bool {
 }
 
 // note joins the writes, since the kernel may have split one in the middle of a signature.
-func (d *Disk) note(name string, began int64, changes []*change) {
+func (d *Disk) note(name string, began float64, changes []*change) {
 	var bytes []byte
 	for _, c := range changes {
 		bytes = append(bytes, c.written...)
 	}
 	if len(bytes) > 0 {
-		d.record.Write(record.Event{Kind: record.Synced, At: began, Done: record.Now(), Node: d.node, Text: name, Bytes: bytes})
+		d.record.Add(record.Event{Kind: record.Synced, From: began, Process: d.node, Text: name, Bytes: bytes})
 	}
 }

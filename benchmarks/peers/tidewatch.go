@@ -31,7 +31,6 @@ func prepareTidewatch(program, folder string, made valley) (system, error) {
 
 // verifyReceipts uses the audit's verifier, which shares no code with the node.
 func verifyReceipts(roster *proof.Roster, answers []answer) error {
-	certified := map[proof.Seal]bool{}
 	for _, a := range answers {
 		var body struct {
 			Outcomes [1]proof.Inclusion
@@ -40,9 +39,8 @@ func verifyReceipts(roster *proof.Roster, answers []answer) error {
 		if err := json.Unmarshal(a.body, &body); err != nil {
 			return err
 		}
-		certified[body.Seal] = certified[body.Seal] || roster.Certifies(body.Seal)
-		place, sent := body.Outcomes[0], []proof.Entry{{Bytes: proof.Bytes(a.reading)}}
-		if !certified[body.Seal] || !proof.Ties(body.Seal.Head, place.Index, sent, place.Path) {
+		receipt := proof.Receipt{Inclusion: body.Outcomes[0], Seal: &body.Seal}
+		if !receipt.Entry.Equal(proof.Entry(a.reading)) || !roster.Proves(receipt) {
 			return fmt.Errorf("a false receipt: %s", a.body)
 		}
 	}

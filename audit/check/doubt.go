@@ -1,0 +1,76 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"tidewatch/audit/kit"
+	"tidewatch/audit/record"
+)
+
+// mayBeOld says whether a node may doubt its log's end. It may not if it has kept level for 3 s, on seals that kept coming,
+// unless a fault came just before the request or during it, which can keep it from finding out.
+func (j *judge) mayBeOld(e *event) bool {
+	round := func(agoMs float64) int64 { return j.rounds[e.Process].before(e.From - agoMs) }
+	isSteady := round(3000) < round(2000) && round(2000) < round(1000) && round(1000) < round(0) &&
+		j.sizes[e.Process].before(e.From) >= j.savedBy(e.From-1000)
+	isAiling := func(p period) bool { return p.Ailing || p.isDerived && p.isUntimely() }
+	return !isSteady || j.delayMs(e.From) > 1000 || j.anyPeriod(span{e.From, e.At}, isAiling) ||
+		slices.ContainsFunc(j.history[e.Process], func(h *event) bool { return span{e.From - lateMs, e.At}.holds(h.At) }) ||
+		slices.ContainsFunc(j.deedsIn(span{e.From - 1500, e.At}), func(deed *event) bool {
+			return deed.Kind != record.Start && deed.Kind != record.Wake && (deed.Weather == nil || !deed.Weather.IsFair())
+		})
+}
+
+// deedsIn gives all that was done to any process, or to the network, within a span.
+func (t *timeline) deedsIn(s span) []*event {
+	isWithin := func(deed *event) bool { return s.holds(deed.At) }
+	deeds := kit.Filter(t.weathers, isWithin)
+	for _, history := range t.history {
+		deeds = append(deeds, kit.Filter(history, isWithin)...)
+	}
+	return deeds
+}
+
+// isCalm says whether nothing was amiss in the valley from 10 s before a request to its end. A round is then quick, even after a rest.
+func (j *judge) isCalm(e *event) bool {
+	s := span{e.From - 10000, e.At}
+	return j.isUndisturbed(e, e.At-e.From) && len(j.twinnedAt) == 0 && !j.Hangs && !j.anyPeriod(s, period.isUntimely) &&
+		!slices.ContainsFunc(j.deedsIn(s), func(deed *event) bool { return deed.Weather == nil }) &&
+		!slices.ContainsFunc(j.weathersIn(s), func(w *record.Weather) bool { return !w.IsFair() })
+}
+
+// lastLimitMs is how long a request to /l may wait: the pause between two polls and two round trips, or 5 s more if the node may doubt.
+// One that is given time for lost datagrams also counts in checkSlowLasts.
+func (j *judge) lastLimitMs(e *event) float64 {
+	pause, trip := min(2000, 50*float64(j.Size-1)), 2*j.delayMs(e.From)
+	if j.mayBeOld(e) {
+		return pause + 5000 + 4*trip
+	}
+	limit, resends := pause+2*trip, j.resendsMs(e)
+	if resends == 0 || !j.isUndisturbed(e, limit+resends+slackMs) {
+		return limit
+	}
+	j.slowLasts = append(j.slowLasts, e.At-e.From > limit+slackMs)
+	return limit + resends
+}
+
+// resendsMs is what loss may add to that. A silent peer is asked again every 100 ms, and one poll in a million may need longer.
+func (j *judge) resendsMs(e *event) float64 {
+	percent := 0
+	for _, w := range j.weathersIn(span{e.From, e.At}) {
+		percent = max(percent, w.Loss)
+	}
+	if percent == 0 {
+		return 0
+	}
+	fails := 1 - math.Pow(1-float64(percent)/100, 2) // the question, or its answer
+	return min(3000, 100*math.Ceil(math.Log(1e-6/float64(j.Quorum()-1))/math.Log(fails)))
+}
+
+// checkSlowLasts holds all but one in twenty of those to the limit without loss. One slow poll may have kept three of them waiting.
+func (j *judge) checkSlowLasts() {
+	if slow := len(kit.Filter(j.slowLasts, func(isSlow bool) bool { return isSlow })); j.slowLasts != nil {
+		j.expect(CoapInTime, slow <= max(3, len(j.slowLasts)/20), nil, "%d of %d requests to /l needed time for lost datagrams", slow, len(j.slowLasts))
+	}
+}

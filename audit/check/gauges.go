@@ -1,0 +1,98 @@
+package check
+
+import (
+	"strings"
+
+	"tidewatch/audit/kit"
+	"tidewatch/audit/record"
+)
+
+// given is the last value that one of the project's gauges got.
+func (j *judge) given(gauge record.Kind) (value int64) {
+	for _, e := range j.all(record.Given) {
+		if e.Text == string(gauge) {
+			value = e.Value
+		}
+	}
+	return value
+}
+
+// values counts how often the log has each value of a sensor.
+func (j *judge) values(sensor int) map[int64]int {
+	counts := map[int64]int{}
+	for _, index := range j.bySensor[sensor] {
+		if j.log[index].IsReading() {
+			counts[int64(j.log[index].Value())]++
+		}
+	}
+	return counts
+}
+
+// checkGauge wants no gap and no repeat from a gauge that keeps being killed, and all that it held logged under the same numbers.
+func (j *judge) checkGauge() {
+	given, isPrinted, before := j.given(record.Gauge), map[int64]bool{}, int64(0)
+	if given == 0 {
+		return
+	}
+	for _, e := range j.all(record.Gauge) {
+		if e.Answer != nil {
+			isPrinted[e.Answer.Index] = true
+		}
+	}
+	for _, index := range j.bySensor[record.SpooledSensor] {
+		entry := j.log[index]
+		j.expect(GaugeKeeps, entry.IsReading() && int64(entry.Value()) > before && isPrinted[index], nil, "index %d is a gap or a repeat, or was never printed", index)
+		before = kit.If(entry.IsReading(), int64(entry.Value()), before)
+	}
+	j.expect(GaugeKeeps, before == given, nil, "it was last given %d, and the log ends with %d", given, before)
+	for _, e := range j.all(record.Spooled) {
+		index := j.holder(record.SpooledSensor, uint64(e.Count))
+		j.expect(GaugeKeeps, index >= 0 && int64(j.log[index].Value()) == e.Value, e, "number %d is not logged as it was signed", e.Count)
+	}
+}
+
+// checkMistreated wants each value in the log once, but for those that a power cut found in the pipe. The C example syncs a row
+// only in its spool, so the cut may also take the one that was on its way there, unless the gauge had said that it was recorded.
+func (j *judge) checkMistreated(gauge record.Kind) {
+	given, counts := j.given(gauge), j.values(j.Sensor(string(gauge)))
+	wanted, logged := int(given), 0
+	for value, count := range counts {
+		if !j.expect(WholeRows, value > record.Million, nil, "the %s gauge signed %d, a part of a row", gauge, value) {
+			wanted -= count
+			continue
+		}
+		logged++
+		j.expect(ToolKeeps, count == 1 && value <= record.Million+given, nil, "the %s gauge's value %d is logged %d times, or was never given", gauge, value, count)
+	}
+	excused := int64(0)
+	for _, e := range kit.Filter(j.all(record.Spilt), func(e *event) bool { return e.Text == string(gauge) }) {
+		for value := max(excused, e.Value-e.Count-kit.If[int64](gauge == record.Firmware, 1, 0)) + 1; value <= e.Value; value++ {
+			if excused = value; counts[record.Million+value] == 0 {
+				wanted--
+			}
+		}
+	}
+	wanted = max(wanted, len(kit.Filter(j.all(gauge), func(e *event) bool { return strings.HasPrefix(e.Text, "recorded") })))
+	j.remark("the %s gauge was given %d values, took %d, and logged %d", gauge, given, wanted, logged)
+	j.expect(ToolKeeps, logged >= wanted && wanted > 0, nil, "the %s gauge took %d values, and the log has %d", gauge, wanted, logged)
+}
+
+// checkSubscribers wants each message that was published to be in the log once. The earlier program may have doubled its own.
+func (j *judge) checkSubscribers() {
+	for _, end := range j.all(record.Published) {
+		for _, name := range record.Subscribers {
+			counts, upgraded, theirs := j.values(j.Sensor(name)), j.upgradedAt(name), int64(0)
+			for _, e := range j.all(record.Publishing) {
+				theirs = kit.If(e.At < upgraded, e.Value, theirs)
+			}
+			var lost, doubled int
+			for value := int64(1); value <= end.Value; value++ {
+				lost += max(0, 1-counts[value])
+				doubled += kit.If(value > theirs, max(0, counts[value]-1), 0)
+			}
+			j.remark("%d %s messages were published", end.Value, name)
+			j.expect(MQTTKeeps, lost == 0 && int64(len(counts)) == end.Value, nil, "%d of %d %s messages are not in the log, which has %d values", lost, end.Value, name, len(counts))
+			j.expect(MQTTOnce, doubled == 0, nil, "%d %s messages gave %d readings too many", end.Value, name, doubled)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package programs
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tidewatch/audit/kit"
+	"tidewatch/audit/proof"
+	"tidewatch/audit/record"
+)
+
+var levelRules = slices.Clip(slices.Sorted(maps.Keys(record.LevelRules)))
+
+func (p *Programs) writeRules() {
+	text := "sender = \"check@example.org\"\n"
+	add := func(name string, sensors []int, kind byte, above int32, more string) {
+		var gauges []string
+		for _, sensor := range sensors {
+			gauges = append(gauges, fmt.Sprintf("%s = %d", p.Roster.Sensors[sensor].Name, sensor))
+		}
+		text += fmt.Sprintf("[[rule]]\nname = %q\ngauges = { %s }\nkind = %q\nabove = %d.0\nsilent_after = \"30s\"\nheadline = \"High\"\n%s\n",
+			name, strings.Join(gauges, ", "), kit.If(kind == proof.Rain, "rain", "level"), above/1000, more)
+	}
+	for _, name := range levelRules {
+		sensors := record.LevelRules[name]
+		add(name, sensors, proof.Level, record.FloodLevel, kit.If(len(sensors) > 1, "agree = 2", ""))
+	}
+	for _, logger := range kit.If(p.Field, record.Loggers, nil) {
+		span := kit.If(logger.Take == "latest", `hold = "4s"`, `window = "10s"`)
+		add(logger.Name, []int{p.Sensor(logger.Name)}, logger.Kind, logger.Above, fmt.Sprintf("take = %q\n%s", logger.Take, span))
+	}
+	kit.Check(os.WriteFile(p.File("rules.toml"), []byte(text), 0o644))
+}
+
+// follow is the command of a follower whose state and alerts have this prefix.
+func (p *Programs) follow(prefix string, more ...string) *exec.Cmd {
+	arguments := []string{"follow", "--json", "--rules", "valley/rules.toml", "--state", p.File(prefix + "state"), "--alerts", p.File(prefix + "alerts")}
+	return p.command(append(arguments, more...)...)
+}
+
+// runFollower keeps stopping the follower, and at last lets it reach the end of the honest readings.
+func (p *Programs) runFollower() {
+	dice, disk, options := p.Dice(9011), p.newDisk("follower", "alerts"), []string{"--bookmark", "valley/follower/bookmark"}
+	switch {
+	case p.Field:
+		options = append(options, overMQTT...)
+	case p.Liars:
+		options = append(options, "--node", "0")
+	case p.Load == record.Bulk:
+		options = append(options, "--stale-after", kit.Ms(record.StaleAfterMs).String())
+	}
+	for {
+		command := p.follow("", options...)
+		if p.Liars {
+			disk.mount(command)
+		}
+		follower := p.launch(record.Follower, command)
+		p.letLive(follower, dice)
+		isLast := p.isStopping.Load()
+		if isLast && !p.Forks {
+			kit.Await(p.Patience(30_000), 50, func() bool { return p.followed.Load() >= p.SavedEnd() })
+		}
+		p.Record.Add(record.Event{Kind: record.Notice, Text: "STALE: it is being stopped"})
+		if follower.stop(kit.Pick(dice, syscall.SIGKILL, syscall.SIGKILL, syscall.SIGTERM)); isLast {
+			return
+		}
+		if p.Liars && p.IsLoading() {
+			disk.cutPower(dice)
+		}
+		p.linger(kit.If(p.Load == record.Bulk, 0, kit.Pick(dice, 0, 0, dice.IntN(7000))))
+	}
+}
+
+// letLive may pause the follower, unless what it says of its view is being timed.
+func (p *Programs) letLive(follower *job, dice *rand.Rand) {
+	if p.linger(3000 + dice.IntN(12000)); dice.IntN(2) == 0 && p.Load != record.Bulk {
+		follower.Process.Signal(syscall.SIGSTOP)
+		p.linger(dice.IntN(9000))
+		follower.Process.Signal(syscall.SIGCONT)
+		p.linger(dice.IntN(4000))
+	}
+}
+
+func (p *Programs) linger(ms int) {
+	if ms > 0 {
+		kit.Await(ms, 10, p.isStopping.Load)
+	}
+}
+
+// runSteadyFollower has the other follower's rules, and is never stopped.
+func (p *Programs) runSteadyFollower() {
+	follower := p.launch(record.Steady, p.follow("steady-", "--node", "0"))
+	p.askGate(9075, record.SteadyGate, levelRules, "--state", "valley/steady-state")
+	follower.stop(syscall.SIGTERM)
+}
+
+func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...string) {
+	for dice := p.Dice(id); !p.isStopping.Load(); kit.Sleep(100) {
+		rule := kit.Pick(dice, rules...)
+		p.Run(kind, rule, append([]string{"gate", rule}, source...)...)
+	}
+}
+
+var (
+	identifier = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)-(\w+)</identifier>`)
+	// Two followers may prove the same readings under different seals.
+	resource = regexp.MustCompile(`(?s)<resource>.*</resource>`)
+)
+
+func (p *Programs) documents(folder string) []string {
+	return kit.Must(filepath.Glob(p.File(folder) + "/[^.]*.xml"))
+}
+
+// recordDocuments notes each alert and all-clear that a follower has written, with the index that tipped its rule.
+func (p *Programs) recordDocuments() {
+	for follower, folder := range []string{"alerts", "steady-alerts"} {
+		for _, path := range p.documents(folder) {
+			text := kit.Must(os.ReadFile(path))
+			match := identifier.FindSubmatch(text)
+			if match == nil {
+				p.Record.Add(record.Event{Kind: record.Ended, Text: string(record.Follower), Code: 1, Failure: "a torn document, " + path})
+				continue
+			}
+			hash := sha256.Sum256(resource.ReplaceAll(text, nil))
+			event := record.Event{Kind: record.Alert, Text: string(match[2]), Count: int64(follower), Bytes: hash[:]}
+			if bytes.Contains(text, []byte("AllClear")) {
+				event.Kind = record.AllClear
+			}
+			fmt.Sscan(string(match[1]), &event.Value)
+			p.Record.Add(event)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package record
+
+import (
+	"tidewatch/audit/coap"
+	"tidewatch/audit/proof"
+)
+
+// Kind says what was asked, done or seen.
+type Kind string
+
+// Entries that are handed to a node, over HTTP or CoAP.
+const (
+	Submit  Kind = "submit"  // an honest gauge's backlog
+	Again   Kind = "again"   // saved entries whose receipts their gauge wants again
+	Replay  Kind = "replay"  // a saved entry, from a stranger
+	Rival   Kind = "rival"   // one of several payloads that a cheat races for one number
+	Odd     Kind = "odd"     // a request that no sound gauge would make
+	Forgery Kind = "forgery" // an entry that no sensor signed for this valley
+	Latest  Kind = "latest"  // an old entry, shown over CoAP to ask for its sensor's last
+	Stray   Kind = "stray"   // Bytes are a datagram that answers no open request
+	Garbage Kind = "garbage" // a request that is not well formed
+)
+
+// Questions to a node.
+const (
+	Page        Kind = "page"
+	Stream      Kind = "stream" // one line of /v1/follow
+	Final       Kind = "final"  // a page of a node's whole log, after the last fault
+	Receipt     Kind = "receipt"
+	Consistency Kind = "consistency"
+	Nonce       Kind = "nonce"
+	Last        Kind = "last"
+	List        Kind = "list" // decoded readings, which come with no proof
+	Status      Kind = "status"
+	Ready       Kind = "ready"
+)
+
+// What was done to a process, at some instant between From and At.
+const (
+	Start  Kind = "start" // Text is Earlier for the earlier program
+	Kill   Kind = "kill"  // Value is the most kB that it had held
+	Pause  Kind = "pause"
+	Wake   Kind = "wake"
+	Spoil  Kind = "spoil"  // its folder was changed while it was down; Text begins with a Disk
+	Rot    Kind = "rot"    // bytes of its log were changed
+	Trust  Kind = "trust"  // it was told to act as if it had never voted
+	Sound  Kind = "sound"  // it has rejoined, or has its true folder back
+	Fill   Kind = "fill"   // its disk was filled
+	Slow   Kind = "slow"   // its volatile disk syncs slowly
+	Hang   Kind = "hang"   // no sync of its volatile disk ends
+	Quick  Kind = "quick"  // its syncs are as usual again
+	Twin   Kind = "twin"   // a second process was given its key
+	Stuck  Kind = "stuck"  // the plan waited in vain, as Text says
+	Died   Kind = "died"   // it ended by itself with Code, and Text is the last that it said
+	Synced Kind = "synced" // its volatile disk made Bytes durable, in the file Text
+)
+
+// The course of the run.
+const (
+	Began      Kind = "began"      // with Setup
+	Roster     Kind = "roster"     // Text is the roster. A later one must go on from an earlier one
+	NewStage   Kind = "stage"      // with Stage, named by Text
+	NewWeather Kind = "weather"    // with Weather
+	TwinsEnd   Kind = "twins end"  // the twins are about to be killed for good
+	Due        Kind = "due"        // an honest reading was due at From, and signed at At
+	Wanted     Kind = "wanted"     // a gauge began to want these entries' receipts again
+	Machine    Kind = "machine"    // with Usage
+	Remark     Kind = "remark"     // Text is counted in the report, and not judged
+	Rested     Kind = "rested"     // a rest had Count rounds, and node 0 sent Value bytes
+	Reflected  Kind = "reflected"  // a stranger sent Value bytes, and got Count back
+	Secret     Kind = "secret"     // a secret was repeated Count times
+	Mistake    Kind = "mistake"    // a command that must fail ended with Code, and changed the files Lacks
+	NoMistake  Kind = "no mistake" // the same command, with nothing wrong
+)
+
+// What the project's own programs were given, and what they said.
+const (
+	Launched     Kind = "launched"      // the program Text, which is not the earlier one
+	Ended        Kind = "ended"         // the program Text, unasked or with an error
+	Given        Kind = "given"         // the gauge Text has had the values up to Value
+	Spilt        Kind = "spilt"         // a power cut found the Count values up to Value in the pipe of the gauge Text
+	Spooled      Kind = "spooled"       // a killed gauge held Value under the number Count
+	Publishing   Kind = "publishing"    // the values up to Value are about to go to the broker
+	Published    Kind = "published"     // Value was the last
+	Gauge        Kind = "gauge"         // a receipt that the gauge printed
+	Forgetful    Kind = "forgetful"     // the same, of the gauge that loses its spool
+	Firmware     Kind = "firmware"      // a line of the C example
+	Submitted    Kind = "submitted"     // what `submit` gave for Value
+	Tailed       Kind = "tailed"        // what `tail` printed
+	PythonSubmit Kind = "python submit" // what Python gave for Value
+	PythonLast   Kind = "python last"   // the last number of the sensor Value
+	PythonFollow Kind = "python follow" // the entries from the index Value
+	Follower     Kind = "follower"      // an entry that the follower printed
+	Steady       Kind = "steady"        // the same, of the follower that is never stopped
+	Notice       Kind = "notice"        // what the follower said of its view
+	Gate         Kind = "gate"          // the gate's exit code for the rule Text
+	FarGate      Kind = "far gate"      // the same, over MQTT
+	SteadyGate   Kind = "steady gate"   // the same, of the steady follower
+	Alert        Kind = "alert"         // a document of the follower Count, for the rule Text at the index Value, with its hash in Bytes
+	AllClear     Kind = "all-clear"     // the same
+	Checked      Kind = "checked"       // a tool's exit code for something true
+	Doubted      Kind = "doubted"       // the same, for something false
+)
+
+// Earlier marks the start of the program that an upgrade begins with.
+const Earlier = "earlier"
+
+// Disk is what becomes of a node's folder.
+type Disk string
+
+// A rotten disk has some files changed, cut or gone.
+const Empty, Old, Rotten Disk = "empty", "old", "rotten"
+
+// Event is a request with its answer, or a note. Times are in ms since 1970.
+type Event struct {
+	Kind     Kind
+	From, At float64 `json:",omitzero"`
+	Process  int     `json:",omitzero"` // Process p < n is node p, and process n + p is its twin.
+	Text     string  `json:",omitzero"`
+	Code     int     `json:",omitzero"` // an HTTP status, or an exit code
+	Value    int64   `json:",omitzero"`
+	Count    int64   `json:",omitzero"`
+	Bytes    []byte  `json:",omitzero"`
+
+	Path     string        `json:",omitzero"`
+	Sent     []proof.Entry `json:",omitzero"`
+	WaitMs   float64       `json:",omitzero"`
+	TakesOld bool          `json:",omitzero"` // the request said that an old log would do
+	Answer   *Answer       `json:",omitzero"`
+	Failure  string        `json:",omitzero"` // why no answer came
+	Lacks    string        `json:",omitzero"` // a header that the answer should have had
+	Line     int           `json:",omitzero"` // of an answer in lines: 1, 2 and so on, then -1 for its end
+	ID       int64         `json:",omitzero"` // the same in all lines of one answer
+	Coap     *Exchange     `json:",omitzero"`
+
+	Setup   *Setup   `json:",omitzero"`
+	Stage   *Stage   `json:",omitzero"`
+	Weather *Weather `json:",omitzero"`
+	Usage   *Usage   `json:",omitzero"`
+}
+
+// Exchange is one request over CoAP and its replies, up to the first that is not an empty acknowledgement.
+type Exchange struct {
+	Client, Copies int
+	Request        proof.Hex
+	Replies        []proof.Hex
+	FirstReplyAt   float64
+}
+
+// Messages decodes the request and the last reply.
+func (x *Exchange) Messages() (request, reply coap.Message) {
+	request, _ = coap.Decode(x.Request)
+	if len(x.Replies) > 0 {
+		reply, _ = coap.Decode(x.Replies[len(x.Replies)-1])
+	}
+	return request, reply
+}
+
+// Usage is how the machine was doing. It may explain a miss, and never excuses one.
+type Usage struct {
+	Load   float64
+	LateMs float64 // how late the audit itself woke
+	IdleMs float64 // since the machine's start, for each of the run's cores
+	SyncMs float64 // what one sync took
+}
+
+// Expectation is what a stage promises about time.
+type Expectation string
+
+const (
+	Free    Expectation = "no promise"
+	Timely  Expectation = "timely"    // readings are saved within 3 s at p99
+	Outage  Expectation = "no quorum" // nothing is saved
+	Resumes Expectation = "resumes"   // a new reading is saved within 5 s
+	Derived Expectation = "derived"   // the judge works it out, instant by instant, from what was done to the nodes
+)
+
+// Stage is a stretch of a plan.
+type Stage struct {
+	Expects    Expectation
+	Ailing     bool `json:",omitzero"` // more than f disks may be hung or spoilt
+	Unreadable bool `json:",omitzero"` // the reads of more than f disks hang
+}
+
+// SatelliteMs is the delay to and from a far node.
+const SatelliteMs = 300
+
+// Weather applies to the nodes' datagrams. Clients reach every process, on both sides of any cut.
+type Weather struct {
+	Loss   int   // percent, at each receiver
+	Delay  int   // with -wire, each datagram takes from 0.3 of this to all of it, in ms
+	Jitter int   // each datagram takes up to so many ms longer, at random
+	Far    []int // nodes behind a satellite
+	Thin   []int // nodes whose links take in 10 Mbit/s, and drop the rest
+	Side   []int // nodes that deal with the second copy of each twin; all others deal with the first
+	Cut    bool  // nothing passes between the sides
+	Mixed  bool  // each datagram goes to a random copy of a twin, and both are heard
+	Deaf   []int // processes that hear nobody
+	Mute   []int // processes that nobody hears
+	Aloof  []int // nodes that hear only each other, and are heard by all
+	Hidden []int // nodes whose API the project's own programs cannot reach
+}
+
+// LongestMs is the most that a datagram is delayed.
+func (w *Weather) LongestMs() int { return w.Delay + w.Jitter + SatelliteMs*min(1, len(w.Far)) }
+
+// Parts says whether some node cannot hear another.
+func (w *Weather) Parts() bool { return w.Cut || len(w.Deaf)+len(w.Mute)+len(w.Aloof) > 0 }
+
+// IsFair says whether nothing at all is amiss.
+func (w *Weather) IsFair() bool {
+	return !w.Parts() && !w.Mixed && w.Loss+w.LongestMs()+len(w.Thin)+len(w.Side)+len(w.Hidden) == 0
+}

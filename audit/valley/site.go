@@ -1,0 +1,43 @@
+package valley
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"tidewatch/audit/kit"
+	"tidewatch/audit/proof"
+	"tidewatch/audit/record"
+)
+
+// Site is what the nodes and the project's other programs share.
+type Site struct {
+	Folder           string // has roster.toml, the programs' messages and valley/
+	Program, Earlier string
+	Settings         string // more options for `roster assemble`
+	Record           *record.Record
+	Roster           *proof.Roster
+
+	NodesAreEarlier, ToolsAreEarlier atomic.Bool
+}
+
+func (s *Site) version(isEarlier *atomic.Bool) string {
+	return kit.If(isEarlier.Load(), s.Earlier, s.Program)
+}
+
+// Tool is the program that gauges, followers and gates run now.
+func (s *Site) Tool() string { return s.version(&s.ToolsAreEarlier) }
+
+// File is a path among the valley's keys and data, none of which outlive the run.
+func (s *Site) File(name string) string { return filepath.Join(s.Folder, "valley", name) }
+
+// Messages is the file that keeps what a program says.
+func (s *Site) Messages(name string) string { return filepath.Join(s.Folder, name+".log") }
+
+// OpenMessages opens that file, to add to it.
+func (s *Site) OpenMessages(name string) *os.File {
+	return kit.Must(os.OpenFile(s.Messages(name), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
+}
+
+// Preload is the variable that loads one of preload/ into a program.
+func (s *Site) Preload(name string) string { return "LD_PRELOAD=" + s.File("preload/"+name+".so") }
