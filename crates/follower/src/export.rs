@@ -204,7 +204,7 @@ pub(crate) fn gauge_name(roster: &Roster, sensor: SensorId) -> &str {
 }
 
 /// RFC 3339, in UTC, to the millisecond. A time that has no such form is given as its milliseconds since 1970.
-pub(crate) fn timestamp(time_ms: u64) -> String {
+pub fn timestamp(time_ms: u64) -> String {
     if time_ms > TIME_MS_MAX {
         return time_ms.to_string();
     }

@@ -85,15 +85,18 @@ pub struct TimeProof {
     pub receipt: Receipt,
     /// The receipt of the next mark, under the same seal or any other.
     pub mark: Receipt,
+    /// The receipt of a later mark that dates the first one's round. It exists once the log's time has moved on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub later: Option<Receipt>,
 }
 
 impl TimeProof {
-    /// Checks both receipts and that they belong together, and returns the entry's log time.
+    /// Checks the receipts and that they belong together, and returns the entry's log time. It was sealed after that.
     pub fn verify(&self, roster: &Roster) -> Result<LogTime> {
         let time = self.verify_paths()?;
         self.receipt.verify(roster)?;
-        if self.mark.seal != self.receipt.seal {
-            self.mark.seal.verify(roster)?;
+        for mark in self.later.iter().chain([&self.mark]).filter(|mark| mark.seal != self.receipt.seal) {
+            mark.seal.verify(roster)?;
         }
         Ok(time)
     }
@@ -103,9 +106,19 @@ impl TimeProof {
         self.receipt.verify_path()?;
         self.mark.verify_path()?;
         let mark = self.mark.entry.mark().ok_or(Error::WrongMark)?;
+        if let Some(later) = &self.later {
+            later.verify_path()?;
+            later.entry.mark().filter(|later| later.dated >= mark.round).ok_or(Error::WrongMark)?;
+        }
         if mark.previous.is_none() && self.receipt.index <= self.mark.index {
             return Ok(LogTime::NONE);
         }
         mark.dates(self.mark.index, self.receipt.index).then_some(mark.time).ok_or(Error::WrongMark)
+    }
+
+    /// The time before which the entry was sealed, or [`LogTime::NONE`]. It counts only if the proof verifies.
+    pub fn sealed_before(&self) -> LogTime {
+        let end = |time: LogTime| LogTime::new(time.era(), time.seconds()? + LogTime::PERIOD.as_secs());
+        self.later.as_ref().and_then(|later| end(later.entry.mark()?.time)).unwrap_or_default()
     }
 }

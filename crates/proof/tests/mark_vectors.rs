@@ -94,7 +94,7 @@ impl Example {
     }
 
     fn time_proof(&self, index: usize, mark: usize) -> TimeProof {
-        TimeProof { receipt: self.receipt(index), mark: self.receipt(mark) }
+        TimeProof { receipt: self.receipt(index), mark: self.receipt(mark), later: None }
     }
 
     fn time_proofs(&self) -> Value {

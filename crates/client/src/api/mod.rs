@@ -36,6 +36,12 @@ pub mod path {
     pub const FOLLOW: &str = "/v1/follow";
     /// `GET` a [`Receipt`](tidewatch_proof::Receipt); 404 if the log is not that long.
     pub const RECEIPT: &str = "/v1/receipts/{index}";
+    /// `GET` a [`TimeProof`](tidewatch_proof::TimeProof); 404 if the log is not that long.
+    pub const TIME: &str = "/v1/receipts/{index}/time";
+    /// `GET` the [`Receipt`](tidewatch_proof::Receipt) of the last entry under the newest seal, which is a mark.
+    pub const NEWEST_MARK: &str = "/v1/marks/newest";
+    /// `GET` a [`StateProof`](tidewatch_proof::StateProof) under the newest seal; 404 if the roster has no such sensor.
+    pub const STATE: &str = "/v1/sensors/{sensor}/state";
     /// `GET` every sensor's newest entry, as [`Readings`](super::Readings).
     pub const LATEST: &str = "/v1/sensors";
     /// `GET` with a [`SensorQuery`](super::SensorQuery), for a [`SensorLast`](super::SensorLast); 404 if the roster has no such sensor.

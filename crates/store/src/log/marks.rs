@@ -1,6 +1,7 @@
 //! Reading marks, and what they prove.
 
 use tidewatch_proof::{Mark, Receipt, Seal, SensorId, StateProof, StateTree, TimeProof};
+use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::lookup::Lookup;
 use super::{Found, Reader};
@@ -37,7 +38,9 @@ impl Reader {
     pub fn time_proof(&self, index: u64) -> Result<TimeProof, ReadError> {
         let lookup = &mut self.lookup();
         let mark = self.next_mark(lookup, index)?;
-        Ok(TimeProof { receipt: self.receipt_under(lookup, index, mark.seal.clone())?, mark })
+        let later = first_to_date(lookup, &mark)?.map(|at| self.receipt_under(lookup, at, mark.seal.clone()));
+        let receipt = self.receipt_under(lookup, index, mark.seal.clone())?;
+        Ok(TimeProof { receipt, mark, later: later.transpose()? })
     }
 
     pub(super) fn receipt_under(
@@ -55,7 +58,27 @@ impl Reader {
         let first = self.shared.view.lock().first_mark;
         let start =
             first.map(|first| first.max(index)).filter(|&start| start < seal.head.size).ok_or(NotSealed)?;
-        let found = lookup.first_mark(start..seal.head.size).ok_or(Damaged)?;
+        let (found, _) = lookup.first_mark(start..seal.head.size).ok_or(Damaged)?;
         self.receipt_under(lookup, found, seal)
     }
+}
+
+/// The index of the first mark under this one's seal that dates its round.
+///
+/// That is usually a few seconds of the log away, but as far as the clocks were ever lost. So the search gallops.
+fn first_to_date(lookup: &mut Lookup, mark: &Receipt) -> Result<Option<u64>, ReadError> {
+    let (round, size) = (mark.entry.number(), mark.seal.head.size);
+    let (mut unsearched, mut stride, mut found) = (mark.index + 1..size, PIECE_ENTRIES, None);
+    while !unsearched.is_empty() {
+        let probe = unsearched.start.midpoint(unsearched.end).min(unsearched.start.saturating_add(stride));
+        let (index, later) = lookup.first_mark(probe..size).ok_or(Damaged)?;
+        if later.dated >= round {
+            unsearched.end = probe;
+            found = Some(index);
+        } else {
+            unsearched.start = index + 1;
+            stride = stride.saturating_mul(2);
+        }
+    }
+    Ok(found)
 }

@@ -1,6 +1,6 @@
 //! What marks prove, and a log that outgrows the sensors that its index was laid out for.
 
-use tidewatch_proof::{Entry, Gap, Head, LogTime, Payload, Seal, SensorId};
+use tidewatch_proof::{Entry, Gap, Head, LogTime, Mark, Payload, Seal, SensorId};
 use tidewatch_protocol::Log;
 
 use super::model::{HISTORY, SENSORS, append, create, open, publish, scrub_all};
@@ -66,5 +66,24 @@ fn sensors_that_are_enrolled_late_are_found_after_a_power_cut_and_any_loss_of_de
         }
         let first = store.reader().recent(SensorId(5000), 9010, 9).unwrap().entries;
         assert_eq!(Vec::from_iter(first.iter().map(|(index, _)| *index)), [9003, 9007]);
+    }
+}
+
+#[test]
+fn a_time_proof_has_the_first_mark_that_dates_its_round_however_long_the_clocks_stood_still() {
+    let mut store = create(&MemoryDisk::new()).unwrap();
+    let dated =
+        |round: u64| if (100..9000).contains(&round) { 95 } else { (round - round % 7).saturating_sub(3) };
+    let marks = Vec::from_iter((1..=10_000).map(|round: u64| {
+        Mark { round, dated: dated(round), previous: round.checked_sub(2), ..Mark::default() }.to_entry()
+    }));
+    store.append(&marks, &Vec::from_iter(marks.iter().map(Entry::leaf))).unwrap();
+    let head = Head { round: 10_000, size: 10_000, root: store.frontier().root() };
+    store.publish(Seal { head, ..HISTORY.seal(0) }).unwrap();
+    for round in (1..=10_000).step_by(13).chain(9_990..=10_000) {
+        let proof = store.reader().time_proof(round - 1).unwrap();
+        assert!(proof.verify_paths().is_ok());
+        let first = (round..=10_000).find(|&later| dated(later) >= round);
+        assert_eq!(proof.later.map(|later| later.entry.number()), first, "{round}");
     }
 }

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::process::Command;
 
 use tidewatch_node::{Config, free_addresses};
-use tidewatch_proof::{Entry, Kind, Measurement, Payload, Reading, Receipt, SensorId};
+use tidewatch_proof::{
+    Entry, Kind, Measurement, Payload, Reading, Receipt, SensorId, SensorState, StateProof, merkle,
+};
 
 use crate::harness::{Program, Site, eventually};
 
@@ -27,11 +29,13 @@ fn reading(site: &Site, number: u64) -> Entry {
     site.valley.sensors[0].sign(&site.valley.roster.params().network, &reading).expect("a sound reading")
 }
 
-/// Reads a proof as `docs/coap.md` describes it. The root is taken from a node, so the path must lead there.
+/// Reads a proof as `docs/coap.md` describes it. The root is that of a node's entries, so the path must lead there.
 fn receipt(site: &Site, entry: Entry, proof: &[u8]) -> Receipt {
     let [index, round, size] =
         [0, 8, 16].map(|at| u64::from_le_bytes(std::array::from_fn(|byte| proof[at + byte])));
-    let root = &site.get(1, "/v1/receipts/0")["seal"]["head"]["root"];
+    let entries = site.get(1, &format!("/v1/log?limit={size}"))["entries"].take();
+    let entries: Vec<Entry> = serde_json::from_value(entries).expect("entries");
+    let root = hex::encode(merkle::root(&Vec::from_iter(entries.iter().map(Entry::leaf))));
     let seal = serde_json::json!({
         "head": { "round": round, "size": size, "root": root },
         "signature": hex::encode(&proof[24..72]),
@@ -68,4 +72,43 @@ fn libcoaps_client_hands_in_readings_proves_its_address_and_gets_a_receipt() {
         (answer.first() == Some(&2)).then(|| self::receipt(&site, entry, &answer[1..]))
     };
     eventually(|| "a separate response".into(), separate).verify(&site.valley.roster).expect("it verifies");
+}
+
+#[test]
+fn libcoaps_client_gets_a_mark_and_a_sensors_state() {
+    let (site, addresses) = site();
+    let get = |path: &str| {
+        let mut client = Command::new("coap-client-notls");
+        client.args(["-o", "answer", &format!("coap://{}/{path}", addresses[1])]).current_dir(site.path(""));
+        let ask = || {
+            fs::write(site.path("answer"), "").expect("room on the disk");
+            Program::spawn(&mut client).exit_code();
+            fs::read(site.path("answer")).ok().filter(|answer| !answer.is_empty())
+        };
+        eventually(|| format!("an answer at /{path}"), ask)
+    };
+    let mark = |answer: &[u8]| {
+        let (entry, proof) =
+            Entry::parse_first(answer.strip_prefix(&[3]).expect("its kind")).expect("a mark");
+        receipt(&site, entry, proof)
+    };
+    site.wait_for_logs(&[site.submit(5, "level=1"), site.submit(2, "level=1"), site.submit(5, "level=2")]);
+
+    let [dating, newest] =
+        [format!("marks/after/{}", site.index(0)), "marks/newest".into()].map(|path| mark(&get(&path)));
+    assert!(dating.entry.mark().expect("a mark").dates(dating.index, site.index(0)));
+    assert!(newest.index > site.index(2));
+    assert_eq!([dating, newest].map(|it| it.verify(&site.valley.roster)), [Ok(()), Ok(())]);
+
+    let answer = get("sensors/5/state");
+    let ([last, index], [chain, payload_chain]) = (
+        [0, 1].map(|place| u64::from_le_bytes(answer.as_chunks().0[place])),
+        [0, 1].map(|place| answer[16..].as_chunks().0[place]),
+    );
+    let (path, rest) = answer[81..].split_at(32 * usize::from(answer[80]));
+    let state = SensorState { last, index, chain, payload_chain };
+    let proof =
+        StateProof { sensor: SensorId(5), state, path: path.as_chunks().0.to_vec(), mark: mark(rest) };
+    proof.verify(&site.valley.roster).expect("it verifies");
+    assert_eq!((last, index), (2, site.index(2)));
 }

@@ -9,6 +9,7 @@ use tidewatch_client::api::Reason;
 use tidewatch_proof::{Entry, Receipt, SensorId};
 
 use super::admission::{Echo, Offer};
+use super::query::{Query, Subject};
 use super::short;
 use crate::http::failure::RETRY_AFTER_S;
 
@@ -29,6 +30,12 @@ pub(super) struct Request {
     token: Vec<u8>,
     echo: Option<Echo>,
     bytes: usize,
+}
+
+/// What a request is for.
+pub(super) enum Purpose {
+    Submit(Submission),
+    Ask(Query),
 }
 
 pub(super) struct Submission {
@@ -73,6 +80,8 @@ pub(super) enum Answer {
         is_as_sent: bool,
         known_index: Option<u64>,
     },
+    /// What a query asked for.
+    Content(Vec<u8>),
     /// The sender must show that it can receive at its address. With the sensor's last number in the log, if entries
     /// before the request's are missing there: a gauge that comes from another node then knows what to send again.
     Challenge {
@@ -90,22 +99,22 @@ impl Request {
     pub(super) fn parse(
         datagram: &[u8],
         latest: impl Fn(SensorId) -> Option<Entry>,
-    ) -> Option<(Self, Result<Submission, Answer>)> {
+    ) -> Option<(Self, Result<Purpose, Answer>)> {
         let packet = Packet::from_bytes(datagram).ok().filter(|packet| packet.header.get_version() == 1)?;
         let is_request = u8::from(packet.header.code) >> 5 == 0 && packet.header.code != MessageClass::Empty;
-        let submission = match packet.header.get_type() {
+        let purpose = match packet.header.get_type() {
             MessageType::Confirmable if !is_request => Err(Answer::Reset),
             MessageType::NonConfirmable if !is_request || has_unknown_critical_option(&packet) => {
                 return None;
             }
             MessageType::Confirmable | MessageType::NonConfirmable => {
-                submission(&packet, datagram.len(), latest)
+                purpose(&packet, datagram.len(), latest)
             }
             MessageType::Acknowledgement | MessageType::Reset => return None,
         };
         let echo = packet.get_first_option(ECHO).and_then(|echo| echo.as_slice().try_into().ok());
         let token = packet.get_token().to_vec();
-        Some((Self { header: packet.header, token, echo, bytes: datagram.len() }, submission))
+        Some((Self { header: packet.header, token, echo, bytes: datagram.len() }, purpose))
     }
 
     pub(super) fn id(&self) -> u16 {
@@ -144,6 +153,7 @@ impl Request {
                 }
                 (ResponseType::Unauthorized, progress(logged))
             }
+            Answer::Content(payload) => (ResponseType::Content, payload),
             Answer::NeedsFullForm => (ResponseType::PreconditionFailed, Vec::new()),
             Answer::Error(code, why) => (code, why.into_bytes()),
             Answer::Reset => return self.empty(MessageType::Reset),
@@ -204,17 +214,24 @@ impl Answer {
     }
 }
 
-fn submission(
+fn purpose(
     packet: &Packet,
     bytes: usize,
     latest: impl Fn(SensorId) -> Option<Entry>,
-) -> Result<Submission, Answer> {
+) -> Result<Purpose, Answer> {
     let error = |code, why: &str| Err(Answer::Error(code, why.into()));
     if has_unknown_critical_option(packet) {
         return error(ResponseType::BadOption, "only Uri-Host, Uri-Port and Uri-Path may be critical");
     }
     let path =
         Vec::from_iter(packet.get_option(CoapOption::UriPath).into_iter().flatten().map(Vec::as_slice));
+    let known_index = packet.get_first_option(CoapOption::ETag).map(|tag| short::little_endian(tag));
+    if let Some(subject) = Subject::at(&path) {
+        if packet.header.code != MessageClass::Request(RequestType::Get) {
+            return error(ResponseType::MethodNotAllowed, "this path takes GET");
+        }
+        return Ok(Purpose::Ask(Query { subject, known_index }));
+    }
     let resource = match path[..] {
         [] => Resource::Progress,
         [b"e"] => Resource::Word,
@@ -244,10 +261,9 @@ fn submission(
     if entries.is_empty() {
         return error(ResponseType::BadRequest, "there is no entry");
     }
-    let known_index = packet.get_first_option(CoapOption::ETag).map(|tag| short::little_endian(tag));
     let is_patient = packet.get_option(PATIENCE).is_some();
     let is_spare = packet.get_option(SPARE).is_some();
-    Ok(Submission { entries, has_short_form, resource, known_index, is_patient, is_spare })
+    Ok(Purpose::Submit(Submission { entries, has_short_form, resource, known_index, is_patient, is_spare }))
 }
 
 /// Options with odd numbers are critical: a server that does not know one must not act on the request.
@@ -261,7 +277,7 @@ fn progress(logged: Option<u64>) -> Vec<u8> {
 }
 
 /// The root is left out, since checking the path yields it. So are the hashes that the gauge has.
-fn encode(
+pub(super) fn encode(
     Receipt { entry, index, path, seal }: &Receipt,
     is_as_sent: bool,
     known_index: Option<u64>,
