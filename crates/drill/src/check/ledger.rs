@@ -8,7 +8,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap};
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Hash, Head, LogState, NodeId, Payload, Round, SensorId};
+use tidewatch_proof::{Entry, Hash, Head, LogState, NodeId, Order, Payload, Round, SensorId, epoch_of};
 
 use super::Verifier;
 use crate::record::{Promise, Violations};
@@ -25,6 +25,8 @@ pub(super) struct Ledger {
     rounds: BTreeMap<Round, Head>,
     /// Entries that receipts place beyond the known log.
     promised: BTreeMap<u64, Entry>,
+    /// The first index of each epoch after the first, by the nodes' word.
+    openings: Vec<u64>,
     pub(super) violations: Violations,
 }
 
@@ -37,6 +39,11 @@ impl Ledger {
     /// The size of the largest seal seen.
     pub(super) fn sealed_size(&self) -> u64 {
         self.roots.last_key_value().map_or(0, |(size, _)| *size)
+    }
+
+    /// Notes where the next epoch is said to begin.
+    pub(super) fn opened(&mut self, first_index: u64) {
+        self.openings.push(first_index);
     }
 
     /// Notes a head that a quorum signed.
@@ -130,7 +137,29 @@ impl Ledger {
         if !self.rounds.values().is_sorted_by_key(|head| head.size) {
             self.violations.add(Promise::Durable, "a later seal covers less than an earlier one".into());
         }
+        self.check_epochs();
         self.violations
+    }
+
+    /// Each order must be followed by a closing mark, where the next epoch and its rounds begin, and by nothing else.
+    fn check_epochs(&mut self) {
+        let mut closings = Vec::new();
+        for (index, pair) in (1..).zip(self.entries.windows(2)) {
+            let (order, mark) = (Order::of(&pair[0]), pair[1].mark());
+            let is_misplaced =
+                mark.as_ref().is_some_and(|mark| epoch_of(mark.round) as usize != closings.len() + 1);
+            let closed_for = mark.filter(|mark| mark.is_closing).map(|mark| mark.roster);
+            if is_misplaced || closed_for != order.map(|order| order.terms.roster) {
+                self.violations
+                    .add(Promise::OneOrder, format!("the entry at index {index} does not fit its epoch"));
+            }
+            closings.extend(closed_for.map(|_| index + 1));
+        }
+        if closings != self.openings {
+            let what =
+                format!("epochs begin at {closings:?} in the log, and at {:?} for the nodes", self.openings);
+            self.violations.add(Promise::OneOrder, what);
+        }
     }
 
     fn append(&mut self, entry: &Entry) {
@@ -139,7 +168,8 @@ impl Ledger {
         // The rule is written out again here, so that a mistake in the nodes' own would show.
         let follows = match entry.payload() {
             Some(Payload::Reading(reading)) => reading.number == *last + 1,
-            None => entry.is_mark() && entry.number() >= *last,
+            None if entry.is_mark() => entry.number() >= *last,
+            None => entry.number() == *last + 1,
             Some(Payload::Gap(gap)) => (gap.from..=gap.to).contains(&(*last + 1)),
         };
         if !follows {

@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_proof::{Entry, NodeId, Receipt, Roster, Seal, SensorId, merkle};
+use tidewatch_proof::{Entry, NodeId, Receipt, Roster, Seal, SensorId, epoch_of, merkle};
 
 use self::ledger::{Ledger, name};
 use crate::plan::Fault;
@@ -94,7 +94,8 @@ pub struct Progress {
 
 /// One machine's witness to a drill. Times count from the load's start.
 pub struct Checker {
-    verifier: Arc<dyn Verifier>,
+    /// Each epoch's first index, and its keys.
+    epochs: Vec<(u64, Arc<dyn Verifier>)>,
     nodes: usize,
     load_end: Duration,
     record: Record,
@@ -123,7 +124,7 @@ impl Checker {
         let blank = |node| NodeRecord { watched: watched.contains(&node), ..NodeRecord::default() };
         let nodes = correct_here.iter().map(|&node| (node, blank(node))).collect();
         Self {
-            verifier,
+            epochs: vec![(0, verifier)],
             nodes: scenario.nodes,
             load_end: scenario.duration(),
             record: Record { drill: identity(scenario), nodes, ..Record::default() },
@@ -135,6 +136,17 @@ impl Checker {
             good_seals: HashSet::new(),
             process_ends: HashMap::new(),
         }
+    }
+
+    /// The next roster is in force from this index on. It has as many nodes as the last.
+    pub fn follow(&mut self, first_index: u64, verifier: Arc<dyn Verifier>) {
+        self.epochs.push((first_index, verifier));
+        self.ledger.opened(first_index);
+    }
+
+    /// Whether one of this sensor's honest readings has no receipt yet.
+    pub fn waits_for(&self, sensor: SensorId) -> bool {
+        self.record.sensors.get(&sensor).is_some_and(|fates| fates.iter().any(|fate| fate.saved == NEVER_MS))
     }
 
     /// An honest sensor signed `entry`, whose wait runs from `due`.
@@ -209,7 +221,16 @@ impl Checker {
 
     /// A correct node served these entries, from index `start` on.
     pub fn served(&mut self, node: NodeId, start: u64, entries: &[Entry]) {
-        self.ledger.served(node, start, entries, &*self.verifier);
+        let (mut start, mut entries) = (start, entries);
+        while !entries.is_empty() {
+            let next = self.epochs.partition_point(|(first, _)| *first <= start);
+            let count = self
+                .epochs
+                .get(next)
+                .map_or(entries.len(), |(end, _)| entries.len().min((end - start) as usize));
+            self.ledger.served(node, start, &entries[..count], &*self.epochs[next - 1].1);
+            (start, entries) = (start + count as u64, &entries[count..]);
+        }
     }
 
     /// A correct node went down, or was paused or cut off.
@@ -391,7 +412,8 @@ impl Checker {
         // Any two quorums must share more than f nodes.
         let faults = (self.nodes - 1) / 3;
         let is_quorum = seal.signers.fits(self.nodes) && 2 * seal.signers.count() > self.nodes + faults;
-        let is_good = is_quorum && self.verifier.seal(seal);
+        let epoch = self.epochs.get(epoch_of(seal.head.round) as usize - 1);
+        let is_good = is_quorum && epoch.is_some_and(|(_, verifier)| verifier.seal(seal));
         if is_good {
             self.good_seals.insert(digest);
             self.ledger.sealed(seal.head);

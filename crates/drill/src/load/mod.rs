@@ -58,11 +58,15 @@ pub struct Load {
     agenda: BinaryHeap<Reverse<(Duration, usize)>>,
     ready: VecDeque<(Duration, Submission)>,
     end: Duration,
+    sign: Sign,
+    epoch_ms: u64,
 }
 
 struct Sensor {
     gauge: Gauge,
     tamperer: Option<Tamperer>,
+    /// Whether its key is in a thief's hands, so that its readings are promised nothing.
+    is_stolen: bool,
     period: Duration,
     surge: f64,
     /// What it has signed while it is held.
@@ -111,12 +115,44 @@ impl Load {
             sensors.push(Sensor {
                 gauge,
                 tamperer: lying.binary_search(&id).is_ok().then(|| Tamperer::new(scenario)),
+                is_stolen: false,
                 period,
                 surge: 1.0,
                 backlog: None,
             });
         }
-        Self { sensors, greedy, agenda, ready: VecDeque::new(), end: scenario.duration() }
+        Self { sensors, greedy, agenda, ready: VecDeque::new(), end: scenario.duration(), sign, epoch_ms }
+    }
+
+    /// Adds a gauge, which signs its first reading `now`.
+    pub fn enrol(&mut self, now: Duration, scenario: &Scenario, id: SensorId, home: NodeId) {
+        let mut rng = scenario.rng("sensor", id.0.into());
+        let values = (0..scenario.load.values).map(|_| rng.random_range(500..3000)).collect();
+        let gauge =
+            Gauge { id, home, number: 0, values, epoch_ms: self.epoch_ms, rng, sign: self.sign.clone() };
+        let period = Duration::from_millis(scenario.load.period_ms);
+        self.agenda.push(Reverse((now, self.sensors.len())));
+        self.sensors.push(Sensor {
+            gauge,
+            tamperer: None,
+            is_stolen: false,
+            period,
+            surge: 1.0,
+            backlog: None,
+        });
+    }
+
+    /// Hands a gauge to a thief, who sends each of its readings once, those not yet handed in too.
+    pub fn steal(&mut self, id: SensorId) {
+        let Some(sensor) = self.sensors.iter_mut().find(|sensor| sensor.gauge.id == id) else { return };
+        sensor.is_stolen = true;
+        for submission in sensor.backlog.iter_mut().flatten().chain(self.ready.iter_mut().map(|(_, it)| it)) {
+            if let Submission::Honest { entry, .. } = submission
+                && entry.sensor() == id
+            {
+                *submission = Submission::Lie { to: sensor.gauge.home, entry: entry.clone() };
+            }
+        }
     }
 
     /// Hands over the greedy sensors, which follow their nodes' answers and no timetable.
@@ -169,10 +205,11 @@ impl Load {
         let is_due = self.next_signing().is_some_and(|due| due <= now);
         let Some(mut next) = self.agenda.peek_mut().filter(|_| is_due) else { return false };
         let Reverse((due, place)) = *next;
-        let Sensor { gauge, tamperer, period, surge, backlog } = &mut self.sensors[place];
+        let Sensor { gauge, tamperer, is_stolen, period, surge, backlog } = &mut self.sensors[place];
         next.0.0 = due + period.div_f64(*surge).max(Duration::from_micros(1));
         let submissions = match tamperer {
             Some(tamperer) => tamperer.lie(gauge, due),
+            None if *is_stolen => vec![Submission::Lie { to: gauge.home, entry: gauge.sign_next(due) }],
             None => vec![Submission::Honest { due, entry: gauge.sign_next(due) }],
         };
         match backlog {

@@ -2,6 +2,7 @@
 //! which is how several machines inject one set of faults with none in charge.
 
 mod aim;
+mod changes;
 mod faults;
 mod forecast;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use tidewatch_proof::{NodeId, Params};
 
 use crate::scenario::{Act, Choice, Effect, Scenario};
 pub use aim::PublicState;
+pub use changes::{Newcomer, Planned, Registry};
 pub use faults::{Fault, Faults};
 pub use forecast::{Forecast, Turn};
 

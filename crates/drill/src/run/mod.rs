@@ -94,6 +94,9 @@ struct Stage {
 /// Runs this machine's share of a drill, and returns what it saw. The program must answer to
 /// [`node::COMMAND`]. An error means that the drill could not be held, not that a promise was broken.
 pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
+    if let Some(event) = scenario.events.iter().find(|event| event.effect.changes_roster()) {
+        anyhow::bail!("only `tidewatch sim` can run the event `{}`", event.effect.name());
+    }
     let machines = match options.index {
         Some(index) => Machines::among(&options.hosts, index, scenario.nodes)?,
         None => Machines::alone(scenario.nodes)?,

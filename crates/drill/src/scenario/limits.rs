@@ -130,6 +130,9 @@ fn validate_event(event: &Event, usual: &Weather) -> Checked {
             Err(ScenarioError::Invalid(format!("the `{name}` at {at} s needs both `every` and `times`")))
         }
         _ => match event.effect {
+            effect if effect.changes_roster() && event.lasts.is_some() => Err(ScenarioError::Invalid(
+                format!("`{}` is never undone, so it takes no `for`", effect.name()),
+            )),
             Effect::RollBack { age } => within("age", age, SECONDS),
             Effect::CutLinks { share } => within("share", share, SHARE),
             Effect::Weather(change) => validate_weather(&change.applied_to(usual)),

@@ -25,17 +25,22 @@ const SIGN_HEADER_NS: u64 = 15_000;
 const CHECK_ONE_NS: u64 = 25_000;
 const CHECK_IN_BATCH_NS: u64 = 10_000;
 
-/// A node's keys, and a count of the work done with them.
+/// A node's keys, which charge for their use.
+pub(super) struct Metered {
+    pub(super) keys: Arc<dyn Keys>,
+    pub(super) meter: Arc<Meter>,
+}
+
+/// A count of a node's work.
 pub(super) struct Meter {
-    keys: Arc<dyn Keys>,
     factor: f64,
     spent_ns: AtomicU64,
     datagrams: AtomicU64,
 }
 
 impl Meter {
-    pub(super) fn new(keys: Arc<dyn Keys>, factor: f64) -> Self {
-        Self { keys, factor, spent_ns: AtomicU64::new(0), datagrams: AtomicU64::new(0) }
+    pub(super) fn new(factor: f64) -> Self {
+        Self { factor, spent_ns: AtomicU64::new(0), datagrams: AtomicU64::new(0) }
     }
 
     pub(super) fn charge(&self, nanoseconds: u64) {
@@ -58,35 +63,35 @@ impl Meter {
     }
 }
 
-impl Keys for Meter {
+impl Keys for Metered {
     fn sign_vote(&self, message: &[u8]) -> VoteSignature {
-        self.charge(SIGN_VOTE_NS);
+        self.meter.charge(SIGN_VOTE_NS);
         self.keys.sign_vote(message)
     }
 
     fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
-        self.charge(SUM_VOTE_NS * parts.len() as u64);
+        self.meter.charge(SUM_VOTE_NS * parts.len() as u64);
         self.keys.sum_votes(parts)
     }
 
     fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
-        self.charge(PAIRING_NS + ADD_KEY_NS * signers.count() as u64);
+        self.meter.charge(PAIRING_NS + ADD_KEY_NS * signers.count() as u64);
         self.keys.check_votes(signers, message, signature)
     }
 
     fn sign_header(&self, message: &[u8]) -> NodeSignature {
-        self.charge(SIGN_HEADER_NS);
+        self.meter.charge(SIGN_HEADER_NS);
         self.keys.sign_header(message)
     }
 
     fn check_header(&self, author: NodeId, message: &[u8], signature: &NodeSignature) -> bool {
-        self.charge(CHECK_ONE_NS);
+        self.meter.charge(CHECK_ONE_NS);
         self.keys.check_header(author, message, signature)
     }
 
     fn check_entries(&self, entries: &[Entry]) -> bool {
         if !entries.is_empty() {
-            self.charge(CHECK_ONE_NS + CHECK_IN_BATCH_NS * (entries.len() as u64 - 1));
+            self.meter.charge(CHECK_ONE_NS + CHECK_IN_BATCH_NS * (entries.len() as u64 - 1));
         }
         self.keys.check_entries(entries)
     }

@@ -9,6 +9,7 @@
 //! A step takes time: the node is busy for what its signatures and datagrams would cost on a real core.
 //! What it sends leaves when it would have, and input piles up meanwhile. Syncs take their time beside that.
 
+mod authority;
 mod breakdown;
 mod coap;
 mod cores;

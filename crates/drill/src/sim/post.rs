@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng;
 use tidewatch_client::api::Submitted;
 use tidewatch_client::{Request, RequestId};
-use tidewatch_proof::{Entry, Head, NodeId, Receipt, Round, Seal, SensorId};
+use tidewatch_proof::{Entry, Head, NodeId, Receipt, Roster, Round, Seal, SensorId};
 use tidewatch_protocol::Rejected;
+use tidewatch_protocol::envelope::Envelope;
 use tidewatch_protocol::message::Message;
 
 use super::breakdown::Event;
@@ -31,7 +32,7 @@ pub(super) struct Letter {
 
 pub(super) enum Content {
     /// For the node. One that was damaged on the way never arrives: its link tag would be wrong.
-    Datagram(Box<[u8]>),
+    Datagram(Ends, Box<[u8]>),
     /// For the node.
     Request(SensorId, Box<Request>),
     /// For a sensor.
@@ -42,6 +43,13 @@ pub(super) enum Content {
     CoapAnswer(SensorId, Box<(Duration, Vec<u8>)>),
     /// A sensor's own alarm.
     Wake(SensorId),
+}
+
+/// The numbers of a datagram's sender and receiver in the directory. A site has two nodes while one replaces the other.
+#[derive(Clone, Copy)]
+pub(super) struct Ends {
+    pub(super) from: NodeId,
+    pub(super) to: NodeId,
 }
 
 /// A line of a node's answer, or without one the answer's end.
@@ -61,6 +69,8 @@ pub(super) enum Evidence {
     Radio(Duration, radio::Evidence),
     Sealed(Duration, Seal),
     Served(u64, Vec<Entry>),
+    /// The node has moved on to this roster.
+    Followed(Arc<Roster>),
     /// What the node did, though it is correct.
     Misbehaved(String),
     /// The node decided on this log.
@@ -82,6 +92,8 @@ pub(super) type Mailboxes = Arc<[Mutex<Vec<Letter>>]>;
 pub(super) struct Post {
     pub(super) me: NodeId,
     pub(super) network: Arc<Network>,
+    /// The site of each node, by its number in the directory.
+    pub(super) homes: Arc<[NodeId]>,
     pub(super) evidence: Vec<Evidence>,
     /// Who lies, if this is a correct node's site in a run that is traced.
     pub(super) tracing: Option<Arc<Band>>,
@@ -100,6 +112,7 @@ impl Post {
         Self {
             me,
             network,
+            homes: (0..scenario.nodes as u16).map(NodeId).collect(),
             evidence: Vec::new(),
             tracing: None,
             earliest: Duration::MAX,
@@ -145,6 +158,7 @@ impl Post {
     /// Notes the events in a payload that the node has accepted.
     pub(super) fn trace_received(&mut self, now: Duration, from: NodeId, payload: &[u8]) {
         let Some(is_from_liar) = self.tracing.as_ref().map(|band| band.is_liar(from)) else { return };
+        let Ok(Envelope::Messages(_, payload)) = Envelope::open(payload) else { return };
         for message in Message::decode_all(payload).into_iter().flatten() {
             self.trace(now, Event::received(message, is_from_liar));
         }

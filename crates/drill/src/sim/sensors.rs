@@ -12,12 +12,13 @@ use super::post::{Content, Evidence, Post, Reply};
 use crate::load::{Greedy, Load, Submission};
 use crate::plan::Faults;
 use crate::radio::{Output, Radio, Radios};
+use crate::scenario::Scenario;
 
 /// How long a lying sensor listens for receipts.
 const LIE_WAIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Sensors {
-    load: Load,
+    pub(super) load: Load,
     /// When the load starts.
     origin: Duration,
     params: Params,
@@ -62,6 +63,10 @@ impl Sensors {
 
     pub(super) fn set_faults(&mut self, now: Duration, faults: &Faults) {
         self.load.set_faults(now - self.origin, faults);
+    }
+
+    pub(super) fn enrol(&mut self, now: Duration, scenario: &Scenario, id: SensorId, home: NodeId) {
+        self.load.enrol(now - self.origin, scenario, id, home);
     }
 
     /// Signs and submits what is due.
@@ -156,7 +161,7 @@ impl Sensors {
     }
 
     fn push(&mut self, entry: Entry, post: &Post) {
-        if let Some(radios) = &self.radios {
+        if let Some(radios) = self.radios.as_ref().filter(|_| entry.sensor().index() < self.params.sensors) {
             let new = || (radios.fit(entry.sensor()), None);
             return self.by_radio.entry(entry.sensor()).or_insert_with(new).0.record(&entry);
         }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tidewatch_client::SealCache;
-use tidewatch_proof::{Entry, NodeId, Params, Payload, Roster, Valley};
+use parking_lot::RwLock;
+use tidewatch_client::{SealCache, Verifier};
+use tidewatch_proof::{Entry, NodeId, Params, Payload, Roster, Seal, Valley, epoch_of};
 use tidewatch_protocol::{Keys, RosterKeys};
 
 use super::stand_in::{StandIn, StandInKeys};
@@ -14,60 +15,80 @@ use crate::scenario::Scenario;
 const WELL_FORMED: &str = "the load signs only well-formed payloads";
 
 pub(super) struct Signatures {
-    pub(super) params: Params,
+    /// The first roster, and its secrets.
     pub(super) roster: Arc<Roster>,
-    pub(super) nodes: Vec<Arc<dyn Keys>>,
-    pub(super) sensors: Sign,
-    pub(super) clients: Arc<dyn tidewatch_client::Verifier>,
-    pub(super) checker: Arc<dyn check::Verifier>,
+    pub(super) valley: Valley,
+    seed: [u8; 32],
+    is_real: bool,
+    /// The clients' checks in each epoch. They learn of a new roster as soon as any node has it.
+    clients: RwLock<Vec<Arc<dyn Verifier>>>,
 }
 
 impl Signatures {
-    /// The keys that a drill of the same scenario has.
-    pub(super) fn real(scenario: &Scenario) -> tidewatch_proof::Result<Self> {
-        let Valley { roster, nodes, sensors, .. } =
-            Valley::with(scenario.key_seed(), scenario.nodes, scenario.load.sensors, |file| {
-                file.lanes = scenario.lanes.unwrap_or(file.lanes);
-                file.pace_ms = scenario.pace_ms.unwrap_or(file.pace_ms);
-            })?;
-        let (params, roster) = (roster.params(), Arc::new(roster));
-        let sign = move |payload: &Payload| {
-            let sensor = Entry::new(payload, [0; 64]).expect(WELL_FORMED).sensor();
-            sensors[sensor.index()].sign(&params.network, payload).expect(WELL_FORMED)
-        };
+    /// If they are real, they are the keys that a drill of the same scenario has.
+    pub(super) fn new(scenario: &Scenario, is_real: bool) -> tidewatch_proof::Result<Self> {
+        let seed = scenario.key_seed();
+        let valley = Valley::with(seed, scenario.nodes, scenario.load.sensors, |file| {
+            file.lanes = scenario.lanes.unwrap_or(file.lanes);
+            file.pace_ms = scenario.pace_ms.unwrap_or(file.pace_ms);
+        })?;
+        let mut valley = valley.with_authority(&seed, 1, None)?;
+        if !is_real {
+            let params = Params { network: seed, seated_in: 0, ..valley.roster.params() };
+            valley.roster = valley.roster.with_params(params);
+        }
         Ok(Self {
-            params,
-            roster: roster.clone(),
-            nodes: nodes
-                .into_iter()
-                .map(|secret| Arc::new(RosterKeys::new(roster.clone(), secret)) as _)
-                .collect(),
-            sensors: Arc::new(sign),
-            clients: Arc::new(SealCache::new(roster.clone())),
-            checker: roster,
+            roster: Arc::new(valley.roster.clone()),
+            valley,
+            seed,
+            is_real,
+            clients: RwLock::default(),
         })
     }
 
-    pub(super) fn stand_in(scenario: &Scenario) -> tidewatch_proof::Result<Self> {
-        let params = Params {
-            network: scenario.key_seed(),
-            epoch: 1,
-            seated_in: 0,
-            nodes: scenario.nodes,
-            sensors: scenario.load.sensors,
-            lanes: scenario.lanes.unwrap_or(Params::default_lanes(scenario.nodes)),
-            pace_ms: scenario.pace_ms.unwrap_or(Params::default_pace_ms(scenario.nodes)),
-        };
-        let public = StandIn::new(params);
-        let keys = |me| Arc::new(StandInKeys { public: public.clone(), me: NodeId(me) }) as _;
-        let roster = Valley::new(scenario.key_seed(), params.nodes, params.sensors)?.roster;
-        Ok(Self {
-            params,
-            roster: Arc::new(roster.with_params(params)),
-            nodes: (0..scenario.nodes as u16).map(keys).collect(),
-            sensors: Arc::new(|payload| StandIn::sign_entry(payload).expect(WELL_FORMED)),
-            clients: Arc::new(public.clone()),
-            checker: Arc::new(public),
+    /// The keys of the node that has this number in the directory.
+    pub(super) fn node(&self, roster: &Arc<Roster>, number: NodeId) -> Arc<dyn Keys> {
+        match self.is_real {
+            true => Arc::new(RosterKeys::new(roster.clone(), Valley::node_secret(&self.seed, number))),
+            false => Arc::new(StandInKeys::new(roster.clone(), number)),
+        }
+    }
+
+    pub(super) fn sensors(self: &Arc<Self>) -> Sign {
+        if !self.is_real {
+            return Arc::new(|payload| StandIn::sign_entry(payload).expect(WELL_FORMED));
+        }
+        let this = self.clone();
+        Arc::new(move |payload: &Payload| {
+            let id = Entry::new(payload, [0; 64]).expect(WELL_FORMED).sensor();
+            let secret = this
+                .valley
+                .sensors
+                .get(id.index())
+                .cloned()
+                .unwrap_or_else(|| Valley::sensor_secret(&this.seed, id));
+            secret.sign(&this.roster.params().network, payload).expect(WELL_FORMED)
         })
+    }
+
+    /// Gives clients the next roster, and returns the checker's means to verify under it.
+    pub(super) fn begin_epoch(&self, roster: &Arc<Roster>) -> Arc<dyn check::Verifier> {
+        if self.is_real {
+            self.clients.write().push(Arc::new(SealCache::new(roster.clone())));
+            return roster.clone();
+        }
+        let public = Arc::new(StandIn::new(roster.clone()));
+        self.clients.write().push(public.clone());
+        public
+    }
+}
+
+impl Verifier for Signatures {
+    fn seal(&self, seal: &Seal) -> Option<Seal> {
+        self.clients.read().get(epoch_of(seal.head.round) as usize - 1)?.seal(seal)
+    }
+
+    fn entry(&self, entry: &Entry) -> bool {
+        self.clients.read().iter().any(|verifier| verifier.entry(entry))
     }
 }

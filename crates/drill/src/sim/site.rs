@@ -1,6 +1,7 @@
 //! One node and the sensors wired to it: the unit that runs alone within a window.
 
 use std::collections::{BinaryHeap, VecDeque};
+use std::iter::once;
 use std::time::Duration;
 
 use tidewatch_protocol::link::OVERHEAD_BYTES;
@@ -8,21 +9,40 @@ use tidewatch_protocol::link::OVERHEAD_BYTES;
 use super::coap::Caller;
 use super::desk::Call;
 use super::host::{Host, Input};
-use super::post::{Content, Letter, Post};
+use super::post::{Content, Ends, Letter, Post};
 use super::sensors::Sensors;
 
 pub(super) struct Site {
+    /// The node that clients reach.
     pub(super) host: Host,
+    /// The one that is about to replace it, and then the one that it has replaced.
+    pub(super) other: Option<Host>,
     pub(super) sensors: Sensors,
     pub(super) post: Post,
     agenda: BinaryHeap<Letter>,
     /// The datagrams in the downlink's queue, and when each will be through.
-    queued: VecDeque<(Duration, Input)>,
+    queued: VecDeque<(Duration, (Ends, Box<[u8]>))>,
 }
 
 impl Site {
     pub(super) fn new(host: Host, sensors: Sensors, post: Post) -> Self {
-        Self { host, sensors, post, agenda: BinaryHeap::new(), queued: VecDeque::new() }
+        Self { host, other: None, sensors, post, agenda: BinaryHeap::new(), queued: VecDeque::new() }
+    }
+
+    /// Hands each of its nodes what the authority has for it.
+    pub(super) fn tell_hosts(&mut self, now: Duration, inputs: impl Fn(&Host) -> Vec<Input>) {
+        for host in once(&mut self.host).chain(&mut self.other).filter(|host| host.standing().is_some()) {
+            for input in inputs(host) {
+                host.accept(now, input, &mut self.post);
+            }
+        }
+    }
+
+    pub(super) fn swap_hosts(&mut self) {
+        if let Some(other) = &mut self.other {
+            other.is_read = std::mem::take(&mut self.host.is_read);
+            std::mem::swap(&mut self.host, other);
+        }
     }
 
     /// Does all that is due before `end`. Returns the earliest time at which this site, or one that
@@ -35,15 +55,22 @@ impl Site {
             let letter_at = self.agenda.peek().map_or(Duration::MAX, |letter| letter.at);
             let signing_at = self.sensors.deadline();
             let datagram_at = self.queued.front().map_or(Duration::MAX, |(at, _)| *at);
-            let now = letter_at.min(datagram_at).min(signing_at).min(self.host.deadline());
+            let other_at = self.other.as_ref().map_or(Duration::MAX, Host::deadline);
+            let now = letter_at.min(other_at).min(datagram_at).min(signing_at).min(self.host.deadline());
             if now >= end {
                 return now.min(self.post.earliest);
-            } else if let Some((_, datagram)) = self.queued.pop_front_if(|_| now == datagram_at) {
-                self.host.accept(now, datagram, &mut self.post);
+            } else if let Some((_, (ends, payload))) = self.queued.pop_front_if(|_| now == datagram_at) {
+                if let Some(host) =
+                    once(&mut self.host).chain(&mut self.other).find(|host| host.number == ends.to)
+                {
+                    host.accept(now, Input::Datagram(ends.from, payload), &mut self.post);
+                }
             } else if now == letter_at {
                 self.open_letter();
             } else if now == signing_at {
                 self.sensors.sign(now, &mut self.post);
+            } else if let Some(other) = self.other.as_mut().filter(|_| now == other_at) {
+                other.wake(now, &mut self.post);
             } else {
                 self.host.wake(now, &mut self.post);
             }
@@ -54,12 +81,12 @@ impl Site {
         let Some(Letter { at, from, content, .. }) = self.agenda.pop() else { return };
         let post = &mut self.post;
         match content {
-            Content::Datagram(payload) => {
+            Content::Datagram(ends, payload) => {
                 let through =
                     self.host.downlink.receive(&post.network, at, from, payload.len() + OVERHEAD_BYTES);
                 // If the cap has just been lifted, it must still not pass those that are queued.
                 let last = self.queued.back().map_or(at, |(last, _)| *last);
-                self.queued.extend(through.map(|at| (at.max(last), Input::Datagram(from, payload))));
+                self.queued.extend(through.map(|at| (at.max(last), (ends, payload))));
             }
             Content::Request(sensor, request) => {
                 self.host.accept(at, Input::Call(Call { site: from, sensor, request }), post);

@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use tidewatch_proof::{Entry, NodeId, NodeSignature, Params, Payload, Seal, Signers, VoteSignature};
+use tidewatch_proof::{
+    Entry, NodeId, NodeSignature, Params, Payload, Roster, Seal, SensorRecord, Signers, VoteSignature,
+};
 use tidewatch_protocol::Keys;
 
 use crate::check;
@@ -14,20 +16,28 @@ use crate::check;
 /// The checks, which anyone can make.
 #[derive(Clone)]
 pub(super) struct StandIn {
+    roster: Arc<Roster>,
     params: Params,
     weights: Arc<[u64]>,
 }
 
 /// One node's means to sign as well.
 pub(super) struct StandInKeys {
-    pub(super) public: StandIn,
-    pub(super) me: NodeId,
+    public: StandIn,
+    weight: u64,
+}
+
+impl StandInKeys {
+    /// The keys of the node that has this number in the directory.
+    pub(super) fn new(roster: Arc<Roster>, number: NodeId) -> Self {
+        Self { weight: weight(&roster, number), public: StandIn::new(roster) }
+    }
 }
 
 impl StandIn {
-    pub(super) fn new(params: Params) -> Self {
-        let weights = (0..params.nodes as u64).map(|node| digest(node, &params.network)).collect();
-        Self { params, weights }
+    pub(super) fn new(roster: Arc<Roster>) -> Self {
+        let weights = roster.directory().seated().iter().map(|&number| weight(&roster, number)).collect();
+        Self { params: roster.params(), roster, weights }
     }
 
     pub(super) fn sign_entry(payload: &Payload) -> tidewatch_proof::Result<Entry> {
@@ -42,14 +52,17 @@ impl StandIn {
     }
 
     fn check_entry(&self, entry: &Entry) -> bool {
-        entry.sensor().index() < self.params.sensors
+        if !entry.is_of_sensor() {
+            return self.roster.check_entries(std::slice::from_ref(entry));
+        }
+        self.roster.sensor(entry.sensor()).is_some_and(SensorRecord::is_active)
             && entry.signature() == spread(digest(0, entry.payload_bytes()))
     }
 }
 
 impl Keys for StandInKeys {
     fn sign_vote(&self, message: &[u8]) -> VoteSignature {
-        vote(self.public.weights[self.me.index()].wrapping_mul(digest(0, message)))
+        vote(self.weight.wrapping_mul(digest(0, message)))
     }
 
     fn sum_votes(&self, parts: &[VoteSignature]) -> Option<VoteSignature> {
@@ -65,7 +78,7 @@ impl Keys for StandInKeys {
     }
 
     fn sign_header(&self, message: &[u8]) -> NodeSignature {
-        NodeSignature(spread(digest(self.public.weights[self.me.index()], message)))
+        NodeSignature(spread(digest(self.weight, message)))
     }
 
     fn check_header(&self, author: NodeId, message: &[u8], signature: &NodeSignature) -> bool {
@@ -99,6 +112,10 @@ impl tidewatch_client::Verifier for StandIn {
     fn entry(&self, entry: &Entry) -> bool {
         self.check_entry(entry)
     }
+}
+
+fn weight(roster: &Roster, number: NodeId) -> u64 {
+    digest(number.0.into(), &roster.params().network)
 }
 
 /// Always odd, so that multiplying by it loses nothing.

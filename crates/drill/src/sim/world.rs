@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use tidewatch_proof::{NodeId, Params};
 use tidewatch_store::MemoryDisk;
 
+use super::authority::Authority;
 use super::breakdown::Trace;
 use super::cores::Cores;
 use super::heads::Heads;
@@ -47,6 +48,8 @@ pub(super) struct World {
     params: Params,
     options: Options,
     plan: Plan,
+    authority: Authority,
+    signatures: Arc<Signatures>,
     network: Network,
     pool: Option<rayon::ThreadPool>,
     cores: Option<Cores>,
@@ -56,8 +59,8 @@ pub(super) struct World {
     next_second: Duration,
     /// When the last faults were undone.
     calm_from: Option<Duration>,
-    /// Every node's disk as it was, for each roll-back to come.
-    snapshots: BTreeMap<usize, Vec<MemoryDisk>>,
+    /// Every node's number and disk as it was, for each roll-back to come.
+    snapshots: BTreeMap<usize, Vec<(NodeId, MemoryDisk)>>,
     heads: Heads,
     /// Under a freeze: the readings left, and since when.
     unsaved: (usize, Duration),
@@ -69,20 +72,9 @@ pub(super) struct World {
 impl World {
     /// A valley whose nodes have just been started for the first time.
     pub(super) fn new(scenario: &Scenario, options: &Options) -> Result<Self, SetupError> {
-        let signatures = if options.real_signatures {
-            Signatures::real(scenario)?
-        } else {
-            Signatures::stand_in(scenario)?
-        };
-        Self::with(scenario, options, Plan::new(scenario, Some(signatures.params)), signatures)
-    }
-
-    pub(super) fn with(
-        scenario: &Scenario,
-        options: &Options,
-        plan: Plan,
-        signatures: Signatures,
-    ) -> Result<Self, SetupError> {
+        let signatures = Arc::new(Signatures::new(scenario, options.real_signatures)?);
+        let (params, sign) = (signatures.roster.params(), signatures.sensors());
+        let plan = Plan::new(scenario, Some(params));
         let is_liar = |node: NodeId| plan.liars()[node.index()].is_some();
         let everyone = || (0..scenario.nodes as u16).map(NodeId);
         let correct: Vec<_> = everyone().filter(|&node| !is_liar(node)).collect();
@@ -90,19 +82,16 @@ impl World {
         let network = Arc::new(Network::new(scenario));
         let band = Arc::new(Band::new(scenario, plan.acts()));
         let mailboxes: Mailboxes = everyone().map(|_| Default::default()).collect();
-        let Signatures { params, roster, nodes: keys, sensors: sign, clients, checker: verifier } =
-            signatures;
-        let radios = Radios::new(scenario, sign.clone(), clients.clone());
+        let radios = Radios::new(scenario, sign.clone(), signatures.clone());
         let mut sites = Vec::with_capacity(scenario.nodes);
-        for (node, keys) in everyone().zip(keys) {
+        for node in everyone() {
             let mut post = Post::new(scenario, node, network.clone(), mailboxes.clone());
             post.tracing = (options.breakdown && !is_liar(node)).then(|| band.clone());
             let mut host = Host::new(
                 scenario,
                 options,
-                roster.clone(),
+                signatures.clone(),
                 node,
-                keys,
                 plan.liars()[node.index()],
                 band.clone(),
             )?;
@@ -110,15 +99,23 @@ impl World {
                 !is_liar(node) && (scenario.nodes <= ALL_READ_NODES_MAX || watched.contains(&node));
             host.start(Duration::ZERO, &mut post);
             let load = Load::new(scenario, node.index()..node.index() + 1, sign.clone(), EPOCH_MS);
-            let sensors =
-                Sensors::new(load, options.warm_up, params, scenario.seed, clients.clone(), radios.clone());
+            let sensors = Sensors::new(
+                load,
+                options.warm_up,
+                params,
+                scenario.seed,
+                signatures.clone(),
+                radios.clone(),
+            );
             sites.push(Site::new(host, sensors, post));
         }
         let pool = (options.threads > 1)
             .then(|| rayon::ThreadPoolBuilder::new().num_threads(options.threads).build());
         Ok(Self {
             sites,
-            checker: Checker::new(scenario, verifier, &correct, &watched),
+            checker: Checker::new(scenario, signatures.begin_epoch(&signatures.roster), &correct, &watched),
+            authority: Authority::new(scenario, signatures.clone()),
+            signatures,
             now: Duration::ZERO,
             scenario: scenario.clone(),
             params,
@@ -144,6 +141,7 @@ impl World {
     pub(super) fn advance(&mut self) -> bool {
         let start = self.idle_until.max(self.now);
         let end = start.saturating_add(self.lookahead).min(self.next_second).min(self.next_fault());
+        let end = end.min(self.authority.deadline());
         let run = |site: &mut Site| site.run_until(end);
         let idle_until = match &self.pool {
             Some(pool) => pool.install(|| self.sites.par_iter_mut().map(run).min()),
@@ -157,6 +155,10 @@ impl World {
         let goes_on = self.now < self.next_second || self.end_second();
         while self.next_fault() <= self.now {
             self.take_step();
+        }
+        if self.authority.deadline() <= self.now {
+            self.authority.look(self.now, &mut self.sites, self.plan.faults(), &self.checker);
+            self.touch();
         }
         goes_on
     }
@@ -179,6 +181,9 @@ impl World {
         for site in self.sites.iter().filter(|site| site.host.is_running() && !site.host.is_read_through()) {
             self.checker
                 .violation(Promise::Durable, format!("node {} does not serve its whole log", site.post.me));
+        }
+        if !self.authority.is_done() {
+            self.checker.violation(Promise::Timely, "a change of the roster was never seen through");
         }
         let mut report = report::judge(&self.scenario, &[self.checker.finish()]);
         report.kind = "sim".into();
@@ -204,7 +209,19 @@ impl World {
         if is_frozen { Duration::MAX } else { (self.options.warm_up + at).max(self.now) }
     }
 
+    fn follow_roster(&mut self) {
+        for evidence in self.sites.iter().flat_map(|site| &site.post.evidence) {
+            if let Evidence::Followed(roster) = evidence
+                && roster.params().epoch > self.authority.roster.params().epoch
+            {
+                self.checker.follow(roster.first_index(), self.signatures.begin_epoch(roster));
+                self.authority.roster = roster.clone();
+            }
+        }
+    }
+
     fn hear_evidence(&mut self) {
+        self.follow_roster();
         let checker = &mut self.checker;
         for Site { host, post, .. } in self.sites.iter_mut().filter(|site| !site.post.evidence.is_empty()) {
             for evidence in post.evidence.drain(..) {
@@ -231,7 +248,7 @@ impl World {
                         checker.sealed(post.me, at, &seal);
                     }
                     Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
-                    Evidence::Traced(..) => {}
+                    Evidence::Traced(..) | Evidence::Followed(_) => {}
                     Evidence::Misbehaved(how) => checker.failure(format!("node {} {how}", post.me)),
                 }
             }
@@ -263,8 +280,9 @@ impl World {
             self.thaw(over);
             return true;
         };
-        let is_settled =
-            self.checker.is_settled() && self.sites.iter().all(|site| site.host.is_read_through());
+        let is_settled = self.checker.is_settled()
+            && self.authority.is_done()
+            && self.sites.iter().all(|site| site.host.is_read_through());
         !is_settled && self.now < calm_from + SETTLE_MAX
     }
 
@@ -300,7 +318,10 @@ impl World {
         let fault = match self.plan.advance(&key_nodes) {
             None => return,
             Some(Step::Snapshot { id }) => {
-                self.snapshots.insert(id, self.sites.iter().map(|site| site.host.disk.snapshot()).collect());
+                self.snapshots.insert(
+                    id,
+                    self.sites.iter().map(|site| (site.host.number, site.host.disk.snapshot())).collect(),
+                );
                 return;
             }
             Some(Step::Begin(fault)) => {
@@ -314,7 +335,10 @@ impl World {
         let network = Arc::new(self.network.clone());
         self.sites.iter_mut().for_each(|site| site.post.network = network.clone());
         for &node in &fault.nodes {
-            let Site { host, sensors, post, .. } = &mut self.sites[node.index()];
+            let Site { host, other, sensors, post, .. } = &mut self.sites[node.index()];
+            if let Some(other) = other {
+                other.set_faults(self.now, faults, post);
+            }
             sensors.set_faults(self.now, faults);
             let started = host.set_faults(self.now, faults, post);
             if faults.is_absent(node) {
@@ -328,13 +352,21 @@ impl World {
 
     fn begin(&mut self, fault: &Fault) {
         self.checker.fired(fault, fault.nodes.len());
+        if fault.effect.changes_roster() {
+            self.authority.take(self.now, fault.clone());
+        }
         let snapshots = self.snapshots.remove(&fault.id);
         for node in fault.nodes.iter().filter(|_| fault.effect.stops()) {
-            let Site { host, post, .. } = &mut self.sites[node.index()];
+            let Site { host, other, post, .. } = &mut self.sites[node.index()];
+            if let Some(other) = other {
+                other.strike(self.now, fault.effect, post);
+            }
             host.strike(self.now, fault.effect, post);
             host.is_read = host.liar.is_none();
-            if let (Effect::RollBack { .. }, Some(disks)) = (fault.effect, &snapshots) {
-                host.disk = disks[node.index()].clone();
+            if let (Effect::RollBack { .. }, Some(disks)) = (fault.effect, &snapshots)
+                && disks[node.index()].0 == host.number
+            {
+                host.disk = disks[node.index()].1.clone();
             }
         }
     }

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tidewatch_proof::{NodeId, Params, Roster};
+use tidewatch_proof::{Entry, NodeId, NodePublic, Params, Roster};
 use tidewatch_protocol::epoch::{self, Identity, Member};
-use tidewatch_protocol::{Engine, Keys, Setup, Status};
+use tidewatch_protocol::{Engine, Keys, Phase, Setup, Standing, Status};
 use tidewatch_store::{Counts, MemoryDisk, OpenError, Owner, Store};
 
 use self::conduct::Conduct;
@@ -22,13 +22,14 @@ use self::syncer::{SyncTime, Syncer};
 use self::wire::{Line, Sent};
 use super::coap::Caller;
 use super::desk::Call;
-use super::meter::Meter;
+use super::meter::{Meter, Metered};
 use super::post::{Evidence, Post};
+use super::signatures::Signatures;
 use super::{Options, Traffic};
 use crate::check::Usage;
 use crate::liars::{self, Band, Cue};
 use crate::network::{Downlink, Uplink};
-use crate::plan::{Faults, Liar};
+use crate::plan::{Faults, Liar, Newcomer};
 use crate::scenario::{Effect, Scenario};
 
 /// A node that is killed gets this many more writes and syncs at most, so it dies amid its writes.
@@ -42,6 +43,9 @@ pub(super) enum Input {
     Datagram(NodeId, Box<[u8]>),
     Call(Call),
     Coap(Caller, Box<[u8]>),
+    /// From the authority.
+    Handle(tidewatch_protocol::Input),
+    Order(Entry),
 }
 
 pub(super) struct Host {
@@ -53,7 +57,12 @@ pub(super) struct Host {
     pub(super) is_read: bool,
     me: NodeId,
     params: Params,
+    /// Its number in the directory, its keys, and the roster that its config names.
+    pub(super) number: NodeId,
+    public: NodePublic,
     roster: Arc<Roster>,
+    signatures: Arc<Signatures>,
+    options: Options,
     /// When the load starts.
     origin: Duration,
     meter: Arc<Meter>,
@@ -61,7 +70,6 @@ pub(super) struct Host {
     pub(super) downlink: Downlink,
     rng: ChaCha8Rng,
     sync: SyncTime,
-    segment_bytes: Option<u64>,
     is_paused: bool,
     is_disk_full: bool,
     /// The writes that the disk had refused before the node's last start or step.
@@ -76,14 +84,16 @@ pub(super) struct Host {
 
 /// Gives each epoch's machine its keys, and its act if it lies.
 struct Cast {
+    signatures: Arc<Signatures>,
+    number: NodeId,
     meter: Arc<Meter>,
     band: Arc<Band>,
     cue: Cue,
 }
 
 impl epoch::Host for Cast {
-    fn keys(&mut self, _: &Arc<Roster>) -> Arc<dyn Keys> {
-        self.meter.clone()
+    fn keys(&mut self, roster: &Arc<Roster>) -> Arc<dyn Keys> {
+        Arc::new(Metered { keys: self.signatures.node(roster, self.number), meter: self.meter.clone() })
     }
 
     fn wrap(&mut self, engine: Box<dyn Engine>, setup: &Setup, _: &Roster) -> Box<dyn Engine> {
@@ -96,13 +106,12 @@ impl Host {
     pub(super) fn new(
         scenario: &Scenario,
         options: &Options,
-        roster: Arc<Roster>,
+        signatures: Arc<Signatures>,
         me: NodeId,
-        keys: Arc<dyn Keys>,
         liar: Option<Liar>,
         band: Arc<Band>,
     ) -> Result<Self, OpenError> {
-        let (disk, params) = (MemoryDisk::new(), roster.params());
+        let (disk, params) = (MemoryDisk::new(), signatures.roster.params());
         Store::create(disk.clone(), Owner::numbered(&params, me))?;
         Ok(Self {
             disk,
@@ -113,9 +122,13 @@ impl Host {
             is_read: false,
             me,
             params,
-            roster,
+            number: me,
+            public: signatures.roster.nodes()[me.index()].keys,
+            roster: signatures.roster.clone(),
+            signatures,
+            options: options.clone(),
             origin: options.warm_up,
-            meter: Arc::new(Meter::new(keys, options.cpu_factor)),
+            meter: Arc::new(Meter::new(options.cpu_factor)),
             uplink: Uplink::new(scenario, me, 0),
             rng: scenario.rng("host", me.0.into()),
             sync: SyncTime {
@@ -124,7 +137,6 @@ impl Host {
                 slow_until: Duration::ZERO,
                 rng: scenario.rng("syncs", me.0.into()),
             },
-            segment_bytes: options.segment_bytes,
             is_paused: false,
             is_disk_full: false,
             old_refusals: 0,
@@ -133,6 +145,34 @@ impl Host {
             sent: Sent { conduct: liar.is_none().then(|| Conduct::new(me, params.nodes)), ..Sent::default() },
             reported: Default::default(),
         })
+    }
+
+    /// A new machine at the same site, after `init`.
+    pub(super) fn successor(&self, scenario: &Scenario, newcomer: &Newcomer, roster: Arc<Roster>) -> Self {
+        let host = Self::new(
+            scenario,
+            &self.options,
+            self.signatures.clone(),
+            self.me,
+            self.liar,
+            self.band.clone(),
+        );
+        let (number, public) = (newcomer.number, newcomer.secret.public());
+        let rng = scenario.rng("host", number.0.into());
+        Self { number, public, roster, rng, ..host.expect("an empty disk in memory takes a store") }
+    }
+
+    /// Where the node stands among the rosters, if it would answer that question.
+    pub(super) fn standing(&self) -> Option<&Standing> {
+        self.process.as_ref().filter(|_| !self.is_paused).map(|process| &process.standing)
+    }
+
+    pub(super) fn has_seat_in(&self, roster: &Roster) -> bool {
+        roster.nodes()[self.me.index()].keys == self.public
+    }
+
+    pub(super) fn is_serving(&self, now: Duration) -> bool {
+        self.process.as_ref().is_some_and(|it| it.engine.view(now.max(it.free_at)).phase == Phase::Serving)
     }
 
     pub(super) fn is_running(&self) -> bool {
@@ -172,7 +212,7 @@ impl Host {
         match (&mut self.process, input) {
             (Some(process), input) => process.accept(now, input),
             (None, Input::Call(call)) => call.reply(now, None, post),
-            (None, Input::Datagram(..) | Input::Coap(..)) => {}
+            (None, _) => {}
         }
     }
 
@@ -193,7 +233,7 @@ impl Host {
         }
         // A step learns of every refusal before it. A node that goes on all the same is not restarted.
         self.old_refusals = self.disk.counts().refusals;
-        let mut line = Line::new(now, &self.meter, &mut self.uplink, &mut self.sent, post);
+        let mut line = Line::new((now, self.number), &self.meter, &mut self.uplink, &mut self.sent, post);
         if let Err(error) = process.step(&mut line, &mut self.sync) {
             self.fail(now, &error, post);
         }
@@ -307,7 +347,7 @@ impl Host {
     }
 
     fn boot(&mut self, now: Duration) -> Result<Process, Box<dyn Error>> {
-        let (store, recovered) = match self.segment_bytes {
+        let (store, recovered) = match self.options.segment_bytes {
             Some(bytes) => {
                 Store::open_with_segments(self.disk.clone(), Owner::numbered(&self.params, self.me), bytes)?
             }
@@ -320,8 +360,10 @@ impl Host {
         let (changer, changes) = Syncer::new();
         let identity = Identity {
             roster: self.roster.clone(),
-            public: self.roster.nodes()[self.me.index()].keys,
+            public: self.public,
             host: Box::new(Cast {
+                signatures: self.signatures.clone(),
+                number: self.number,
                 meter: self.meter.clone(),
                 band: self.band.clone(),
                 cue: self.cue.clone(),
@@ -329,9 +371,9 @@ impl Host {
             entropy: self.rng.random(),
             trust_lost_journal: false,
         };
-        let engine =
-            Box::new(Member::start(identity, store.into_disk(recovered, Some(Box::new(changes)))?, now)?);
-        Ok(Process::new(engine, log, [journal, checkpointer, preparer, changer], &self.params, now))
+        let member = Member::start(identity, store.into_disk(recovered, Some(Box::new(changes)))?, now)?;
+        let (standing, engine) = (member.standing(), Box::new(member));
+        Ok(Process::new(engine, log, [journal, checkpointer, preparer, changer], standing, now))
     }
 
     /// A disk error stops the node. That is wrong only if nothing was wrong with the disk.

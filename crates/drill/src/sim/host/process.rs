@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use tidewatch_proof::{Head, Params, Round};
-use tidewatch_protocol::{Engine, Phase, Rejected, Wire};
+use tidewatch_proof::{Head, Round};
+use tidewatch_protocol::{Engine, Phase, Rejected, Standing, Wire};
 use tidewatch_store::Reader;
 
 use super::Input;
@@ -26,6 +26,7 @@ const SCRUB_PERIOD: Duration = Duration::from_millis(500);
 pub(super) struct Process {
     pub(super) engine: Box<dyn Engine>,
     pub(super) log: Reader,
+    pub(super) standing: Standing,
     /// When its last step ended.
     pub(super) free_at: Duration,
     /// The entries that its reader has fetched.
@@ -54,7 +55,7 @@ impl Process {
         engine: Box<dyn Engine>,
         log: Reader,
         syncers: [Syncer; 4],
-        params: &Params,
+        standing: Standing,
         now: Duration,
     ) -> Self {
         Self {
@@ -70,7 +71,8 @@ impl Process {
             due: now,
             rested_at: now,
             held_until: now,
-            wake_gap: tidewatch_node::wake_gap(params).max(STEP_GAP_MIN),
+            wake_gap: tidewatch_node::wake_gap(&standing.roster.params()).max(STEP_GAP_MIN),
+            standing,
             scrub_at: now,
             decided: Vec::new(),
             answered: None,
@@ -131,10 +133,17 @@ impl Process {
         for input in self.inputs.drain(..) {
             line.meter.charge_datagram();
             match input {
-                Input::Datagram(from, payload) => match self.engine.receive(woken, from, &payload) {
-                    Ok(()) | Err(Rejected::OverBudget) => line.post.trace_received(woken, from, &payload),
-                    Err(why) => line.post.evidence.push(Evidence::Accused(from, why)),
-                },
+                // A real node has no key for a peer that it has not heard of.
+                Input::Datagram(from, _) if from.index() >= self.standing.directory.peers().len() => {}
+                Input::Datagram(from, payload) => {
+                    let site = line.post.homes[from.index()];
+                    match self.engine.receive(woken, from, &payload) {
+                        Ok(()) | Err(Rejected::OverBudget) => line.post.trace_received(woken, site, &payload),
+                        Err(why) => line.post.evidence.push(Evidence::Accused(site, why)),
+                    }
+                }
+                Input::Handle(input) => self.engine.handle(woken, input),
+                Input::Order(order) => _ = self.engine.submit(woken, vec![order]),
                 Input::Call(call) => self.desk.take(woken, call, &mut *self.engine, &self.log, line.post),
                 Input::Coap(caller, datagram) => {
                     self.coap.take(woken, caller, &datagram, &mut *self.engine, line.post)
@@ -149,6 +158,9 @@ impl Process {
             if syncer.begin(line.now(), sync_time) {
                 self.synced_at = line.now();
             }
+        }
+        if let Some(standing) = line.standing.take() {
+            self.standing = standing;
         }
         stepped?;
         (self.free_at, self.rested_at, self.due) =

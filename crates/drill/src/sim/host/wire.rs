@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use tidewatch_proof::NodeId;
-use tidewatch_protocol::Wire;
 use tidewatch_protocol::envelope::Envelope;
 use tidewatch_protocol::link::OVERHEAD_BYTES;
 use tidewatch_protocol::message::Message;
+use tidewatch_protocol::{Standing, Wire};
 
 use super::conduct::Conduct;
 use crate::network::Uplink;
 use crate::sim::Traffic;
 use crate::sim::breakdown::Event;
 use crate::sim::meter::Meter;
-use crate::sim::post::{Content, Post};
+use crate::sim::post::{Content, Ends, Evidence, Post};
 
 /// What a node has sent, counted before any of it is lost.
 #[derive(Default)]
@@ -31,6 +31,10 @@ pub(super) struct Line<'a> {
     pub(super) post: &'a mut Post,
     uplink: &'a mut Uplink,
     pub(super) sent: &'a mut Sent,
+    /// The node's number in the directory.
+    number: NodeId,
+    /// The node's standing, if this step has changed it.
+    pub(super) standing: Option<Standing>,
     /// The time and the processor time when the step began.
     began: (Duration, Duration),
     queue: Vec<(NodeId, Box<[u8]>)>,
@@ -39,14 +43,14 @@ pub(super) struct Line<'a> {
 impl<'a> Line<'a> {
     /// Begins a step.
     pub(super) fn new(
-        now: Duration,
+        (now, number): (Duration, NodeId),
         meter: &'a Meter,
         uplink: &'a mut Uplink,
         sent: &'a mut Sent,
         post: &'a mut Post,
     ) -> Self {
         let began = (now, meter.spent());
-        Self { meter, post, uplink, sent, began, queue: Vec::new() }
+        Self { meter, post, uplink, sent, number, standing: None, began, queue: Vec::new() }
     }
 
     /// The step's start, and all the work since.
@@ -58,7 +62,7 @@ impl<'a> Line<'a> {
 
 impl Wire for Line<'_> {
     fn send(&mut self, to: NodeId, payload: &[u8]) {
-        assert!(to != self.post.me, "node {to} sends to itself");
+        assert!(to != self.number, "node {to} sends to itself");
         self.meter.charge_datagram();
         self.sent.bytes += (payload.len() + OVERHEAD_BYTES) as u64;
         self.sent.packets += 1;
@@ -75,19 +79,25 @@ impl Wire for Line<'_> {
         self.queue.push((to, payload.into()));
     }
 
+    fn note_standing(&mut self, standing: &Standing) {
+        self.post.evidence.push(Evidence::Followed(standing.roster.clone()));
+        self.standing = Some(standing.clone());
+    }
+
     fn flush(&mut self) {
         if self.queue.is_empty() {
             return;
         }
         let now = self.now();
         for (to, payload) in self.queue.drain(..) {
+            let (ends, to) = (Ends { from: self.number, to }, self.post.homes[to.index()]);
             let arrivals = self.uplink.send(&self.post.network, now, to, payload.len() + OVERHEAD_BYTES);
             let mut intact = arrivals.filter(|arrival| arrival.flip_bit.is_none());
             let Some(first) = intact.next() else { continue };
             for copy in intact {
-                self.post.send(now, to, copy.at, Content::Datagram(payload.clone()));
+                self.post.send(now, to, copy.at, Content::Datagram(ends, payload.clone()));
             }
-            self.post.send(now, to, first.at, Content::Datagram(payload));
+            self.post.send(now, to, first.at, Content::Datagram(ends, payload));
         }
     }
 }

@@ -1,0 +1,64 @@
+//! Changes of the roster.
+
+use super::*;
+
+fn change(what: &str, nodes: &str) -> String {
+    format!("[[event]]\nat = 1\ndo = '{what}'\nnodes = '{nodes}'\n")
+}
+
+#[test]
+fn the_first_seeds_of_the_swarm_keep_every_promise_while_the_roster_changes() {
+    for resting in [false, true] {
+        let valleys = Valleys { resting, changing: true, ..Valleys::default() };
+        let tally = swarm::hunt((1..41, valleys), 2, None, &|_, _| {}).unwrap();
+        assert_eq!((tally.seeds, &tally.failures), (40, &Default::default()), "resting: {resting}");
+        assert!(["enrol", "revoke", "replace"].iter().all(|&what| tally.faults[what] > 10));
+    }
+}
+
+#[test]
+fn the_log_pauses_for_under_a_second_at_an_edge_even_if_every_node_is_replaced() {
+    let valley = "load = { sensors = 100, period_ms = 500 }\nexpect = { stall_ms = 1000, p99_ms = 3000 }\n";
+    let dead = "[[event]]\nat = 0\ndo = 'kill'\nnodes = 'f'\n";
+    for events in [change("enrol", "all"), change("revoke", "1") + dead, change("replace", "all")] {
+        let report = run(&scenario(10, 6, &format!("{valley}{events}")), &Options::default(), &mut |_| {})
+            .unwrap()
+            .report;
+        assert!(report.passed, "{events}{report}");
+    }
+}
+
+/// The whole valley loses power, just as one node reaches each of its writes and syncs around an edge in turn.
+#[test]
+fn power_cuts_at_every_write_and_sync_of_an_edge_lose_nothing() {
+    let text = format!("load = {{ sensors = 4, period_ms = 200 }}\n{}", change("enrol", "all"));
+    let scenario = Scenario { pace_ms: Some(250), ..scenario(4, 4, &text) };
+    let options = Options { warm_up: Duration::from_secs(3), ..Options::default() };
+    let operations =
+        |world: &World| world.sites[0].host.disk.counts().writes + world.sites[0].host.disk.counts().syncs;
+    let before_the_change = || {
+        let mut world = World::new(&scenario, &options).unwrap();
+        while world.load_time() < Duration::from_secs(1) && world.advance() {}
+        world
+    };
+    let mut world = before_the_change();
+    let before = operations(&world);
+    while world.sites[0].host.status(world.now).unwrap().sealed_round <= 1 << 40 {
+        assert!(world.advance(), "the next epoch never sealed a round");
+    }
+    assert!(operations(&world) > before + 20);
+
+    (0..operations(&world) - before).into_par_iter().for_each(|first_cut| {
+        let mut world = before_the_change();
+        world.sites[0].host.doom(Effect::PowerCut, first_cut, Duration::MAX);
+        for next_cut in [Some(first_cut % 37), None] {
+            while world.sites[0].host.is_running() {
+                assert!(world.advance(), "the cut after {first_cut} operations never came");
+            }
+            black_out(&mut world, next_cut);
+        }
+        while world.advance() {}
+        let report = world.finish().report;
+        assert!(report.passed, "after {first_cut} operations: {report}");
+    });
+}
