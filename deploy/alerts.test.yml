@@ -139,3 +139,20 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, job: tidewatch, instance: a }
             exp_annotations: { summary: "a has found damage in its log." }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewatch_log_time_seconds{job="tidewatch", instance="a"}', values: "0+60x10 600x20" }
+      - { series: 'tidewatch_clock_seconds{job="tidewatch", instance="a"}', values: "0+60x10 0x20" }
+    alert_rule_test:
+      - { alertname: LogTimeWrong, eval_time: 10m, exp_alerts: [] }
+      - { alertname: NodeClockWrong, eval_time: 20m, exp_alerts: [] }
+      - alertname: LogTimeWrong
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "The log's time is wrong or stands still. Check the nodes' clocks." }
+      - alertname: NodeClockWrong
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: tidewatch, instance: a }
+            exp_annotations: { summary: "a has a wrong time of day, or none." }

@@ -52,6 +52,16 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is stale, or has not caught up." }
+      - alert: LogTimeWrong
+        expr: min(abs(timestamp(tidewatch_log_time_seconds) - tidewatch_log_time_seconds)) > 60
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The log's time is wrong or stands still. Check the nodes' clocks." }
+      - alert: NodeClockWrong
+        expr: abs(timestamp(tidewatch_clock_seconds) - tidewatch_clock_seconds) > 10
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has a wrong time of day, or none." }
       - alert: NodeRestarting
         expr: resets(tidewatch_uptime_seconds[15m]) >= 3
         labels: { severity: ticket }

@@ -21,6 +21,7 @@ and [its cure](complaints.md). [The bugs](#bugs) have a list of their own, at th
 | [congestion-control](congestion-control.md) | How does a node learn what its link can carry, and share it? |
 | [removing-rules](removing-rules.md) | How were the modules put in layers, which rules could go, and why had `thin-links` become slow? |
 | [resting](resting.md) | How does a dry day come to cost next to nothing, and how do gates still know that the valley is there? |
+| [log-time](log-time.md) | How do nodes agree on the time, among liars and with no time server? |
 | [bursts](bursts.md) | Should a node that is short of processor time run fewer rounds, and why was that taken back? |
 | [squall](squall.md) | Why did a surge take ten seconds to settle, when the links turned slow with it? |
 

@@ -16,6 +16,7 @@
 
 mod aggregation;
 mod broadcast;
+mod clock;
 mod context;
 pub mod election;
 mod engine;

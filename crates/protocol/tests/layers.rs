@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each module may import only those before it.
-const LAYERS: [&str; 18] = [
+const LAYERS: [&str; 19] = [
     "tuning",
     "keys",
     "storage",
@@ -19,6 +19,7 @@ const LAYERS: [&str; 18] = [
     "peers",
     "context",
     "aggregation",
+    "clock",
     "broadcast",
     "mempool",
     "liveness",

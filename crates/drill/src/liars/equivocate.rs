@@ -202,7 +202,7 @@ fn opposite(mut statement: Statement) -> Statement {
     match &mut statement {
         Statement::Slots { choices, .. } => choices.iter_mut().for_each(|(_, choice)| *choice = None),
         Statement::Seal(head) => head.root.reverse(),
-        Statement::Timeout { .. } => {}
+        Statement::Timeout { .. } | Statement::Tick(_) => {}
     }
     statement
 }

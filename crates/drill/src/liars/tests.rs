@@ -28,6 +28,7 @@ fn every_act() -> impl Iterator<Item = Act> {
         Act::FalseJitter,
         Act::Oust,
         Act::FalseTrip,
+        Act::FalseTime,
         Act::Fickle,
         Act::Overwork,
         Act::Burst,

@@ -11,6 +11,7 @@
 
 mod authority;
 mod breakdown;
+mod clock;
 mod coap;
 mod cores;
 mod desk;

@@ -11,6 +11,7 @@ use tidewatch_store::MemoryDisk;
 
 use super::authority::Authority;
 use super::breakdown::Trace;
+use super::clock::{EPOCH_MS, check_marks};
 use super::cores::Cores;
 use super::heads::Heads;
 use super::host::Host;
@@ -35,9 +36,6 @@ const SETTLE_MAX: Duration = Duration::from_secs(120);
 
 /// Up to this size every correct node's log is read. Beyond it, those that are watched or were stopped.
 const ALL_READ_NODES_MAX: usize = 64;
-
-/// The wall time at which the load claims to start: 2030-01-01.
-const EPOCH_MS: u64 = 1_893_456_000_000;
 
 pub(super) struct World {
     pub(super) sites: Vec<Site>,
@@ -247,7 +245,15 @@ impl World {
                         self.heads.ordered(seal.head, checker);
                         checker.sealed(post.me, at, &seal);
                     }
-                    Evidence::Served(start, entries) => checker.served(post.me, start, &entries),
+                    Evidence::Served(start, entries) => {
+                        check_marks(
+                            &self.scenario,
+                            self.now.saturating_sub(self.options.warm_up),
+                            &entries,
+                            checker,
+                        );
+                        checker.served(post.me, start, &entries);
+                    }
                     Evidence::Traced(..) | Evidence::Followed(_) => {}
                     Evidence::Misbehaved(how) => checker.failure(format!("node {} {how}", post.me)),
                 }

@@ -90,6 +90,12 @@ fn gauges(registry: &mut Registry, api: &Api, status: &NodeStatus) {
     gauge("sealed_round", "The round of the newest seal", protocol.sealed_round as f64);
     gauge("sealed_entries", "The size of the newest seal", protocol.sealed_size as f64);
     gauge("log_entries", "Entries in this node's log", protocol.log_size as f64);
+    gauge("log_time_seconds", "The log's time, or 0", protocol.log_time.seconds().unwrap_or(0) as f64);
+    gauge(
+        "clock_seconds",
+        "The time of day that the node votes by, or 0",
+        protocol.clock_ms.unwrap_or(0) as f64 / 1e3,
+    );
     gauge("waiting_entries", "Entries that wait here", protocol.waiting as f64);
     gauge(
         "seal_age_seconds",

@@ -204,6 +204,8 @@ fn agent() -> ureq::Agent {
 /// The status of a node with an empty log, in a valley where all is well.
 pub(crate) fn well() -> Status {
     Status {
+        log_time: Default::default(),
+        clock_ms: None,
         phase: Phase::Serving,
         journal_lost: false,
         answers: 0,

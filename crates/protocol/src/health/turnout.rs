@@ -99,6 +99,6 @@ fn kind_and_round(statement: &Statement) -> Option<(usize, Round)> {
             choices.iter().any(|(_, vertex)| vertex.is_some()).then_some((0, *round))
         }
         Statement::Seal(head) => Some((1, head.round)),
-        Statement::Slots { .. } | Statement::Timeout { .. } => None,
+        Statement::Slots { .. } | Statement::Timeout { .. } | Statement::Tick(_) => None,
     }
 }

@@ -35,6 +35,7 @@ impl Machine {
             Topic::Slots(_, round) => round,
             Topic::Seal(round) => round + 1,
             Topic::Timeout(..) => self.dag.sealed() + 1,
+            Topic::Tick(_) => return self.dag.add_certificate(certificate),
         };
         cx.wal.record(keep_until, &Record::Certificate(certificate.aggregate().clone()));
         match certificate.statement() {
@@ -75,7 +76,7 @@ impl Machine {
                 self.blame.new_term(lane);
                 self.forwarder.note_dismissal(cx.now);
             }
-            Statement::Timeout { .. } => {}
+            Statement::Timeout { .. } | Statement::Tick(_) => {}
         }
         if let Statement::Slots { stage: Stage::Echo, choices, .. } = certificate.statement()
             && choices.len() == usize::from(cx.params.lanes)
@@ -166,7 +167,7 @@ impl Machine {
                 self.safety.released_vote(stage, Slot { round, lane }) != Some(choice)
             }),
             Statement::Seal(head) => self.safety.released_head(round) != Some(head),
-            Statement::Timeout { .. } => false,
+            Statement::Timeout { .. } | Statement::Tick(_) => false,
         };
         self.rejoin.vouches_for(round, self.dag.sealed())
             && round > self.dag.floor()

@@ -5,6 +5,7 @@ use std::io;
 use tidewatch_proof::{Entry, NodeId, Params, Round, Seal, epoch_of};
 
 use super::{Life, Machine};
+use crate::clock::WallClock;
 use crate::context::Context;
 use crate::liveness::demand::Demand;
 use crate::peers::schedule::first_authors;
@@ -40,6 +41,7 @@ pub(crate) struct Legacy {
 
 pub(crate) struct Estimates {
     cx: Context,
+    clock: WallClock,
 }
 
 impl Opening {
@@ -132,7 +134,8 @@ impl Machine {
         Ok(machine)
     }
 
-    fn inherit(&mut self, Estimates { cx: old }: Estimates, seats: &[Option<NodeId>]) {
+    fn inherit(&mut self, Estimates { cx: old, clock }: Estimates, seats: &[Option<NodeId>]) {
+        self.clock = clock.among_new_peers();
         self.cx.timers.inherit(&old.timers);
         self.cx.peers.inherit(&old.peers, seats, self.cx.now);
         self.cx.congestion = old.congestion;
@@ -170,7 +173,7 @@ impl Machine {
             recovered: Recovered::Sound(vec![encode(&Record::Memory(self.rejoin.restart().memory()))]),
             waiting: self.mempool.runs().flat_map(|(_, run)| run.mine()).cloned().collect(),
             storage: self.storage,
-            estimates: Some(Box::new(Estimates { cx: self.cx })),
+            estimates: Some(Box::new(Estimates { cx: self.cx, clock: self.clock })),
         }
     }
 

@@ -73,7 +73,8 @@ impl Machine {
         self.voter.send(cx, dag, &self.safety, &mut self.aggregation, &self.ledger);
         let unheard = self.voter.unheard(cx, dag, &self.broadcast);
         self.prober.hail(cx, dag, &unheard);
-        let mut failed = self.blame.blamed(cx, dag);
+        let is_time_censored = self.ticker.is_censored(cx, dag, self.ledger.applied());
+        let mut failed = self.blame.blamed(cx, dag, is_time_censored);
         let is_in_doubt =
             self.voter.overdue_since(cx, dag, &self.safety).is_some_and(|at| self.prober.doubts(cx, at));
         for lane in (0..cx.params.lanes).filter(|_| !is_in_doubt) {
@@ -97,6 +98,8 @@ impl Machine {
         }
         self.blame.vote_timeouts(cx, dag, &self.safety, &mut self.aggregation, &failed);
         self.vote_for_seals();
+        let since_1970 = self.clock.read(self.cx.now);
+        self.ticker.vote(&mut self.cx, &self.dag, &self.safety, &mut self.aggregation, since_1970);
     }
 
     /// Writes the slot's vertex if this node is its author, unless the vertex would come so late as to split the vote.

@@ -39,7 +39,7 @@ impl Schedule {
         let layout = self.layout(statement.topic().round());
         let turn = match statement.topic() {
             Topic::Slots(Stage::Echo, _) => 0,
-            Topic::Slots(Stage::Ready, _) | Topic::Timeout(_) => 1,
+            Topic::Slots(Stage::Ready, _) | Topic::Timeout(_) | Topic::Tick(_) => 1,
             Topic::Seal(_) => 2,
         };
         let [a, b, c, d, ..] = *blake3::hash(&encode(statement)).as_bytes();

@@ -14,12 +14,13 @@ use std::io;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Entry, Hash, Head, LogState, Mark, NonceTree, Order, Params, Round, Seal, SensorId};
 
-use crate::Log;
 use crate::safety::dag::Dag;
 use crate::safety::order::{Verdict, decide, fast_path, lane_order};
+use crate::safety::time::Dating;
 use crate::tuning::crowded_bytes;
 use crate::wire::vertex::{Vertex, sort_key};
 use crate::wire::vote::{Lanes, Slot};
+use crate::{Keys, Log};
 
 pub(crate) struct Ledger {
     /// The round of the log's own seal, or the one before the epoch's first.
@@ -179,7 +180,7 @@ impl Ledger {
     }
 
     /// Brings the tail into line with the DAG, as far as the kept vertices are here.
-    pub(crate) fn update(&mut self, params: &Params, dag: &Dag, log: &dyn Log) {
+    pub(crate) fn update(&mut self, params: &Params, keys: &dyn Keys, dag: &Dag, log: &dyn Log) {
         if self.needs_sync || self.dag_version.replace(dag.version()) == Some(dag.version()) {
             return;
         }
@@ -195,7 +196,7 @@ impl Ledger {
                 self.undo_from(round);
             }
             let is_ordered = round <= self.speculated()
-                || has_room && kept.is_some_and(|kept| self.extend(params, dag, log, kept));
+                || has_room && kept.is_some_and(|kept| self.extend(params, keys, dag, log, kept));
             if !is_ordered {
                 return;
             }
@@ -246,7 +247,7 @@ impl Ledger {
     }
 
     /// Adds the next round to the tail, unless a vertex that it keeps is missing.
-    fn extend(&mut self, params: &Params, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
+    fn extend(&mut self, params: &Params, keys: &dyn Keys, dag: &Dag, log: &dyn Log, kept: Lanes) -> bool {
         let round = self.speculated() + 1;
         let lanes = lane_order(round, params.lanes).filter(|lane| kept >> lane & 1 == 1);
         let Some(mut vertices) =
@@ -269,7 +270,7 @@ impl Ledger {
             None => (log.frontier().clone(), log.state().clone()),
         };
         let previous = state.mark.as_ref().map(|(_, mark)| mark);
-        if is_open && let Some(mark) = mark_of(params, round, previous, &vertices, &entries) {
+        if is_open && let Some(mark) = mark_of(params, keys, previous, &vertices, &entries) {
             state.end_round(frontier.size(), &mut entries, mark, &params.network);
         }
         let leaves: Vec<_> = entries.iter().map(Entry::leaf).collect();
@@ -299,7 +300,7 @@ impl Ledger {
 /// [`LogState::end_round`] fills in the rest.
 fn mark_of(
     params: &Params,
-    round: Round,
+    keys: &dyn Keys,
     previous: Option<&Mark>,
     vertices: &[&Vertex],
     entries: &[Entry],
@@ -311,10 +312,10 @@ fn mark_of(
     if previous.is_none() && order.is_none() && extras().next().is_none() {
         return None;
     }
-    let before = previous.map(|mark| (mark.time, mark.dated)).unwrap_or_default();
-    let (time, dated) = before;
+    let (round, before) = (vertices.first()?.header().slot.round, Dating::of(previous));
+    let dating @ Dating { time, dated } = before.after_round(params, keys, round, vertices);
     let nonces = NonceTree::new(nonces_of(vertices));
-    let is_news = !entries.is_empty() || nonces.is_some() || (time, dated) != before;
+    let is_news = !entries.is_empty() || nonces.is_some() || dating != before;
     is_news.then(|| Mark {
         round,
         time,

@@ -6,6 +6,7 @@
 mod aggregation;
 mod authors;
 mod broadcast;
+mod clock;
 mod disk;
 mod epochs;
 mod fetch;
@@ -21,6 +22,7 @@ mod vertices;
 pub(crate) use self::aggregation::*;
 pub(crate) use self::authors::*;
 pub(crate) use self::broadcast::*;
+pub(crate) use self::clock::*;
 pub(crate) use self::disk::*;
 pub(crate) use self::epochs::*;
 pub(crate) use self::fetch::*;

@@ -1,7 +1,7 @@
 //! What nodes sign, and the certificates that a quorum of signatures makes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Hash, Head, Params, Round, Seal, Signers, VoteSignature};
+use tidewatch_proof::{Hash, Head, LogTime, Params, Round, Seal, Signers, VoteSignature};
 
 use crate::{Keys, Rejected};
 
@@ -65,6 +65,24 @@ pub enum Statement {
         /// The round that the author failed. The next term starts three rounds later.
         round: Round,
     },
+    /// A vote for log time.
+    Tick(Tick),
+}
+
+/// "This round is sealed, and my clock is now in the period that begins at this second."
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Tick {
+    /// The round.
+    pub round: Round,
+    /// Seconds since 1970, which are a multiple of [`LogTime::PERIOD`].
+    pub seconds: u64,
+}
+
+impl Tick {
+    /// That of a clock which shows these seconds.
+    pub fn at(round: Round, seconds: u64) -> Self {
+        Self { round, seconds: seconds - seconds % LogTime::PERIOD.as_secs() }
+    }
 }
 
 /// The question that a statement answers. Statements on one topic travel together.
@@ -76,12 +94,14 @@ pub enum Topic {
     Seal(Round),
     /// The end of a term, for a failure in one round.
     Timeout(Round),
+    /// The time after a round's seal.
+    Tick(Round),
 }
 
 impl Topic {
     /// The round that it concerns.
     pub fn round(self) -> Round {
-        let (Self::Slots(_, round) | Self::Seal(round) | Self::Timeout(round)) = self;
+        let (Self::Slots(_, round) | Self::Seal(round) | Self::Timeout(round) | Self::Tick(round)) = self;
         round
     }
 }
@@ -101,13 +121,19 @@ impl Statement {
             Self::Slots { stage, round, .. } => Topic::Slots(stage, round),
             Self::Seal(head) => Topic::Seal(head.round),
             Self::Timeout { round, .. } => Topic::Timeout(round),
+            Self::Tick(tick) => Topic::Tick(tick.round),
         }
     }
 
     /// The signers that its certificate needs. A timeout certificate bears only on progress. If it took every correct
-    /// node, an author could stay in office by serving one of them on time and all others late.
+    /// node, an author could stay in office by serving one of them on time and all others late. A tick takes a majority:
+    /// with f + 1, liars would need only one wrong clock, and with a quorum one wrong clock could stop the time.
     pub fn signers_needed(&self, params: &Params) -> usize {
-        params.quorum() - if matches!(self, Self::Timeout { .. }) { params.faults() / 4 } else { 0 }
+        match self {
+            Self::Slots { .. } | Self::Seal(_) => params.quorum(),
+            Self::Timeout { .. } => params.quorum() - params.faults() / 4,
+            Self::Tick(_) => params.nodes / 2 + 1,
+        }
     }
 
     /// Whether its lanes and round exist in this valley.
@@ -119,6 +145,11 @@ impl Statement {
                     && choices.last().is_some_and(|&(lane, _)| lane < params.lanes)
             }
             Self::Seal(head) => params.has_round(head.round),
+            &Self::Tick(tick @ Tick { round, seconds }) => {
+                params.has_round(round)
+                    && LogTime::new(0, seconds).is_some()
+                    && tick == Tick::at(round, seconds)
+            }
             Self::Timeout { lane, term, round } => {
                 *lane < params.lanes && *term < Term::MAX && params.has_round(*round)
             }

@@ -3,8 +3,8 @@
 use tidewatch_proof::{Entry, NodeId, Round};
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
-use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_protocol::{Phase, Rejected};
+use tidewatch_protocol::vote::{Stage, Statement, Tick};
+use tidewatch_protocol::{Input, Phase, Rejected, Time, TimeOfDay};
 use tidewatch_puppet::{Disk, PARAMS, Puppet, certificate, head, reading, slot};
 
 use crate::polls::poll;
@@ -18,6 +18,13 @@ fn resting() -> Puppet {
     node.seal_round(JOINED, &[], &[reading(0, 1)]);
     node.said.clear();
     node
+}
+
+/// Gives the node a time server, and returns the tick that it then votes for.
+fn set_clock(node: &mut Puppet) -> Statement {
+    let since_1970 = Time::from_secs(1_800_000_000);
+    node.handle(Input::Clock(TimeOfDay { since_1970, is_synchronised: true }));
+    Statement::Tick(Tick::at(JOINED, since_1970.as_secs()))
 }
 
 fn call(node: &mut Puppet, round: Round, entry: Option<Entry>) -> Result<(), Rejected> {
@@ -37,12 +44,26 @@ fn ms_until_round(node: &mut Puppet, round: Round) -> u64 {
 #[test]
 fn a_resting_node_only_probes_until_the_heartbeat_and_is_not_stalled() {
     let mut node = resting();
+    let tick = set_clock(&mut node);
+    node.certify(tick);
+    node.said.clear();
     node.wait_ms(19_000);
     assert!(node.said.len() <= 20 && node.said.iter().all(|(_, said)| matches!(said, Message::Probe(_))));
     assert_eq!((node.status().round, node.status().stall_ms), (JOINED, 0));
     node.wait_ms(6_000);
     assert!(!told(&node, NEXT, None).is_empty());
     assert_eq!((node.status().round, node.status().stall_ms), (NEXT, 5_000));
+}
+
+#[test]
+fn a_tick_that_finds_no_majority_is_soon_given_up() {
+    let mut node = resting();
+    let tick = set_clock(&mut node);
+    node.wait_ms(3_000);
+    assert!(node.has_signed(&tick));
+    node.said.clear();
+    node.wait_ms(16_000);
+    assert!(node.said.iter().all(|(_, said)| matches!(said, Message::Probe(_))));
 }
 
 #[test]

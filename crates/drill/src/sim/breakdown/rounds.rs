@@ -143,7 +143,7 @@ impl<'a> Certificates<'a> {
                     all.slots.entry(round).or_default().push(certificate);
                 }
                 Statement::Seal(head) => _ = all.seals.insert(head.round, (made, signers, votes)),
-                Statement::Timeout { .. } => all.dismissals.push(made),
+                Statement::Timeout { .. } | Statement::Tick(_) => all.dismissals.push(made),
             }
         }
         all.slots.values_mut().for_each(|round| round.sort_by_key(|certificate| certificate.made));

@@ -79,7 +79,7 @@ impl Conduct {
                     }
                 }
             }
-            Statement::Timeout { .. } => None,
+            Statement::Timeout { .. } | Statement::Tick(_) => None,
         }
     }
 }

@@ -31,6 +31,7 @@ use crate::liars::{self, Band, Cue};
 use crate::network::{Downlink, Uplink};
 use crate::plan::{Faults, Liar, Newcomer};
 use crate::scenario::{Effect, Scenario};
+use crate::sim::clock::time_of_day;
 
 /// A node that is killed gets this many more writes and syncs at most, so it dies amid its writes.
 const LAST_OPERATIONS_MAX: u64 = 8;
@@ -71,6 +72,8 @@ pub(super) struct Host {
     rng: ChaCha8Rng,
     sync: SyncTime,
     is_paused: bool,
+    /// How far its wall clock is ahead.
+    skew_s: f64,
     is_disk_full: bool,
     /// The writes that the disk had refused before the node's last start or step.
     old_refusals: u64,
@@ -138,6 +141,7 @@ impl Host {
                 rng: scenario.rng("syncs", me.0.into()),
             },
             is_paused: false,
+            skew_s: 0.0,
             is_disk_full: false,
             old_refusals: 0,
             process: None,
@@ -233,6 +237,8 @@ impl Host {
         }
         // A step learns of every refusal before it. A node that goes on all the same is not restarted.
         self.old_refusals = self.disk.counts().refusals;
+        let time = time_of_day(now.as_secs_f64() - self.origin.as_secs_f64() + self.skew_s);
+        process.engine.handle(now, tidewatch_protocol::Input::Clock(time));
         let mut line = Line::new((now, self.number), &self.meter, &mut self.uplink, &mut self.sent, post);
         if let Err(error) = process.step(&mut line, &mut self.sync) {
             self.fail(now, &error, post);
@@ -310,6 +316,7 @@ impl Host {
         self.sync.slow_until = self.origin + slow.map(|fault| fault.until).max().unwrap_or_default();
         self.sync.delay = faults.sync_delay(self.me);
         self.is_paused = faults.is_paused(self.me);
+        self.skew_s = faults.skew_s(self.me);
         if let Some(process) = &mut self.process {
             process.resume(now);
         }

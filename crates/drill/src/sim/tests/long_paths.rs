@@ -88,7 +88,9 @@ fn a_quorum_that_comes_to_need_a_far_node_is_usually_timely() {
 /// Every seed missed.
 #[test]
 fn a_quorum_that_always_needs_a_far_node_is_often_timely() {
-    assert_misses_of_nine("known-issues/satellite-three", 6);
+    let reports = reports(&shipped("known-issues/satellite-three"), 27);
+    let misses = reports.iter().filter(|report| report.saved_ms.p99 > 3000).count();
+    assert!(misses <= 17, "{misses} seeds of 27 miss");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 mod breakdown;
 mod epochs;
 mod known_issues;
+mod log_time;
 mod long_paths;
 mod quiet;
 mod radio;
