@@ -7,6 +7,8 @@ use serde::de::IgnoredAny;
 pub const LINE_BYTES_MAX: usize = 64 << 10;
 /// The longest JSON document.
 pub const RECORD_BYTES_MAX: usize = 16 << 20;
+/// A JSON line that is cut short may take the next for its value, and then fails on the third.
+const CUT_LINE_REACH: usize = 3;
 
 /// What some bytes begin with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,7 +45,8 @@ fn line<const WIDTH: usize>(unread: &[u8], ret: [u8; WIDTH], newline: [u8; WIDTH
     }
 }
 
-/// `None` if it is no JSON. Its first line is then a record alone, so that a broken line costs no other.
+/// `None` if it is no JSON. Its first line is then a record alone, so that a broken line costs no other. A document
+/// that breaks further down is one record as far as that, which is refused with the place of its fault.
 fn document(unread: &[u8], has_ended: bool) -> Option<Frame> {
     let text = after_blanks(unread.strip_prefix("\u{feff}".as_bytes()).unwrap_or(unread));
     if !matches!(text.first(), Some(b'[' | b'{')) {
@@ -53,7 +56,16 @@ fn document(unread: &[u8], has_ended: bool) -> Option<Frame> {
     let mut values = serde_json::Deserializer::from_slice(allowed).into_iter::<IgnoredAny>();
     match values.next()? {
         Ok(_) => {}
-        Err(error) if !error.is_eof() && !is_cut_in_number(allowed, &error) => return None,
+        Err(error) if !error.is_eof() && !is_cut_in_number(allowed, &error) => {
+            let lines = unread.split_inclusive(|&byte| byte == b'\n').take(error.line());
+            let length = lines.map(<[u8]>::len).sum();
+            let is_whole = has_ended || unread[..length].ends_with(b"\n") || length > RECORD_BYTES_MAX;
+            return (error.line() > CUT_LINE_REACH).then_some(if is_whole {
+                Frame::Record(length)
+            } else {
+                Frame::Incomplete
+            });
+        }
         Err(_) if unread.len() > RECORD_BYTES_MAX => return Some(Frame::TooLong),
         Err(_) => return Some(Frame::Incomplete),
     }

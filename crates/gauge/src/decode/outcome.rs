@@ -15,6 +15,14 @@ pub struct Sample {
     pub measurements: Vec<Measurement>,
 }
 
+/// As in `2026-11-03T08:00:00Z level=1.25 rain=0.2`.
+impl std::fmt::Display for Sample {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}", timestamp(self.time_ms))?;
+        self.measurements.iter().try_for_each(|measurement| write!(f, " {measurement}"))
+    }
+}
+
 /// All that came of a record.
 #[derive(Debug, Default)]
 pub struct Decoded {

@@ -108,7 +108,7 @@ impl Pass<'_> {
             let Some(kind) = cell.role.kind() else { continue };
             match self.measurement(kind, cell, row.time_ms) {
                 Ok(Some(measurement)) => measurements.push(measurement),
-                Ok(None) => is_explained |= self.declaration.values.contains_key(&kind),
+                Ok(None) => is_explained |= self.declaration.expects_no_value(kind),
                 Err(why) => faults.push(BadInput::Value(kind, why)),
             }
         }

@@ -118,6 +118,11 @@ impl Terms {
         self.values.get(&kind).unwrap_or(&PLAIN)
     }
 
+    /// Whether a row may lack this value, and have no other.
+    pub(super) fn expects_no_value(&self, kind: Kind) -> bool {
+        self.values.contains_key(&kind) || !self.missing.0.is_empty()
+    }
+
     pub(super) fn is_missing(&self, kind: Kind, text: &str) -> bool {
         self.missing.has(text) || self.rule(kind).missing.has(text)
     }

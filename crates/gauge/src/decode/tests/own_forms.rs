@@ -256,3 +256,9 @@ fn a_record_over_its_limit_is_refused_before_it_ends() {
     assert_eq!(decoder.frame(&document[..RECORD_BYTES_MAX], false), Frame::Incomplete);
     assert_eq!(decoder.frame(&document, false), Frame::TooLong);
 }
+
+#[test]
+fn a_broken_document_is_refused_once_with_its_fault_and_a_cut_line_costs_no_other() {
+    read("", "{\"a\":\n".repeat(100) + "NaN}\n{\"level\":1}\n").is(&["level=1"], &["at line 101 column 1"]);
+    read("", "{\"level\":\n{\"level\":1}\n{\"level\":2}\n").is(&["level=1", "level=2"], &["not JSON"]);
+}
